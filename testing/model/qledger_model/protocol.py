@@ -1,0 +1,43 @@
+"""Frame and payload encodings of the executor protocol (X1, X4 to X7)."""
+
+import struct
+from collections.abc import Sequence
+
+from .records import Change
+
+PROTOCOL_VERSION = 1
+MAX_PAYLOAD_SIZE = 2**30
+MAX_THREAD_COUNT = 1024
+MAX_PATH_SIZE = 4096
+MAX_MESSAGE_SIZE = 4096
+
+HELLO = 1
+IMPORT = 2
+APPLY = 3
+EXECUTE = 4
+COMMIT = 5
+DISCARD = 6
+FAILURE = 255
+
+FRAME_HEADER_LAYOUT = struct.Struct("<BQ")
+HELLO_LAYOUT = struct.Struct("<II32s")
+APPLY_HEADER_LAYOUT = struct.Struct("<QII")
+EXECUTE_HEADER_LAYOUT = struct.Struct("<QQBI")
+OUTPUTS_HEADER_LAYOUT = struct.Struct("<96sII")
+
+
+def encode_frame(frame_type: int, payload: bytes) -> bytes:
+    return FRAME_HEADER_LAYOUT.pack(frame_type, len(payload)) + payload
+
+
+def encode_hello(chain_id: bytes, thread_count: int = 1, version: int = PROTOCOL_VERSION) -> bytes:
+    return HELLO_LAYOUT.pack(version, thread_count, chain_id)
+
+
+def encode_apply(new_height: int, changes: Sequence[Change], transaction_ids: Sequence[bytes]) -> bytes:
+    header = APPLY_HEADER_LAYOUT.pack(new_height, len(changes), len(transaction_ids))
+    return header + b"".join(change.encode() for change in changes) + b"".join(transaction_ids)
+
+
+def encode_execute(height: int, time_ms: int, with_outputs: int, bodies: Sequence[bytes]) -> bytes:
+    return EXECUTE_HEADER_LAYOUT.pack(height, time_ms, with_outputs, len(bodies)) + b"".join(bodies)
