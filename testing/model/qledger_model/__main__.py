@@ -4,11 +4,11 @@ import sys
 from typing import BinaryIO
 
 from .executor import Executor
-from .protocol import FAILURE, FRAME_HEADER_LAYOUT, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, encode_frame
+from .protocol import FAILURE, FRAME_HEADER_LAYOUT, MAX_MESSAGE_SIZE, encode_frame
 from .records import InvalidInputError
 
 
-def read_request(requests: BinaryIO) -> tuple[int, bytes] | None:
+def read_request(executor: Executor, requests: BinaryIO) -> tuple[int, bytes] | None:
     """Return (type, payload), or None if the input ends between frames."""
     header = requests.read(FRAME_HEADER_LAYOUT.size)
     if not header:
@@ -16,8 +16,7 @@ def read_request(requests: BinaryIO) -> tuple[int, bytes] | None:
     if len(header) < FRAME_HEADER_LAYOUT.size:
         raise InvalidInputError(f"input ended after {len(header)} of {FRAME_HEADER_LAYOUT.size} frame header bytes")
     request_type, length = FRAME_HEADER_LAYOUT.unpack(header)
-    if length > MAX_PAYLOAD_SIZE:
-        raise InvalidInputError(f"frame length {length} exceeds {MAX_PAYLOAD_SIZE}")
+    executor.check_header(request_type, length)
     payload = requests.read(length)
     if len(payload) < length:
         raise InvalidInputError(f"input ended after {len(payload)} of {length} payload bytes")
@@ -27,7 +26,7 @@ def read_request(requests: BinaryIO) -> tuple[int, bytes] | None:
 def serve_requests(executor: Executor, requests: BinaryIO, replies: BinaryIO) -> int:
     """Return the process exit status."""
     try:
-        while (request := read_request(requests)) is not None:
+        while (request := read_request(executor, requests)) is not None:
             request_type, payload = request
             replies.write(encode_frame(request_type, executor.handle_request(request_type, payload)))
             replies.flush()

@@ -62,8 +62,7 @@ def decode_checkpoint(encoded: bytes) -> State:
             raise InvalidInputError(f"checkpoint bucket expiry {expiry} is outside {min_expiry}..={max_expiry}")
         if hash_count == 0:  # E3
             raise InvalidInputError(f"checkpoint bucket with expiry {expiry} has hash_count 0")
-        hashes = split_records(read_bytes(TRANSACTION_HASH_SIZE * hash_count), TRANSACTION_HASH_SIZE)
-        window[expiry] = dict.fromkeys(hashes)
+        window[expiry] = split_records(read_bytes(TRANSACTION_HASH_SIZE * hash_count), TRANSACTION_HASH_SIZE)
         min_expiry = expiry + 1
     if offset != len(encoded):
         raise InvalidInputError(f"checkpoint has {len(encoded)} bytes, expected {offset}")

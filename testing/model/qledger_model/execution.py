@@ -44,7 +44,7 @@ def execute_block(state: State, chain_id: bytes, height: int, time_ms: int, bodi
         raise InvalidInputError(f"body_count {len(bodies)} exceeds {MAX_BLOCK_TRANSACTIONS}")
 
     receipts = []
-    changed_ids = set()
+    changed_ids: set[int] = set()
     for encoded_body in bodies:
         body = Body.decode(encoded_body)
         transaction_hash = compute_transaction_hash(chain_id, encoded_body)

@@ -11,6 +11,16 @@ from .state import State
 
 IMPLEMENTATION_NAME = b"model"
 
+# Request type: (required phase, next phase).
+PHASE_TRANSITIONS = {
+    protocol.HELLO: ("new", "empty"),
+    protocol.IMPORT: ("empty", "ready"),
+    protocol.APPLY: ("ready", "ready"),
+    protocol.EXECUTE: ("ready", "pending"),
+    protocol.COMMIT: ("pending", "ready"),
+    protocol.DISCARD: ("pending", "ready"),
+}
+
 
 def check_payload_size(payload: bytes, expected_size: int) -> None:
     if len(payload) != expected_size:
@@ -32,23 +42,29 @@ class Executor:
     def __init__(self) -> None:
         self.phase = "new"
 
-    def handle_request(self, request_type: int, payload: bytes) -> bytes:
-        """Return the reply's payload, or raise InvalidInputError for a failure (X2)."""
-        transitions = {
-            protocol.HELLO: ("new", "empty", self._handle_hello),
-            protocol.IMPORT: ("empty", "ready", self._handle_import),
-            protocol.APPLY: ("ready", "ready", self._handle_apply),
-            protocol.EXECUTE: ("ready", "pending", self._handle_execute),
-            protocol.COMMIT: ("pending", "ready", self._handle_commit),
-            protocol.DISCARD: ("pending", "ready", self._handle_discard),
-        }
-        if request_type not in transitions:
+    def check_header(self, request_type: int, length: int) -> None:
+        """X2: the checks that do not wait for the payload."""
+        if request_type not in PHASE_TRANSITIONS:
             raise InvalidInputError(f"unknown request type {request_type}")
-        required_phase, next_phase, handler = transitions[request_type]
+        required_phase, _ = PHASE_TRANSITIONS[request_type]
         if self.phase != required_phase:
             raise InvalidInputError(f"request type {request_type} is not allowed in phase {self.phase}")
-        reply = handler(payload)
-        self.phase = next_phase
+        if length > protocol.MAX_PAYLOAD_SIZE:
+            raise InvalidInputError(f"frame length {length} exceeds {protocol.MAX_PAYLOAD_SIZE}")
+
+    def handle_request(self, request_type: int, payload: bytes) -> bytes:
+        """Return the reply's payload, or raise InvalidInputError for a failure (X2)."""
+        self.check_header(request_type, len(payload))
+        handlers = {
+            protocol.HELLO: self._handle_hello,
+            protocol.IMPORT: self._handle_import,
+            protocol.APPLY: self._handle_apply,
+            protocol.EXECUTE: self._handle_execute,
+            protocol.COMMIT: self._handle_commit,
+            protocol.DISCARD: self._handle_discard,
+        }
+        reply = handlers[request_type](payload)
+        _, self.phase = PHASE_TRANSITIONS[request_type]
         return reply
 
     def _handle_hello(self, payload: bytes) -> bytes:

@@ -8,23 +8,29 @@ from .records import Account, encode_u64
 
 ACCOUNTS_PER_LEAF = 8
 
-# An insertion-ordered set of transaction hashes.
-Bucket = dict[bytes, None]
+# Transaction hashes in list order. A write set (E17) or a checkpoint (E18) may repeat one.
+Bucket = list[bytes]
 
 
 @dataclass
 class State:
-    """Mutate `accounts` and `window` only through the methods, which invalidate the cached digests."""
+    """Mutate `accounts` and `window` only through the methods, which maintain the hash sets and cached digests."""
 
     height: int
     accounts: list[Account]
     window: dict[int, Bucket] = field(default_factory=dict)
-    _account_leaves: dict[int, bytes] = field(default_factory=dict, compare=False, repr=False)
-    _bucket_roots: dict[int, bytes] = field(default_factory=dict, compare=False, repr=False)
+
+    def __post_init__(self) -> None:
+        self._hash_sets = {expiry: set(bucket) for expiry, bucket in self.window.items()}
+        self._account_leaves: dict[int, bytes] = {}
+        self._bucket_roots: dict[int, bytes] = {}
 
     def copy(self) -> "State":
         window = {expiry: bucket.copy() for expiry, bucket in self.window.items()}
-        return State(self.height, self.accounts.copy(), window, self._account_leaves.copy(), self._bucket_roots.copy())
+        duplicate = State(self.height, self.accounts.copy(), window)
+        duplicate._account_leaves = self._account_leaves.copy()
+        duplicate._bucket_roots = self._bucket_roots.copy()
+        return duplicate
 
     def write_account(self, account_id: int, account: Account) -> None:
         """Replace an account, or append it if `account_id` equals the account count."""
@@ -35,15 +41,17 @@ class State:
         self._account_leaves.pop(account_id // ACCOUNTS_PER_LEAF, None)
 
     def contains_hash(self, expiry: int, transaction_hash: bytes) -> bool:
-        return transaction_hash in self.window.get(expiry, ())
+        return transaction_hash in self._hash_sets.get(expiry, ())
 
     def append_hash(self, expiry: int, transaction_hash: bytes) -> None:
-        self.window.setdefault(expiry, {})[transaction_hash] = None
+        self.window.setdefault(expiry, []).append(transaction_hash)
+        self._hash_sets.setdefault(expiry, set()).add(transaction_hash)
         self._bucket_roots.pop(expiry, None)
 
     def remove_bucket(self, expiry: int) -> None:
         """Remove the bucket for `expiry` if it exists."""
         self.window.pop(expiry, None)
+        self._hash_sets.pop(expiry, None)
         self._bucket_roots.pop(expiry, None)
 
     def compute_root(self) -> bytes:
@@ -64,6 +72,6 @@ class State:
         records = []
         for expiry in sorted(self.window):
             if expiry not in self._bucket_roots:
-                self._bucket_roots[expiry] = commit_records(0x03, list(self.window[expiry]), 256)
+                self._bucket_roots[expiry] = commit_records(0x03, self.window[expiry], 256)
             records.append(encode_u64(expiry) + self._bucket_roots[expiry])
         return commit_records(0x04, records, 8)

@@ -39,7 +39,7 @@ def generate_invalid_checkpoints() -> Iterator[Vector]:
         "repeated-expiry": overwrite_bytes(valid, second_bucket, encode_u64(7)),
         "expiry-at-height": overwrite_bytes(valid, first_bucket, encode_u64(5)),
         "expiry-beyond-lifetime": overwrite_bytes(valid, second_bucket, encode_u64(6 + MAX_LIFETIME)),
-        "empty-bucket": encode_checkpoint(State(5, accounts, {7: {}})),
+        "empty-bucket": encode_checkpoint(State(5, accounts, {7: []})),
     }
     for name, checkpoint in checkpoints.items():
         yield Vector(f"invalid-checkpoint-{name}", f"E18, X5: invalid checkpoint ({name})", checkpoint)

@@ -45,7 +45,7 @@ def build_accounts(account_count: int, balance: int = 1000) -> list[Account]:
 
 
 def build_bucket(label: str, hash_count: int) -> Bucket:
-    return dict.fromkeys(derive_bytes(f"{label} {index}", 24) for index in range(hash_count))
+    return [derive_bytes(f"{label} {index}", 24) for index in range(hash_count)]
 
 
 def build_ids(expiry: int, label: str, id_count: int = 1) -> list[bytes]:

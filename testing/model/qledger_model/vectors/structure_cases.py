@@ -174,6 +174,19 @@ def record_apply() -> Vector:
     return vector
 
 
+def record_repeated_hashes() -> Vector:
+    state = State(0, build_accounts(2), {3: build_bucket("imported", 2) * 2})
+    vector = Vector("repeated-hashes", "E17, E18: a bucket keeps every occurrence of a repeated hash", state)
+    body = vector.build_transfer(0, 1, expiry=3)
+    _, ids = merge_write_sets([vector.record_block("add a hash", expect_settled(body))])
+    ids += build_ids(3, "imported") + build_ids(4, "applied") * 2
+    vector.record_apply("repeat executed, imported and applied hashes", 2, (), ids)
+    cases = expect_status(SKIPPED, body) + expect_settled(vector.build_transfer(0, 1, expiry=4))
+    vector.record_block("replay a repeated hash and remove its bucket", cases, discard=True)
+    vector.record_block("the same block after the discard", cases)
+    return vector
+
+
 def generate_vectors() -> Iterator[Vector]:
     yield from (record_account_growth(), record_output_sizes(), record_large_buckets(), record_many_buckets())
-    yield from (record_discard(), record_imported_window(), record_apply())
+    yield from (record_discard(), record_imported_window(), record_apply(), record_repeated_hashes())
