@@ -1,0 +1,71 @@
+"""Runs the differential runner against the model, defective copies of it, and the release executors."""
+
+import os
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from qledger_model.differential.replay import MismatchError, Step, replay_conversation
+from qledger_model.protocol import HELLO, encode_frame, encode_hello
+
+PACKAGE_DIRECTORY = Path(__file__).parents[1]
+RELEASE_DIRECTORY = Path(__file__).parents[3] / "target" / "release"
+EXECUTOR_NAMES = ("flat", "sharded", "paged", "tree")
+
+# Each defect is a statement that patches the model before it serves requests.
+DEFECTS = {
+    "lifetime-off-by-one": "execution.MAX_LIFETIME += 1",
+    "saturating-entry-count": "execution.increment_count = lambda count: min(count + 1, 2**64 - 1)",
+    "no-replay-check": "state.State.contains_hash = lambda *arguments: False",
+    "discard-commits": "executor.Executor._handle_discard = executor.Executor._handle_commit",
+    "zero-exit-status-after-failure": "sys.exit = lambda status: None",
+}
+
+
+def run_differential(*arguments: str) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "qledger_model.differential", *arguments]
+    environment = os.environ | {"PYTHONPATH": str(PACKAGE_DIRECTORY)}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+def test_model_executor_matches_model() -> None:
+    result = run_differential("--seeds", "3", shlex.join([sys.executable, "-m", "qledger_model"]))
+    assert result.returncode == 0, result.stderr
+    assert "no mismatch: 3 seeds" in result.stdout
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_defect_is_reported_with_its_seed(defect: str) -> None:
+    program = (
+        "import runpy, sys; from qledger_model import execution, executor, state\n"
+        f"{DEFECTS[defect]}\n"
+        "runpy.run_module('qledger_model', run_name='__main__')"
+    )
+    result = run_differential("--seeds", "20", "--max-accounts", "100", shlex.join([sys.executable, "-c", program]))
+    assert result.returncode == 1
+    assert result.stderr.startswith("mismatch: seed ")
+    assert "reproduce with: --first-seed" in result.stderr
+    assert "Traceback" not in result.stderr
+
+
+def test_unresponsive_executor_times_out() -> None:
+    steps = [Step("hello", encode_frame(HELLO, encode_hello(bytes(32))), b"")]
+    with pytest.raises(MismatchError, match="timeout after 0.2 s"):
+        replay_conversation([sys.executable, "-c", "import sys; sys.stdin.buffer.read()"], steps, 0.2)
+
+
+def test_missing_executor_is_a_usage_error(tmp_path: Path) -> None:
+    result = run_differential("--seeds", "1", str(tmp_path / "missing"))
+    assert result.returncode == 2
+    assert "does not start with an executable file" in result.stderr
+
+
+def test_release_executors_match_model() -> None:
+    paths = [RELEASE_DIRECTORY / f"qledger-executor-{name}" for name in EXECUTOR_NAMES]
+    missing_paths = [str(path) for path in paths if not path.is_file()]
+    assert not missing_paths, f"missing executors {missing_paths}: build them with `cargo build --release`"
+    result = run_differential("--seeds", "8", *(shlex.quote(str(path)) for path in paths))
+    assert result.returncode == 0, result.stderr
