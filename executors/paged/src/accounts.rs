@@ -1,0 +1,132 @@
+//! The committed accounts, in fixed-size pages. Each page is one leaf of `accounts_root` (E16).
+
+use anyhow::Result;
+use bytemuck::Zeroable;
+
+use crate::hashing::{GROUP_SIZE, Tag, hash_commitment, hash_leaf};
+use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::records::{Account, Change, Digest};
+use crate::tree::{Node, Tree, TreeOverlay, get_split_level};
+use crate::workers::Workers;
+
+type Page = [Account; GROUP_SIZE];
+
+/// 6 MiB, a multiple of the huge page size, so that two threads never fault the same page.
+const LOAD_TASK_PAGES: usize = 16_384;
+/// 192 KiB, so that the pages are hashed while they are in the L2 cache.
+const LOAD_READ_PAGES: usize = 512;
+const MIN_TASK_CHANGES: usize = 256;
+const MAX_TASK_COUNT: usize = 64;
+const PAGE_PREFETCH_DISTANCE: usize = 4;
+
+fn get_page_index(change: &Change) -> usize {
+    change.id as usize / GROUP_SIZE
+}
+
+pub struct AccountStore {
+    pages: MappedArray<Page>,
+    account_count: usize,
+    tree: Tree,
+}
+
+impl AccountStore {
+    /// Loads `account_count` accounts. `read_accounts(first_id, buffer)` fills `buffer`, starting at `first_id`.
+    pub fn load_accounts(
+        workers: &Workers,
+        account_count: usize,
+        read_accounts: impl Fn(usize, &mut [Account]) -> Result<()> + Sync,
+    ) -> Result<Self> {
+        let (mut pages, mut leaves) = (MappedArray::<Page>::default(), MappedArray::<Digest>::default());
+        pages.resize(account_count.div_ceil(GROUP_SIZE))?;
+        leaves.resize(pages.len())?;
+        let accounts = &mut pages.as_flattened_mut()[..account_count];
+        let tasks = accounts.chunks_mut(LOAD_TASK_PAGES * GROUP_SIZE).zip(leaves.chunks_mut(LOAD_TASK_PAGES));
+        workers.try_run_tasks(account_count, tasks.enumerate(), |(task_index, (accounts, leaves))| {
+            let mut first_id = task_index * LOAD_TASK_PAGES * GROUP_SIZE;
+            for (accounts, leaves) in
+                accounts.chunks_mut(LOAD_READ_PAGES * GROUP_SIZE).zip(leaves.chunks_mut(LOAD_READ_PAGES))
+            {
+                read_accounts(first_id, accounts)?;
+                first_id += accounts.len();
+                accounts.chunks(GROUP_SIZE).zip(leaves).for_each(|(page, leaf)| *leaf = hash_leaf(page));
+            }
+            Ok(())
+        })?;
+        Ok(Self { pages, account_count, tree: Tree::from_leaves(workers, leaves)? })
+    }
+
+    pub fn get_accounts(&self) -> &[Account] {
+        &self.pages.as_flattened()[..self.account_count]
+    }
+
+    pub fn compute_root(&self) -> Digest {
+        hash_commitment(Tag::Accounts, self.account_count, &self.tree.get_root())
+    }
+
+    fn count_accounts_after(&self, changes: &[Change]) -> usize {
+        self.account_count.max(changes.last().map_or(0, |change| change.id as usize + 1))
+    }
+
+    /// Returns `accounts_root` with `changes` applied, and stores the dirty tree nodes in `overlay`. The ids of
+    /// `changes` are strictly ascending and leave no gap after the committed accounts.
+    pub fn build_overlay(&self, workers: &Workers, changes: &[Change], overlay: &mut TreeOverlay) -> Digest {
+        let account_count = self.count_accounts_after(changes);
+        let page_count = account_count.div_ceil(GROUP_SIZE);
+        let runs = split_changes(changes, get_split_level(page_count));
+        let root = self.tree.build_overlay(workers, overlay, page_count, &runs, |run, leaves| {
+            self.hash_dirty_pages(run, account_count, leaves);
+        });
+        hash_commitment(Tag::Accounts, account_count, &root)
+    }
+
+    fn hash_dirty_pages(&self, changes: &[Change], account_count: usize, leaves: &mut Vec<Node>) {
+        let pages = &*self.pages;
+        let groups = changes.chunk_by(|left, right| get_page_index(left) == get_page_index(right));
+        let mut upcoming_groups = groups.clone().skip(PAGE_PREFETCH_DISTANCE);
+        for group in groups {
+            if let Some(upcoming) = upcoming_groups.next() {
+                prefetch_record(pages, get_page_index(&upcoming[0]));
+            }
+            let page_index = get_page_index(&group[0]);
+            let mut page = pages.get(page_index).copied().unwrap_or_else(Page::zeroed);
+            for change in group {
+                page[change.id as usize % GROUP_SIZE] = change.account;
+            }
+            let page_length = GROUP_SIZE.min(account_count - page_index * GROUP_SIZE);
+            leaves.push(Node { index: page_index as u32, digest: hash_leaf(&page[..page_length]) });
+        }
+    }
+
+    /// Commits `changes` and the `overlay` that `build_overlay` computed for them.
+    pub fn merge_overlay(&mut self, workers: &Workers, changes: &[Change], overlay: &TreeOverlay) -> Result<()> {
+        self.account_count = self.count_accounts_after(changes);
+        self.pages.resize(self.account_count.div_ceil(GROUP_SIZE))?;
+        let range_length = self.account_count.div_ceil(MAX_TASK_COUNT);
+        let ranges = self.pages.as_flattened_mut().chunks_mut(range_length).enumerate();
+        workers.run_tasks(changes.len(), ranges, |(range_index, accounts)| {
+            let first_id = range_index * range_length;
+            let find_change = |id| changes.partition_point(|change| (change.id as usize) < id);
+            let run = &changes[find_change(first_id)..find_change(first_id + accounts.len())];
+            for (position, change) in run.iter().enumerate() {
+                if let Some(upcoming) = run.get(position + PREFETCH_DISTANCE) {
+                    prefetch_record(accounts, upcoming.id as usize - first_id);
+                }
+                accounts[change.id as usize - first_id] = change.account;
+            }
+        });
+        self.tree.merge_overlay(workers, overlay)
+    }
+}
+
+/// Splits `changes` into runs of similar length that do not share a subtree at `split_level`.
+fn split_changes(mut changes: &[Change], split_level: usize) -> Vec<&[Change]> {
+    let run_length = changes.len().div_ceil(MAX_TASK_COUNT).max(MIN_TASK_CHANGES);
+    let mut runs = Vec::new();
+    while !changes.is_empty() {
+        let last_subtree = get_page_index(&changes[run_length.min(changes.len()) - 1]) >> split_level;
+        let end = changes.partition_point(|change| get_page_index(change) >> split_level <= last_subtree);
+        runs.push(&changes[..end]);
+        changes = &changes[end..];
+    }
+    runs
+}

@@ -1,0 +1,111 @@
+//! Executes a block (E6) against the committed state, which it only reads.
+
+use anyhow::Result;
+use bytemuck::Zeroable;
+use hashbrown::hash_table::{Entry, HashTable};
+
+use crate::hash_set::compute_keyed_hash;
+use crate::hashing::compute_transaction_id;
+use crate::mapped::MappedArray;
+use crate::records::{Account, Body, ChainId, Change, Receipt, TransactionId};
+use crate::rules::{Kind, execute_transaction, validate_body};
+use crate::window::Window;
+use crate::workers::Workers;
+use crate::working_set::WorkingSet;
+
+const SCREEN_TASK_BODIES: usize = 256;
+
+pub struct Block<'a> {
+    pub chain_id: &'a ChainId,
+    pub height: u64,
+    pub time_ms: u64,
+    pub bodies: &'a [Body],
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    id: TransactionId,
+    /// `None` if the body is skipped (E7).
+    kind: Option<Kind>,
+}
+
+/// Holds the outputs of the last block. Its buffers are reused, so that they cause no page faults.
+#[derive(Default)]
+pub struct BlockExecutor {
+    candidates: Vec<Candidate>,
+    working_set: WorkingSet,
+    receipts: MappedArray<Receipt>,
+}
+
+impl BlockExecutor {
+    pub fn execute_block(
+        &mut self,
+        workers: &Workers,
+        accounts: &[Account],
+        window: &Window,
+        block: &Block,
+    ) -> Result<()> {
+        self.candidates.resize(block.bodies.len(), Candidate { id: TransactionId::zeroed(), kind: None });
+        let tasks = block.bodies.chunks(SCREEN_TASK_BODIES).zip(self.candidates.chunks_mut(SCREEN_TASK_BODIES));
+        workers.run_tasks(block.bodies.len(), tasks, |(bodies, candidates)| {
+            screen_bodies(window, block, bodies, candidates)
+        });
+        skip_duplicates(&mut self.candidates);
+        self.working_set.load_accounts(workers, accounts, block.bodies)?;
+
+        self.receipts.resize(block.bodies.len())?;
+        let receipts = &mut *self.receipts;
+        let mut receipt_count = 0;
+        for (body_index, (body, candidate)) in block.bodies.iter().zip(&self.candidates).enumerate() {
+            if let Some(kind) = candidate.kind {
+                let mut view = self.working_set.get_view(body_index);
+                receipts[receipt_count] = execute_transaction(&mut view, body, kind, candidate.id, block.time_ms);
+                receipt_count += 1;
+            }
+        }
+        self.receipts.resize(receipt_count)?;
+        self.working_set.retain_changes()
+    }
+
+    pub fn get_receipts(&self) -> &[Receipt] {
+        &self.receipts
+    }
+
+    pub fn get_changes(&self) -> &[Change] {
+        self.working_set.get_changes()
+    }
+}
+
+/// Computes the transaction ids and applies E7, except for duplicates within the block.
+fn screen_bodies(window: &Window, block: &Block, bodies: &[Body], candidates: &mut [Candidate]) {
+    for (body, candidate) in bodies.iter().zip(&mut *candidates) {
+        *candidate =
+            Candidate { id: compute_transaction_id(block.chain_id, body), kind: validate_body(body, block.height) };
+    }
+    for Candidate { id, .. } in &*candidates {
+        if let Some(hashes) = window.get_hash_set(id.get_expiry()) {
+            hashes.prefetch_slots(&id.hash);
+        }
+    }
+    for Candidate { id, kind } in candidates {
+        if window.get_hash_set(id.get_expiry()).is_some_and(|hashes| hashes.contains_hash(&id.hash)) {
+            *kind = None;
+        }
+    }
+}
+
+/// E7.4 for hashes that an earlier body of the same block added.
+fn skip_duplicates(candidates: &mut [Candidate]) {
+    let mut executed_indexes = HashTable::<u32>::with_capacity(candidates.len());
+    for index in 0..candidates.len() {
+        let Candidate { id, kind: Some(_) } = candidates[index] else { continue };
+        let is_equal = |other: &u32| candidates[*other as usize].id == id;
+        let rehash_entry = |other: &u32| compute_keyed_hash(&candidates[*other as usize].id.hash);
+        match executed_indexes.entry(compute_keyed_hash(&id.hash), is_equal, rehash_entry) {
+            Entry::Occupied(_) => candidates[index].kind = None,
+            Entry::Vacant(entry) => {
+                entry.insert(index as u32);
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! A qledger executor that keeps the committed state in memory-mapped pages. A block writes only to an overlay,
+//! which `commit` merges into the pages. Rule numbers (`E1`, `X1`, ...) refer to `spec/`.
+
+mod accounts;
+mod block;
+mod bucket;
+mod checkpoint;
+mod hash_set;
+mod hashing;
+mod mapped;
+mod protocol;
+mod records;
+mod rules;
+mod state;
+mod tree;
+mod window;
+mod workers;
+mod working_set;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::process::ExitCode;
+
+/// Serves the executor protocol on the standard input and output descriptors until end of input or a failure.
+pub fn run() -> ExitCode {
+    match serve_standard_streams() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("qledger-executor-paged: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn serve_standard_streams() -> anyhow::Result<()> {
+    // Duplicated descriptors bypass the line buffering of `Stdout`.
+    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    protocol::serve_requests(input, output)
+}

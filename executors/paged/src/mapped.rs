@@ -1,0 +1,113 @@
+//! A growable array of plain records in an anonymous memory map.
+
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
+use anyhow::{Context, Result};
+use bytemuck::Pod;
+use memmap2::MmapMut;
+
+const SMALL_PAGE_BYTES: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const CACHE_LINE_BYTES: usize = 64;
+/// Number of loop iterations between the prefetch of a record and its use.
+pub const PREFETCH_DISTANCE: usize = 16;
+
+/// Maps of at least `HUGE_THRESHOLD_BYTES` request huge pages, which add up to 2 MiB of unused resident memory.
+pub struct MappedArray<T, const HUGE_THRESHOLD_BYTES: usize = HUGE_PAGE_BYTES> {
+    map: Option<MmapMut>,
+    length: usize,
+    record_type: PhantomData<T>,
+}
+
+impl<T, const HUGE_THRESHOLD_BYTES: usize> Default for MappedArray<T, HUGE_THRESHOLD_BYTES> {
+    fn default() -> Self {
+        Self { map: None, length: 0, record_type: PhantomData }
+    }
+}
+
+impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> MappedArray<T, HUGE_THRESHOLD_BYTES> {
+    /// Sets the record count. A record that was never written is zero; any other keeps its last value.
+    pub fn resize(&mut self, length: usize) -> Result<()> {
+        let required_bytes = length * size_of::<T>();
+        let mapped_bytes = self.map.as_ref().map_or(0, |map| map.len());
+        if required_bytes > mapped_bytes {
+            let byte_count = required_bytes.max(mapped_bytes + mapped_bytes / 2);
+            let use_huge_pages = byte_count >= HUGE_THRESHOLD_BYTES;
+            let page_bytes = if use_huge_pages { HUGE_PAGE_BYTES } else { SMALL_PAGE_BYTES };
+            grow_map(&mut self.map, byte_count.next_multiple_of(page_bytes), use_huge_pages)
+                .with_context(|| format!("cannot map {byte_count} bytes of memory"))?;
+        }
+        self.length = length;
+        Ok(())
+    }
+
+    pub fn append_records(&mut self, records: &[T]) -> Result<()> {
+        let start = self.length;
+        self.resize(start + records.len())?;
+        self[start..].copy_from_slice(records);
+        Ok(())
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn grow_map(map: &mut Option<MmapMut>, byte_count: usize, use_huge_pages: bool) -> std::io::Result<()> {
+    let map = match map {
+        Some(map) => {
+            // SAFETY: the map is anonymous, so every byte of the new length is backed, and the exclusive borrow
+            // guarantees that no reference to the old address exists.
+            unsafe { map.remap(byte_count, memmap2::RemapOptions::new().may_move(true))? };
+            map
+        }
+        None => map.insert(MmapMut::map_anon(byte_count)?),
+    };
+    if use_huge_pages {
+        // A kernel without transparent huge pages rejects the advice, which affects only speed.
+        let _ = map.advise(memmap2::Advice::HugePage);
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn grow_map(map: &mut Option<MmapMut>, byte_count: usize, _use_huge_pages: bool) -> std::io::Result<()> {
+    let mut new_map = MmapMut::map_anon(byte_count)?;
+    if let Some(old_map) = map {
+        new_map[..old_map.len()].copy_from_slice(old_map);
+    }
+    *map = Some(new_map);
+    Ok(())
+}
+
+impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> Deref for MappedArray<T, HUGE_THRESHOLD_BYTES> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        self.map.as_ref().map_or(&[], |map| bytemuck::cast_slice(&map[..self.length * size_of::<T>()]))
+    }
+}
+
+impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> DerefMut for MappedArray<T, HUGE_THRESHOLD_BYTES> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        self.map.as_mut().map_or(&mut [], |map| bytemuck::cast_slice_mut(&mut map[..self.length * size_of::<T>()]))
+    }
+}
+
+/// Prefetches every cache line of `records[index]`. Does nothing if `index` is out of bounds.
+#[inline]
+pub fn prefetch_record<T: Pod>(records: &[T], index: usize) {
+    if let Some(record) = records.get(index) {
+        let bytes = bytemuck::bytes_of(record);
+        bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).for_each(prefetch_byte);
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn prefetch_byte(byte: &u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no observable effect on memory.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_byte(_byte: &u8) {}

@@ -1,0 +1,169 @@
+//! A Merkle tree (E14) with one mapped array per level, and the overlay that holds its uncommitted nodes.
+
+use anyhow::Result;
+
+use crate::hashing::{compute_parent, hash_node};
+use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::records::Digest;
+use crate::workers::Workers;
+
+/// The dirty nodes in this many levels below the root are hashed by one thread; lower ones are split into shards.
+const TOP_LEVEL_COUNT: usize = 9;
+const BUILD_TASK_NODES: usize = 1 << 16;
+
+#[derive(Clone, Copy)]
+pub struct Node {
+    pub index: u32,
+    pub digest: Digest,
+}
+
+/// The dirty nodes of adjacent subtrees.
+#[derive(Default)]
+pub struct Shard {
+    /// Level by level, starting with the lowest, and by ascending index within a level.
+    nodes: Vec<Node>,
+    /// Level `n` of the shard is `nodes[level_offsets[n]..level_offsets[n + 1]]`.
+    level_offsets: Vec<usize>,
+}
+
+impl Shard {
+    fn get_level(&self, level: usize) -> &[Node] {
+        &self.nodes[self.level_offsets[level]..self.level_offsets[level + 1]]
+    }
+}
+
+/// Reused between blocks, so that its buffers cause no page faults.
+#[derive(Default)]
+pub struct TreeOverlay {
+    leaf_count: usize,
+    /// The levels from 0 to `get_split_level(leaf_count)`.
+    shards: Vec<Shard>,
+    /// The levels from the split level to the root.
+    top: Shard,
+}
+
+fn get_root_level(leaf_count: usize) -> usize {
+    leaf_count.next_power_of_two().ilog2() as usize
+}
+
+/// Returns the level of the subtree roots at which the tree is split into shards.
+pub fn get_split_level(leaf_count: usize) -> usize {
+    get_root_level(leaf_count).saturating_sub(TOP_LEVEL_COUNT)
+}
+
+pub struct Tree {
+    /// Level 0 holds the leaves, and the last level holds the root.
+    levels: Vec<MappedArray<Digest>>,
+}
+
+impl Tree {
+    /// Builds the tree over `leaves`, which is not empty.
+    pub fn from_leaves(workers: &Workers, leaves: MappedArray<Digest>) -> Result<Self> {
+        let leaf_count = leaves.len();
+        let mut tree = Self { levels: vec![leaves] };
+        tree.resize_levels(leaf_count)?;
+        for level in 1..tree.levels.len() {
+            let (lower, upper) = tree.levels.split_at_mut(level);
+            let children = &lower[level - 1];
+            let tasks = children.chunks(2 * BUILD_TASK_NODES).zip(upper[0].chunks_mut(BUILD_TASK_NODES));
+            workers.run_tasks(children.len(), tasks, |(children, parents)| {
+                children.chunks(2).zip(parents).for_each(|(pair, parent)| *parent = compute_parent(pair));
+            });
+        }
+        Ok(tree)
+    }
+
+    fn resize_levels(&mut self, leaf_count: usize) -> Result<()> {
+        self.levels.resize_with(get_root_level(leaf_count) + 1, MappedArray::default);
+        self.levels.iter_mut().enumerate().try_for_each(|(level, nodes)| nodes.resize(leaf_count.div_ceil(1 << level)))
+    }
+
+    pub fn get_root(&self) -> Digest {
+        self.levels[self.levels.len() - 1][0]
+    }
+
+    /// Fills `overlay` with the dirty nodes of a tree of `leaf_count` leaves, and returns that tree's root.
+    ///
+    /// `hash_leaves` appends the dirty leaves of one of `runs` by ascending index. Runs are in ascending order, do
+    /// not share a subtree at the split level, and cover every leaf that the committed tree lacks.
+    pub fn build_overlay<T: Sync>(
+        &self,
+        workers: &Workers,
+        overlay: &mut TreeOverlay,
+        leaf_count: usize,
+        runs: &[&[T]],
+        hash_leaves: impl Fn(&[T], &mut Vec<Node>) + Sync,
+    ) -> Digest {
+        let split_level = get_split_level(leaf_count);
+        overlay.leaf_count = leaf_count;
+        overlay.shards.resize_with(runs.len(), Shard::default);
+        let record_count = runs.iter().map(|run| run.len()).sum();
+        workers.run_tasks(record_count, runs.iter().zip(&mut overlay.shards), |(run, shard)| {
+            // A local copy keeps the vector lengths off cache lines that other threads write.
+            let mut local_shard = std::mem::take(shard);
+            local_shard.nodes.clear();
+            hash_leaves(run, &mut local_shard.nodes);
+            self.hash_ancestors(&mut local_shard, leaf_count, 0..split_level);
+            *shard = local_shard;
+        });
+        overlay.top.nodes.clear();
+        overlay.top.nodes.extend(overlay.shards.iter().flat_map(|shard| shard.get_level(split_level)));
+        self.hash_ancestors(&mut overlay.top, leaf_count, split_level..get_root_level(leaf_count));
+        overlay.top.nodes.last().map_or_else(|| self.get_root(), |root| root.digest)
+    }
+
+    /// Extends `shard`, which holds the dirty nodes of `levels.start`, with their ancestors up to `levels.end`.
+    fn hash_ancestors(&self, shard: &mut Shard, leaf_count: usize, levels: std::ops::Range<usize>) {
+        let Shard { nodes, level_offsets } = shard;
+        level_offsets.clear();
+        level_offsets.extend([0, nodes.len()]);
+        let mut position = 0;
+        for level in levels {
+            let committed: &[Digest] = self.levels.get(level).map_or(&[], |digests| digests);
+            let level_length = leaf_count.div_ceil(1 << level);
+            let end = nodes.len();
+            while position < end {
+                if position + PREFETCH_DISTANCE < end {
+                    prefetch_record(committed, nodes[position + PREFETCH_DISTANCE].index as usize ^ 1);
+                }
+                let node = &nodes[position];
+                let index = node.index as usize;
+                position += 1;
+                let digest = if index % 2 == 1 {
+                    hash_node(&committed[index - 1], &node.digest)
+                } else if position < end && nodes[position].index == node.index + 1 {
+                    position += 1;
+                    hash_node(&node.digest, &nodes[position - 1].digest)
+                } else if index + 1 < level_length {
+                    hash_node(&node.digest, &committed[index + 1])
+                } else {
+                    node.digest
+                };
+                nodes.push(Node { index: node.index / 2, digest });
+            }
+            level_offsets.push(nodes.len());
+        }
+    }
+
+    pub fn merge_overlay(&mut self, workers: &Workers, overlay: &TreeOverlay) -> Result<()> {
+        self.resize_levels(overlay.leaf_count)?;
+        let split_level = get_split_level(overlay.leaf_count);
+        let dirty_leaf_count = overlay.shards.iter().map(|shard| shard.get_level(0).len()).sum();
+        workers.run_tasks(dirty_leaf_count, self.levels.iter_mut().enumerate(), |(level, digests)| {
+            match level.checked_sub(split_level) {
+                Some(top_level) => write_nodes(digests, overlay.top.get_level(top_level)),
+                None => overlay.shards.iter().for_each(|shard| write_nodes(digests, shard.get_level(level))),
+            }
+        });
+        Ok(())
+    }
+}
+
+fn write_nodes(digests: &mut [Digest], nodes: &[Node]) {
+    for (position, node) in nodes.iter().enumerate() {
+        if let Some(upcoming) = nodes.get(position + PREFETCH_DISTANCE) {
+            prefetch_record(digests, upcoming.index as usize);
+        }
+        digests[node.index as usize] = node.digest;
+    }
+}

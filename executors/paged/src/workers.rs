@@ -1,0 +1,65 @@
+//! Fork-join parallelism, limited to `thread_count` busy threads including the caller.
+
+use std::sync::{Mutex, OnceLock, PoisonError};
+
+use anyhow::Result;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// Minimum number of records that justifies waking one more thread.
+const RECORDS_PER_THREAD: usize = 512;
+
+pub struct Workers {
+    thread_count: usize,
+    /// Created on first use. `None` if thread creation failed, in which case the caller runs every task.
+    pool: OnceLock<Option<ThreadPool>>,
+}
+
+impl Workers {
+    pub fn new(thread_count: usize) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { thread_count: thread_count.min(core_count), pool: OnceLock::new() }
+    }
+
+    /// Calls `run_task` on each of `tasks`, which together process about `record_count` records.
+    pub fn run_tasks<T>(
+        &self,
+        record_count: usize,
+        tasks: impl Iterator<Item = T> + Send,
+        run_task: impl Fn(T) + Sync,
+    ) {
+        let max_task_count = tasks.size_hint().1.unwrap_or(usize::MAX);
+        let thread_count = self.thread_count.min(record_count / RECORDS_PER_THREAD).min(max_task_count);
+        let Some(pool) = (thread_count > 1).then(|| self.get_pool()).flatten() else {
+            return tasks.for_each(run_task);
+        };
+        let queue = Mutex::new(tasks);
+        let pop_task = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
+        let drain_queue = || std::iter::from_fn(pop_task).for_each(&run_task);
+        pool.in_place_scope(|scope| {
+            for _ in 1..thread_count {
+                scope.spawn(|_| drain_queue());
+            }
+            drain_queue();
+        });
+    }
+
+    /// Like `run_tasks`, and returns the first error that a task reported.
+    pub fn try_run_tasks<T>(
+        &self,
+        record_count: usize,
+        tasks: impl Iterator<Item = T> + Send,
+        run_task: impl Fn(T) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let first_error = OnceLock::new();
+        self.run_tasks(record_count, tasks, |task| {
+            if let Err(error) = run_task(task) {
+                first_error.get_or_init(|| error);
+            }
+        });
+        first_error.into_inner().map_or(Ok(()), Err)
+    }
+
+    fn get_pool(&self) -> Option<&ThreadPool> {
+        self.pool.get_or_init(|| ThreadPoolBuilder::new().num_threads(self.thread_count - 1).build().ok()).as_ref()
+    }
+}

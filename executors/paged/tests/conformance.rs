@@ -1,0 +1,146 @@
+//! Replays `spec/vectors/*.json` against the binary, and checks the parallel paths that small vectors do not reach.
+
+use std::io::{Read, Write};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+struct Executor(Child);
+
+impl Executor {
+    fn start_process(thread_count: u32, chain_id: &[u8]) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_qledger-executor-paged"));
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut executor = Self(child);
+        let hello = [&1u32.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
+        assert_eq!(executor.send_request(1, &hello).unwrap(), b"\x01\0\0\0paged");
+        executor
+    }
+
+    /// Returns the reply's payload, or the message of a failure.
+    fn send_request(&mut self, request_type: u8, payload: &[u8]) -> Result<Vec<u8>, String> {
+        let frame = [&[request_type][..], &(payload.len() as u64).to_le_bytes(), payload].concat();
+        // The executor may exit after the header (X2), so only its reply is checked.
+        let _ = self.0.stdin.as_mut().unwrap().write_all(&frame);
+        let stdout = self.0.stdout.as_mut().unwrap();
+        let mut header = [0; 9];
+        stdout.read_exact(&mut header).unwrap();
+        let mut reply = vec![0; u64::from_le_bytes(header[1..].try_into().unwrap()) as usize];
+        stdout.read_exact(&mut reply).unwrap();
+        if header[0] == 255 {
+            assert!((1..=4096).contains(&reply.len()));
+            return Err(String::from_utf8(reply).unwrap());
+        }
+        assert_eq!(header[0], request_type);
+        Ok(reply)
+    }
+
+    fn import_checkpoint(&mut self, checkpoint: &[u8]) -> Result<Vec<u8>, String> {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(checkpoint).unwrap();
+        self.send_request(2, file.path().to_str().unwrap().as_bytes())
+    }
+
+    fn assert_exit(self, expected_success: bool) {
+        let output = self.0.wait_with_output().unwrap();
+        assert_eq!((output.status.success(), output.stdout.len()), (expected_success, 0));
+    }
+}
+
+fn decode_hex(value: &Value) -> Option<Vec<u8>> {
+    value.as_str().map(|text| hex::decode(text).unwrap())
+}
+
+#[test]
+fn replays_conformance_vectors() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../spec/vectors");
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|extension| extension == "json")).collect();
+    assert!(!paths.is_empty(), "no vectors in {directory:?}");
+    for path in paths {
+        let vector: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        let mut executor = Executor::start_process(4, &decode_hex(&vector["chain_id"]).unwrap());
+        let mut reply = executor.import_checkpoint(&decode_hex(&vector["checkpoint"]).unwrap());
+        assert_eq!(reply.clone().ok(), decode_hex(&vector["state_root"]), "{path:?}: import");
+        for step in vector["steps"].as_array().unwrap() {
+            reply = executor.send_request(step["type"].as_u64().unwrap() as u8, &decode_hex(&step["request"]).unwrap());
+            assert_eq!(reply.clone().ok(), decode_hex(&step["reply"]), "{path:?}: {}", step["note"]);
+        }
+        executor.assert_exit(reply.is_ok());
+    }
+}
+
+/// Encodes a checkpoint in which every hash has the expiry 1,000.
+fn encode_checkpoint(height: u64, accounts: &[[u8; 48]], hashes: &[u8]) -> Vec<u8> {
+    let bucket_count = u32::from(!hashes.is_empty());
+    let mut bytes = [&b"QLEDGERC\x01\0\0\0"[..], &bucket_count.to_le_bytes()].concat();
+    bytes.extend([height, accounts.len() as u64].map(u64::to_le_bytes).as_flattened());
+    bytes.resize(4096, 0);
+    bytes.extend(accounts.as_flattened());
+    if !hashes.is_empty() {
+        bytes.extend([1000, hashes.len() as u64 / 24].map(u64::to_le_bytes).as_flattened());
+        bytes.extend(hashes);
+    }
+    bytes
+}
+
+/// Encodes 6,000 bodies with the given `indexes`. Every tenth opens an account, and some name unknown accounts.
+fn encode_block(height: u64, indexes: impl Iterator<Item = u32>) -> Vec<u8> {
+    let mut payload = [&height.to_le_bytes()[..], &[0; 8], &[1], &6000u32.to_le_bytes()].concat();
+    for index in indexes.take(6000) {
+        let mut body = [0; 112];
+        body[..2].copy_from_slice(&[1, if index % 10 == 0 { 2 } else { 1 }]);
+        body[4..8].copy_from_slice(&(index * 7919 % 33_000).to_le_bytes());
+        body[8] = 1;
+        body[16..24].copy_from_slice(&1000u64.to_le_bytes());
+        body[80..84].copy_from_slice(&(index * 104_729 % 34_000).to_le_bytes());
+        payload.extend(body);
+    }
+    payload
+}
+
+#[test]
+fn execute_apply_and_import_agree_on_large_blocks() {
+    // The first block takes the account count past 32,768, which adds a tree level and moves the split level.
+    let mut accounts = vec![[0; 48]; 32_700];
+    accounts.iter_mut().for_each(|account| account[32] = 100);
+    let mut hashes = Vec::new();
+    let [mut parallel, mut sequential, mut follower] = [4, 1, 4].map(|thread_count| {
+        let mut executor = Executor::start_process(thread_count, &[9; 32]);
+        executor.import_checkpoint(&encode_checkpoint(0, &accounts, &[])).unwrap();
+        executor
+    });
+    for height in 1..=4 {
+        parallel.send_request(4, &encode_block(height, 30_000..)).unwrap();
+        parallel.send_request(6, &[]).unwrap();
+
+        // Each block repeats 1,000 bodies of the previous block.
+        let block = encode_block(height, height as u32 * 5000..);
+        let reply = parallel.send_request(4, &block).unwrap();
+        assert!(reply == sequential.send_request(4, &block).unwrap(), "replies differ at height {height}");
+        parallel.send_request(5, &[]).unwrap();
+        sequential.send_request(5, &[]).unwrap();
+
+        let receipt_count: u32 = if height == 1 { 6000 } else { 5000 };
+        assert_eq!(reply[96..100], receipt_count.to_le_bytes());
+        let (receipts, changes) = reply[104..].split_at(receipt_count as usize * 104);
+        let mut write_set = [&height.to_le_bytes(), &reply[100..104], &reply[96..100], changes].concat();
+        for receipt in receipts.chunks(104) {
+            write_set.extend(&receipt[..32]);
+            hashes.extend(&receipt[8..32]);
+        }
+        assert_eq!(follower.send_request(3, &write_set).unwrap(), reply[..32]);
+
+        for change in changes.chunks(52) {
+            let id = u32::from_le_bytes(change[..4].try_into().unwrap()) as usize;
+            accounts.resize(accounts.len().max(id + 1), [0; 48]);
+            accounts[id].copy_from_slice(&change[4..]);
+        }
+        let mut importer = Executor::start_process(4, &[9; 32]);
+        assert_eq!(importer.import_checkpoint(&encode_checkpoint(height, &accounts, &hashes)).unwrap(), reply[..32]);
+        importer.assert_exit(true);
+    }
+    assert!(accounts.len() > 32_768);
+    [parallel, sequential, follower].into_iter().for_each(|executor| executor.assert_exit(true));
+}
