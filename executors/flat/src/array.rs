@@ -1,0 +1,149 @@
+//! A growable contiguous array that moves from the heap to a huge-page mapping once it is large.
+
+use std::alloc::{Layout, handle_alloc_error};
+use std::io;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
+use memmap2::MmapMut;
+use zerocopy::FromBytes;
+
+use crate::layout::Record;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const CACHE_LINE_BYTES: usize = 64;
+/// Number of loop iterations between the prefetch of an element and its use.
+pub const PREFETCH_DISTANCE: usize = 16;
+
+enum Storage {
+    Heap(Vec<u8>),
+    Mapped(MmapMut),
+}
+
+impl Storage {
+    #[inline]
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped(mapping) => mapping,
+        }
+    }
+
+    #[inline]
+    fn as_mut_bytes(&mut self) -> &mut [u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped(mapping) => mapping,
+        }
+    }
+
+    #[cold]
+    fn grow_capacity(&mut self, min_bytes: usize) -> io::Result<()> {
+        // The headroom is untouched in a mapping, so it costs address space only.
+        let byte_count = min_bytes + self.as_bytes().len() / 2;
+        let mapping_bytes = (byte_count + byte_count / 8).next_multiple_of(HUGE_PAGE_BYTES);
+        match self {
+            Self::Heap(bytes) if byte_count < HUGE_PAGE_BYTES => bytes.resize(byte_count, 0),
+            #[cfg(target_os = "linux")]
+            // SAFETY: the mapping is anonymous, so all of the new length is valid memory, and `&mut self` excludes
+            // references into the old address range.
+            Self::Mapped(mapping) => unsafe {
+                mapping.remap(mapping_bytes, memmap2::RemapOptions::new().may_move(true))?;
+            },
+            _ => {
+                let mut mapping = MmapMut::map_anon(mapping_bytes)?;
+                // The advice is optional: it fails on kernels without transparent huge pages.
+                #[cfg(target_os = "linux")]
+                let _ = mapping.advise(memmap2::Advice::HugePage);
+                mapping[..self.as_bytes().len()].copy_from_slice(self.as_bytes());
+                *self = Self::Mapped(mapping);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub struct Array<T> {
+    storage: Storage,
+    len: usize,
+    element: PhantomData<T>,
+}
+
+impl<T> Default for Array<T> {
+    fn default() -> Self {
+        Self { storage: Storage::Heap(Vec::new()), len: 0, element: PhantomData }
+    }
+}
+
+impl<T: Record> Array<T> {
+    pub fn new_zeroed(len: usize) -> Self {
+        let mut array = Self::default();
+        array.set_len(len);
+        array
+    }
+
+    /// Sets the length without writing elements. An exposed element is zero, or has the value that it had when a
+    /// previous call truncated it. Like `Vec`, aborts the process if memory is exhausted.
+    #[inline]
+    pub fn set_len(&mut self, len: usize) {
+        let byte_count = len * size_of::<T>();
+        if byte_count > self.storage.as_bytes().len() && self.storage.grow_capacity(byte_count).is_err() {
+            handle_alloc_error(Layout::array::<T>(len).unwrap_or(Layout::new::<T>()));
+        }
+        self.len = len;
+    }
+
+    #[inline]
+    pub fn push(&mut self, element: T) {
+        let index = self.len;
+        self.set_len(index + 1);
+        self[index] = element;
+    }
+}
+
+impl<T: Record> Deref for Array<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        <[T]>::ref_from_prefix_with_elems(self.storage.as_bytes(), self.len).expect("set_len reserved len elements").0
+    }
+}
+
+impl<T: Record> DerefMut for Array<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        let bytes = self.storage.as_mut_bytes();
+        <[T]>::mut_from_prefix_with_elems(bytes, self.len).expect("set_len reserved len elements").0
+    }
+}
+
+/// Starts loading the cache lines of `elements[index]`. Does nothing if `index` is out of bounds.
+#[inline]
+pub fn prefetch_element<T>(elements: &[T], index: usize) {
+    if let Some(element) = elements.get(index) {
+        prefetch_slice(std::slice::from_ref(element));
+    }
+}
+
+/// Starts loading every cache line of `elements`.
+#[inline]
+pub fn prefetch_slice<T>(elements: &[T]) {
+    let start = elements.as_ptr().cast::<u8>();
+    let byte_count = size_of_val(elements);
+    for line_index in 0..byte_count.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_address(start.wrapping_add(line_index * CACHE_LINE_BYTES));
+    }
+    prefetch_address(start.wrapping_add(byte_count.saturating_sub(1)));
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn prefetch_address(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: a prefetch never faults, and SSE is part of the x86-64 baseline.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_address(_address: *const u8) {}

@@ -1,0 +1,40 @@
+//! A qledger executor that keeps the state in contiguous arrays and updates it in place under an undo log.
+//!
+//! Rule numbers refer to `spec/execution.md` (`E1`, ...) and `spec/executor-protocol.md` (`X1`, ...).
+
+mod accounts;
+mod array;
+mod bucket;
+mod checkpoint;
+mod hashing;
+mod layout;
+mod merkle;
+mod parallel;
+mod protocol;
+mod rules;
+mod state;
+mod window;
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::process::ExitCode;
+
+/// Serves the executor protocol on standard input and output until end of input or the first failure.
+pub fn run() -> ExitCode {
+    match serve_standard_streams() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            // The exit status still reports the failure if standard error is closed.
+            let _ = writeln!(io::stderr(), "qledger-executor-flat: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn serve_standard_streams() -> anyhow::Result<()> {
+    // Raw descriptors bypass the line buffering of `Stdout`, which scans every reply for newlines.
+    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    protocol::serve_requests(input, output)
+}

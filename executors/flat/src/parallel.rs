@@ -1,0 +1,64 @@
+//! Fork-join helpers that run in parallel inside [`Workers::run_task`] for large tasks, and sequentially otherwise.
+
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// Tasks with fewer items (bodies, changes or accounts) run on the calling thread and wake no other.
+const MIN_PARALLEL_ITEMS: usize = 1024;
+
+/// A thread pool that starts on first use, so that an executor with a small state has a single thread.
+pub struct Workers {
+    thread_count: usize,
+    pool: Option<ThreadPool>,
+}
+
+impl Workers {
+    pub fn new(max_thread_count: usize) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Self { thread_count: max_thread_count.min(core_count), pool: None }
+    }
+
+    /// Runs `task`. The caller blocks meanwhile, so at most `thread_count` threads are busy (X4).
+    pub fn run_task<T: Send>(&mut self, item_count: usize, task: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        if item_count < MIN_PARALLEL_ITEMS || self.thread_count == 1 {
+            return task();
+        }
+        let pool = match self.pool.take() {
+            Some(pool) => pool,
+            None => ThreadPoolBuilder::new()
+                .num_threads(self.thread_count)
+                .build()
+                .with_context(|| format!("cannot start {} worker threads", self.thread_count))?,
+        };
+        self.pool.insert(pool).install(task)
+    }
+}
+
+fn is_worker_thread() -> bool {
+    rayon::current_thread_index().is_some()
+}
+
+pub fn join_tasks<A: Send, B: Send>(left: impl FnOnce() -> A + Send, right: impl FnOnce() -> B + Send) -> (A, B) {
+    if is_worker_thread() { rayon::join(left, right) } else { (left(), right()) }
+}
+
+/// Calls `visit(offset, chunk)` for each chunk of `chunk_len` elements, and collects the results in order.
+pub fn map_chunks<T: Send, R: Send>(
+    elements: &mut [T],
+    chunk_len: usize,
+    visit: impl Fn(usize, &mut [T]) -> R + Sync,
+) -> Vec<R> {
+    let visit_chunk = |(chunk_index, chunk): (usize, &mut [T])| visit(chunk_index * chunk_len, chunk);
+    if is_worker_thread() {
+        elements.par_chunks_mut(chunk_len).enumerate().map(visit_chunk).collect()
+    } else {
+        elements.chunks_mut(chunk_len).enumerate().map(visit_chunk).collect()
+    }
+}
+
+pub fn sort_ids(ids: &mut [u32]) {
+    if is_worker_thread() { ids.par_sort_unstable() } else { ids.sort_unstable() }
+}
