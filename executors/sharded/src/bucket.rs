@@ -1,0 +1,155 @@
+//! One expiry height's transaction hashes (E3), with a lookup index and an incremental root.
+
+use std::hash::{BuildHasher, Hasher, RandomState};
+use std::sync::LazyLock;
+
+use anyhow::{Result, ensure};
+
+use crate::hash_index::HashIndex;
+use crate::hashing::Tag;
+use crate::merkle::{MerkleTree, hash_commitment, hash_leaf};
+use crate::parallel::Schedule;
+use crate::records::{Digest, TransactionHash};
+
+const HASHES_PER_LEAF: usize = 256;
+/// The list is stored in chunks, so that growth never copies it.
+pub const HASHES_PER_CHUNK: usize = 16 * HASHES_PER_LEAF;
+/// The index stores list indexes as `u32`. Execution alone puts at most 2^29 hashes in a bucket.
+const MAX_BUCKET_HASHES: usize = u32::MAX as usize;
+const PREFETCH_BATCH_SIZE: usize = 32;
+
+/// Senders choose hashes by trial, so fingerprints use a random per-process key.
+static FINGERPRINT_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+#[inline]
+pub fn compute_fingerprint(hash: &TransactionHash) -> u32 {
+    let mut hasher = FINGERPRINT_KEY.build_hasher();
+    hasher.write(hash);
+    hasher.finish() as u32
+}
+
+pub fn check_hash_count(hash_count: usize) -> Result<()> {
+    ensure!(hash_count <= MAX_BUCKET_HASHES, "hash_count {hash_count} exceeds MAX_BUCKET_HASHES ({MAX_BUCKET_HASHES})");
+    Ok(())
+}
+
+pub struct Bucket {
+    chunks: Vec<Vec<TransactionHash>>,
+    hash_count: usize,
+    committed_hash_count: usize,
+    index: HashIndex,
+    tree: MerkleTree,
+    /// The length of the list prefix that `tree` covers correctly.
+    hashed_count: usize,
+    root: Digest,
+}
+
+impl Bucket {
+    pub fn with_capacity(hash_count: usize) -> Self {
+        Self {
+            chunks: Vec::new(),
+            hash_count: 0,
+            committed_hash_count: 0,
+            index: HashIndex::with_capacity(hash_count),
+            tree: MerkleTree::default(),
+            hashed_count: 0,
+            root: Digest::default(),
+        }
+    }
+
+    pub fn get_hash_count(&self) -> usize {
+        self.hash_count
+    }
+
+    /// Returns the root as of the last `update_root`.
+    pub fn get_root(&self) -> Digest {
+        self.root
+    }
+
+    pub fn is_root_stale(&self) -> bool {
+        self.hashed_count != self.hash_count
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, fingerprint: u32) {
+        self.index.prefetch_slot(fingerprint);
+    }
+
+    /// Appends `hash` unless it is present and `allow_duplicate` is false. Returns whether it was absent.
+    #[inline]
+    pub fn append_hash(&mut self, hash: &TransactionHash, fingerprint: u32, allow_duplicate: bool) -> bool {
+        let is_match = |index: usize| self.chunks[index / HASHES_PER_CHUNK][index % HASHES_PER_CHUNK] == *hash;
+        let is_absent = self.index.insert_if_absent(fingerprint, self.hash_count, is_match);
+        if is_absent || allow_duplicate {
+            if self.hash_count.is_multiple_of(HASHES_PER_CHUNK) {
+                self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() { 0 } else { HASHES_PER_CHUNK }));
+            }
+            self.chunks[self.hash_count / HASHES_PER_CHUNK].push(*hash);
+            self.hash_count += 1;
+        }
+        is_absent
+    }
+
+    /// Appends and commits every hash, duplicates included (E17, E18).
+    pub fn append_committed_hashes(&mut self, hashes: &[TransactionHash]) -> Result<()> {
+        check_hash_count(self.hash_count + hashes.len())?;
+        for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
+            for (hash, fingerprint) in batch.iter().zip(prefetch_batch(&self.index, batch)) {
+                self.append_hash(hash, fingerprint, true);
+            }
+        }
+        self.commit_block();
+        Ok(())
+    }
+
+    pub fn commit_block(&mut self) {
+        self.committed_hash_count = self.hash_count;
+    }
+
+    /// Removes the hashes that were appended since the last commit.
+    pub fn discard_block(&mut self) {
+        if self.hash_count == self.committed_hash_count {
+            return;
+        }
+        let mut list_index = self.committed_hash_count;
+        for chunk in &mut self.chunks[self.committed_hash_count / HASHES_PER_CHUNK..] {
+            let retained_count = list_index % HASHES_PER_CHUNK;
+            for batch in chunk[retained_count..].chunks(PREFETCH_BATCH_SIZE) {
+                for &fingerprint in &prefetch_batch(&self.index, batch)[..batch.len()] {
+                    self.index.remove_entry(fingerprint, list_index);
+                    list_index += 1;
+                }
+            }
+            chunk.truncate(retained_count);
+        }
+        self.hash_count = self.committed_hash_count;
+        self.chunks.truncate(self.hash_count.div_ceil(HASHES_PER_CHUNK));
+        // The tree shrinks, so the path of the last remaining leaf is stale.
+        self.hashed_count = self.hashed_count.min(self.hash_count.saturating_sub(1));
+    }
+
+    /// Hashes the stale suffix of the list. The bucket must not be empty.
+    pub fn update_root(&mut self) {
+        let leaf_count = self.hash_count.div_ceil(HASHES_PER_LEAF);
+        let leaf_indexes = self.hashed_count / HASHES_PER_LEAF..leaf_count;
+        let schedule = Schedule::from_record_count(self.hash_count - self.hashed_count);
+        let leaves = schedule.map_tasks(leaf_indexes, |leaf_index| {
+            let start = leaf_index * HASHES_PER_LEAF;
+            let hashes = &self.chunks[start / HASHES_PER_CHUNK][start % HASHES_PER_CHUNK..];
+            (leaf_index, hash_leaf(&hashes[..hashes.len().min(HASHES_PER_LEAF)]))
+        });
+        let merkle_root = self.tree.update_leaves(leaf_count, leaves.into_iter());
+        self.root = hash_commitment(Tag::Bucket, self.hash_count, &merkle_root);
+        self.hashed_count = self.hash_count;
+    }
+}
+
+/// Returns the fingerprints of `batch` and starts loading their slots.
+fn prefetch_batch(index: &HashIndex, batch: &[TransactionHash]) -> [u32; PREFETCH_BATCH_SIZE] {
+    let mut fingerprints = [0; PREFETCH_BATCH_SIZE];
+    for (fingerprint, hash) in fingerprints.iter_mut().zip(batch) {
+        *fingerprint = compute_fingerprint(hash);
+        index.prefetch_slot(*fingerprint);
+    }
+    fingerprints
+}

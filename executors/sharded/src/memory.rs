@@ -1,0 +1,73 @@
+//! Anonymous mappings and cache prefetching.
+
+use std::ops::{Deref, DerefMut};
+
+use anyhow::{Context, Result};
+use memmap2::MmapMut;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Zero-initialized memory that is aligned to a huge page and becomes resident on first access.
+pub struct Region {
+    mapping: MmapMut,
+    start: usize,
+    end: usize,
+}
+
+impl Region {
+    pub fn allocate(byte_count: usize, use_huge_pages: bool) -> Result<Self> {
+        let mapping = MmapMut::map_anon(byte_count + HUGE_PAGE_BYTES)
+            .with_context(|| format!("cannot map {byte_count} bytes of memory"))?;
+        #[cfg(target_os = "linux")]
+        {
+            use memmap2::Advice;
+            // The advice affects only speed and resident size, so a kernel without huge pages is not an error.
+            let _ = mapping.advise(if use_huge_pages { Advice::HugePage } else { Advice::NoHugePage });
+        }
+        #[cfg(not(target_os = "linux"))]
+        let _ = use_huge_pages;
+        let start = mapping.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
+        Ok(Self { mapping, start, end: start + byte_count })
+    }
+}
+
+impl Deref for Region {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.mapping[self.start..self.end]
+    }
+}
+
+impl DerefMut for Region {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.mapping[self.start..self.end]
+    }
+}
+
+/// Starts loading every cache line of `value`. Does nothing on architectures other than x86-64.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let byte_count = size_of_val(value);
+    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES) {
+        prefetch_address(start.wrapping_add(offset));
+    }
+    if byte_count > align_of_val(value) {
+        prefetch_address(start.wrapping_add(byte_count - 1));
+    }
+}
+
+#[inline]
+fn prefetch_address(address: *const i8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of the x86-64 baseline, and a prefetch neither faults nor changes memory.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

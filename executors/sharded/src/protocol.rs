@@ -1,0 +1,243 @@
+//! Frames, phases and request layouts (X1 to X8).
+
+use std::fs::File;
+use std::io::{self, IoSlice, Read, Write};
+use std::os::fd::AsFd;
+
+use anyhow::{Context, Result, bail, ensure};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::checkpoint::load_checkpoint;
+use crate::memory::Region;
+use crate::parallel::Schedule;
+use crate::records::{Body, Change, Digest, MAX_BLOCK_TRANSACTIONS, TransactionId};
+use crate::rules::BlockHeader;
+
+const PROTOCOL_VERSION: u32 = 1;
+const EXECUTOR_NAME: &str = "sharded";
+const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
+const MAX_MESSAGE_BYTES: usize = 4096;
+const MAX_PATH_BYTES: usize = 4096;
+const MAX_THREAD_COUNT: u32 = 1024;
+/// A payload buffer up to this size, which fits the largest block, is kept for the next request.
+const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 20;
+const MIN_HUGE_PAGE_BUFFER_BYTES: usize = 2 << 20;
+const FAILURE_TYPE: u8 = 255;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum RequestType {
+    Hello = 1,
+    Import = 2,
+    Apply = 3,
+    Execute = 4,
+    Commit = 5,
+    Discard = 6,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    New,
+    Empty,
+    Ready,
+    Pending,
+}
+
+#[derive(FromBytes)]
+#[repr(C)]
+struct HelloRequest {
+    version: U32,
+    thread_count: U32,
+    chain_id: Digest,
+}
+
+#[derive(FromBytes)]
+#[repr(C)]
+struct ApplyHeader {
+    new_height: U64,
+    change_count: U32,
+    id_count: U32,
+}
+
+#[derive(FromBytes)]
+#[repr(C)]
+struct ExecuteHeader {
+    height: U64,
+    time_ms: U64,
+    with_outputs: u8,
+    body_count: U32,
+}
+
+struct Connection {
+    input: File,
+    output: File,
+    buffer: Region,
+}
+
+impl Connection {
+    /// Reads a request that `phase` allows. Returns `None` if the input ends between frames.
+    fn read_request(&mut self, phase: Phase) -> Result<Option<(RequestType, &[u8])>> {
+        let mut type_byte = [0];
+        match self.input.read_exact(&mut type_byte) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+            result => result.context("cannot read the frame type")?,
+        }
+        let mut length = U64::ZERO;
+        self.input.read_exact(length.as_mut_bytes()).context("cannot read the frame length")?;
+        let (request_type, required_phase) = match type_byte[0] {
+            1 => (RequestType::Hello, Phase::New),
+            2 => (RequestType::Import, Phase::Empty),
+            3 => (RequestType::Apply, Phase::Ready),
+            4 => (RequestType::Execute, Phase::Ready),
+            5 => (RequestType::Commit, Phase::Pending),
+            6 => (RequestType::Discard, Phase::Pending),
+            unknown_type => bail!("unknown request type {unknown_type}"),
+        };
+        ensure!(phase == required_phase, "request {request_type:?} is not allowed in phase {phase:?}");
+        ensure!(length.get() <= MAX_PAYLOAD_BYTES, "payload length {length} exceeds the limit of {MAX_PAYLOAD_BYTES}");
+
+        let length = length.get() as usize;
+        if length > self.buffer.len() {
+            self.buffer = Region::allocate(length.next_power_of_two(), length >= MIN_HUGE_PAGE_BUFFER_BYTES)?;
+        }
+        let payload = &mut self.buffer[..length];
+        self.input.read_exact(payload).with_context(|| format!("cannot read a payload of {length} bytes"))?;
+        Ok(Some((request_type, payload)))
+    }
+
+    /// Writes one frame whose payload is the concatenation of `parts`, then releases an oversized payload buffer.
+    fn write_reply(&mut self, frame_type: u8, parts: &[&[u8]]) -> Result<()> {
+        let mut header = [frame_type; 9];
+        header[1..].copy_from_slice(&parts.iter().map(|part| part.len() as u64).sum::<u64>().to_le_bytes());
+        let mut slices: Vec<IoSlice> = [&header[..]].iter().chain(parts).map(|part| IoSlice::new(part)).collect();
+        let mut remaining_slices = slices.as_mut_slice();
+        while !remaining_slices.is_empty() {
+            match self.output.write_vectored(remaining_slices) {
+                Ok(0) => bail!("cannot write the reply: the output accepted 0 bytes"),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => IoSlice::advance_slices(&mut remaining_slices, result.context("cannot write the reply")?),
+            }
+        }
+        if self.buffer.len() > MAX_RETAINED_BUFFER_BYTES {
+            self.buffer = Region::allocate(0, false)?;
+        }
+        Ok(())
+    }
+}
+
+/// Serves requests until the input ends. A failure is sent as a reply (X2) and returned.
+pub fn serve_standard_streams() -> Result<()> {
+    // Duplicated descriptors bypass the line buffering of `io::stdout`.
+    let mut connection = Connection {
+        input: io::stdin().as_fd().try_clone_to_owned().context("cannot duplicate standard input")?.into(),
+        output: io::stdout().as_fd().try_clone_to_owned().context("cannot duplicate standard output")?.into(),
+        buffer: Region::allocate(0, false)?,
+    };
+    serve_connection(&mut connection).inspect_err(|error| {
+        let message = format!("{error:#}");
+        let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
+        // The caller reports the original error, also when the output is closed.
+        let _ = connection.write_reply(FAILURE_TYPE, &[message.as_bytes()]);
+    })
+}
+
+fn serve_connection(connection: &mut Connection) -> Result<()> {
+    let Some((request_type, payload)) = connection.read_request(Phase::New)? else { return Ok(()) };
+    let HelloRequest { version, thread_count, chain_id } = parse_hello(payload)?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(core_count.min(thread_count.get() as usize))
+        .build()
+        .with_context(|| format!("cannot start a thread pool for thread_count {thread_count}"))?;
+    connection.write_reply(request_type as u8, &[version.as_bytes(), EXECUTOR_NAME.as_bytes()])?;
+    // The request loop runs on a pool thread, so it counts toward `thread_count` and needs no handoff.
+    pool.install(|| serve_state(connection, &chain_id))
+}
+
+fn serve_state(connection: &mut Connection, chain_id: &Digest) -> Result<()> {
+    let Some((request_type, payload)) = connection.read_request(Phase::Empty)? else { return Ok(()) };
+    let path = parse_path(payload)?;
+    let mut state = load_checkpoint(path).with_context(|| format!("cannot import checkpoint {path:.1024}"))?;
+    connection.write_reply(request_type as u8, &[&state.compute_root(Schedule::Parallel)])?;
+
+    let mut phase = Phase::Ready;
+    while let Some((request_type, payload)) = connection.read_request(phase)? {
+        phase = Phase::Ready;
+        match request_type {
+            RequestType::Apply => {
+                let (new_height, changes, ids) = parse_apply(payload)?;
+                let state_root = state.apply_write_set(new_height, changes, ids)?;
+                connection.write_reply(request_type as u8, &[&state_root])?;
+            }
+            RequestType::Execute => {
+                let (header, with_outputs, bodies) = parse_execute(payload)?;
+                let result = state.execute_block(chain_id, header, bodies)?;
+                let counts = [state.receipts.len(), state.changes.len()].map(|count| U32::new(count as u32));
+                let parts = [result.as_bytes(), counts.as_bytes(), state.receipts.as_bytes(), state.changes.as_bytes()];
+                connection.write_reply(request_type as u8, if with_outputs { &parts } else { &parts[..1] })?;
+                phase = Phase::Pending;
+            }
+            RequestType::Commit | RequestType::Discard => {
+                ensure!(payload.is_empty(), "{request_type:?} payload has {} bytes, expected 0", payload.len());
+                if request_type == RequestType::Commit {
+                    state.commit_block();
+                } else {
+                    state.discard_block();
+                }
+                connection.write_reply(request_type as u8, &[])?;
+            }
+            RequestType::Hello | RequestType::Import => bail!("request {request_type:?} is not allowed after import"),
+        }
+    }
+    Ok(())
+}
+
+/// Splits `payload` into a header of type `T` and the remaining bytes.
+fn split_header<T: FromBytes>(payload: &[u8]) -> Result<(T, &[u8])> {
+    T::read_from_prefix(payload)
+        .ok()
+        .with_context(|| format!("payload has {} bytes, expected at least {}", payload.len(), size_of::<T>()))
+}
+
+fn parse_hello(payload: &[u8]) -> Result<HelloRequest> {
+    let (request, rest) = split_header::<HelloRequest>(payload)?;
+    let HelloRequest { version, thread_count, .. } = request;
+    ensure!(version.get() == PROTOCOL_VERSION, "protocol version is {version}, expected {PROTOCOL_VERSION}");
+    ensure!(rest.is_empty(), "hello payload has {} bytes, expected {}", payload.len(), size_of::<HelloRequest>());
+    ensure!(
+        (1..=MAX_THREAD_COUNT).contains(&thread_count.get()),
+        "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
+    );
+    Ok(request)
+}
+
+fn parse_path(payload: &[u8]) -> Result<&str> {
+    let length = payload.len();
+    ensure!((1..=MAX_PATH_BYTES).contains(&length), "import path has {length} bytes, expected 1 to {MAX_PATH_BYTES}");
+    ensure!(!payload.contains(&0), "import path contains a NUL byte");
+    std::str::from_utf8(payload).context("import path is not UTF-8")
+}
+
+fn parse_apply(payload: &[u8]) -> Result<(u64, &[Change], &[TransactionId])> {
+    let (ApplyHeader { new_height, change_count, id_count }, records) = split_header(payload)?;
+    if let Ok((changes, rest)) = <[Change]>::ref_from_prefix_with_elems(records, change_count.get() as usize)
+        && let Ok(ids) = <[TransactionId]>::ref_from_bytes_with_elems(rest, id_count.get() as usize)
+    {
+        return Ok((new_height.get(), changes, ids));
+    }
+    bail!("apply payload of {} bytes does not match change_count {change_count} and id_count {id_count}", payload.len())
+}
+
+fn parse_execute(payload: &[u8]) -> Result<(BlockHeader, bool, &[Body])> {
+    let (ExecuteHeader { height, time_ms, with_outputs, body_count }, records) = split_header(payload)?;
+    let body_count = body_count.get() as usize;
+    ensure!(with_outputs <= 1, "with_outputs is {with_outputs}, expected 0 or 1");
+    ensure!(
+        body_count <= MAX_BLOCK_TRANSACTIONS,
+        "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS ({MAX_BLOCK_TRANSACTIONS})"
+    );
+    let bodies = <[Body]>::ref_from_bytes_with_elems(records, body_count).ok().with_context(|| {
+        format!("execute payload of {} bytes does not match body_count {body_count}", payload.len())
+    })?;
+    Ok((BlockHeader { height: height.get(), time_ms: time_ms.get() }, with_outputs == 1, bodies))
+}

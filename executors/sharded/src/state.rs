@@ -1,0 +1,111 @@
+//! The ledger state and its transitions: execute, commit, discard and apply.
+
+use anyhow::{Result, ensure};
+use zerocopy::IntoBytes;
+
+use crate::accounts::Accounts;
+use crate::bucket::compute_fingerprint;
+use crate::hashing::{Tag, hash_tagged};
+use crate::merkle::commit_records;
+use crate::parallel::Schedule;
+use crate::records::{Body, Change, Digest, HEIGHT_LIMIT, Receipt, TransactionHash, TransactionId};
+use crate::rules::{BlockHeader, execute_body};
+use crate::window::Window;
+
+const BODIES_PER_TASK: usize = 256;
+/// The number of bodies by which prefetching runs ahead of execution.
+const PREFETCH_DISTANCE: usize = 16;
+
+pub struct State {
+    /// The committed height, also while a block is pending.
+    height: u64,
+    accounts: Accounts,
+    window: Window,
+    /// The outputs of the last executed block. The buffers are reused, which avoids page faults.
+    pub receipts: Vec<Receipt>,
+    pub changes: Vec<Change>,
+}
+
+impl State {
+    pub fn new(height: u64, accounts: Accounts, window: Window) -> Self {
+        Self { height, accounts, window, receipts: Vec::new(), changes: Vec::new() }
+    }
+
+    /// Returns `state_root`. No block may be pending.
+    pub fn compute_root(&mut self, schedule: Schedule) -> Digest {
+        let window_root = self.window.compute_root(self.height, self.height, schedule);
+        hash_state(self.height, &self.accounts.get_root(), &window_root)
+    }
+
+    /// Executes a block in place (E6 to E11), leaves it pending and returns the execution result (E16).
+    pub fn execute_block(&mut self, chain_id: &Digest, header: BlockHeader, bodies: &[Body]) -> Result<[Digest; 3]> {
+        let height = header.height;
+        ensure!(height == self.height + 1, "block height {height} is not the state's height {} plus 1", self.height);
+        ensure!(height < HEIGHT_LIMIT, "block height {height} is not below 2^63");
+        self.accounts.reserve_accounts(bodies.len())?;
+        self.window.check_capacity(bodies.len())?;
+        let schedule = Schedule::from_record_count(bodies.len());
+
+        let mut hashes = vec![(TransactionHash::default(), 0); bodies.len()];
+        let tasks = bodies.chunks(BODIES_PER_TASK).zip(hashes.chunks_mut(BODIES_PER_TASK));
+        schedule.map_tasks(tasks, |(bodies, hashes)| {
+            for (body, (hash, _)) in bodies.iter().zip(hashes.iter_mut()) {
+                hash.copy_from_slice(&hash_tagged(Tag::Transaction, &[chain_id, body.as_bytes()])[..24]);
+            }
+            for (hash, fingerprint) in hashes {
+                *fingerprint = compute_fingerprint(hash);
+            }
+        });
+
+        self.receipts.clear();
+        for (index, (body, (hash, fingerprint))) in bodies.iter().zip(&hashes).enumerate() {
+            if let Some(next_body) = bodies.get(index + PREFETCH_DISTANCE) {
+                self.accounts.prefetch_account(next_body.from.get());
+                self.accounts.prefetch_account(next_body.get_recipient_id());
+                self.window.prefetch_slot(next_body.expiry_height.get(), hashes[index + PREFETCH_DISTANCE].1);
+            }
+            self.receipts.extend(execute_body(&mut self.accounts, &mut self.window, header, body, hash, *fingerprint));
+        }
+
+        let (write_set_digest, (receipts_root, window_root)) = schedule.run_both(
+            || {
+                self.accounts.finish_block(&mut self.changes, schedule);
+                commit_records(Tag::Changes, &self.changes, schedule)
+            },
+            || {
+                let receipts_root = commit_records(Tag::Receipts, &self.receipts, schedule);
+                (receipts_root, self.window.compute_root(self.height, height, schedule))
+            },
+        );
+        Ok([hash_state(height, &self.accounts.get_root(), &window_root), receipts_root, write_set_digest])
+    }
+
+    pub fn commit_block(&mut self) {
+        self.height += 1;
+        self.accounts.commit_block();
+        self.window.commit_block(self.height);
+    }
+
+    pub fn discard_block(&mut self) {
+        let schedule = Schedule::from_record_count(self.receipts.len());
+        schedule.run_both(|| self.window.discard_block(schedule), || self.accounts.discard_block(schedule));
+    }
+
+    /// Applies a write set (E17) and returns the new `state_root`. After an error the state is unusable.
+    pub fn apply_write_set(&mut self, new_height: u64, changes: &[Change], ids: &[TransactionId]) -> Result<Digest> {
+        ensure!(new_height > self.height, "new_height {new_height} is not above the state's height {}", self.height);
+        ensure!(new_height < HEIGHT_LIMIT, "new_height {new_height} is not below 2^63");
+        let schedule = Schedule::from_record_count(changes.len().max(ids.len()));
+        let (window_result, accounts_result) = schedule.run_both(
+            || self.window.apply_ids(self.height, new_height, ids, schedule),
+            || self.accounts.apply_changes(changes, schedule),
+        );
+        accounts_result.and(window_result)?;
+        self.height = new_height;
+        Ok(self.compute_root(schedule))
+    }
+}
+
+fn hash_state(height: u64, accounts_root: &Digest, window_root: &Digest) -> Digest {
+    hash_tagged(Tag::State, &[&height.to_le_bytes(), accounts_root, window_root])
+}
