@@ -1,0 +1,35 @@
+//! Replays the conformance vectors of the specification.
+
+mod common;
+
+use common::Executor;
+use serde_json::Value;
+use std::path::Path;
+
+fn decode_hex(value: &Value) -> Option<Vec<u8>> {
+    value.as_str().map(|text| hex::decode(text).unwrap())
+}
+
+fn replay_vector(path: &Path, thread_count: u32) {
+    let vector: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let mut executor = Executor::start_process(&decode_hex(&vector["chain_id"]).unwrap(), thread_count);
+    let mut reply = executor.import_checkpoint(&decode_hex(&vector["checkpoint"]).unwrap());
+    assert_eq!(reply, decode_hex(&vector["state_root"]), "{path:?}: import");
+    for step in vector["steps"].as_array().unwrap() {
+        reply = executor.send_request(step["type"].as_u64().unwrap() as u8, &decode_hex(&step["request"]).unwrap());
+        assert_eq!(reply, decode_hex(&step["reply"]), "{path:?}: {}", step["note"]);
+    }
+    executor.assert_exit(reply.is_some());
+}
+
+#[test]
+fn replies_match_conformance_vectors() {
+    let vector_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../spec/vectors");
+    let mut paths: Vec<_> = vector_directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    assert!(!paths.is_empty(), "no vectors in {vector_directory:?}");
+    for path in paths {
+        replay_vector(&path, 1);
+        replay_vector(&path, 4);
+    }
+}
