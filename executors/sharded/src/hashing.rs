@@ -1,5 +1,7 @@
 //! The tagged SHA-256 hashes of the specification.
 
+use sha2::block_api::{Sha256VarCore, compress256};
+use sha2::digest::block_api::{Block, Buffer};
 use sha2::{Digest as _, Sha256};
 
 use crate::records::Digest;
@@ -27,4 +29,64 @@ pub fn hash_tagged(tag: Tag, parts: &[&[u8]]) -> Digest {
         hasher.update(part);
     }
     hasher.finalize().into()
+}
+
+/// The number of messages that a `BatchHasher` holds.
+pub const BATCH_SIZE: usize = 16;
+const BLOCK_BYTES: usize = 64;
+/// The initial hash value of FIPS 180-4, section 5.3.3, which `sha2` does not export.
+const INITIAL_STATE: [u32; 8] =
+    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
+
+/// Hashes batches of equal-length messages that share a prefix.
+///
+/// The prefix and the padding are written once, and a whole batch is written before any of it is read. That avoids
+/// store-forwarding stalls and lets the processor overlap the compressions of consecutive messages.
+pub struct BatchHasher {
+    /// `BATCH_SIZE` padded messages of `block_count` blocks each.
+    blocks: Vec<[u8; BLOCK_BYTES]>,
+    block_count: usize,
+    suffix_start: usize,
+}
+
+impl BatchHasher {
+    /// Prepares for messages `tag ‖ prefix ‖ suffix`, where each suffix has `suffix_length` bytes.
+    pub fn new(tag: Tag, prefix: &[u8], suffix_length: usize) -> Self {
+        let mut message = [&[tag as u8], prefix].concat();
+        let suffix_start = message.len();
+        message.resize(suffix_start + suffix_length, 0);
+        let mut padded_message = Vec::new();
+        let mut append_blocks =
+            |blocks: &[Block<Sha256VarCore>]| padded_message.extend(blocks.iter().map(|block| block.0));
+        let mut buffer = Buffer::<Sha256VarCore>::default();
+        buffer.digest_blocks(&message, &mut append_blocks);
+        buffer.len64_padding_be(8 * message.len() as u64, |block| append_blocks(std::slice::from_ref(block)));
+        Self { blocks: padded_message.repeat(BATCH_SIZE), block_count: padded_message.len(), suffix_start }
+    }
+
+    /// Hashes one message for each of at most `BATCH_SIZE` suffixes. Entries past the last suffix are unspecified.
+    ///
+    /// `prefetch(slot)` runs before each message, which spreads the next batch's cache misses over this batch.
+    #[inline]
+    pub fn hash_batch<'a>(
+        &mut self,
+        suffixes: impl ExactSizeIterator<Item = &'a [u8]>,
+        prefetch: impl Fn(usize),
+    ) -> [Digest; BATCH_SIZE] {
+        let mut states = [INITIAL_STATE; BATCH_SIZE];
+        let used_states = &mut states[..suffixes.len()];
+        for (suffix, message) in suffixes.zip(self.blocks.chunks_exact_mut(self.block_count)) {
+            message.as_flattened_mut()[self.suffix_start..][..suffix.len()].copy_from_slice(suffix);
+        }
+        for (slot, (state, message)) in
+            used_states.iter_mut().zip(self.blocks.chunks_exact(self.block_count)).enumerate()
+        {
+            prefetch(slot);
+            compress256(state, message);
+        }
+        for word in states.as_flattened_mut() {
+            *word = word.to_be();
+        }
+        zerocopy::transmute!(states)
+    }
 }

@@ -10,6 +10,7 @@ mod hashing;
 mod memory;
 mod merkle;
 mod parallel;
+mod pipeline;
 mod protocol;
 mod records;
 mod rules;

@@ -1,8 +1,11 @@
 //! Merkle trees and record commitments (E14, E15).
 
+use std::mem::replace;
+
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::hashing::{Tag, hash_tagged};
+use crate::hashing::{BATCH_SIZE, BatchHasher, Tag, hash_tagged};
+use crate::memory::prefetch_value;
 use crate::parallel::Schedule;
 use crate::records::Digest;
 
@@ -15,12 +18,63 @@ pub fn hash_leaf<T: IntoBytes + Immutable>(records: &[T]) -> Digest {
     hash_tagged(Tag::Leaf, &[records.as_bytes()])
 }
 
-/// Returns the digest at `parent_index` in the level above `level`.
-#[inline]
-pub fn compute_parent(level: &[Digest], parent_index: usize) -> Digest {
-    match level.get(2 * parent_index..2 * parent_index + 2) {
-        Some(pair) => hash_tagged(Tag::Node, &[pair.as_flattened()]),
-        None => level[2 * parent_index],
+/// Hashes fixed-size groups of a list: records into leaves, or pairs of digests into parents.
+pub struct GroupHasher<T, const GROUP_SIZE: usize> {
+    hasher: BatchHasher,
+    /// Returns the digest of a last group that is shorter than `GROUP_SIZE`.
+    hash_partial_group: fn(&[T]) -> Digest,
+}
+
+pub fn create_leaf_hasher<T: IntoBytes + Immutable>() -> GroupHasher<T, RECORDS_PER_LEAF> {
+    let hasher = BatchHasher::new(Tag::Leaf, &[], RECORDS_PER_LEAF * size_of::<T>());
+    GroupHasher { hasher, hash_partial_group: hash_leaf }
+}
+
+pub fn create_node_hasher() -> GroupHasher<Digest, 2> {
+    // A last digest without a partner moves up unchanged (E14).
+    GroupHasher {
+        hasher: BatchHasher::new(Tag::Node, &[], 2 * size_of::<Digest>()),
+        hash_partial_group: |group| group[0],
+    }
+}
+
+impl<T: IntoBytes + Immutable, const GROUP_SIZE: usize> GroupHasher<T, GROUP_SIZE> {
+    /// For each of the ascending `indexes`, writes the digest of that group of `items` to `digests[index]`.
+    ///
+    /// `record_old_digest` receives each index with the digest that is overwritten.
+    pub fn update_digests(
+        &mut self,
+        items: &[T],
+        mut indexes: &[usize],
+        digests: &mut [Digest],
+        mut record_old_digest: impl FnMut(usize, Digest),
+    ) {
+        let (groups, partial_group) = items.as_chunks::<GROUP_SIZE>();
+        if let Some((&index, rest)) = indexes.split_last()
+            && index == groups.len()
+        {
+            record_old_digest(index, replace(&mut digests[index], (self.hash_partial_group)(partial_group)));
+            indexes = rest;
+        }
+        for (batch_index, batch) in indexes.chunks(BATCH_SIZE).enumerate() {
+            let new_digests = self.hasher.hash_batch(batch.iter().map(|&index| groups[index].as_bytes()), |slot| {
+                // In an aligned level, this also loads the sibling that the next level reads.
+                prefetch_value(&digests[batch[slot]]);
+                if let Some(&next_index) = indexes.get((batch_index + 1) * BATCH_SIZE + slot) {
+                    prefetch_value(&groups[next_index]);
+                }
+            });
+            for (&index, digest) in batch.iter().zip(&new_digests) {
+                record_old_digest(index, replace(&mut digests[index], *digest));
+            }
+        }
+    }
+
+    fn hash_all_groups(&mut self, items: &[T]) -> Vec<Digest> {
+        let indexes: Vec<usize> = (0..items.len().div_ceil(GROUP_SIZE)).collect();
+        let mut digests = vec![Digest::default(); indexes.len()];
+        self.update_digests(items, &indexes, &mut digests, |_, _| {});
+        digests
     }
 }
 
@@ -37,18 +91,15 @@ pub fn hash_commitment(tag: Tag, record_count: usize, merkle_root: &Digest) -> D
 /// Returns `commit(tag, records, 8)`.
 pub fn commit_records<T: IntoBytes + Immutable + Sync>(tag: Tag, records: &[T], schedule: Schedule) -> Digest {
     let subtree_roots = schedule.map_tasks(records.chunks(LEAVES_PER_TASK * RECORDS_PER_LEAF), |task_records| {
-        compute_root(task_records.chunks(RECORDS_PER_LEAF).map(hash_leaf).collect())
+        compute_root(create_leaf_hasher().hash_all_groups(task_records))
     });
     hash_commitment(tag, records.len(), &compute_root(subtree_roots))
 }
 
 fn compute_root(mut level: Vec<Digest>) -> Digest {
+    let mut node_hasher = create_node_hasher();
     while level.len() > 1 {
-        let parent_count = level.len().div_ceil(2);
-        for parent_index in 0..parent_count {
-            level[parent_index] = compute_parent(&level, parent_index);
-        }
-        level.truncate(parent_count);
+        level = node_hasher.hash_all_groups(&level);
     }
     level.first().copied().unwrap_or_default()
 }
@@ -74,11 +125,11 @@ impl MerkleTree {
             self.levels[0][index] = digest;
             dirty_indexes.push(index);
         }
+        let mut node_hasher = create_node_hasher();
         for level_index in 0..depth {
             convert_to_parent_indexes(&mut dirty_indexes);
-            for &index in &dirty_indexes {
-                self.levels[level_index + 1][index] = compute_parent(&self.levels[level_index], index);
-            }
+            let (lower_levels, upper_levels) = self.levels.split_at_mut(level_index + 1);
+            node_hasher.update_digests(&lower_levels[level_index], &dirty_indexes, &mut upper_levels[0], |_, _| {});
         }
         self.levels[depth][0]
     }

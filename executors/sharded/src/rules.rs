@@ -18,7 +18,7 @@ pub struct BlockHeader {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub enum Kind {
     Transfer,
     OpenAccount,
     RotateKey,
@@ -45,36 +45,38 @@ struct Outcome {
     recipient: AccountEntry,
 }
 
-/// Processes one body. Returns its receipt, or `None` if it is skipped.
+/// Returns `None` if the body is skipped (E7). Otherwise appends its hash to the window (E8) and returns its kind.
 #[inline]
-pub fn execute_body(
-    accounts: &mut Accounts,
+pub fn admit_body(
     window: &mut Window,
-    header: BlockHeader,
+    height: u64,
     body: &Body,
     hash: &TransactionHash,
     fingerprint: u32,
-) -> Option<Receipt> {
+) -> Option<Kind> {
     // E7.1.
     let kind = parse_kind(body)?;
     // E7.2 and E7.3. The height is below 2^63, so the sum cannot overflow.
     let expiry = body.expiry_height.get();
-    if expiry < header.height || expiry >= header.height + MAX_LIFETIME {
+    if expiry < height || expiry >= height + MAX_LIFETIME {
         return None;
     }
     // E7.4 and E8.
-    if !window.insert_hash(expiry, hash, fingerprint) {
-        return None;
-    }
-    let outcome = settle_transaction(accounts, header.time_ms, kind, body).unwrap_or_else(|rejection| Outcome {
+    window.insert_hash(expiry, hash, fingerprint).then_some(kind)
+}
+
+/// Settles or rejects an admitted body and returns its receipt (E8).
+#[inline]
+pub fn execute_body(accounts: &mut Accounts, time_ms: u64, kind: Kind, body: &Body, hash: &TransactionHash) -> Receipt {
+    let outcome = settle_transaction(accounts, time_ms, kind, body).unwrap_or_else(|rejection| Outcome {
         status: rejection as u8,
         to: if kind == Kind::Transfer { body.get_recipient_id() } else { NO_RECIPIENT },
         sender: AccountEntry::default(),
         recipient: AccountEntry::default(),
     });
     // E12.
-    Some(Receipt {
-        transaction_id: TransactionId { expiry_height: expiry.into(), hash: *hash },
+    Receipt {
+        transaction_id: TransactionId { expiry_height: body.expiry_height.get().into(), hash: *hash },
         reference: body.reference,
         kind: body.kind,
         status: outcome.status,
@@ -84,7 +86,7 @@ pub fn execute_body(
         amount: body.amount,
         sender: outcome.sender,
         recipient: outcome.recipient,
-    })
+    }
 }
 
 /// Returns the body's kind, or `None` if the body is malformed (E4).

@@ -4,7 +4,7 @@ use anyhow::Result;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::memory::{Region, prefetch_value};
-use crate::merkle::{RECORDS_PER_LEAF, compute_parent, convert_to_parent_indexes, hash_leaf};
+use crate::merkle::{RECORDS_PER_LEAF, convert_to_parent_indexes, create_leaf_hasher, create_node_hasher};
 use crate::records::{Account, Change, Digest};
 
 /// A power of two, so that a shard's root is a node of the accounts tree. 12 MiB of accounts and 2 MiB of
@@ -13,8 +13,6 @@ pub const SHARD_CAPACITY: usize = 1 << 18;
 const LEAF_CAPACITY: usize = SHARD_CAPACITY / RECORDS_PER_LEAF;
 const ACCOUNT_BYTES: usize = SHARD_CAPACITY * size_of::<Account>();
 const TREE_BYTES: usize = 2 * LEAF_CAPACITY * size_of::<Digest>();
-/// The number of leaves by which prefetching runs ahead of hashing.
-const PREFETCH_DISTANCE: usize = 4;
 
 type AccountArray = [Account; SHARD_CAPACITY];
 
@@ -157,36 +155,28 @@ impl Shard {
         let mut indexes: Vec<usize> = account_indexes.map(|index| index / RECORDS_PER_LEAF).collect();
         indexes.dedup();
         let accounts = &view_accounts(&self.accounts)[..self.account_count];
-        let get_group = |leaf_index: usize| {
-            let start = leaf_index * RECORDS_PER_LEAF;
-            &accounts[start..accounts.len().min(start + RECORDS_PER_LEAF)]
-        };
         let nodes: &mut [Digest] = self.tree.as_chunks_mut().0;
-        let mut write_node = |nodes: &mut [Digest], index: usize, digest: Digest| {
+        let mut record_old_digest = |node_index: usize, digest: Digest| {
             if record_undo {
-                self.tree_undo_log.push((index as u32, nodes[index]));
+                self.tree_undo_log.push((node_index as u32, digest));
             }
-            nodes[index] = digest;
         };
+        create_leaf_hasher().update_digests(accounts, &indexes, &mut nodes[LEAF_CAPACITY..], |index, digest| {
+            record_old_digest(LEAF_CAPACITY + index, digest)
+        });
 
-        for (position, &index) in indexes.iter().enumerate() {
-            if let Some(&next_index) = indexes.get(position + PREFETCH_DISTANCE) {
-                prefetch_value(get_group(next_index));
-                prefetch_value(&nodes[LEAF_CAPACITY + next_index]);
-            }
-            write_node(nodes, LEAF_CAPACITY + index, hash_leaf(get_group(index)));
-        }
-
+        let mut node_hasher = create_node_hasher();
         let (mut level_start, mut level_length) = (LEAF_CAPACITY, accounts.len().div_ceil(RECORDS_PER_LEAF));
         while level_start > 1 {
             convert_to_parent_indexes(&mut indexes);
-            for &index in &indexes {
-                // A node shares a cache line with its sibling, so this also loads the next level's input.
-                prefetch_value(&nodes[level_start / 4 + index / 2]);
-                let digest = compute_parent(&nodes[level_start..level_start + level_length], index);
-                write_node(nodes, level_start / 2 + index, digest);
-            }
+            let (upper_levels, level) = nodes.split_at_mut(level_start);
             level_start /= 2;
+            node_hasher.update_digests(
+                &level[..level_length],
+                &indexes,
+                &mut upper_levels[level_start..],
+                |index, digest| record_old_digest(level_start + index, digest),
+            );
             level_length = level_length.div_ceil(2);
         }
     }

@@ -1,20 +1,15 @@
 //! The ledger state and its transitions: execute, commit, discard and apply.
 
 use anyhow::{Result, ensure};
-use zerocopy::IntoBytes;
 
 use crate::accounts::Accounts;
-use crate::bucket::compute_fingerprint;
 use crate::hashing::{Tag, hash_tagged};
 use crate::merkle::commit_records;
 use crate::parallel::Schedule;
-use crate::records::{Body, Change, Digest, HEIGHT_LIMIT, Receipt, TransactionHash, TransactionId};
-use crate::rules::{BlockHeader, execute_body};
+use crate::pipeline::process_bodies;
+use crate::records::{Body, Change, Digest, HEIGHT_LIMIT, Receipt, TransactionId};
+use crate::rules::BlockHeader;
 use crate::window::Window;
-
-const BODIES_PER_TASK: usize = 256;
-/// The number of bodies by which prefetching runs ahead of execution.
-const PREFETCH_DISTANCE: usize = 16;
 
 pub struct State {
     /// The committed height, also while a block is pending.
@@ -46,26 +41,8 @@ impl State {
         self.window.check_capacity(bodies.len())?;
         let schedule = Schedule::from_record_count(bodies.len());
 
-        let mut hashes = vec![(TransactionHash::default(), 0); bodies.len()];
-        let tasks = bodies.chunks(BODIES_PER_TASK).zip(hashes.chunks_mut(BODIES_PER_TASK));
-        schedule.map_tasks(tasks, |(bodies, hashes)| {
-            for (body, (hash, _)) in bodies.iter().zip(hashes.iter_mut()) {
-                hash.copy_from_slice(&hash_tagged(Tag::Transaction, &[chain_id, body.as_bytes()])[..24]);
-            }
-            for (hash, fingerprint) in hashes {
-                *fingerprint = compute_fingerprint(hash);
-            }
-        });
-
         self.receipts.clear();
-        for (index, (body, (hash, fingerprint))) in bodies.iter().zip(&hashes).enumerate() {
-            if let Some(next_body) = bodies.get(index + PREFETCH_DISTANCE) {
-                self.accounts.prefetch_account(next_body.from.get());
-                self.accounts.prefetch_account(next_body.get_recipient_id());
-                self.window.prefetch_slot(next_body.expiry_height.get(), hashes[index + PREFETCH_DISTANCE].1);
-            }
-            self.receipts.extend(execute_body(&mut self.accounts, &mut self.window, header, body, hash, *fingerprint));
-        }
+        process_bodies(&mut self.accounts, &mut self.window, &mut self.receipts, chain_id, header, bodies);
 
         let (write_set_digest, (receipts_root, window_root)) = schedule.run_both(
             || {

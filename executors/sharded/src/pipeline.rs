@@ -1,0 +1,105 @@
+//! Runs a block's bodies through three stages: hashing, admission to the window and settlement.
+//!
+//! Admission touches only the window and settlement only the accounts, so the stages run concurrently on
+//! consecutive chunks. Each of the two sees the bodies in block order, which E6 requires.
+
+use zerocopy::IntoBytes;
+
+use crate::accounts::Accounts;
+use crate::bucket::compute_fingerprint;
+use crate::hashing::{BATCH_SIZE, BatchHasher, Tag};
+use crate::memory::prefetch_value;
+use crate::parallel::Schedule;
+use crate::records::{Body, Digest, Receipt, TransactionHash};
+use crate::rules::{BlockHeader, Kind, admit_body, execute_body};
+use crate::window::Window;
+
+const TARGET_CHUNK_COUNT: usize = 8;
+const MIN_CHUNK_LENGTH: usize = 1024;
+const MAX_CHUNK_LENGTH: usize = 8192;
+const BODIES_PER_TASK: usize = 256;
+/// The number of bodies by which prefetching runs ahead.
+const PREFETCH_DISTANCE: usize = 16;
+
+/// What the earlier stages computed for one body.
+#[derive(Clone, Copy, Default)]
+struct Annotation {
+    hash: TransactionHash,
+    fingerprint: u32,
+    /// Set by admission, unless the body is skipped.
+    kind: Option<Kind>,
+}
+
+#[derive(Default)]
+struct Chunk<'a> {
+    bodies: &'a [Body],
+    annotations: Vec<Annotation>,
+}
+
+/// Processes `bodies` in order (E6) and appends their receipts to `receipts`.
+pub fn process_bodies(
+    accounts: &mut Accounts,
+    window: &mut Window,
+    receipts: &mut Vec<Receipt>,
+    chain_id: &Digest,
+    header: BlockHeader,
+    bodies: &[Body],
+) {
+    let schedule = Schedule::from_record_count(bodies.len());
+    let chunk_length = bodies.len().div_ceil(TARGET_CHUNK_COUNT).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
+    let [mut hashing, mut admission, mut settlement] = <[Chunk; 3]>::default();
+    // Two empty chunks drain the pipeline.
+    for chunk_bodies in bodies.chunks(chunk_length).chain([&[][..]; 2]) {
+        hashing.bodies = chunk_bodies;
+        schedule.run_both(
+            || settle_chunk(accounts, receipts, header.time_ms, &settlement),
+            || {
+                schedule.run_both(
+                    || admit_chunk(window, header.height, &mut admission),
+                    || hash_chunk(chain_id, &mut hashing, schedule),
+                )
+            },
+        );
+        (hashing, admission, settlement) = (settlement, hashing, admission);
+    }
+}
+
+/// E5.
+fn hash_chunk(chain_id: &Digest, chunk: &mut Chunk, schedule: Schedule) {
+    chunk.annotations.resize(chunk.bodies.len(), Annotation::default());
+    let tasks = chunk.bodies.chunks(BODIES_PER_TASK).zip(chunk.annotations.chunks_mut(BODIES_PER_TASK));
+    schedule.map_tasks(tasks, |(bodies, annotations)| {
+        let mut hasher = BatchHasher::new(Tag::Transaction, chain_id, size_of::<Body>());
+        for (start, batch) in (0..).step_by(BATCH_SIZE).zip(bodies.chunks(BATCH_SIZE)) {
+            let digests = hasher.hash_batch(batch.iter().map(Body::as_bytes), |slot| {
+                bodies.get(start + BATCH_SIZE + slot).into_iter().for_each(prefetch_value);
+            });
+            for (annotation, digest) in annotations[start..].iter_mut().zip(&digests) {
+                annotation.hash.copy_from_slice(&digest[..size_of::<TransactionHash>()]);
+                annotation.fingerprint = compute_fingerprint(&annotation.hash);
+            }
+        }
+    });
+}
+
+fn admit_chunk(window: &mut Window, height: u64, Chunk { bodies, annotations }: &mut Chunk) {
+    for (index, body) in bodies.iter().enumerate() {
+        if let Some(next_body) = bodies.get(index + PREFETCH_DISTANCE) {
+            window.prefetch_slot(next_body.expiry_height.get(), annotations[index + PREFETCH_DISTANCE].fingerprint);
+        }
+        let annotation = &mut annotations[index];
+        annotation.kind = admit_body(window, height, body, &annotation.hash, annotation.fingerprint);
+    }
+}
+
+fn settle_chunk(accounts: &mut Accounts, receipts: &mut Vec<Receipt>, time_ms: u64, chunk: &Chunk) {
+    for (index, (body, annotation)) in chunk.bodies.iter().zip(&chunk.annotations).enumerate() {
+        if let Some(next_body) = chunk.bodies.get(index + PREFETCH_DISTANCE) {
+            accounts.prefetch_account(next_body.from.get());
+            accounts.prefetch_account(next_body.get_recipient_id());
+        }
+        if let Some(kind) = annotation.kind {
+            receipts.push(execute_body(accounts, time_ms, kind, body, &annotation.hash));
+        }
+    }
+}
