@@ -1,6 +1,7 @@
 //! Fork-join helpers that run in parallel inside [`Workers::run_task`] for large tasks, and sequentially otherwise.
 
 use std::num::NonZeroUsize;
+use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -43,6 +44,14 @@ fn is_worker_thread() -> bool {
 
 pub fn join_tasks<A: Send, B: Send>(left: impl FnOnce() -> A + Send, right: impl FnOnce() -> B + Send) -> (A, B) {
     if is_worker_thread() { rayon::join(left, right) } else { (left(), right()) }
+}
+
+/// Calls `consume` for each of `items` in order, while another thread produces the following items.
+/// `items` must not call this module's helpers: a producer that waits in one could steal the consumer and deadlock.
+pub fn run_pipeline<T: Send>(mut items: impl Iterator<Item = T> + Send, consume: impl FnMut(T) + Send) {
+    let (sender, receiver) = mpsc::channel();
+    // The calling thread runs the producer first and never blocks, so a single thread suffices.
+    join_tasks(move || items.try_for_each(|item| sender.send(item)).is_ok(), || receiver.into_iter().for_each(consume));
 }
 
 /// Calls `visit(offset, chunk)` for each chunk of `chunk_len` elements, and collects the results in order.

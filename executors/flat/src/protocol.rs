@@ -118,12 +118,16 @@ fn process_frames(input: &mut impl BufRead, output: &mut impl Write) -> Result<(
                 handle_execute(&mut session, &mut state, read_payload(input, &mut buffer, length)?, output)?;
                 Phase::Pending(session, state)
             }
-            (COMMIT | DISCARD, Phase::Pending(session, mut state)) => {
+            (COMMIT | DISCARD, Phase::Pending(mut session, mut state)) => {
                 ensure!(length == 0, "request type {frame_type} has a payload of {length} bytes, expected 0");
                 if frame_type == COMMIT {
                     state.commit_block();
                 } else {
-                    state.discard_block();
+                    let change_count = state.get_outputs().1.len();
+                    session.workers.run_task(change_count, || {
+                        state.discard_block();
+                        Ok(())
+                    })?;
                 }
                 write_frame(output, frame_type, &[])?;
                 Phase::Ready(session, state)

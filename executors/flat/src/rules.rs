@@ -6,10 +6,12 @@ use zerocopy::FromZeros;
 use crate::accounts::Accounts;
 use crate::array::{Array, PREFETCH_DISTANCE};
 use crate::layout::{Account, Body, Counters, MAX_ACCOUNTS, MAX_LIFETIME, Receipt, TransactionHash, TransactionId};
+use crate::parallel::run_pipeline;
 use crate::window::Window;
 
 const BODY_VERSION: u8 = 1;
 const STATUS_SETTLED: u8 = 0;
+const BODIES_PER_BATCH: usize = 1024;
 const NO_RECIPIENT: u32 = u32::MAX;
 
 /// E6.
@@ -50,33 +52,56 @@ pub fn process_bodies(
     let expiry_heights = block.bodies.iter().map(|body| body.expiry_height.get());
     window.reserve_slots(expiry_heights.filter(|&expiry_height| is_within_lifetime(expiry_height, block.height)))?;
     receipts.set_len(0);
-    for (index, (body, hash)) in block.bodies.iter().zip(hashes).enumerate() {
-        if let Some(next_body) = block.bodies.get(index + PREFETCH_DISTANCE) {
-            window.prefetch_hash(next_body.expiry_height.get(), &hashes[index + PREFETCH_DISTANCE]);
-            accounts.prefetch_account(next_body.from.get());
-            accounts.prefetch_account(next_body.get_recipient_id());
+    // E7 never reads an account and E9 never reads the window, so the two stages can overlap.
+    let batches = (0..block.bodies.len()).step_by(BODIES_PER_BATCH).map(|first_index| {
+        let indexes = first_index..block.bodies.len().min(first_index + BODIES_PER_BATCH);
+        let mut batch = Vec::with_capacity(indexes.len());
+        batch.extend(indexes.filter_map(|index| Some((index, admit_body(block, hashes, index, window)?))));
+        batch
+    });
+    run_pipeline(batches, |batch| {
+        for (index, operation) in batch {
+            receipts.push(execute_body(block, hashes, index, operation, accounts));
         }
-
-        // E7.1.
-        let Some(operation) = parse_operation(body) else { continue };
-        // E7.2 and E7.3.
-        if !is_within_lifetime(body.expiry_height.get(), block.height) {
-            continue;
-        }
-        // E7.4, and the append of E8.
-        if !window.get_or_create_bucket(body.expiry_height.get()).insert_hash(hash) {
-            continue;
-        }
-
-        // E8: exactly one receipt.
-        let mut receipt = create_receipt(body, hash, operation);
-        match check_transaction(body, operation, block.time_ms, accounts) {
-            Ok(()) => settle_transaction(body, operation, accounts, &mut receipt),
-            Err(rejection) => receipt.status = rejection as u8,
-        }
-        receipts.push(receipt);
-    }
+    });
     Ok(())
+}
+
+/// Returns `None` if the body at `index` is skipped (E7). Otherwise appends its hash to the window (E8).
+fn admit_body(block: &Block, hashes: &[TransactionHash], index: usize, window: &mut Window) -> Option<Operation> {
+    if let Some(next_body) = block.bodies.get(index + PREFETCH_DISTANCE) {
+        window.prefetch_hash(next_body.expiry_height.get(), &hashes[index + PREFETCH_DISTANCE]);
+    }
+    let body = &block.bodies[index];
+    // E7.1.
+    let operation = parse_operation(body)?;
+    // E7.2 and E7.3.
+    if !is_within_lifetime(body.expiry_height.get(), block.height) {
+        return None;
+    }
+    // E7.4.
+    window.get_or_create_bucket(body.expiry_height.get()).insert_hash(&hashes[index]).then_some(operation)
+}
+
+/// Rejects (E9) or settles (E10) the admitted body at `index`, and returns its receipt (E8).
+fn execute_body(
+    block: &Block,
+    hashes: &[TransactionHash],
+    index: usize,
+    operation: Operation,
+    accounts: &mut Accounts,
+) -> Receipt {
+    if let Some(next_body) = block.bodies.get(index + PREFETCH_DISTANCE) {
+        accounts.prefetch_account(next_body.from.get());
+        accounts.prefetch_account(next_body.get_recipient_id());
+    }
+    let body = &block.bodies[index];
+    let mut receipt = create_receipt(body, &hashes[index], operation);
+    match check_transaction(body, operation, block.time_ms, accounts) {
+        Ok(()) => settle_transaction(body, operation, accounts, &mut receipt),
+        Err(rejection) => receipt.status = rejection as u8,
+    }
+    receipt
 }
 
 /// Returns `None` if `body` is malformed (E4).
