@@ -20,7 +20,7 @@ const BRANCH_LEVELS: usize = 10;
 const LOOKUP_BATCH: usize = 64;
 const LOOKUPS_PER_TASK: usize = 1024;
 /// Bounds the temporary memory of an update.
-pub const CHANGES_PER_BATCH: usize = 1 << 17;
+pub const CHANGES_PER_BATCH: usize = 1 << 16;
 
 type Leaf = [Account; GROUP_SIZE];
 

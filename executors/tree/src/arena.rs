@@ -13,8 +13,9 @@ pub type Slot = u32;
 pub const NULL_SLOT: Slot = 0;
 
 const SLOTS_PER_MAPPING: usize = 1 << 16;
-const NODES_PER_TASK: usize = 128;
-const PREFETCH_DISTANCE: usize = 2;
+const NODES_PER_TASK: usize = 32;
+const PREFETCH_DISTANCE: usize = 4;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum WriteMode {
@@ -48,7 +49,7 @@ impl<T: Pod + Send + Sync> Arena<T> {
             target_bitmap: Vec::new(),
             node_type: PhantomData,
         };
-        arena.allocate_slot()?; // Reserves NULL_SLOT.
+        arena.allocate_slot(WriteMode::InPlace)?; // Reserves NULL_SLOT.
         Ok(arena)
     }
 
@@ -66,12 +67,12 @@ impl<T: Pod + Send + Sync> Arena<T> {
     }
 
     #[inline]
-    fn allocate_slot(&mut self) -> Result<Slot> {
+    fn allocate_slot(&mut self, mode: WriteMode) -> Result<Slot> {
         if let Some(slot) = self.free_slots.pop() {
             return Ok(slot);
         }
         if self.slot_count == self.mappings.len() * SLOTS_PER_MAPPING {
-            self.add_mapping()?;
+            self.add_mapping(mode)?;
         }
         let slot = Slot::try_from(self.slot_count).context("the arena exceeds 2^32 slots")?;
         self.slot_count += 1;
@@ -79,14 +80,18 @@ impl<T: Pod + Send + Sync> Arena<T> {
     }
 
     #[cold]
-    fn add_mapping(&mut self) -> Result<()> {
+    fn add_mapping(&mut self, mode: WriteMode) -> Result<()> {
         let byte_count = SLOTS_PER_MAPPING * size_of::<T>();
-        let mapping = MmapMut::map_anon(byte_count).with_context(|| format!("cannot map {byte_count} bytes"))?;
+        let mut mapping = MmapMut::map_anon(byte_count).with_context(|| format!("cannot map {byte_count} bytes"))?;
         // The first mapping uses 4 KiB pages, so that a small state has a small RSS.
         #[cfg(target_os = "linux")]
         if !self.mappings.is_empty() {
             // Huge pages affect only speed, so a kernel without them is not an error.
             let _ = mapping.advise(memmap2::Advice::HugePage);
+        }
+        // Bulk appends fill the whole mapping. Faulting each huge page from one thread avoids duplicate zeroing.
+        if !self.mappings.is_empty() && mode == WriteMode::InPlace {
+            process_chunks(&mut mapping, HUGE_PAGE_BYTES, true, |_, page| page[0] = 0);
         }
         self.mappings.push(mapping.into());
         self.target_bitmap.resize(self.mappings.len() * SLOTS_PER_MAPPING / 64, 0);
@@ -105,7 +110,7 @@ impl<T: Pod + Send + Sync> Arena<T> {
         let sources = std::mem::replace(slots, Vec::with_capacity(slots.len()));
         for &source in &sources {
             let is_in_place = mode == WriteMode::InPlace && source != NULL_SLOT;
-            slots.push(if is_in_place { source } else { self.allocate_slot()? });
+            slots.push(if is_in_place { source } else { self.allocate_slot(mode)? });
         }
         let targets = slots.as_slice();
         if mode == WriteMode::CopyOnWrite {

@@ -1,7 +1,7 @@
 //! The stages of block execution (E6), with buffers that are reused across blocks.
 
 use crate::arena::WriteMode;
-use crate::merkle::{Digest, Tag, commit_records, hash_parts};
+use crate::merkle::{Digest, Tag, commit_records, hash_concatenation};
 use crate::parallel::{MIN_PARALLEL_RECORDS, join_tasks};
 use crate::records::{Body, Change, MAX_LIFETIME, Receipt, TransactionId, read_records, reserve_prefix};
 use crate::rules::{execute_transaction, is_eligible};
@@ -30,12 +30,12 @@ pub struct Outputs<'a> {
 #[derive(Default)]
 pub struct BlockExecutor {
     chain_id: [u8; 32],
+    /// Overwritten with the receipts during execution.
     bodies: Vec<Body>,
     /// One id per body. An ineligible body has expiry 0, which is below every block height.
     ids: Vec<TransactionId>,
     executed_indexes: Vec<u32>,
     working_set: WorkingSet,
-    receipts: Vec<Receipt>,
 }
 
 impl BlockExecutor {
@@ -46,37 +46,28 @@ impl BlockExecutor {
     /// Reads the bodies of `block` from `input` and executes them into a pending version of `state`.
     pub fn execute_block(&mut self, state: &mut State, block: &Block, input: &mut impl Read) -> Result<Outputs<'_>> {
         self.read_bodies(block, input)?;
-        let Self { executed_indexes, working_set, receipts, .. } = self;
-        let (bodies, ids) = (&self.bodies[..block.body_count], &self.ids[..block.body_count]);
+        let Self { executed_indexes, working_set, .. } = self;
+        let (bodies, ids) = (&mut self.bodies[..block.body_count], &self.ids[..block.body_count]);
         let State { tree, accounts, window, .. } = state;
 
         executed_indexes.clear();
         let ((), append_result) = join_tasks(
-            bodies.len(),
+            block.body_count,
             || working_set.load_accounts(tree, *accounts, bodies),
             || window.append_ids(ids, block.height, false, |index| executed_indexes.push(index as u32)),
         );
         append_result?;
 
-        let ((), window_root) = join_tasks(
-            bodies.len(),
-            || {
-                receipts.clear();
-                receipts.extend(executed_indexes.iter().enumerate().map(|(receipt_index, &body_index)| {
-                    if let Some(&upcoming_index) = executed_indexes.get(receipt_index + PREFETCH_DISTANCE) {
-                        working_set.prefetch_accounts(upcoming_index as usize);
-                    }
-                    let index = body_index as usize;
-                    execute_transaction(working_set, index, &bodies[index], ids[index], block.time_ms)
-                }));
-            },
+        let (receipts, window_root) = join_tasks(
+            block.body_count,
+            || execute_transactions(working_set, bodies, ids, executed_indexes, block.time_ms),
             // The range omits the bucket that E11 removes; it is deallocated at commit.
             || window.compute_root(block.height, block.height + MAX_LIFETIME - 1),
         );
 
         let changes = working_set.extract_changes();
         let (new_accounts, (receipts_root, write_set_digest)) = join_tasks(
-            bodies.len(),
+            block.body_count,
             || tree.write_changes(*accounts, changes, WriteMode::CopyOnWrite),
             || (commit_records(Tag::Receipts, receipts), commit_records(Tag::WriteSet, changes)),
         );
@@ -104,12 +95,37 @@ impl BlockExecutor {
     }
 }
 
+/// Executes the bodies at `executed_indexes` in order. The receipts overwrite `bodies`: a receipt is smaller than a
+/// body, so it never reaches an unread one.
+fn execute_transactions<'a>(
+    working_set: &mut WorkingSet,
+    bodies: &'a mut [Body],
+    ids: &[TransactionId],
+    executed_indexes: &[u32],
+    time_ms: u64,
+) -> &'a [Receipt] {
+    for (receipt_index, &body_index) in executed_indexes.iter().enumerate() {
+        if let Some(&upcoming_index) = executed_indexes.get(receipt_index + PREFETCH_DISTANCE) {
+            working_set.prefetch_accounts(upcoming_index as usize);
+        }
+        let body_index = body_index as usize;
+        let receipt = execute_transaction(working_set, body_index, &bodies[body_index], ids[body_index], time_ms);
+        cast_to_receipts(bodies, receipt_index + 1)[receipt_index] = receipt;
+    }
+    cast_to_receipts(bodies, executed_indexes.len())
+}
+
+fn cast_to_receipts(bodies: &mut [Body], receipt_count: usize) -> &mut [Receipt] {
+    let bytes: &mut [u8] = bytemuck::cast_slice_mut(bodies);
+    bytemuck::cast_slice_mut(&mut bytes[..receipt_count * size_of::<Receipt>()])
+}
+
 /// E5.
 fn compute_ids(chain_id: &[u8; 32], height: u64, bodies: &[Body], ids: &mut [TransactionId]) {
     for (body, id) in bodies.iter().zip(ids) {
         *id = if is_eligible(body, height) {
             let [hash @ .., _, _, _, _, _, _, _, _] =
-                hash_parts(Tag::Transaction, &[chain_id, bytemuck::bytes_of(body)]);
+                hash_concatenation::<145>(Tag::Transaction, chain_id, bytemuck::bytes_of(body));
             TransactionId::new(body.expiry_height.get(), hash)
         } else {
             TransactionId::zeroed()

@@ -46,7 +46,18 @@ pub fn hash_leaf<T: Pod>(records: &[T]) -> Digest {
 
 #[inline]
 pub fn hash_pair(left: &Digest, right: &Digest) -> Digest {
-    hash_parts(Tag::Pair, &[left, right])
+    hash_concatenation::<65>(Tag::Pair, left, right)
+}
+
+/// Hashes `tag ‖ first ‖ second`, of `LENGTH` bytes in total, with a single update of the context.
+#[inline]
+pub fn hash_concatenation<const LENGTH: usize>(tag: Tag, first: &Digest, second: &[u8]) -> Digest {
+    let mut message = [tag as u8; LENGTH];
+    message[1..33].copy_from_slice(first);
+    message[33..].copy_from_slice(second);
+    let mut context = Sha256Context::new();
+    context.update(&message);
+    context.finish()
 }
 
 /// The outer hash of E15.
