@@ -44,6 +44,9 @@ graviola is faster at every size. Neither library has a multi-lane interface.
 | 524,288 uniform transfers after that apply | 395 ms, discard 2.9 ms, peak RSS 3,058 MiB |
 | 100 blocks of 300,000 into one bucket (30M hashes) | median 156 ms, maximum 193 ms, peak RSS 3,560 MiB |
 
+A fifth run was slower throughout: import 3.1 s, 12.9 ms for 15,000 transfers, and 160 ms at 1.43 µs of CPU each
+for 300,000. Uniform blocks took 22 ms and 304 ms in that run. The cause of the import outliers was not isolated.
+
 The first version took 22 ms for 15,000 uniform transfers and 260 ms for 300,000.
 
 ## Design reasons
