@@ -1,9 +1,12 @@
-//! Runs a block's bodies through three stages: hashing, admission to the window and settlement.
+//! Runs a block's bodies through four stages: reading, hashing, admission to the window and settlement.
 //!
 //! Admission touches only the window and settlement only the accounts, so the stages run concurrently on
 //! consecutive chunks. Each of the two sees the bodies in block order, which E6 requires.
 
-use zerocopy::IntoBytes;
+use std::io::Read;
+
+use anyhow::{Context, Result};
+use zerocopy::{FromZeros, IntoBytes};
 
 use crate::accounts::Accounts;
 use crate::bucket::compute_fingerprint;
@@ -31,36 +34,61 @@ struct Annotation {
 }
 
 #[derive(Default)]
-struct Chunk<'a> {
-    bodies: &'a [Body],
+struct Chunk {
+    bodies: Vec<Body>,
     annotations: Vec<Annotation>,
 }
 
-/// Processes `bodies` in order (E6) and appends their receipts to `receipts`.
-pub fn process_bodies(
-    accounts: &mut Accounts,
-    window: &mut Window,
-    receipts: &mut Vec<Receipt>,
-    chain_id: &Digest,
-    header: BlockHeader,
-    bodies: &[Body],
-) {
-    let schedule = Schedule::from_record_count(bodies.len());
-    let chunk_length = bodies.len().div_ceil(TARGET_CHUNK_COUNT).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
-    let [mut hashing, mut admission, mut settlement] = <[Chunk; 3]>::default();
-    // Two empty chunks drain the pipeline.
-    for chunk_bodies in bodies.chunks(chunk_length).chain([&[][..]; 2]) {
-        hashing.bodies = chunk_bodies;
-        schedule.run_both(
-            || settle_chunk(accounts, receipts, header.time_ms, &settlement),
-            || {
-                schedule.run_both(
-                    || admit_chunk(window, header.height, &mut admission),
-                    || hash_chunk(chain_id, &mut hashing, schedule),
-                )
-            },
-        );
-        (hashing, admission, settlement) = (settlement, hashing, admission);
+/// A block whose bodies are still to be read.
+pub struct BlockStream<R> {
+    pub header: BlockHeader,
+    pub body_count: usize,
+    pub input: R,
+}
+
+/// Holds one reusable chunk per stage.
+#[derive(Default)]
+pub struct Pipeline {
+    chunks: [Chunk; 4],
+}
+
+impl Pipeline {
+    /// Processes the block's bodies in order (E6) and appends their receipts to `receipts`.
+    pub fn process_bodies(
+        &mut self,
+        accounts: &mut Accounts,
+        window: &mut Window,
+        receipts: &mut Vec<Receipt>,
+        chain_id: &Digest,
+        BlockStream { header, body_count, mut input }: BlockStream<impl Read + Send>,
+    ) -> Result<()> {
+        let schedule = Schedule::from_record_count(body_count);
+        let chunk_length = body_count.div_ceil(TARGET_CHUNK_COUNT).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
+        self.chunks.iter_mut().for_each(|chunk| chunk.bodies.clear());
+        // The last rounds read empty chunks, which drains the pipeline.
+        for round in 0..body_count.div_ceil(chunk_length) + self.chunks.len() - 1 {
+            let [reading, hashing, admission, settlement] = &mut self.chunks;
+            reading
+                .bodies
+                .resize_with(body_count.saturating_sub(round * chunk_length).min(chunk_length), Body::new_zeroed);
+            let ((read_result, ()), _) = schedule.run_both(
+                || {
+                    schedule.run_both(
+                        || input.read_exact(reading.bodies.as_mut_bytes()),
+                        || hash_chunk(chain_id, hashing, schedule),
+                    )
+                },
+                || {
+                    schedule.run_both(
+                        || settle_chunk(accounts, receipts, header.time_ms, settlement),
+                        || admit_chunk(window, header.height, admission),
+                    )
+                },
+            );
+            read_result.with_context(|| format!("cannot read {body_count} bodies"))?;
+            self.chunks.rotate_right(1);
+        }
+        Ok(())
     }
 }
 

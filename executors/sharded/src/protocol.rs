@@ -1,7 +1,7 @@
 //! Frames, phases and request layouts (X1 to X8).
 
 use std::fs::File;
-use std::io::{self, IoSlice, Read, Write};
+use std::io::{self, IoSlice, Read, Take, Write};
 use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,8 +11,10 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::checkpoint::load_checkpoint;
 use crate::memory::Region;
 use crate::parallel::Schedule;
+use crate::pipeline::BlockStream;
 use crate::records::{Body, Change, Digest, MAX_BLOCK_TRANSACTIONS, TransactionId};
 use crate::rules::BlockHeader;
+use crate::state::State;
 
 const PROTOCOL_VERSION: u32 = 1;
 const EXECUTOR_NAME: &str = "sharded";
@@ -20,7 +22,7 @@ const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
 const MAX_MESSAGE_BYTES: usize = 4096;
 const MAX_PATH_BYTES: usize = 4096;
 const MAX_THREAD_COUNT: u32 = 1024;
-/// A payload buffer up to this size, which fits the largest block, is kept for the next request.
+/// A payload buffer up to this size is kept for the next request.
 const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 20;
 const MIN_HUGE_PAGE_BUFFER_BYTES: usize = 2 << 20;
 const FAILURE_TYPE: u8 = 255;
@@ -75,8 +77,9 @@ struct Connection {
 }
 
 impl Connection {
-    /// Reads a request that `phase` allows. Returns `None` if the input ends between frames.
-    fn read_request(&mut self, phase: Phase) -> Result<Option<(RequestType, &[u8])>> {
+    /// Reads a frame header and returns the type and payload length of a request that `phase` allows.
+    /// Returns `None` if the input ends between frames.
+    fn read_header(&mut self, phase: Phase) -> Result<Option<(RequestType, usize)>> {
         let mut type_byte = [0];
         match self.input.read_exact(&mut type_byte) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
@@ -95,14 +98,16 @@ impl Connection {
         };
         ensure!(phase == required_phase, "request {request_type:?} is not allowed in phase {phase:?}");
         ensure!(length.get() <= MAX_PAYLOAD_BYTES, "payload length {length} exceeds the limit of {MAX_PAYLOAD_BYTES}");
+        Ok(Some((request_type, length.get() as usize)))
+    }
 
-        let length = length.get() as usize;
+    fn read_payload(&mut self, length: usize) -> Result<&[u8]> {
         if length > self.buffer.len() {
             self.buffer = Region::allocate(length.next_power_of_two(), length >= MIN_HUGE_PAGE_BUFFER_BYTES)?;
         }
         let payload = &mut self.buffer[..length];
         self.input.read_exact(payload).with_context(|| format!("cannot read a payload of {length} bytes"))?;
-        Ok(Some((request_type, payload)))
+        Ok(payload)
     }
 
     /// Writes one frame whose payload is the concatenation of `parts`, then releases an oversized payload buffer.
@@ -142,8 +147,8 @@ pub fn serve_standard_streams() -> Result<()> {
 }
 
 fn serve_connection(connection: &mut Connection) -> Result<()> {
-    let Some((request_type, payload)) = connection.read_request(Phase::New)? else { return Ok(()) };
-    let HelloRequest { version, thread_count, chain_id } = parse_hello(payload)?;
+    let Some((request_type, length)) = connection.read_header(Phase::New)? else { return Ok(()) };
+    let HelloRequest { version, thread_count, chain_id } = parse_hello(connection.read_payload(length)?)?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.min(thread_count.get() as usize))
@@ -155,29 +160,33 @@ fn serve_connection(connection: &mut Connection) -> Result<()> {
 }
 
 fn serve_state(connection: &mut Connection, chain_id: &Digest) -> Result<()> {
-    let Some((request_type, payload)) = connection.read_request(Phase::Empty)? else { return Ok(()) };
-    let path = parse_path(payload)?;
+    let Some((request_type, length)) = connection.read_header(Phase::Empty)? else { return Ok(()) };
+    let path = parse_path(connection.read_payload(length)?)?;
     let mut state = load_checkpoint(path).with_context(|| format!("cannot import checkpoint {path:.1024}"))?;
     connection.write_reply(request_type as u8, &[&state.compute_root(Schedule::Parallel)])?;
 
     let mut phase = Phase::Ready;
-    while let Some((request_type, payload)) = connection.read_request(phase)? {
+    while let Some((request_type, length)) = connection.read_header(phase)? {
         phase = Phase::Ready;
         match request_type {
             RequestType::Apply => {
-                let (new_height, changes, ids) = parse_apply(payload)?;
+                let (new_height, changes, ids) = parse_apply(connection.read_payload(length)?)?;
                 let state_root = state.apply_write_set(new_height, changes, ids)?;
                 connection.write_reply(request_type as u8, &[&state_root])?;
             }
             RequestType::Execute => {
-                let (header, with_outputs, bodies) = parse_execute(payload)?;
-                let result = state.execute_block(chain_id, header, bodies)?;
+                let mut payload = (&connection.input).take(length as u64);
+                let (result, with_outputs) = execute_payload(&mut state, chain_id, &mut payload).inspect_err(|_| {
+                    // Consume the frame, so that the node's write completes and it reads the failure reply.
+                    let _ = io::copy(&mut payload, &mut io::sink());
+                })?;
                 let counts = [state.receipts.len(), state.changes.len()].map(|count| U32::new(count as u32));
                 let parts = [result.as_bytes(), counts.as_bytes(), state.receipts.as_bytes(), state.changes.as_bytes()];
                 connection.write_reply(request_type as u8, if with_outputs { &parts } else { &parts[..1] })?;
                 phase = Phase::Pending;
             }
             RequestType::Commit | RequestType::Discard => {
+                let payload = connection.read_payload(length)?;
                 ensure!(payload.is_empty(), "{request_type:?} payload has {} bytes, expected 0", payload.len());
                 if request_type == RequestType::Commit {
                     state.commit_block();
@@ -228,16 +237,21 @@ fn parse_apply(payload: &[u8]) -> Result<(u64, &[Change], &[TransactionId])> {
     bail!("apply payload of {} bytes does not match change_count {change_count} and id_count {id_count}", payload.len())
 }
 
-fn parse_execute(payload: &[u8]) -> Result<(BlockHeader, bool, &[Body])> {
-    let (ExecuteHeader { height, time_ms, with_outputs, body_count }, records) = split_header(payload)?;
+/// Executes a block while its `payload` arrives. Returns the execution result and `with_outputs`.
+fn execute_payload(state: &mut State, chain_id: &Digest, payload: &mut Take<&File>) -> Result<([Digest; 3], bool)> {
+    let length = payload.limit();
+    let ExecuteHeader { height, time_ms, with_outputs, body_count } = ExecuteHeader::read_from_io(&mut *payload)
+        .with_context(|| format!("cannot read the header of an execute payload of {length} bytes"))?;
     let body_count = body_count.get() as usize;
     ensure!(with_outputs <= 1, "with_outputs is {with_outputs}, expected 0 or 1");
     ensure!(
         body_count <= MAX_BLOCK_TRANSACTIONS,
         "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS ({MAX_BLOCK_TRANSACTIONS})"
     );
-    let bodies = <[Body]>::ref_from_bytes_with_elems(records, body_count).ok().with_context(|| {
-        format!("execute payload of {} bytes does not match body_count {body_count}", payload.len())
-    })?;
-    Ok((BlockHeader { height: height.get(), time_ms: time_ms.get() }, with_outputs == 1, bodies))
+    ensure!(
+        payload.limit() == (body_count * size_of::<Body>()) as u64,
+        "execute payload of {length} bytes does not match body_count {body_count}"
+    );
+    let header = BlockHeader { height: height.get(), time_ms: time_ms.get() };
+    Ok((state.execute_block(chain_id, BlockStream { header, body_count, input: payload })?, with_outputs == 1))
 }

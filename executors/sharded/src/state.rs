@@ -1,14 +1,15 @@
 //! The ledger state and its transitions: execute, commit, discard and apply.
 
+use std::io::Read;
+
 use anyhow::{Result, ensure};
 
 use crate::accounts::Accounts;
 use crate::hashing::{Tag, hash_tagged};
 use crate::merkle::commit_records;
 use crate::parallel::Schedule;
-use crate::pipeline::process_bodies;
-use crate::records::{Body, Change, Digest, HEIGHT_LIMIT, Receipt, TransactionId};
-use crate::rules::BlockHeader;
+use crate::pipeline::{BlockStream, Pipeline};
+use crate::records::{Change, Digest, HEIGHT_LIMIT, Receipt, TransactionId};
 use crate::window::Window;
 
 pub struct State {
@@ -16,6 +17,7 @@ pub struct State {
     height: u64,
     accounts: Accounts,
     window: Window,
+    pipeline: Pipeline,
     /// The outputs of the last executed block. The buffers are reused, which avoids page faults.
     pub receipts: Vec<Receipt>,
     pub changes: Vec<Change>,
@@ -23,7 +25,7 @@ pub struct State {
 
 impl State {
     pub fn new(height: u64, accounts: Accounts, window: Window) -> Self {
-        Self { height, accounts, window, receipts: Vec::new(), changes: Vec::new() }
+        Self { height, accounts, window, pipeline: Pipeline::default(), receipts: Vec::new(), changes: Vec::new() }
     }
 
     /// Returns `state_root`. No block may be pending.
@@ -33,16 +35,16 @@ impl State {
     }
 
     /// Executes a block in place (E6 to E11), leaves it pending and returns the execution result (E16).
-    pub fn execute_block(&mut self, chain_id: &Digest, header: BlockHeader, bodies: &[Body]) -> Result<[Digest; 3]> {
-        let height = header.height;
+    pub fn execute_block(&mut self, chain_id: &Digest, block: BlockStream<impl Read + Send>) -> Result<[Digest; 3]> {
+        let (height, body_count) = (block.header.height, block.body_count);
         ensure!(height == self.height + 1, "block height {height} is not the state's height {} plus 1", self.height);
         ensure!(height < HEIGHT_LIMIT, "block height {height} is not below 2^63");
-        self.accounts.reserve_accounts(bodies.len())?;
-        self.window.check_capacity(bodies.len())?;
-        let schedule = Schedule::from_record_count(bodies.len());
+        self.accounts.reserve_accounts(body_count)?;
+        self.window.check_capacity(body_count)?;
+        let schedule = Schedule::from_record_count(body_count);
 
         self.receipts.clear();
-        process_bodies(&mut self.accounts, &mut self.window, &mut self.receipts, chain_id, header, bodies);
+        self.pipeline.process_bodies(&mut self.accounts, &mut self.window, &mut self.receipts, chain_id, block)?;
 
         let (write_set_digest, (receipts_root, window_root)) = schedule.run_both(
             || {
