@@ -8,6 +8,8 @@ use crate::memory::prefetch_value;
 /// The mean entry count per segment above which one more segment is split.
 const ENTRIES_PER_SEGMENT: usize = 2048;
 const MIN_SLOT_COUNT: usize = 16;
+/// Most probe sequences end within this many slots.
+const PREFETCH_SLOT_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(8))]
@@ -80,7 +82,8 @@ impl HashIndex {
     #[inline]
     pub fn prefetch_slot(&self, fingerprint: u32) {
         let segment = &self.segments[self.get_segment_index(fingerprint)];
-        prefetch_value(&segment.slots[segment.get_home_index(fingerprint)]);
+        let slots = &segment.slots[segment.get_home_index(fingerprint)..];
+        prefetch_value(&slots[..slots.len().min(PREFETCH_SLOT_COUNT)]);
     }
 
     /// Inserts `list_index` and returns true, unless an entry with `fingerprint` satisfies `is_match`.

@@ -21,8 +21,8 @@ const TARGET_CHUNK_COUNT: usize = 8;
 const MIN_CHUNK_LENGTH: usize = 1024;
 const MAX_CHUNK_LENGTH: usize = 8192;
 const BODIES_PER_TASK: usize = 256;
-/// The number of bodies by which prefetching runs ahead.
-const PREFETCH_DISTANCE: usize = 16;
+/// Prefetching a whole batch in a tight loop overlaps its cache and TLB misses.
+const PREFETCH_BATCH_SIZE: usize = 64;
 
 /// What the earlier stages computed for one body.
 #[derive(Clone, Copy, Default)]
@@ -111,23 +111,31 @@ fn hash_chunk(chain_id: &Digest, chunk: &mut Chunk, schedule: Schedule) {
 }
 
 fn admit_chunk(window: &mut Window, height: u64, Chunk { bodies, annotations }: &mut Chunk) {
-    for (index, body) in bodies.iter().enumerate() {
-        if let Some(next_body) = bodies.get(index + PREFETCH_DISTANCE) {
-            window.prefetch_slot(next_body.expiry_height.get(), annotations[index + PREFETCH_DISTANCE].fingerprint);
+    for (bodies, annotations) in bodies.chunks(PREFETCH_BATCH_SIZE).zip(annotations.chunks_mut(PREFETCH_BATCH_SIZE)) {
+        for (body, annotation) in bodies.iter().zip(&*annotations) {
+            window.prefetch_slot(body.expiry_height.get(), annotation.fingerprint);
         }
-        let annotation = &mut annotations[index];
-        annotation.kind = admit_body(window, height, body, &annotation.hash, annotation.fingerprint);
+        for (body, annotation) in bodies.iter().zip(annotations) {
+            annotation.kind = admit_body(window, height, body, &annotation.hash, annotation.fingerprint);
+        }
     }
 }
 
-fn settle_chunk(accounts: &mut Accounts, receipts: &mut Vec<Receipt>, time_ms: u64, chunk: &Chunk) {
-    for (index, (body, annotation)) in chunk.bodies.iter().zip(&chunk.annotations).enumerate() {
-        if let Some(next_body) = chunk.bodies.get(index + PREFETCH_DISTANCE) {
-            accounts.prefetch_account(next_body.from.get());
-            accounts.prefetch_account(next_body.get_recipient_id());
+fn settle_chunk(
+    accounts: &mut Accounts,
+    receipts: &mut Vec<Receipt>,
+    time_ms: u64,
+    Chunk { bodies, annotations }: &Chunk,
+) {
+    for (bodies, annotations) in bodies.chunks(PREFETCH_BATCH_SIZE).zip(annotations.chunks(PREFETCH_BATCH_SIZE)) {
+        for body in bodies {
+            accounts.prefetch_account(body.from.get());
+            accounts.prefetch_account(body.get_recipient_id());
         }
-        if let Some(kind) = annotation.kind {
-            receipts.push(execute_body(accounts, time_ms, kind, body, &annotation.hash));
+        for (body, annotation) in bodies.iter().zip(annotations) {
+            if let Some(kind) = annotation.kind {
+                receipts.push(execute_body(accounts, time_ms, kind, body, &annotation.hash));
+            }
         }
     }
 }
