@@ -1,0 +1,138 @@
+//! Verification of declarations, votes, certificates and membership transitions.
+
+use qledger_types::{
+    Certificate, CertifiedHeader, Choice, Declaration, Header, Height, ImplementationId, ImplementationSet, Membership,
+    MembershipTransition, Phase, SignatureVerifier, Signed, ValidatorId, Vote,
+};
+
+use crate::{Voter, evaluate_quorum};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum VerificationError {
+    #[error("validator {0} is not an active member")]
+    UnknownValidator(ValidatorId),
+    #[error("implementation {0} is not in the registry")]
+    UnknownImplementation(ImplementationId),
+    #[error("the signature of validator {0} is invalid")]
+    Signature(ValidatorId),
+    #[error("the declaration for validator {0} is not signed by its operator key")]
+    DeclarationSignature(ValidatorId),
+    #[error("declaration sequence {sequence} of validator {validator} is not above the recorded {recorded}")]
+    StaleDeclaration { validator: ValidatorId, sequence: u64, recorded: u64 },
+    #[error("the vote of validator {0} carries another validator's declaration")]
+    ForeignDeclaration(ValidatorId),
+    #[error("the attested set of validator {0} lacks its own implementation")]
+    OwnImplementationNotAttested(ValidatorId),
+    #[error("the certificate's endorsements are not in strictly ascending validator order")]
+    EndorsementOrder,
+    #[error("the certificate is no quorum: it fails {}", .0.join(" and "))]
+    NoQuorum(Vec<&'static str>),
+    #[error("the certificate is not a precommit certificate for the header at height {0}")]
+    WrongSubject(Height),
+    #[error("the header names membership epoch {actual}, expected {expected}")]
+    WrongEpoch { actual: u64, expected: u64 },
+    #[error("the membership is not the successor that the header at height {0} commits to")]
+    WrongMembership(Height),
+}
+
+pub fn verify_declaration(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    declaration: &Signed<Declaration>,
+) -> Result<(), VerificationError> {
+    let Declaration { validator, implementation, sequence } = declaration.content;
+    let member = membership.get_active(validator).ok_or(VerificationError::UnknownValidator(validator))?;
+    if usize::from(implementation) >= membership.implementations.len() {
+        return Err(VerificationError::UnknownImplementation(implementation));
+    }
+    if sequence <= member.declaration_sequence {
+        return Err(VerificationError::StaleDeclaration { validator, sequence, recorded: member.declaration_sequence });
+    }
+    if !declaration.is_signed_by(&member.operator_key, verifier) {
+        return Err(VerificationError::DeclarationSignature(validator));
+    }
+    Ok(())
+}
+
+/// Checks a vote under the membership of its height (C2).
+pub fn verify_vote(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    vote: &Signed<Vote>,
+) -> Result<(), VerificationError> {
+    let id = vote.validator;
+    let member = membership.get_active(id).ok_or(VerificationError::UnknownValidator(id))?;
+    let mut implementation = member.implementation;
+    if let Some(declaration) = &vote.declaration {
+        if declaration.validator != id {
+            return Err(VerificationError::ForeignDeclaration(id));
+        }
+        verify_declaration(membership, verifier, declaration)?;
+        implementation = declaration.implementation;
+    }
+    if let Some(unknown) = find_unknown_implementation(membership, vote.attested) {
+        return Err(VerificationError::UnknownImplementation(unknown));
+    }
+    if matches!(vote.choice, Choice::Value(_)) && !vote.attested.contains(implementation) {
+        return Err(VerificationError::OwnImplementationNotAttested(id));
+    }
+    if !vote.is_signed_by(&member.key, verifier) {
+        return Err(VerificationError::Signature(id));
+    }
+    Ok(())
+}
+
+fn find_unknown_implementation(membership: &Membership, attested: ImplementationSet) -> Option<ImplementationId> {
+    attested.list_members().find(|id| usize::from(*id) >= membership.implementations.len())
+}
+
+/// Checks a certificate of either phase under the membership of its height (C3).
+pub fn verify_certificate(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    certificate: &Certificate,
+) -> Result<(), VerificationError> {
+    if !certificate.endorsements.is_sorted_by(|left, right| left.validator < right.validator) {
+        return Err(VerificationError::EndorsementOrder);
+    }
+    let evaluation = evaluate_quorum(membership, certificate.list_votes().map(|vote| Voter::from(&vote.content)));
+    if !evaluation.is_quorum() {
+        return Err(VerificationError::NoQuorum(evaluation.list_failed_clauses()));
+    }
+    certificate.list_votes().try_for_each(|vote| verify_vote(membership, verifier, &vote))
+}
+
+/// Checks that `certificate` finalizes `header`, given the membership of the header's epoch.
+pub fn verify_finality(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    header: &Header,
+    certificate: &Certificate,
+) -> Result<(), VerificationError> {
+    if header.membership_epoch != membership.epoch {
+        return Err(VerificationError::WrongEpoch { actual: header.membership_epoch, expected: membership.epoch });
+    }
+    if certificate.phase != Phase::Precommit
+        || certificate.height != header.height
+        || certificate.value.block_hash != header.compute_hash()
+    {
+        return Err(VerificationError::WrongSubject(header.height));
+    }
+    verify_certificate(membership, verifier, certificate)
+}
+
+/// Checks that `transition.membership` is the successor of the trusted membership `previous`.
+pub fn verify_transition(
+    previous: &Membership,
+    verifier: &dyn SignatureVerifier,
+    transition: &MembershipTransition,
+) -> Result<(), VerificationError> {
+    let CertifiedHeader { header, certificate } = &transition.certified;
+    verify_finality(previous, verifier, header, certificate)?;
+    if transition.membership.epoch != previous.epoch + 1
+        || transition.membership.compute_hash() != header.next_membership_hash
+    {
+        return Err(VerificationError::WrongMembership(header.height));
+    }
+    Ok(())
+}

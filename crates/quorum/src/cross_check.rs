@@ -1,0 +1,44 @@
+//! Which cross-check executors a validator keeps warm.
+
+use qledger_types::{ImplementationId, Membership, ValidatorId};
+
+use crate::{is_at_least_one_third, is_supermajority};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CrossCheckPlan {
+    /// The other implementations that hold stake, best first. The first is also the best target for a swap.
+    pub candidates: Vec<ImplementationId>,
+    /// How many of them to keep warm.
+    pub warm_count: usize,
+}
+
+/// Plans for one active validator. Validators of one implementation spread over the others, so that swapping
+/// each to its first candidate leaves the stake as even as possible.
+pub fn plan_cross_checks(membership: &Membership, validator: ValidatorId) -> CrossCheckPlan {
+    let primary = membership.validators[usize::from(validator)].implementation;
+    let mut stakes = vec![0; membership.implementations.len()];
+    membership.validators.iter().for_each(|member| stakes[usize::from(member.implementation)] += member.stake);
+    let total_stake = membership.sum_stake();
+    let mut others: Vec<(u64, ImplementationId)> =
+        stakes.iter().copied().zip(0..).filter(|(stake, id)| *id != primary && *stake > 0).collect();
+    let largest_other = others.iter().map(|(stake, _)| *stake).max().unwrap_or(0);
+    let is_needed = !is_at_least_one_third(total_stake - stakes[usize::from(primary)] - largest_other, total_stake);
+
+    let mut candidates = Vec::new();
+    for (id, member) in membership.list_active().filter(|(_, member)| member.implementation == primary) {
+        others.sort_unstable();
+        if id == validator {
+            candidates = others.iter().map(|(_, implementation)| *implementation).collect();
+        }
+        if let Some((stake, _)) = others.first_mut() {
+            *stake += member.stake;
+        }
+    }
+    if candidates.is_empty() {
+        candidates = (0..).take(stakes.len()).filter(|id| *id != primary).collect();
+    }
+    // If even the best spread leaves one implementation above two thirds, Q3 needs a cross-check after the swap too.
+    let needs_second = others.iter().any(|(stake, _)| is_supermajority(*stake, total_stake));
+    let warm_count = if is_needed { 1 + usize::from(needs_second) } else { 0 };
+    CrossCheckPlan { warm_count: warm_count.min(candidates.len()), candidates }
+}

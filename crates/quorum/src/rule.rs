@@ -1,0 +1,130 @@
+//! The one function that decides whether votes form a quorum.
+
+use qledger_types::{ImplementationId, ImplementationSet, MAX_IMPLEMENTATIONS, Membership, ValidatorId, Vote};
+use serde::{Deserialize, Serialize};
+
+/// An implementation agrees only with at least 1/50 (2%) of all stake, so that an empty one cannot pass Q2.
+const IMPLEMENTATION_FLOOR_DIVISOR: u128 = 50;
+
+pub fn is_supermajority(stake: u64, total_stake: u64) -> bool {
+    3 * u128::from(stake) > 2 * u128::from(total_stake)
+}
+
+/// A third of all stake includes an honest validator.
+pub fn is_at_least_one_third(stake: u64, total_stake: u64) -> bool {
+    3 * u128::from(stake) >= u128::from(total_stake)
+}
+
+/// What the rule needs from one verified vote.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Voter {
+    pub validator: ValidatorId,
+    /// From the vote's operator-signed declaration, if it carries one.
+    pub declared_implementation: Option<ImplementationId>,
+    pub attested: ImplementationSet,
+}
+
+impl Voter {
+    /// The most that `validator` could contribute without a swap: it attests every implementation.
+    pub fn assume_best_case(validator: ValidatorId) -> Self {
+        Self { validator, declared_implementation: None, attested: ImplementationSet(u8::MAX) }
+    }
+}
+
+impl From<&Vote> for Voter {
+    fn from(vote: &Vote) -> Self {
+        let declared_implementation = vote.declaration.as_ref().map(|declaration| declaration.implementation);
+        Self { validator: vote.validator, declared_implementation, attested: vote.attested }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct ImplementationTally {
+    /// The implementation's stake, after the declarations of these voters.
+    pub registered_stake: u64,
+    pub voted_stake: u64,
+    /// Whether the implementation counts towards Q2.
+    pub agrees: bool,
+    /// The stake of the voters that attest some other implementation (Q3).
+    pub independent_stake: u64,
+}
+
+/// The outcome of each clause, with the figures behind it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Evaluation {
+    pub total_stake: u64,
+    pub voted_stake: u64,
+    /// Indexed by implementation id.
+    pub implementations: Vec<ImplementationTally>,
+    /// Q1.
+    pub has_supermajority: bool,
+    /// Q2.
+    pub has_diversity: bool,
+    /// Q3.
+    pub has_independence: bool,
+}
+
+impl Evaluation {
+    pub fn is_quorum(&self) -> bool {
+        self.has_supermajority && self.has_diversity && self.has_independence
+    }
+
+    pub fn list_failed_clauses(&self) -> Vec<&'static str> {
+        [(self.has_supermajority, "Q1"), (self.has_diversity, "Q2"), (self.has_independence, "Q3")]
+            .into_iter()
+            .filter_map(|(holds, name)| (!holds).then_some(name))
+            .collect()
+    }
+}
+
+/// Applies Q1 to Q3 to distinct `voters` for one value. Voters that [`crate::verify_vote`] would refuse for their
+/// validator or implementation are ignored.
+pub fn evaluate_quorum(membership: &Membership, voters: impl IntoIterator<Item = Voter>) -> Evaluation {
+    let implementation_count = membership.implementations.len().min(MAX_IMPLEMENTATIONS);
+    let mut implementations = vec![ImplementationTally::default(); implementation_count];
+    for validator in &membership.validators {
+        implementations[usize::from(validator.implementation)].registered_stake += validator.stake;
+    }
+    let mut voted_stake = 0;
+    for voter in voters {
+        let Some(validator) = membership.get_active(voter.validator) else { continue };
+        let implementation = voter.declared_implementation.unwrap_or(validator.implementation);
+        if usize::from(implementation) >= implementation_count || !voter.attested.contains(implementation) {
+            continue;
+        }
+        voted_stake += validator.stake;
+        implementations[usize::from(validator.implementation)].registered_stake -= validator.stake;
+        implementations[usize::from(implementation)].registered_stake += validator.stake;
+        implementations[usize::from(implementation)].voted_stake += validator.stake;
+        for (id, tally) in (0..).zip(&mut implementations) {
+            if voter.attested.contains_other_than(id) {
+                tally.independent_stake += validator.stake;
+            }
+        }
+    }
+
+    let total_stake = membership.sum_stake();
+    let share = membership.parameters.implementation_quorum;
+    for tally in &mut implementations {
+        let voted = u128::from(tally.voted_stake);
+        tally.agrees = voted * u128::from(share.denominator)
+            >= u128::from(tally.registered_stake) * u128::from(share.numerator)
+            && voted * IMPLEMENTATION_FLOOR_DIVISOR >= u128::from(total_stake);
+    }
+    let agreeing_count = implementations.iter().filter(|tally| tally.agrees).count();
+    Evaluation {
+        total_stake,
+        voted_stake,
+        has_supermajority: is_supermajority(voted_stake, total_stake),
+        has_diversity: agreeing_count >= usize::from(membership.parameters.min_implementations),
+        has_independence: implementations
+            .iter()
+            .all(|tally| is_at_least_one_third(tally.independent_stake, total_stake)),
+        implementations,
+    }
+}
+
+/// Whether these distinct validators would form a quorum if they all voted alike and cross-checked.
+pub fn can_form_quorum(membership: &Membership, validators: impl IntoIterator<Item = ValidatorId>) -> bool {
+    evaluate_quorum(membership, validators.into_iter().map(Voter::assume_best_case)).is_quorum()
+}

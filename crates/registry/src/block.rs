@@ -1,0 +1,97 @@
+//! Builds and checks the part of a block that does not depend on its batches (C6).
+
+use std::sync::Arc;
+
+use qledger_types::{
+    Block, Body, ChainTip, ExecutionResult, Header, LaneTip, MAX_BLOCK_OPERATIONS, PROTOCOL_VERSION, Penalty, Progress,
+    Registry, Round, SignatureVerifier, ValidatorId, encode,
+};
+
+use crate::schedule::update_penalties;
+use crate::{OperationError, apply_operation};
+
+/// Leaves room in one message for the block's cut and a certificate, at the validator limit.
+pub const MAX_OPERATION_BYTES: usize = 512 << 10;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    #[error("time_ms {time_ms} does not exceed the parent's {parent_time_ms}")]
+    Time { time_ms: u64, parent_time_ms: u64 },
+    #[error("the cut is not in strictly ascending lane order")]
+    CutOrder,
+    #[error("the cut of lane {0} names no active validator or does not advance the lane")]
+    Cut(ValidatorId),
+    #[error("the block holds over {MAX_BLOCK_OPERATIONS} operations or {MAX_OPERATION_BYTES} bytes of them")]
+    OperationLimit,
+    #[error("operation {index} is invalid: {error}")]
+    Operation { index: usize, error: OperationError },
+    #[error("the header is not the one that its parent, round, time and body determine")]
+    Header,
+}
+
+/// Returns the header for `body` on top of `parent`, and the registry of the following height.
+pub fn build_header(
+    parent: &ChainTip,
+    verifier: &dyn SignatureVerifier,
+    round: Round,
+    time_ms: u64,
+    body: &Body,
+) -> Result<(Header, Registry), BlockError> {
+    if time_ms <= parent.time_ms {
+        return Err(BlockError::Time { time_ms, parent_time_ms: parent.time_ms });
+    }
+    if !body.cut.is_sorted_by(|left, right| left.lane < right.lane) {
+        return Err(BlockError::CutOrder);
+    }
+    if body.operations.len() > MAX_BLOCK_OPERATIONS || encode(&body.operations).len() > MAX_OPERATION_BYTES {
+        return Err(BlockError::OperationLimit);
+    }
+    let (height, registry) = (parent.height + 1, &parent.registry);
+    let mut lane_tips = registry.progress.lane_tips.clone();
+    for cut in &body.cut {
+        let index = usize::from(cut.lane);
+        if registry.membership.get_active(cut.lane).is_none() || cut.tip.sequence <= lane_tips[index].sequence {
+            return Err(BlockError::Cut(cut.lane));
+        }
+        lane_tips[index] = cut.tip;
+    }
+
+    let mut membership = Arc::clone(&registry.membership);
+    if !body.operations.is_empty() {
+        let next = Arc::make_mut(&mut membership);
+        next.epoch += 1;
+        for (index, operation) in body.operations.iter().enumerate() {
+            apply_operation(next, verifier, height, operation)
+                .map_err(|error| BlockError::Operation { index, error })?;
+        }
+    }
+    let mut penalties = update_penalties(registry, height, round);
+    lane_tips.resize(membership.validators.len(), LaneTip::EMPTY);
+    penalties.resize(membership.validators.len(), Penalty::default());
+    let progress = Progress { lane_tips, penalties };
+
+    let header = Header {
+        version: PROTOCOL_VERSION,
+        height,
+        round,
+        time_ms,
+        parent_hash: parent.block_hash,
+        parent_result: parent.result,
+        body_hash: body.compute_hash(),
+        membership_epoch: registry.membership.epoch,
+        next_membership_hash: membership.compute_hash(),
+        next_progress_hash: progress.compute_hash(),
+    };
+    Ok((header, Registry { membership, progress }))
+}
+
+/// Checks `block` on top of `parent`, and returns the registry of the following height.
+pub fn check_block(parent: &ChainTip, verifier: &dyn SignatureVerifier, block: &Block) -> Result<Registry, BlockError> {
+    let (header, registry) = build_header(parent, verifier, block.header.round, block.header.time_ms, &block.body)?;
+    if header == block.header { Ok(registry) } else { Err(BlockError::Header) }
+}
+
+/// The tip after `header` was finalized with `result`. `registry` comes from [`check_block`].
+pub fn build_tip(header: &Header, result: ExecutionResult, registry: Registry) -> ChainTip {
+    ChainTip { height: header.height, block_hash: header.compute_hash(), time_ms: header.time_ms, result, registry }
+}

@@ -1,0 +1,214 @@
+//! Verifies and applies evidence, declarations, rotations and governance changes.
+
+use qledger_quorum::{VerificationError, is_supermajority, verify_declaration};
+use qledger_types::{
+    ApprovedChange, ChangeAction, Domain, Evidence, Height, Membership, Operation, Rotation, SignatureVerifier, Signed,
+    Validator, ValidatorId, encode,
+};
+
+use crate::{MembershipError, check_membership};
+
+/// Bounds what one operator can add to the membership by itself.
+pub const MAX_FORMER_KEYS: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OperationError {
+    #[error(transparent)]
+    Verification(#[from] VerificationError),
+    #[error("the resulting membership is refused: {0}")]
+    Membership(#[from] MembershipError),
+    #[error("the two messages do not conflict: they must differ in content and share signer, height and round")]
+    NoConflict,
+    #[error("the two messages are not both signed by one key of validator {0}")]
+    EvidenceSignature(ValidatorId),
+    #[error("this offence of validator {0} is already recorded or was pardoned")]
+    StaleEvidence(ValidatorId),
+    #[error("evidence for height {evidence_height} cannot be recorded at height {height}")]
+    EarlyEvidence { evidence_height: Height, height: Height },
+    #[error("sequence is {actual}, expected {expected}")]
+    Sequence { actual: u64, expected: u64 },
+    #[error("the rotation of validator {0} is not signed by its operator key")]
+    RotationSignature(ValidatorId),
+    #[error("validator {0} has used its {MAX_FORMER_KEYS} key rotations")]
+    RotationLimit(ValidatorId),
+    #[error("approvals must be valid signatures by distinct operators of active validators")]
+    Approval,
+    #[error("approvals hold {stake} of {total_stake} stake, expected more than two thirds")]
+    InsufficientApproval { stake: u64, total_stake: u64 },
+    #[error("stake must be above 0; remove the validator instead")]
+    ZeroStake,
+}
+
+/// Checks that `evidence` proves an offence, whether or not it is recorded already.
+pub fn verify_evidence(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    evidence: &Evidence,
+) -> Result<(), OperationError> {
+    let offender = evidence.get_offender();
+    let validator =
+        membership.validators.get(usize::from(offender)).ok_or(VerificationError::UnknownValidator(offender))?;
+    let conflicts = match evidence {
+        Evidence::DoubleProposal { first, second } => {
+            (first.height, first.round, first.proposer) == (second.height, second.round, second.proposer)
+                && first.block_hash != second.block_hash
+        }
+        // A larger attested set for the same choice is not a conflict.
+        Evidence::DoubleVote { first, second } => {
+            (first.height, first.round, first.phase, first.validator)
+                == (second.height, second.round, second.phase, second.validator)
+                && first.choice != second.choice
+        }
+    };
+    if !conflicts {
+        return Err(OperationError::NoConflict);
+    }
+    let has_signed_both = |key| match evidence {
+        Evidence::DoubleProposal { first, second } => {
+            first.is_signed_by(key, verifier) && second.is_signed_by(key, verifier)
+        }
+        Evidence::DoubleVote { first, second } => {
+            first.is_signed_by(key, verifier) && second.is_signed_by(key, verifier)
+        }
+    };
+    if !std::iter::once(&validator.key).chain(&validator.former_keys).any(has_signed_both) {
+        return Err(OperationError::EvidenceSignature(offender));
+    }
+    Ok(())
+}
+
+/// Applies `operation` in a block at `height`. On an error `membership` is unchanged.
+pub fn apply_operation(
+    membership: &mut Membership,
+    verifier: &dyn SignatureVerifier,
+    height: Height,
+    operation: &Operation,
+) -> Result<(), OperationError> {
+    match operation {
+        Operation::Evidence(evidence) => record_evidence(membership, verifier, height, evidence)?,
+        Operation::Declaration(declaration) => {
+            verify_declaration(membership, verifier, declaration)?;
+            let validator = get_active_mut(membership, declaration.validator)?;
+            validator.entry.implementation = declaration.implementation;
+            validator.declaration_sequence = declaration.sequence;
+        }
+        Operation::Rotation(rotation) => *membership = build_rotated(membership, verifier, rotation)?,
+        Operation::Change(approved) => *membership = build_changed(membership, verifier, height, approved)?,
+    }
+    Ok(())
+}
+
+fn get_active_mut(membership: &mut Membership, id: ValidatorId) -> Result<&mut Validator, VerificationError> {
+    let validator = membership.validators.get_mut(usize::from(id));
+    validator.filter(|validator| validator.stake > 0).ok_or(VerificationError::UnknownValidator(id))
+}
+
+fn check_sequence(actual: u64, recorded_count: u64) -> Result<(), OperationError> {
+    let expected = recorded_count + 1;
+    if actual == expected { Ok(()) } else { Err(OperationError::Sequence { actual, expected }) }
+}
+
+fn record_evidence(
+    membership: &mut Membership,
+    verifier: &dyn SignatureVerifier,
+    height: Height,
+    evidence: &Evidence,
+) -> Result<(), OperationError> {
+    let (evidence_height, _) = evidence.get_slot();
+    if evidence_height > height {
+        return Err(OperationError::EarlyEvidence { evidence_height, height });
+    }
+    verify_evidence(membership, verifier, evidence)?;
+    let offender = evidence.get_offender();
+    let validator = &mut membership.validators[usize::from(offender)];
+    let is_recorded = match evidence {
+        Evidence::DoubleProposal { .. } => &mut validator.has_double_proposal,
+        Evidence::DoubleVote { .. } => &mut validator.has_double_vote,
+    };
+    if *is_recorded || evidence_height <= validator.pardoned_height {
+        return Err(OperationError::StaleEvidence(offender));
+    }
+    *is_recorded = true;
+    Ok(())
+}
+
+fn build_rotated(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    rotation: &Signed<Rotation>,
+) -> Result<Membership, OperationError> {
+    let mut next = membership.clone();
+    let validator = get_active_mut(&mut next, rotation.validator)?;
+    check_sequence(rotation.sequence, validator.rotation_count)?;
+    if !rotation.is_signed_by(&validator.operator_key, verifier) {
+        return Err(OperationError::RotationSignature(rotation.validator));
+    }
+    if rotation.key != validator.key {
+        if validator.former_keys.len() >= MAX_FORMER_KEYS {
+            return Err(OperationError::RotationLimit(rotation.validator));
+        }
+        validator.former_keys.push(std::mem::replace(&mut validator.entry.key, rotation.key));
+    }
+    validator.entry.address.clone_from(&rotation.address);
+    validator.rotation_count += 1;
+    check_membership(&next)?;
+    Ok(next)
+}
+
+/// The stake of the operators that have validly approved.
+pub fn sum_approved_stake(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    approved: &ApprovedChange,
+) -> Result<u64, OperationError> {
+    let payload = encode(&approved.change);
+    let mut approvers = std::collections::BTreeSet::new();
+    approved.approvals.iter().try_fold(0, |sum, approval| {
+        let validators = membership.validators.iter().filter(|member| member.operator_key == approval.operator_key);
+        let stake: u64 = validators.map(|member| member.stake).sum();
+        let is_valid = stake > 0
+            && approvers.insert(approval.operator_key)
+            && verifier.verify(&approval.operator_key, Domain::Change, &payload, &approval.signature);
+        if is_valid { Ok(sum + stake) } else { Err(OperationError::Approval) }
+    })
+}
+
+fn build_changed(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    height: Height,
+    approved: &ApprovedChange,
+) -> Result<Membership, OperationError> {
+    check_sequence(approved.change.sequence, membership.change_count)?;
+    let (stake, total_stake) = (sum_approved_stake(membership, verifier, approved)?, membership.sum_stake());
+    if !is_supermajority(stake, total_stake) {
+        return Err(OperationError::InsufficientApproval { stake, total_stake });
+    }
+    preview_change(membership, height, &approved.change.action)
+}
+
+/// The membership that `action` would give if it were approved.
+pub fn preview_change(
+    membership: &Membership,
+    height: Height,
+    action: &ChangeAction,
+) -> Result<Membership, OperationError> {
+    let mut next = membership.clone();
+    next.change_count += 1;
+    match action {
+        ChangeAction::AddValidator(entry) if entry.stake == 0 => return Err(OperationError::ZeroStake),
+        ChangeAction::AddValidator(entry) => next.validators.push(Validator::new(entry.clone())),
+        ChangeAction::RemoveValidator(id) => get_active_mut(&mut next, *id)?.entry.stake = 0,
+        ChangeAction::SetStake { stake: 0, .. } => return Err(OperationError::ZeroStake),
+        ChangeAction::SetStake { validator, stake } => get_active_mut(&mut next, *validator)?.entry.stake = *stake,
+        ChangeAction::Unjail(id) => {
+            let validator = get_active_mut(&mut next, *id)?;
+            (validator.has_double_proposal, validator.has_double_vote) = (false, false);
+            validator.pardoned_height = height;
+        }
+        ChangeAction::SetParameters(parameters) => next.parameters = *parameters,
+        ChangeAction::AddImplementation(name) => next.implementations.push(name.clone()),
+    }
+    check_membership(&next)?;
+    Ok(next)
+}

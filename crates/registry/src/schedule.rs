@@ -1,0 +1,53 @@
+//! The proposer of each slot, computed from the registry alone (C5).
+
+use qledger_types::{Height, Penalty, Registry, Round, Validator, ValidatorId};
+
+/// Rounds below this are drawn by stake. Later ones rotate over all unjailed validators, so that none is captured.
+pub const WEIGHTED_ROUND_COUNT: Round = 4;
+/// 2^64 divided by the golden ratio. Its multiples spread evenly, so few consecutive heights share an operator.
+const GOLDEN_STEP: u64 = 0x9E37_79B9_7F4A_7C15;
+const BASE_PENALTY_HEIGHTS: u64 = 16;
+const MAX_MISS_COUNT: u8 = 6;
+
+type Candidate<'a> = (ValidatorId, &'a Validator);
+
+/// Keeps the candidates that satisfy `predicate`, unless that would leave none.
+fn prefer<'a>(candidates: Vec<Candidate<'a>>, predicate: impl Fn(&Candidate<'a>) -> bool) -> Vec<Candidate<'a>> {
+    if candidates.iter().any(&predicate) { candidates.into_iter().filter(predicate).collect() } else { candidates }
+}
+
+pub fn select_proposer(registry: &Registry, height: Height, round: Round) -> ValidatorId {
+    let unjailed = prefer(registry.membership.list_active().collect(), |(_, validator)| !validator.is_jailed());
+    if round >= WEIGHTED_ROUND_COUNT {
+        return unjailed[((height + u64::from(round)) % unjailed.len() as u64) as usize].0;
+    }
+    let penalties = &registry.progress.penalties;
+    let mut chosen = Vec::new();
+    for draw in 0..=u64::from(round) {
+        let fresh = prefer(unjailed.clone(), |(id, _)| !chosen.contains(id));
+        let candidates = prefer(fresh, |(id, _)| penalties[usize::from(*id)].until_height < height);
+        let total_stake: u64 = candidates.iter().map(|(_, validator)| validator.stake).sum();
+        let point = (height + draw).wrapping_mul(GOLDEN_STEP);
+        let mut offset = ((u128::from(point) * u128::from(total_stake)) >> 64) as u64;
+        for (id, validator) in candidates {
+            if offset < validator.stake {
+                chosen.push(id);
+                break;
+            }
+            offset -= validator.stake;
+        }
+    }
+    chosen[round as usize]
+}
+
+/// The penalties after a block that was built for `round`: the proposers of the rounds before it missed theirs.
+pub(crate) fn update_penalties(registry: &Registry, height: Height, round: Round) -> Vec<Penalty> {
+    let mut penalties = registry.progress.penalties.clone();
+    for missed_round in 0..round.min(WEIGHTED_ROUND_COUNT) {
+        let penalty = &mut penalties[usize::from(select_proposer(registry, height, missed_round))];
+        penalty.until_height = height + (BASE_PENALTY_HEIGHTS << penalty.miss_count);
+        penalty.miss_count = (penalty.miss_count + 1).min(MAX_MISS_COUNT);
+    }
+    penalties[usize::from(select_proposer(registry, height, round))] = Penalty::default();
+    penalties
+}

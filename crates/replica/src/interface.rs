@@ -1,0 +1,265 @@
+//! The replica's inputs and outputs: the whole contract between the protocol and the I/O around it.
+
+use std::sync::Arc;
+
+use qledger_types::{
+    Batch, BatchHeader, ChainTip, Declaration, ExecutionResult, FinalizedBlock, Hash, Height, ImplementationId,
+    Membership, Message, Operation, Outputs, Proposal, PublicKey, Records, Rejoin, SecretKey, SignatureVerifier,
+    Signed, SigningRecord, Transaction,
+};
+
+/// Local settings. None of them affects safety.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How long a round waits for a proposal, and for the rest of the votes after two thirds, at first.
+    pub base_timeout_ms: u64,
+    /// The cap on both timeouts as they grow.
+    pub max_timeout_ms: u64,
+    /// How far a fresh proposal's time may be from the local clock.
+    pub clock_tolerance_ms: u64,
+    /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
+    pub backlog_limit: u64,
+    /// How long intake waits for more before it is sealed. By default it grows with the validator count.
+    pub seal_interval_ms: Option<u64>,
+    /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
+    pub lane_bytes_per_second: u64,
+    /// When false, cross-check executors start only once a round stalls on Q3. That saves an executor's memory and
+    /// CPU, but finality then waits for an import whenever an implementation is lost (`journal/cross-checks.md`).
+    pub warm_cross_checks: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            base_timeout_ms: 500,
+            max_timeout_ms: 4000,
+            clock_tolerance_ms: 10_000,
+            backlog_limit: 30_000_000,
+            seal_interval_ms: None,
+            lane_bytes_per_second: 60_000_000,
+            warm_cross_checks: true,
+        }
+    }
+}
+
+/// What a replica starts from.
+pub struct Boot {
+    pub chain_id: Hash,
+    /// The node's identity. The replica is a validator whenever the registry holds this key, and else an observer.
+    pub key: SecretKey,
+    pub settings: Settings,
+    pub verifier: Arc<dyn SignatureVerifier>,
+    /// The last durable height.
+    pub tip: ChainTip,
+    /// That height's certificate, unless it is genesis.
+    pub tip_certificate: Option<qledger_types::Certificate>,
+    /// `None` if the record is missing or damaged.
+    pub signing_record: Option<SigningRecord>,
+    /// The durable batches beyond the tip's lane tips, in the order in which they were stored.
+    pub batches: Vec<BatchHeader>,
+    /// The last list given to [`Effect::StoreOperations`].
+    pub operations: Vec<Operation>,
+    /// Random, so that answers meant for an earlier process are not believed.
+    pub nonce: u64,
+}
+
+/// Both clocks, in milliseconds. Timers use only the monotonic one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Now {
+    pub monotonic_ms: u64,
+    pub unix_ms: u64,
+}
+
+/// One executor process. `generation` tells it from earlier ones of the same implementation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ExecutorId {
+    pub implementation: ImplementationId,
+    pub generation: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ExecutionRequest {
+    pub height: Height,
+    pub time_ms: u64,
+    pub block_hash: Hash,
+    /// The block's batches in execution order. Each was given to [`Effect::StoreBatch`] or was in [`Boot::batches`].
+    pub batches: Vec<Hash>,
+}
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// The time from [`crate::Replica::get_deadline_ms`] has come. A spurious tick is harmless.
+    Tick,
+    /// The control connection to `peer` is up, perhaps again. No message of an earlier connection may follow.
+    PeerConnected(PublicKey),
+    PeerDisconnected(PublicKey),
+    /// From an authenticated peer. For `Batch` and `Forward` the caller has verified every transaction's form and
+    /// signature, and the batch's signature by its `signer`.
+    Message {
+        peer: PublicKey,
+        message: Message,
+    },
+    /// Admitted transactions of clients, with form and signatures verified.
+    Intake(Records<Transaction>),
+    /// The reply to [`Effect::FetchBlock`], unverified. `None` if the peer lacks the block, failed or timed out.
+    BlockFetched {
+        peer: PublicKey,
+        height: Height,
+        finalized: Option<Box<FinalizedBlock>>,
+    },
+    /// The reply to [`Effect::LoadProposal`]; only sent if a proposal is stored for that height.
+    ProposalLoaded {
+        stored: Signed<Proposal>,
+        received: Signed<Proposal>,
+    },
+    /// The reply to [`Effect::SyncBatches`].
+    BatchesSynced {
+        ordinal: u64,
+    },
+    /// Every [`Effect::Commit`] up to `height` is durable.
+    Committed {
+        height: Height,
+    },
+    /// The executor's own root has matched a certified root for the first time.
+    ExecutorReady(ExecutorId),
+    /// `outputs` is present exactly if it was requested, and matches `result`.
+    Executed {
+        executor: ExecutorId,
+        block_hash: Hash,
+        result: ExecutionResult,
+        outputs: Option<Arc<Outputs>>,
+    },
+    /// The process crashed, hung or broke the protocol, and is gone.
+    ExecutorFailed {
+        executor: ExecutorId,
+        reason: String,
+    },
+    /// The executor's result, import or applied write set contradicts the certificate of `height`. It is gone.
+    ExecutorContradicted {
+        executor: ExecutorId,
+        height: Height,
+    },
+    /// The operator installed another program for this implementation.
+    ProgramReplaced(ImplementationId),
+    /// The operator's swap. Check it first with [`crate::Replica::check_declaration`].
+    Swap(Signed<Declaration>),
+    /// Check it first with [`crate::Replica::check_operation`].
+    SubmitOperation(Operation),
+    /// Check it first with [`crate::Replica::check_rejoin`].
+    Rejoin(Signed<Rejoin>),
+}
+
+/// Effects must be started in order.
+#[derive(Debug, Clone)]
+pub enum Effect {
+    /// Sync the record before starting any later effect. If that fails, stop the replica for good.
+    Persist(Box<SigningRecord>),
+    /// Replace the durable list of pending operations. Blocks later effects, like `Persist`.
+    StoreOperations(Vec<Operation>),
+    /// Best effort: the replica repeats what matters.
+    Send {
+        peer: PublicKey,
+        message: Message,
+    },
+    /// Send to every connected validator.
+    Broadcast(Message),
+    /// Append to the batch log. The batch must be loadable by hash at once. Ordinals ascend from 1.
+    StoreBatch {
+        batch: Arc<Batch>,
+        ordinal: u64,
+    },
+    /// Make every batch up to `ordinal` durable, then report [`Event::BatchesSynced`].
+    SyncBatches {
+        ordinal: u64,
+    },
+    /// Load each stored batch and send it to `peer` as `Message::Batch`.
+    SendBatches {
+        peer: PublicKey,
+        batches: Vec<Hash>,
+    },
+    /// These stored batches will never be finalized. If `resubmit`, first feed their transactions back as `Intake`.
+    DropBatches {
+        batches: Vec<Hash>,
+        resubmit: bool,
+    },
+    /// Start a process. From then on it follows every `Commit` by itself: it commits its pending result if that is
+    /// for the finalized block, and else applies the write set, and it reports any contradiction.
+    StartExecutor {
+        executor: ExecutorId,
+        name: String,
+    },
+    StopExecutor(ExecutorId),
+    /// Execute once the executor has reached `request.height - 1`, discarding any pending result. May be dropped if
+    /// a later request or the height's `Commit` arrives before it starts.
+    Execute {
+        executor: ExecutorId,
+        request: Arc<ExecutionRequest>,
+        with_outputs: bool,
+    },
+    /// Store the next finalized block durably, apply it to the certified state, and only then show it to clients.
+    /// The certificate, the body and the outputs are verified. The block's batches may be missing.
+    Commit {
+        finalized: Arc<FinalizedBlock>,
+        tip: Arc<ChainTip>,
+    },
+    /// Ask `peer` for a finalized block. Must be answered by exactly one [`Event::BlockFetched`].
+    FetchBlock {
+        peer: PublicKey,
+        height: Height,
+    },
+    /// Look up [`FinalizedBlock::proposal`] at this proposal's height.
+    LoadProposal(Signed<Proposal>),
+    /// The validators to stay connected to. Also emitted at start.
+    SetMembership(Arc<Membership>),
+    /// Something for the operator's log.
+    Report(Report),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Report {
+    /// `peer` sent something invalid, which was ignored.
+    InvalidInput {
+        peer: PublicKey,
+        reason: String,
+    },
+    /// A round ended without a decision.
+    RoundFailed {
+        height: Height,
+        round: qledger_types::Round,
+        is_disputed: bool,
+    },
+    /// The node knows the certified tip and may answer clients.
+    CaughtUp {
+        height: Height,
+        abstain_through: Height,
+    },
+    /// An abstaining validator signs again because the chain cannot advance without it.
+    Rejoined {
+        height: Height,
+        round: qledger_types::Round,
+    },
+    /// The first vote of this process.
+    FirstVote {
+        height: Height,
+    },
+    EvidenceFound(qledger_types::Evidence),
+    Diverged {
+        height: Height,
+    },
+    /// A step of the current height, for timing.
+    Stage {
+        height: Height,
+        stage: Stage,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    ProposalReceived,
+    BatchesResolved,
+    Executed,
+    Prevoted,
+    Precommitted,
+    Finalized,
+}

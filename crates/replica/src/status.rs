@@ -1,0 +1,104 @@
+//! Snapshots of a replica, for the API, metrics and admission control.
+
+use std::sync::Arc;
+
+use qledger_quorum::Evaluation;
+use qledger_types::{
+    Declaration, ExecutionResult, Hash, Height, ImplementationId, Membership, Operation, Round, ValidatorId,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// The node does not know the certified tip yet, or is well behind it.
+    Syncing,
+    Live,
+    /// No block has been finalized for several block intervals.
+    Halted,
+    /// The primary executor contradicted a certificate. The node follows certified write sets and does not vote.
+    Diverged,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExecutorState {
+    Importing,
+    Ready,
+    /// Crashed or hung, and about to be restarted.
+    Failed,
+    /// Contradicted a certificate. Stays stopped until a swap.
+    Contradicted,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExecutorStatus {
+    pub implementation: ImplementationId,
+    pub is_primary: bool,
+    pub state: ExecutorState,
+    pub last_failure: Option<String>,
+}
+
+/// The validators whose latest prevote names one block and result.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ResultSupport {
+    pub block_hash: Hash,
+    /// `None` for validators whose executor gave no result.
+    pub result: Option<ExecutionResult>,
+    pub validators: Vec<ValidatorId>,
+    /// The voters' stake, indexed by implementation id.
+    pub stake_by_implementation: Vec<u64>,
+    pub evaluation: Evaluation,
+}
+
+/// Who prevoted for what at one height.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VoteSummary {
+    pub height: Height,
+    /// By descending stake.
+    pub results: Vec<ResultSupport>,
+    /// Validators with no prevote for any block.
+    pub missing_validators: Vec<ValidatorId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    pub state: NodeState,
+    /// Clients must get no answer about the ledger while this is false. Once true it stays true.
+    pub is_caught_up: bool,
+    /// The last finalized height, which may not be durable yet.
+    pub finalized_height: Height,
+    /// The highest finalized height that a third of the stake claims.
+    pub network_height: Height,
+    /// Peers with a third of the stake failed to serve the next block, so only state sync may help.
+    pub is_history_unavailable: bool,
+    pub round: Round,
+    /// Milliseconds since this process last finalized a block, or started.
+    pub finality_age_ms: u64,
+    pub membership: Arc<Membership>,
+    /// `None` for an observer.
+    pub validator: Option<ValidatorId>,
+    /// The primary implementation, after any swap.
+    pub implementation: Option<ImplementationId>,
+    pub is_abstaining: bool,
+    pub executors: Vec<ExecutorStatus>,
+    pub connected_validators: Vec<ValidatorId>,
+    pub diverged_validators: Vec<ValidatorId>,
+    /// Swaps seen in votes and not yet recorded on chain.
+    pub declarations: Vec<Declaration>,
+    /// Unfinalized transactions over all lanes.
+    pub backlog_count: u64,
+    /// How many more transactions this node's lane accepts. Refuse submissions beyond it.
+    pub intake_capacity: u64,
+    /// The height being decided.
+    pub current_votes: VoteSummary,
+    /// The last finalized height, late prevotes included.
+    pub previous_votes: Option<VoteSummary>,
+    /// The latest finalized heights (at most 16) at which validators disagreed about a block's result.
+    pub disputes: Vec<VoteSummary>,
+    /// The block that the next proposer would propose again, if its batches are held.
+    pub disputed_block: Option<Arc<crate::ExecutionRequest>>,
+    /// Evidence, rotations and changes that wait for a block.
+    pub pending_operations: Vec<Operation>,
+}

@@ -1,0 +1,112 @@
+//! Blocks and their finalized forms.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Certificate, ExecutionResult, Hash, HashTag, Height, LaneTip, Membership, Operation, Outputs, Proposal, Registry,
+    Round, Signed, ValidatorId,
+};
+
+pub const MAX_BLOCK_OPERATIONS: usize = 512;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Header {
+    pub version: u16,
+    pub height: Height,
+    /// The round for which the block was built. A later round may propose it again.
+    pub round: Round,
+    pub time_ms: u64,
+    pub parent_hash: Hash,
+    pub parent_result: ExecutionResult,
+    pub body_hash: Hash,
+    /// The epoch of the membership that votes on this block.
+    pub membership_epoch: u64,
+    pub next_membership_hash: Hash,
+    pub next_progress_hash: Hash,
+}
+
+impl Header {
+    /// The block hash.
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashTag::Header, self)
+    }
+}
+
+/// Includes a lane's batches after its finalized tip, up to and including `tip`.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+pub struct LaneCut {
+    pub lane: ValidatorId,
+    pub tip: LaneTip,
+}
+
+#[derive(Default, Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Body {
+    /// In ascending lane order, which is also the order of execution.
+    pub cut: Vec<LaneCut>,
+    pub operations: Vec<Operation>,
+}
+
+impl Body {
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashTag::Body, self)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub header: Header,
+    pub body: Body,
+}
+
+/// A header and the precommit certificate that finalized it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct CertifiedHeader {
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+/// Proves a membership to someone who trusts the one before it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct MembershipTransition {
+    /// The last block of the previous epoch.
+    pub certified: CertifiedHeader,
+    pub membership: Membership,
+}
+
+/// What a node stores, and serves to peers, for each height. The transactions are stored apart, as batches.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalizedBlock {
+    pub block: Arc<Block>,
+    pub certificate: Certificate,
+    /// The signed proposal of the certificate's round, if this node saw it. Exposes a second one at any later time.
+    pub proposal: Option<Signed<Proposal>>,
+    pub outputs: Arc<Outputs>,
+}
+
+/// Everything that the next height builds on.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainTip {
+    pub height: Height,
+    pub block_hash: Hash,
+    pub time_ms: u64,
+    pub result: ExecutionResult,
+    /// The registry of height `height + 1`.
+    pub registry: Registry,
+}

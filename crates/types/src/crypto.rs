@@ -1,0 +1,220 @@
+//! Hashes, keys and domain-separated Ed25519 signatures.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("expected {digit_count} hexadecimal digits")]
+pub struct HexError {
+    pub digit_count: usize,
+}
+
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        #[derive(Serialize, Deserialize, utoipa::ToSchema, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+        #[schema(value_type = String)]
+        #[repr(transparent)]
+        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        impl $name {
+            pub const ZERO: Self = Self([0; $length]);
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(formatter, "{self:.16}")
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = HexError;
+
+            fn from_str(text: &str) -> Result<Self, HexError> {
+                hex::FromHex::from_hex(text).map(Self).map_err(|_| HexError { digit_count: 2 * $length })
+            }
+        }
+    };
+}
+
+define_byte_array!(
+    /// A SHA-256 digest.
+    Hash, 32
+);
+define_byte_array!(
+    /// An Ed25519 public key.
+    PublicKey, 32
+);
+define_byte_array!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+define_byte_array!(
+    /// The big-endian expiry height, then the 24-byte transaction hash (E5).
+    TransactionId, 32
+);
+define_byte_array!(
+    /// Sixteen bytes chosen by the sender of a transaction.
+    Reference, 16
+);
+
+/// The first byte of every hash input, so that no two kinds of object share a digest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum HashTag {
+    Leaf = 0x00,
+    Inner = 0x01,
+    Accounts = 0x02,
+    Bucket = 0x03,
+    Window = 0x04,
+    State = 0x05,
+    Receipts = 0x06,
+    Changes = 0x07,
+    Transaction = 0x08,
+    Genesis = 0x10,
+    Header = 0x11,
+    Body = 0x12,
+    Membership = 0x13,
+    Progress = 0x14,
+    Batch = 0x15,
+    BatchPayload = 0x16,
+}
+
+impl Hash {
+    pub fn from_parts(tag: HashTag, parts: &[&[u8]]) -> Self {
+        let mut hasher = Sha256::new_with_prefix([tag as u8]);
+        parts.iter().for_each(|part| hasher.update(part));
+        Self(hasher.finalize().into())
+    }
+
+    pub fn from_value(tag: HashTag, value: &impl BorshSerialize) -> Self {
+        Self::from_parts(tag, &[&crate::encode(value)])
+    }
+}
+
+/// What a signature is for. A signature is valid for one domain on one chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Domain {
+    Transaction,
+    Batch,
+    Proposal,
+    Vote,
+    Declaration,
+    Rotation,
+    Change,
+    Rejoin,
+    /// Signed before the chain id exists, with [`Hash::ZERO`] in its place.
+    GenesisEntry,
+}
+
+impl Domain {
+    pub fn build_namespace(self, chain_id: &Hash) -> Vec<u8> {
+        let label = match self {
+            Self::Transaction => "qledger-tx",
+            Self::Batch => "qledger-batch",
+            Self::Proposal => "qledger-proposal",
+            Self::Vote => "qledger-vote",
+            Self::Declaration => "qledger-declaration",
+            Self::Rotation => "qledger-rotation",
+            Self::Change => "qledger-change",
+            Self::Rejoin => "qledger-rejoin",
+            Self::GenesisEntry => "qledger-genesis-entry",
+        };
+        [label.as_bytes(), &chain_id.0].concat()
+    }
+
+    /// The bytes that are signed: the namespace's length, the namespace and `payload`.
+    pub fn build_message(self, chain_id: &Hash, payload: &[u8]) -> Vec<u8> {
+        let namespace = self.build_namespace(chain_id);
+        [&[namespace.len() as u8], namespace.as_slice(), payload].concat()
+    }
+}
+
+/// An Ed25519 signing key. Its `Debug` output shows only the public key.
+#[derive(Clone)]
+pub struct SecretKey(ed25519_zebra::SigningKey);
+
+impl SecretKey {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(ed25519_zebra::SigningKey::from_bytes(seed))
+    }
+
+    pub fn generate() -> Self {
+        Self(ed25519_zebra::SigningKey::new(rand::rng()))
+    }
+
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    pub fn sign(&self, domain: Domain, chain_id: &Hash, payload: &[u8]) -> Signature {
+        Signature(self.0.sign(&domain.build_message(chain_id, payload)).to_bytes())
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SecretKey(for {:?})", self.get_public_key())
+    }
+}
+
+/// Verifies single signatures for one chain. The simulator memoizes it; everything else uses [`ChainVerifier`].
+pub trait SignatureVerifier: Send + Sync {
+    fn verify(&self, key: &PublicKey, domain: Domain, payload: &[u8], signature: &Signature) -> bool;
+}
+
+/// ZIP-215 verification for the chain with this id.
+#[derive(Debug, Clone, Copy)]
+pub struct ChainVerifier(pub Hash);
+
+impl SignatureVerifier for ChainVerifier {
+    fn verify(&self, key: &PublicKey, domain: Domain, payload: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        ed25519_zebra::VerificationKey::try_from(key.0)
+            .and_then(|key| key.verify(&signature, &domain.build_message(&self.0, payload)))
+            .is_ok()
+    }
+}
+
+/// A value that is signed as its Borsh encoding.
+pub trait Signable: BorshSerialize + Sized {
+    const DOMAIN: Domain;
+
+    fn sign(self, chain_id: &Hash, key: &SecretKey) -> Signed<Self> {
+        let signature = key.sign(Self::DOMAIN, chain_id, &crate::encode(&self));
+        Signed { content: self, signature }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Signed<T> {
+    pub content: T,
+    pub signature: Signature,
+}
+
+impl<T: Signable> Signed<T> {
+    pub fn is_signed_by(&self, key: &PublicKey, verifier: &dyn SignatureVerifier) -> bool {
+        verifier.verify(key, T::DOMAIN, &crate::encode(&self.content), &self.signature)
+    }
+}
+
+impl<T> std::ops::Deref for Signed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.content
+    }
+}

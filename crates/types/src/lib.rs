@@ -1,0 +1,49 @@
+//! Formats, hashes and signatures shared by the node and its clients (`spec/formats.md`).
+//!
+//! Fixed-size records use the layouts of `spec/execution.md`. Everything else is Borsh.
+
+mod batch;
+mod block;
+mod crypto;
+mod genesis;
+mod membership;
+pub mod merkle;
+mod message;
+mod operation;
+mod outputs;
+mod records;
+mod signing_record;
+pub mod testing;
+mod transaction;
+mod verifier;
+mod vote;
+
+pub use batch::*;
+pub use block::*;
+pub use crypto::*;
+pub use genesis::*;
+pub use membership::*;
+pub use message::*;
+pub use operation::*;
+pub use outputs::*;
+pub use records::*;
+pub use signing_record::*;
+pub use transaction::*;
+pub use verifier::*;
+pub use vote::*;
+
+/// Version of the consensus rules and of the formats in this crate.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+pub type Height = u64;
+pub type Round = u32;
+pub type AccountId = u32;
+/// Index into [`Membership::validators`]. Never reused.
+pub type ValidatorId = u16;
+/// Index into [`Membership::implementations`].
+pub type ImplementationId = u8;
+
+/// Encodes `value` as Borsh.
+pub fn encode<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("every list is shorter than 2^32 items")
+}

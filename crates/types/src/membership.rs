@@ -1,0 +1,188 @@
+//! The registry: who validates (membership), and what changes with every block (progress).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Hash, HashTag, Height, ImplementationId, LaneTip, PublicKey, ValidatorId};
+
+/// Includes removed validators, whose ids are never reused.
+pub const MAX_VALIDATORS: usize = 2048;
+pub const MAX_IMPLEMENTATIONS: usize = 8;
+/// Keeps every stake exact as a JSON number.
+pub const MAX_TOTAL_STAKE: u64 = 1 << 53;
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+pub struct Fraction {
+    pub numerator: u32,
+    pub denominator: u32,
+}
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    pub block_interval_ms: u32,
+    /// How many implementations must agree (Q2).
+    pub min_implementations: u8,
+    /// The share of its own stake with which an implementation agrees (Q2).
+    pub implementation_quorum: Fraction,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        let implementation_quorum = Fraction { numerator: 2, denominator: 3 };
+        Self { block_interval_ms: 1000, min_implementations: 3, implementation_quorum }
+    }
+}
+
+/// What an operator states about a validator, in genesis or when it joins.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorEntry {
+    pub name: String,
+    pub operator: String,
+    /// Signs declarations, rotations and changes. The node never holds it.
+    pub operator_key: PublicKey,
+    /// Signs votes, proposals and batches, and authenticates the node's connections.
+    pub key: PublicKey,
+    /// The mesh listener, as `host:port`.
+    pub address: String,
+    /// Zero for a removed validator.
+    pub stake: u64,
+    pub implementation: ImplementationId,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Validator {
+    pub entry: ValidatorEntry,
+    /// The sequence number of the last recorded declaration.
+    pub declaration_sequence: u64,
+    /// The keys before each rotation. Evidence signed with them stays valid.
+    pub former_keys: Vec<PublicKey>,
+    /// The number of recorded rotations.
+    pub rotation_count: u64,
+    pub has_double_proposal: bool,
+    pub has_double_vote: bool,
+    /// Evidence at or below this height was pardoned.
+    pub pardoned_height: Height,
+}
+
+impl Validator {
+    pub fn new(entry: ValidatorEntry) -> Self {
+        Self {
+            entry,
+            declaration_sequence: 0,
+            former_keys: Vec::new(),
+            rotation_count: 0,
+            has_double_proposal: false,
+            has_double_vote: false,
+            pardoned_height: 0,
+        }
+    }
+
+    /// A jailed validator votes, but does not propose.
+    pub fn is_jailed(&self) -> bool {
+        self.has_double_proposal || self.has_double_vote
+    }
+}
+
+impl std::ops::Deref for Validator {
+    type Target = ValidatorEntry;
+
+    fn deref(&self) -> &ValidatorEntry {
+        &self.entry
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Membership {
+    /// Grows by one with every block that changes the membership.
+    pub epoch: u64,
+    /// The number of recorded governance changes.
+    pub change_count: u64,
+    pub parameters: Parameters,
+    pub implementations: Vec<String>,
+    pub validators: Vec<Validator>,
+}
+
+impl Membership {
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashTag::Membership, self)
+    }
+
+    pub fn sum_stake(&self) -> u64 {
+        self.validators.iter().map(|validator| validator.stake).sum()
+    }
+
+    /// Returns `None` for an unknown or removed validator.
+    pub fn get_active(&self, id: ValidatorId) -> Option<&Validator> {
+        self.validators.get(usize::from(id)).filter(|validator| validator.stake > 0)
+    }
+
+    pub fn list_active(&self) -> impl Iterator<Item = (ValidatorId, &Validator)> + Clone {
+        (0..).zip(&self.validators).filter(|(_, validator)| validator.stake > 0)
+    }
+
+    pub fn find_by_key(&self, key: &PublicKey) -> Option<ValidatorId> {
+        self.list_active().find(|(_, validator)| validator.key == *key).map(|(id, _)| id)
+    }
+
+    pub fn find_implementation(&self, name: &str) -> Option<ImplementationId> {
+        (0..).zip(&self.implementations).find(|(_, candidate)| *candidate == name).map(|(id, _)| id)
+    }
+}
+
+/// Keeps a proposer that missed its round out of the first rounds for a while.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Penalty {
+    pub miss_count: u8,
+    pub until_height: Height,
+}
+
+/// Both lists are indexed by validator id.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub lane_tips: Vec<LaneTip>,
+    pub penalties: Vec<Penalty>,
+}
+
+impl Progress {
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashTag::Progress, self)
+    }
+}
+
+/// Governs one height. The previous height's header commits to it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Registry {
+    pub membership: Arc<Membership>,
+    pub progress: Progress,
+}

@@ -1,0 +1,150 @@
+//! Merkle commitments and proofs (E14 to E16).
+
+use commonware_cryptography::{Hasher, Sha256};
+use commonware_parallel::Sequential;
+use zerocopy::IntoBytes;
+
+use crate::{Hash, HashTag, Height, Record};
+
+/// Records per leaf in every tree except a bucket's.
+pub const GROUP_SIZE: usize = 8;
+/// Transaction hashes per leaf of a bucket.
+pub const BUCKET_GROUP_SIZE: usize = 256;
+/// Inputs per call of the multi-lane hasher: few enough that their tagged copies stay in cache.
+const HASH_BATCH_SIZE: usize = 64;
+
+/// Appends `H(tag ‖ input)` to `digests` for each input. Inputs of equal length hash in parallel lanes.
+pub fn hash_many<'a>(tag: HashTag, inputs: impl IntoIterator<Item = &'a [u8]>, digests: &mut Vec<Hash>) {
+    let mut inputs = inputs.into_iter().peekable();
+    let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
+    while inputs.peek().is_some() {
+        buffer.clear();
+        for input in inputs.by_ref().take(HASH_BATCH_SIZE) {
+            let start = buffer.len();
+            buffer.push(tag as u8);
+            buffer.extend_from_slice(input);
+            ranges.push(start..buffer.len());
+        }
+        let messages: Vec<&[u8]> = ranges.drain(..).map(|range| &buffer[range]).collect();
+        digests.extend(Sha256::hash_many(&messages, &Sequential).into_iter().map(|digest| Hash(digest.0)));
+    }
+}
+
+pub fn hash_leaves<T: Record>(records: &[T], group_size: usize) -> Vec<Hash> {
+    let mut leaves = Vec::with_capacity(records.len().div_ceil(group_size));
+    hash_many(HashTag::Leaf, records.chunks(group_size).map(IntoBytes::as_bytes), &mut leaves);
+    leaves
+}
+
+pub fn hash_pair(left: &Hash, right: &Hash) -> Hash {
+    Hash::from_parts(HashTag::Inner, &[&left.0, &right.0])
+}
+
+pub fn build_parent_level(level: &[Hash]) -> Vec<Hash> {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let mut parents = Vec::with_capacity(level.len().div_ceil(2));
+    hash_many(HashTag::Inner, pairs.iter().map(IntoBytes::as_bytes), &mut parents);
+    parents.extend_from_slice(unpaired);
+    parents
+}
+
+/// `merkle_root` of E14.
+pub fn compute_root(digests: &[Hash]) -> Hash {
+    match digests {
+        [] => Hash::ZERO,
+        [root] => *root,
+        _ => compute_root(&build_parent_level(digests)),
+    }
+}
+
+/// The last step of `commit` (E15).
+pub fn seal_root(tag: HashTag, record_count: u64, merkle_root: &Hash) -> Hash {
+    Hash::from_parts(tag, &[&record_count.to_le_bytes(), &merkle_root.0])
+}
+
+/// `commit` of E15.
+pub fn commit_records<T: Record>(tag: HashTag, records: &[T], group_size: usize) -> Hash {
+    seal_root(tag, records.len() as u64, &compute_root(&hash_leaves(records, group_size)))
+}
+
+/// `window_root` of E16, from `(expiry, bucket_root)` in ascending order.
+pub fn compute_window_root(buckets: impl IntoIterator<Item = (Height, Hash)>) -> Hash {
+    let records: Vec<[u8; 40]> = buckets
+        .into_iter()
+        .map(|(expiry, root)| {
+            let mut record = [0; 40];
+            record[..8].copy_from_slice(&expiry.to_le_bytes());
+            record[8..].copy_from_slice(&root.0);
+            record
+        })
+        .collect();
+    commit_records(HashTag::Window, &records, GROUP_SIZE)
+}
+
+pub fn compute_state_root(height: Height, accounts_root: &Hash, window_root: &Hash) -> Hash {
+    Hash::from_parts(HashTag::State, &[&height.to_le_bytes(), &accounts_root.0, &window_root.0])
+}
+
+/// The `(level, index)` of each sibling on the path from a leaf to the root. Unpaired nodes have none.
+pub fn list_sibling_positions(leaf_index: u64, leaf_count: u64) -> impl Iterator<Item = (usize, u64)> {
+    (0..64).filter_map(move |level| {
+        let sibling_index = (leaf_index >> level) ^ 1;
+        (sibling_index < leaf_count.div_ceil(1 << level)).then_some((level, sibling_index))
+    })
+}
+
+/// Proves one record of a list committed with [`GROUP_SIZE`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RecordProof<T> {
+    pub record_count: u64,
+    /// All records of the leaf that holds the proved record.
+    pub group: Vec<T>,
+    pub siblings: Vec<Hash>,
+}
+
+impl<T: Record> RecordProof<T> {
+    /// Returns the record at `index` and the commitment that the proof implies, or `None` if its shape is wrong.
+    pub fn open(&self, tag: HashTag, index: u64) -> Option<(T, Hash)> {
+        let group_size = GROUP_SIZE as u64;
+        let leaf_index = index / group_size;
+        if index >= self.record_count
+            || self.group.len() as u64 != group_size.min(self.record_count - leaf_index * group_size)
+        {
+            return None;
+        }
+        let mut digest = Hash::from_parts(HashTag::Leaf, &[self.group.as_bytes()]);
+        let mut siblings = self.siblings.iter();
+        for (_, sibling_index) in list_sibling_positions(leaf_index, self.record_count.div_ceil(group_size)) {
+            let sibling = siblings.next()?;
+            digest = if sibling_index % 2 == 0 { hash_pair(sibling, &digest) } else { hash_pair(&digest, sibling) };
+        }
+        let record = self.group[(index % group_size) as usize];
+        siblings.next().is_none().then(|| (record, seal_root(tag, self.record_count, &digest)))
+    }
+}
+
+/// Every level of a list's tree, for serving many proofs.
+pub struct RecordTree {
+    levels: Vec<Vec<Hash>>,
+}
+
+impl RecordTree {
+    pub fn new<T: Record>(records: &[T]) -> Self {
+        let mut levels = vec![hash_leaves(records, GROUP_SIZE)];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            levels.push(build_parent_level(level));
+        }
+        Self { levels }
+    }
+
+    /// `records` must be the list that the tree was built from.
+    pub fn build_proof<T: Record>(&self, records: &[T], index: usize) -> Option<RecordProof<T>> {
+        records.get(index)?;
+        let leaf_index = index / GROUP_SIZE;
+        let siblings = list_sibling_positions(leaf_index as u64, self.levels[0].len() as u64)
+            .map(|(level, sibling_index)| self.levels[level][sibling_index as usize])
+            .collect();
+        let group = records.chunks(GROUP_SIZE).nth(leaf_index)?.to_vec();
+        Some(RecordProof { record_count: records.len() as u64, group, siblings })
+    }
+}

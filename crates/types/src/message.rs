@@ -1,0 +1,96 @@
+//! Messages between replicas. Finalized blocks and state chunks travel as requests and responses instead.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Batch, Block, Certificate, Height, LaneTip, Operation, Proposal, Records, Round, Signed, Transaction, ValidatorId,
+    Vote,
+};
+
+/// The limit on an encoded [`Message`]. A full batch takes 0.7 MiB, and a proposal for 2,048 validators under 1 MiB.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+
+/// A block with a prevote quorum.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ValidBlock {
+    pub block: Arc<Block>,
+    pub certificate: Certificate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeerStatus {
+    pub finalized_height: Height,
+    /// The sender's round at the next height. It signs nothing in earlier rounds.
+    pub round: Round,
+    /// The head of the sender's own lane.
+    pub lane_head: LaneTip,
+    pub is_diverged: bool,
+}
+
+/// The head of one lane as the sender holds it, with the first 8 bytes of its hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeldTip {
+    pub lane: ValidatorId,
+    pub sequence: u64,
+    pub fingerprint: [u8; 8],
+}
+
+/// Asks for the batch `tip` and its ancestors, newest first, `batch_count` in all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchRequest {
+    pub lane: ValidatorId,
+    pub tip: LaneTip,
+    pub batch_count: u32,
+}
+
+/// What the sender knows about the chain, and about the validator that asked.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryAnswer {
+    pub nonce: u64,
+    pub finalized_height: Height,
+    pub round: Round,
+    /// False while the sender has no signing record, so that its own disk may have been lost.
+    pub has_record: bool,
+    pub is_abstaining: bool,
+    pub valid: Option<ValidBlock>,
+    /// The latest vote of the asking validator that the sender holds.
+    pub latest_vote: Option<Signed<Vote>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// `justification` is the prevote certificate of a block that is proposed again.
+    Proposal {
+        proposal: Signed<Proposal>,
+        block: Arc<Block>,
+        justification: Option<Certificate>,
+    },
+    /// A prevote also carries the proposal that its sender saw in that round.
+    Vote {
+        vote: Signed<Vote>,
+        proposal: Option<Signed<Proposal>>,
+    },
+    /// A proposal that arrived after its round, passed on so that a conflict is noticed.
+    LateProposal(Signed<Proposal>),
+    Valid(ValidBlock),
+    Status(PeerStatus),
+    Operation(Operation),
+    RecoveryQuery {
+        nonce: u64,
+    },
+    RecoveryAnswer(Box<RecoveryAnswer>),
+    HeldTips(Vec<HeldTip>),
+    BatchRequest(BatchRequest),
+    Batch(Arc<Batch>),
+    /// Intake that an overloaded entry node asks the receiver to put into its own lane.
+    Forward(Records<Transaction>),
+}
+
+impl Message {
+    /// Bulk messages use their own connection, so that votes never queue behind them.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Batch(_) | Self::Forward(_))
+    }
+}

@@ -1,0 +1,143 @@
+//! Operations: the signed statements that change the membership, and an operator's `rejoin`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Domain, Height, ImplementationId, Parameters, Proposal, PublicKey, Round, Signable, Signature, Signed,
+    ValidatorEntry, ValidatorId, Vote,
+};
+
+/// An operator's statement that a validator now runs another implementation.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+pub struct Declaration {
+    pub validator: ValidatorId,
+    pub implementation: ImplementationId,
+    /// Above the validator's last recorded `declaration_sequence`. Gaps are allowed.
+    pub sequence: u64,
+}
+
+impl Signable for Declaration {
+    const DOMAIN: Domain = Domain::Declaration;
+}
+
+/// An operator's replacement of its validator's key, address or both.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Rotation {
+    pub validator: ValidatorId,
+    /// The validator's `rotation_count` plus one.
+    pub sequence: u64,
+    pub key: PublicKey,
+    pub address: String,
+}
+
+impl Signable for Rotation {
+    const DOMAIN: Domain = Domain::Rotation;
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeAction {
+    AddValidator(ValidatorEntry),
+    RemoveValidator(ValidatorId),
+    SetStake { validator: ValidatorId, stake: u64 },
+    Unjail(ValidatorId),
+    SetParameters(Parameters),
+    AddImplementation(String),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    /// The membership's `change_count` plus one.
+    pub sequence: u64,
+    pub action: ChangeAction,
+}
+
+impl Signable for Change {
+    const DOMAIN: Domain = Domain::Change;
+}
+
+/// Counts for the stake of every validator with this operator key.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Approval {
+    pub operator_key: PublicKey,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ApprovedChange {
+    pub change: Change,
+    pub approvals: Vec<Approval>,
+}
+
+/// Two conflicting messages that one key signed for one slot.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    DoubleProposal { first: Box<Signed<Proposal>>, second: Box<Signed<Proposal>> },
+    DoubleVote { first: Box<Signed<Vote>>, second: Box<Signed<Vote>> },
+}
+
+impl Evidence {
+    pub fn get_offender(&self) -> ValidatorId {
+        match self {
+            Self::DoubleProposal { first: proposal, .. } => proposal.proposer,
+            Self::DoubleVote { first: vote, .. } => vote.validator,
+        }
+    }
+
+    pub fn get_slot(&self) -> (Height, Round) {
+        match self {
+            Self::DoubleProposal { first: proposal, .. } => (proposal.height, proposal.round),
+            Self::DoubleVote { first: vote, .. } => (vote.height, vote.round),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Evidence(Evidence),
+    Declaration(Signed<Declaration>),
+    Rotation(Signed<Rotation>),
+    Change(ApprovedChange),
+}
+
+/// An operator's permission for a validator that lost its signing record to vote at `height` and the next
+/// height, although some validators have not answered it. Never recorded on chain.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+pub struct Rejoin {
+    pub validator: ValidatorId,
+    pub height: Height,
+}
+
+impl Signable for Rejoin {
+    const DOMAIN: Domain = Domain::Rejoin;
+}

@@ -1,0 +1,60 @@
+//! Deterministic keys, genesis documents and certificates for tests. The keys are public knowledge.
+
+use crate::{
+    Certificate, Choice, Endorsement, Genesis, Hash, HashTag, Height, ImplementationId, ImplementationSet, Membership,
+    PROTOCOL_VERSION, Parameters, Phase, SecretKey, Signable, ValidatorEntry, ValidatorId, Value, Vote,
+};
+
+/// One validator per implementation, as `(implementation, stake)`.
+pub const DEFAULT_STAKES: [(ImplementationId, u64); 4] = [(0, 62), (1, 20), (2, 11), (3, 7)];
+
+fn derive_key(role: &str, id: ValidatorId) -> SecretKey {
+    SecretKey::from_seed(&Hash::from_parts(HashTag::Genesis, &[role.as_bytes(), &id.to_le_bytes()]).0)
+}
+
+pub fn derive_validator_key(id: ValidatorId) -> SecretKey {
+    derive_key("test validator", id)
+}
+
+pub fn derive_operator_key(id: ValidatorId) -> SecretKey {
+    derive_key("test operator", id)
+}
+
+pub fn build_entry(id: ValidatorId, implementation: ImplementationId, stake: u64) -> ValidatorEntry {
+    ValidatorEntry {
+        name: format!("validator-{id}"),
+        operator: format!("operator-{id}"),
+        operator_key: derive_operator_key(id).get_public_key(),
+        key: derive_validator_key(id).get_public_key(),
+        address: format!("127.0.0.1:{}", 10_000 + id),
+        stake,
+        implementation,
+    }
+}
+
+pub fn build_genesis(stakes: &[(ImplementationId, u64)], state_root: Hash, account_count: u64) -> Genesis {
+    Genesis {
+        version: PROTOCOL_VERSION,
+        network_name: "test".into(),
+        time_ms: 0,
+        state_root,
+        account_count,
+        parameters: Parameters::default(),
+        implementations: ["flat", "sharded", "paged", "tree"].map(String::from).into(),
+        validators: (0..).zip(stakes).map(|(id, (kind, stake))| build_entry(id, *kind, *stake)).collect(),
+    }
+}
+
+/// A round-0 precommit certificate in which every validator attests its own implementation.
+pub fn build_certificate(chain_id: &Hash, membership: &Membership, height: Height, value: Value) -> Certificate {
+    let (round, phase, choice) = (0, Phase::Precommit, Choice::Value(value));
+    let endorsements = membership
+        .list_active()
+        .map(|(validator, member)| {
+            let attested = ImplementationSet::from_iter([member.implementation]);
+            let vote = Vote { height, round, phase, choice, validator, attested, declaration: None };
+            Endorsement::from(&vote.sign(chain_id, &derive_validator_key(validator)))
+        })
+        .collect();
+    Certificate { height, round, phase, value, endorsements }
+}
