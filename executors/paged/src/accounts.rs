@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytemuck::Zeroable;
 
-use crate::hashing::{GROUP_SIZE, Tag, hash_commitment, hash_leaf};
+use crate::hashing::{GROUP_SIZE, HashQueue, Tag, hash_commitment, hash_groups, hash_leaf};
 use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
 use crate::records::{Account, Change, Digest};
 use crate::tree::{Node, Tree, TreeOverlay, get_split_level};
@@ -48,7 +48,7 @@ impl AccountStore {
             {
                 read_accounts(first_id, accounts)?;
                 first_id += accounts.len();
-                accounts.chunks(GROUP_SIZE).zip(leaves).for_each(|(page, leaf)| *leaf = hash_leaf(page));
+                hash_groups(accounts, leaves);
             }
             Ok(())
         })?;
@@ -83,6 +83,7 @@ impl AccountStore {
         let pages = &*self.pages;
         let groups = changes.chunk_by(|left, right| get_page_index(left) == get_page_index(right));
         let mut upcoming_groups = groups.clone().skip(PAGE_PREFETCH_DISTANCE);
+        let mut queue = HashQueue::new(Tag::Leaf);
         for group in groups {
             if let Some(upcoming) = upcoming_groups.next() {
                 prefetch_record(pages, get_page_index(&upcoming[0]));
@@ -93,8 +94,15 @@ impl AccountStore {
                 page[change.id as usize % GROUP_SIZE] = change.account;
             }
             let page_length = GROUP_SIZE.min(account_count - page_index * GROUP_SIZE);
-            leaves.push(Node { index: page_index as u32, digest: hash_leaf(&page[..page_length]) });
+            let position = leaves.len();
+            leaves.push(Node { index: page_index as u32, digest: Digest::default() });
+            if page_length == GROUP_SIZE {
+                queue.push_input(position, page, |leaf, digest| leaves[leaf].digest = digest);
+            } else {
+                leaves[position].digest = hash_leaf(&page[..page_length]);
+            }
         }
+        queue.flush_digests(|leaf, digest| leaves[leaf].digest = digest);
     }
 
     /// Commits `changes` and the `overlay` that `build_overlay` computed for them.

@@ -1,12 +1,12 @@
 //! Executes a block (E6) against the committed state, which it only reads.
 
 use anyhow::Result;
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 use hashbrown::hash_table::{Entry, HashTable};
 
 use crate::hash_set::compute_keyed_hash;
-use crate::hashing::compute_transaction_id;
-use crate::mapped::MappedArray;
+use crate::hashing::{Tag, hash_values};
+use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
 use crate::records::{Account, Body, ChainId, Change, Receipt, TransactionId};
 use crate::rules::{Kind, execute_transaction, validate_body};
 use crate::window::Window;
@@ -29,6 +29,14 @@ struct Candidate {
     kind: Option<Kind>,
 }
 
+/// The hash input of E5, after its tag.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct TransactionHashInput {
+    chain_id: ChainId,
+    body: Body,
+}
+
 /// Holds the outputs of the last block. Its buffers are reused, so that they cause no page faults.
 #[derive(Default)]
 pub struct BlockExecutor {
@@ -46,18 +54,25 @@ impl BlockExecutor {
         block: &Block,
     ) -> Result<()> {
         self.candidates.resize(block.bodies.len(), Candidate { id: TransactionId::zeroed(), kind: None });
-        let tasks = block.bodies.chunks(SCREEN_TASK_BODIES).zip(self.candidates.chunks_mut(SCREEN_TASK_BODIES));
-        workers.run_tasks(block.bodies.len(), tasks, |(bodies, candidates)| {
-            screen_bodies(window, block, bodies, candidates)
-        });
-        skip_duplicates(&mut self.candidates);
-        self.working_set.load_accounts(workers, accounts, block.bodies)?;
+        let screen_block = || {
+            let tasks = block.bodies.chunks(SCREEN_TASK_BODIES).zip(self.candidates.chunks_mut(SCREEN_TASK_BODIES));
+            workers.run_tasks(block.bodies.len(), tasks, |(bodies, candidates)| {
+                screen_bodies(window, block, bodies, candidates)
+            });
+            skip_duplicates(&mut self.candidates);
+        };
+        let load_accounts = || self.working_set.load_accounts(workers, accounts, block.bodies).err();
+        if let ((), Some(error)) = workers.join_tasks(block.bodies.len(), screen_block, load_accounts) {
+            return Err(error);
+        }
 
         self.receipts.resize(block.bodies.len())?;
         let receipts = &mut *self.receipts;
         let mut receipt_count = 0;
         for (body_index, (body, candidate)) in block.bodies.iter().zip(&self.candidates).enumerate() {
             if let Some(kind) = candidate.kind {
+                prefetch_record(block.bodies, body_index + PREFETCH_DISTANCE);
+                prefetch_record(receipts, receipt_count + PREFETCH_DISTANCE);
                 let mut view = self.working_set.get_view(body_index);
                 receipts[receipt_count] = execute_transaction(&mut view, body, kind, candidate.id, block.time_ms);
                 receipt_count += 1;
@@ -78,15 +93,16 @@ impl BlockExecutor {
 
 /// Computes the transaction ids and applies E7, except for duplicates within the block.
 fn screen_bodies(window: &Window, block: &Block, bodies: &[Body], candidates: &mut [Candidate]) {
-    for (body, candidate) in bodies.iter().zip(&mut *candidates) {
-        *candidate =
-            Candidate { id: compute_transaction_id(block.chain_id, body), kind: validate_body(body, block.height) };
-    }
-    for Candidate { id, .. } in &*candidates {
-        if let Some(hashes) = window.get_hash_set(id.get_expiry()) {
+    let inputs = bodies.iter().map(|&body| TransactionHashInput { chain_id: *block.chain_id, body });
+    hash_values(Tag::Transaction, inputs, |index, digest| {
+        let body = &bodies[index];
+        let id = TransactionId::new(body.expiry_height, bytemuck::pod_read_unaligned(&digest[..24]));
+        candidates[index] = Candidate { id, kind: validate_body(body, block.height) };
+        // The cache miss overlaps with the hashing of later bodies.
+        if let Some(hashes) = window.get_hash_set(body.expiry_height) {
             hashes.prefetch_slots(&id.hash);
         }
-    }
+    });
     for Candidate { id, kind } in candidates {
         if window.get_hash_set(id.get_expiry()).is_some_and(|hashes| hashes.contains_hash(&id.hash)) {
             *kind = None;

@@ -1,15 +1,17 @@
 //! The hash constructions of E5 and E14 to E16.
 
 use bitcoin_hashes::{HashEngine as _, sha256};
-use bytemuck::Pod;
+use bytemuck::{Pod, Zeroable};
 
-use crate::records::{Body, ChainId, Digest, TransactionId};
+use crate::records::Digest;
 use crate::workers::Workers;
 
 /// Records per leaf in every commitment except `bucket_root`.
 pub const GROUP_SIZE: usize = 8;
 /// Records per task of `commit_records`. A power of two, so that each task is one subtree.
 const SUBTREE_RECORDS: usize = 1024;
+
+const BATCH_LENGTH: usize = 16;
 
 /// The first byte of a hash input.
 #[derive(Clone, Copy)]
@@ -55,28 +57,88 @@ pub fn hash_parts(tag: Tag, parts: &[&[u8]]) -> Digest {
     hasher.into_digest()
 }
 
-pub fn compute_transaction_id(chain_id: &ChainId, body: &Body) -> TransactionId {
-    let digest = hash_parts(Tag::Transaction, &[chain_id, bytemuck::bytes_of(body)]);
-    TransactionId::new(body.expiry_height, bytemuck::pod_read_unaligned(&digest[..24]))
+/// Hashes inputs of one type in batches. Copying a batch before hashing it avoids store-forwarding stalls, and lets
+/// the CPU overlap independent hashes.
+pub struct HashQueue<T> {
+    inputs: [TaggedInput<T>; BATCH_LENGTH],
+    output_indexes: [usize; BATCH_LENGTH],
+    length: usize,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct TaggedInput<T> {
+    tag: u8,
+    value: T,
+}
+
+impl<T: Pod> HashQueue<T> {
+    pub fn new(tag: Tag) -> Self {
+        let inputs = [TaggedInput { tag: tag as u8, value: T::zeroed() }; BATCH_LENGTH];
+        Self { inputs, output_indexes: [0; BATCH_LENGTH], length: 0 }
+    }
+
+    /// Queues `H(tag ‖ value)`, and calls `flush_digests` if the batch is full.
+    #[inline]
+    pub fn push_input(&mut self, output_index: usize, value: T, store_digest: impl FnMut(usize, Digest)) {
+        self.inputs[self.length].value = value;
+        self.output_indexes[self.length] = output_index;
+        self.length += 1;
+        if self.length == BATCH_LENGTH {
+            self.flush_digests(store_digest);
+        }
+    }
+
+    /// Calls `store_digest(output_index, digest)` for each queued input.
+    pub fn flush_digests(&mut self, mut store_digest: impl FnMut(usize, Digest)) {
+        let mut engines = [const { sha256::HashEngine::new() }; BATCH_LENGTH];
+        for (engine, input) in engines.iter_mut().zip(&self.inputs[..self.length]) {
+            engine.input(bytemuck::bytes_of(input));
+        }
+        for (engine, &output_index) in engines.into_iter().zip(&self.output_indexes[..self.length]) {
+            store_digest(output_index, engine.finalize().to_byte_array());
+        }
+        self.length = 0;
+    }
+}
+
+/// Calls `store_digest(index, H(tag ‖ value))` for each of `values`.
+pub fn hash_values<T: Pod>(tag: Tag, values: impl Iterator<Item = T>, mut store_digest: impl FnMut(usize, Digest)) {
+    let mut queue = HashQueue::new(tag);
+    values.enumerate().for_each(|(index, value)| queue.push_input(index, value, &mut store_digest));
+    queue.flush_digests(store_digest);
 }
 
 pub fn hash_leaf<T: Pod>(records: &[T]) -> Digest {
     hash_parts(Tag::Leaf, &[bytemuck::cast_slice(records)])
 }
 
+/// Writes one digest to `leaves` for each group of `GROUP_SIZE` records (E15).
+pub fn hash_groups<T: Pod>(records: &[T], leaves: &mut [Digest]) {
+    let (groups, remainder) = records.as_chunks::<GROUP_SIZE>();
+    hash_values(Tag::Leaf, groups.iter().copied(), |index, digest| leaves[index] = digest);
+    if !remainder.is_empty() {
+        leaves[groups.len()] = hash_leaf(remainder);
+    }
+}
+
 pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
     hash_parts(Tag::Node, &[left, right])
 }
 
-/// Returns the parent of one or two `children`. A digest without a partner moves up unchanged (E14).
-pub fn compute_parent(children: &[Digest]) -> Digest {
-    children.get(1).map_or(children[0], |right| hash_node(&children[0], right))
+/// Writes the next level above `children` to `parents`. A digest without a partner moves up unchanged (E14).
+pub fn hash_level(children: &[Digest], parents: &mut [Digest]) {
+    let (pairs, remainder) = children.as_chunks::<2>();
+    hash_values(Tag::Node, pairs.iter().copied(), |index, digest| parents[index] = digest);
+    parents[pairs.len()..].copy_from_slice(remainder);
 }
 
 /// E14.
 fn compute_merkle_root(mut digests: Vec<Digest>) -> Digest {
     while digests.len() > 1 {
-        digests = digests.chunks(2).map(compute_parent).collect();
+        let mut parents = vec![Digest::default(); digests.len().div_ceil(2)];
+        hash_level(&digests, &mut parents);
+        digests = parents;
     }
     digests.first().copied().unwrap_or_default()
 }
@@ -90,7 +152,9 @@ pub fn hash_commitment(tag: Tag, record_count: usize, merkle_root: &Digest) -> D
 pub fn commit_records<T: Pod + Sync>(workers: &Workers, tag: Tag, records: &[T]) -> Digest {
     let mut roots = vec![Digest::default(); records.len().div_ceil(SUBTREE_RECORDS)];
     workers.run_tasks(records.len(), records.chunks(SUBTREE_RECORDS).zip(&mut roots), |(subtree, root)| {
-        *root = compute_merkle_root(subtree.chunks(GROUP_SIZE).map(hash_leaf).collect());
+        let mut leaves = vec![Digest::default(); subtree.len().div_ceil(GROUP_SIZE)];
+        hash_groups(subtree, &mut leaves);
+        *root = compute_merkle_root(leaves);
     });
     hash_commitment(tag, records.len(), &compute_merkle_root(roots))
 }

@@ -62,6 +62,7 @@ pub fn validate_body(body: &Body, height: u64) -> Option<Kind> {
 }
 
 /// E8: executes a body that E7 did not skip, and returns its receipt.
+#[inline]
 pub fn execute_transaction(
     accounts: &mut impl AccountView,
     body: &Body,
@@ -85,6 +86,7 @@ pub fn execute_transaction(
 }
 
 /// Runs the checks of E9 in order, then the effects of E10. No write precedes the last check.
+#[inline]
 fn settle_transaction(
     accounts: &mut impl AccountView,
     body: &Body,

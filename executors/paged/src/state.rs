@@ -50,12 +50,18 @@ impl State {
         self.executor.execute_block(workers, self.accounts.get_accounts(), &self.window, block)?;
 
         let (receipts, changes) = (self.executor.get_receipts(), self.executor.get_changes());
-        self.window_overlay =
-            self.window.build_overlay(workers, height, receipts.iter().map(|receipt| &receipt.transaction_id));
-        let window_root = self.window.compute_root(workers, Some(&self.window_overlay));
-        let receipts_root = commit_records(workers, Tag::Receipts, receipts);
-        let write_set_digest = commit_records(workers, Tag::WriteSet, changes);
-        let accounts_root = self.accounts.build_overlay(workers, changes, &mut self.tree_overlay);
+        let hash_accounts = || self.accounts.build_overlay(workers, changes, &mut self.tree_overlay);
+        let hash_window_and_outputs = || {
+            let ids = receipts.iter().map(|receipt| &receipt.transaction_id);
+            self.window_overlay = self.window.build_overlay(workers, height, ids);
+            [
+                self.window.compute_root(workers, Some(&self.window_overlay)),
+                commit_records(workers, Tag::Receipts, receipts),
+                commit_records(workers, Tag::WriteSet, changes),
+            ]
+        };
+        let (accounts_root, [window_root, receipts_root, write_set_digest]) =
+            workers.join_tasks(receipts.len(), hash_accounts, hash_window_and_outputs);
         Ok([hash_state(height, &accounts_root, &window_root), receipts_root, write_set_digest])
     }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::hashing::{compute_parent, hash_node};
+use crate::hashing::{HashQueue, Tag, hash_level};
 use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
 use crate::records::Digest;
 use crate::workers::Workers;
@@ -67,7 +67,7 @@ impl Tree {
             let children = &lower[level - 1];
             let tasks = children.chunks(2 * BUILD_TASK_NODES).zip(upper[0].chunks_mut(BUILD_TASK_NODES));
             workers.run_tasks(children.len(), tasks, |(children, parents)| {
-                children.chunks(2).zip(parents).for_each(|(pair, parent)| *parent = compute_parent(pair));
+                hash_level(children, parents);
             });
         }
         Ok(tree)
@@ -118,6 +118,7 @@ impl Tree {
         level_offsets.clear();
         level_offsets.extend([0, nodes.len()]);
         let mut position = 0;
+        let mut queue = HashQueue::new(Tag::Node);
         for level in levels {
             let committed: &[Digest] = self.levels.get(level).map_or(&[], |digests| digests);
             let level_length = leaf_count.div_ceil(1 << level);
@@ -129,18 +130,21 @@ impl Tree {
                 let node = &nodes[position];
                 let index = node.index as usize;
                 position += 1;
-                let digest = if index % 2 == 1 {
-                    hash_node(&committed[index - 1], &node.digest)
+                let children = if index % 2 == 1 {
+                    Some([committed[index - 1], node.digest])
                 } else if position < end && nodes[position].index == node.index + 1 {
                     position += 1;
-                    hash_node(&node.digest, &nodes[position - 1].digest)
-                } else if index + 1 < level_length {
-                    hash_node(&node.digest, &committed[index + 1])
+                    Some([node.digest, nodes[position - 1].digest])
                 } else {
-                    node.digest
+                    (index + 1 < level_length).then(|| [node.digest, committed[index + 1]])
                 };
-                nodes.push(Node { index: node.index / 2, digest });
+                // A node without a sibling keeps this digest (E14).
+                nodes.push(Node { index: node.index / 2, digest: node.digest });
+                if let Some(children) = children {
+                    queue.push_input(nodes.len() - 1, children, |parent, digest| nodes[parent].digest = digest);
+                }
             }
+            queue.flush_digests(|parent, digest| nodes[parent].digest = digest);
             level_offsets.push(nodes.len());
         }
     }

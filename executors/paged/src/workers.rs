@@ -28,8 +28,8 @@ impl Workers {
         run_task: impl Fn(T) + Sync,
     ) {
         let max_task_count = tasks.size_hint().1.unwrap_or(usize::MAX);
-        let thread_count = self.thread_count.min(record_count / RECORDS_PER_THREAD).min(max_task_count);
-        let Some(pool) = (thread_count > 1).then(|| self.get_pool()).flatten() else {
+        let thread_count = self.choose_thread_count(record_count).min(max_task_count);
+        let Some(pool) = self.get_pool(thread_count) else {
             return tasks.for_each(run_task);
         };
         let queue = Mutex::new(tasks);
@@ -59,7 +59,33 @@ impl Workers {
         first_error.into_inner().map_or(Ok(()), Err)
     }
 
-    fn get_pool(&self) -> Option<&ThreadPool> {
+    /// Runs `first` on the calling thread and, if `record_count` justifies it, `second` concurrently on another.
+    pub fn join_tasks<A, B: Default + Send>(
+        &self,
+        record_count: usize,
+        first: impl FnOnce() -> A,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        let Some(pool) = self.get_pool(self.choose_thread_count(record_count)) else {
+            return (first(), second());
+        };
+        let mut second_result = B::default();
+        let first_result = pool.in_place_scope(|scope| {
+            scope.spawn(|_| second_result = second());
+            first()
+        });
+        (first_result, second_result)
+    }
+
+    fn choose_thread_count(&self, record_count: usize) -> usize {
+        self.thread_count.min(record_count / RECORDS_PER_THREAD)
+    }
+
+    /// Returns `None` if the caller should run every task itself.
+    fn get_pool(&self, thread_count: usize) -> Option<&ThreadPool> {
+        if thread_count <= 1 {
+            return None;
+        }
         self.pool.get_or_init(|| ThreadPoolBuilder::new().num_threads(self.thread_count - 1).build().ok()).as_ref()
     }
 }

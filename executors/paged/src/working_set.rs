@@ -106,15 +106,18 @@ pub struct TransactionView<'a> {
 }
 
 impl AccountView for TransactionView<'_> {
+    #[inline]
     fn get_account_count(&self) -> usize {
         *self.account_count
     }
 
+    #[inline]
     fn get_account(&self, role: Role) -> Option<Account> {
         let index = self.record_indexes[role as usize] as usize;
         (index < self.dirty_flags.len()).then(|| self.records[index].account)
     }
 
+    #[inline]
     fn set_account(&mut self, role: Role, account: Account) {
         let index = self.record_indexes[role as usize] as usize;
         self.records[index].account = account;
