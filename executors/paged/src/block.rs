@@ -13,13 +13,13 @@ use crate::window::Window;
 use crate::workers::Workers;
 use crate::working_set::WorkingSet;
 
-const SCREEN_TASK_BODIES: usize = 256;
+const SCREEN_TASK_BODIES: usize = 512;
 
 pub struct Block<'a> {
     pub chain_id: &'a ChainId,
     pub height: u64,
     pub time_ms: u64,
-    pub bodies: &'a [Body],
+    pub body_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -40,38 +40,39 @@ struct TransactionHashInput {
 /// Holds the outputs of the last block. Its buffers are reused, so that they cause no page faults.
 #[derive(Default)]
 pub struct BlockExecutor {
+    bodies: MappedArray<Body>,
     candidates: Vec<Candidate>,
     working_set: WorkingSet,
     receipts: MappedArray<Receipt>,
 }
 
 impl BlockExecutor {
+    /// `read_bodies` fills its argument with the next bodies of the block. Earlier ones are hashed meanwhile.
     pub fn execute_block(
         &mut self,
         workers: &Workers,
         accounts: &[Account],
         window: &Window,
         block: &Block,
+        mut read_bodies: impl FnMut(&mut [Body]) -> Result<()> + Send,
     ) -> Result<()> {
-        self.candidates.resize(block.bodies.len(), Candidate { id: TransactionId::zeroed(), kind: None });
-        let screen_block = || {
-            let tasks = block.bodies.chunks(SCREEN_TASK_BODIES).zip(self.candidates.chunks_mut(SCREEN_TASK_BODIES));
-            workers.run_tasks(block.bodies.len(), tasks, |(bodies, candidates)| {
-                screen_bodies(window, block, bodies, candidates)
-            });
-            skip_duplicates(&mut self.candidates);
-        };
-        let load_accounts = || self.working_set.load_accounts(workers, accounts, block.bodies).err();
-        if let ((), Some(error)) = workers.join_tasks(block.bodies.len(), screen_block, load_accounts) {
-            return Err(error);
-        }
+        self.bodies.resize(block.body_count)?;
+        self.candidates.resize(block.body_count, Candidate { id: TransactionId::zeroed(), kind: None });
+        let batches = self.bodies.chunks_mut(SCREEN_TASK_BODIES).map(|batch| read_bodies(batch).map(|()| batch));
+        let tasks = batches.zip(self.candidates.chunks_mut(SCREEN_TASK_BODIES));
+        workers.try_run_tasks(block.body_count, tasks, |(batch, candidates)| {
+            batch.map(|bodies| screen_bodies(window, block, bodies, candidates))
+        })?;
+        let bodies = &*self.bodies;
+        let load_accounts = || self.working_set.load_accounts(workers, accounts, bodies);
+        workers.join_tasks(bodies.len(), load_accounts, || skip_duplicates(&mut self.candidates)).0?;
 
-        self.receipts.resize(block.bodies.len())?;
+        self.receipts.resize(bodies.len())?;
         let receipts = &mut *self.receipts;
         let mut receipt_count = 0;
-        for (body_index, (body, candidate)) in block.bodies.iter().zip(&self.candidates).enumerate() {
+        for (body_index, (body, candidate)) in bodies.iter().zip(&self.candidates).enumerate() {
             if let Some(kind) = candidate.kind {
-                prefetch_record(block.bodies, body_index + PREFETCH_DISTANCE);
+                prefetch_record(bodies, body_index + PREFETCH_DISTANCE);
                 prefetch_record(receipts, receipt_count + PREFETCH_DISTANCE);
                 let mut view = self.working_set.get_view(body_index);
                 receipts[receipt_count] = execute_transaction(&mut view, body, kind, candidate.id, block.time_ms);

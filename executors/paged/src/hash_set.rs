@@ -10,7 +10,7 @@ use crate::records::TransactionHash;
 
 /// 72 GiB of hashes: the most that 32-bit fingerprints can index at the maximum load factor of 3/4.
 const MAX_BUCKET_HASHES: usize = 3 << 30;
-const MIN_SLOT_COUNT: usize = 512;
+const SLOTS_PER_PAGE: usize = 512;
 /// With doubling at a load factor of 3/4, any value above 4/3 completes a migration before the next one starts.
 const MIGRATED_SLOTS_PER_INSERT: usize = 8;
 /// A window has up to 1,024 lists, so only large ones may have a partly used huge page.
@@ -65,6 +65,9 @@ pub struct TransactionHashSet {
     /// The previous index, which lookups also search until all of its slots are migrated.
     old_slots: MappedArray<Slot>,
     migrated_slot_count: usize,
+    /// The next index, which is still empty. Its pages are faulted in gradually as `slots` nears its maximum load.
+    next_slots: MappedArray<Slot>,
+    prefaulted_slot_count: usize,
 }
 
 impl TransactionHashSet {
@@ -90,13 +93,23 @@ impl TransactionHashSet {
             hash_count <= MAX_BUCKET_HASHES,
             "bucket hash_count {hash_count} exceeds the limit {MAX_BUCKET_HASHES}"
         );
-        let slot_count = (hash_count * 4).div_ceil(3).next_power_of_two().max(MIN_SLOT_COUNT);
+        let slot_count = (hash_count * 4).div_ceil(3).next_power_of_two().max(SLOTS_PER_PAGE);
         if slot_count > self.slots.len() {
             self.migrate_slots(self.old_slots.len());
-            self.old_slots = std::mem::take(&mut self.slots);
-            self.slots.resize(slot_count)?;
-            // Probing reads before it writes, which would fault each small page twice.
-            self.slots.iter_mut().step_by(MIN_SLOT_COUNT).for_each(|slot| *slot = Slot::zeroed());
+            self.prefault_next_slots(slot_count, slot_count)?;
+            self.old_slots = std::mem::replace(&mut self.slots, std::mem::take(&mut self.next_slots));
+            self.prefaulted_slot_count = 0;
+        }
+        Ok(())
+    }
+
+    /// Sizes `next_slots` to `slot_count` and writes to each page below index `end`. Without the write, probing would
+    /// fault each small page twice, since it reads first.
+    fn prefault_next_slots(&mut self, slot_count: usize, end: usize) -> Result<()> {
+        self.next_slots.resize(slot_count)?;
+        while self.prefaulted_slot_count < end.min(slot_count) {
+            self.next_slots[self.prefaulted_slot_count] = Slot::zeroed();
+            self.prefaulted_slot_count += SLOTS_PER_PAGE;
         }
         Ok(())
     }
@@ -106,6 +119,10 @@ impl TransactionHashSet {
         self.migrate_slots(new_hashes.len() * MIGRATED_SLOTS_PER_INSERT);
         let first_index = self.hashes.len();
         self.hashes.append_records(new_hashes)?;
+        // From a load factor of 5/8 to 3/4, 16 slots per insert add up to twice the current slot count.
+        if let Some(excess_count) = self.hashes.len().checked_sub(self.slots.len() / 8 * 5) {
+            self.prefault_next_slots(2 * self.slots.len(), 16 * excess_count)?;
+        }
         let (slots, hashes) = (&mut *self.slots, &*self.hashes);
         for (index, hash) in hashes.iter().enumerate().skip(first_index) {
             if let Some(upcoming) = hashes.get(index + 2 * PREFETCH_DISTANCE) {

@@ -1,15 +1,14 @@
 //! Framing, phases and request dispatch (X1 to X8).
 
-use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Take, Write};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytemuck::{Pod, Zeroable};
 
 use crate::block::Block;
 use crate::checkpoint::load_checkpoint;
-use crate::mapped::MappedArray;
-use crate::records::{ChainId, MAX_BLOCK_TRANSACTIONS};
-use crate::state::State;
+use crate::records::{Body, ChainId, Change, MAX_BLOCK_TRANSACTIONS, TransactionId};
+use crate::state::{State, WriteSetHeader};
 use crate::workers::Workers;
 
 const NAME: &str = "paged";
@@ -18,8 +17,6 @@ const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
 const MAX_MESSAGE_BYTES: usize = 4096;
 const MAX_PATH_BYTES: usize = 4096;
 const MAX_THREAD_COUNT: u32 = 1024;
-/// A payload buffer above this size, which exceeds the largest block, is unmapped after its request.
-const MAX_RETAINED_PAYLOAD_BYTES: usize = 64 << 20;
 
 const HELLO: u8 = 1;
 const IMPORT: u8 = 2;
@@ -36,16 +33,32 @@ struct FrameHeader {
     length: u64,
 }
 
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Hello {
+    version: u32,
+    thread_count: u32,
+    chain_id: ChainId,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct ExecuteHeader {
+    height: u64,
+    time_ms: u64,
+    with_outputs: u8,
+    body_count: u32,
+}
+
 struct Connection<R, W: Write> {
-    input: BufReader<R>,
+    /// Limited to the unread bytes of the current frame.
+    input: Take<BufReader<R>>,
     output: BufWriter<W>,
-    payload: MappedArray<u8>,
 }
 
 /// Serves requests until `input` ends between frames (X3). Writes a failure reply (X2) before it returns an error.
-pub fn serve_requests(input: impl Read, output: impl Write) -> Result<()> {
-    let mut connection =
-        Connection { input: BufReader::new(input), output: BufWriter::new(output), payload: MappedArray::default() };
+pub fn serve_requests(input: impl Read + Send, output: impl Write) -> Result<()> {
+    let mut connection = Connection { input: BufReader::new(input).take(0), output: BufWriter::new(output) };
     connection.run_phases().inspect_err(|error| {
         let message = format!("{error:#}");
         let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
@@ -54,26 +67,23 @@ pub fn serve_requests(input: impl Read, output: impl Write) -> Result<()> {
     })
 }
 
-impl<R: Read, W: Write> Connection<R, W> {
+impl<R: Read + Send, W: Write> Connection<R, W> {
     fn run_phases(&mut self) -> Result<()> {
-        let Some(_) = self.read_request("new", &[HELLO])? else { return Ok(()) };
-        let (workers, chain_id) = parse_hello(&self.payload).context("hello")?;
-        self.write_reply(HELLO, &[&PROTOCOL_VERSION.to_le_bytes(), NAME.as_bytes()])?;
+        let Some(_) = self.read_header("new", &[HELLO])? else { return Ok(()) };
+        let (workers, chain_id) = self.handle_payload("hello", Self::handle_hello)?;
 
-        let Some(_) = self.read_request("empty", &[IMPORT])? else { return Ok(()) };
-        let mut state = handle_import(&workers, &self.payload).context("import")?;
-        self.write_reply(IMPORT, &[&state.compute_root(&workers)])?;
+        let Some(_) = self.read_header("empty", &[IMPORT])? else { return Ok(()) };
+        let mut state = self.handle_payload("import", |this| this.handle_import(&workers))?;
 
-        while let Some(request_type) = self.read_request("ready", &[APPLY, EXECUTE])? {
+        while let Some(request_type) = self.read_header("ready", &[APPLY, EXECUTE])? {
             if request_type == APPLY {
-                handle_apply(&workers, &mut state, &self.payload).context("apply")?;
-                self.write_reply(APPLY, &[&state.compute_root(&workers)])?;
+                self.handle_payload("apply", |this| this.handle_apply(&workers, &mut state))?;
                 continue;
             }
-            self.handle_execute(&workers, &mut state, &chain_id).context("execute")?;
+            self.handle_payload("execute", |this| this.handle_execute(&workers, &mut state, &chain_id))?;
 
-            let Some(decision) = self.read_request("pending", &[COMMIT, DISCARD])? else { break };
-            check_payload_end(&self.payload).context("commit or discard")?;
+            let Some(decision) = self.read_header("pending", &[COMMIT, DISCARD])? else { break };
+            self.handle_payload("commit or discard", |this| this.check_remaining_bytes(0))?;
             if decision == COMMIT {
                 state.commit_block(&workers).context("commit")?;
             }
@@ -82,21 +92,68 @@ impl<R: Read, W: Write> Connection<R, W> {
         Ok(())
     }
 
+    /// Runs `handler`. If it fails, consumes the rest of the payload, so that the sender can finish its write.
+    fn handle_payload<T>(
+        &mut self,
+        request_name: &'static str,
+        handler: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        handler(self).context(request_name).inspect_err(|_| {
+            let _ = io::copy(&mut self.input, &mut io::sink());
+        })
+    }
+
+    fn handle_hello(&mut self) -> Result<(Workers, ChainId)> {
+        let Hello { version, thread_count, chain_id } = self.read_record()?;
+        ensure!(version == PROTOCOL_VERSION, "version is {version}, expected {PROTOCOL_VERSION}");
+        ensure!(
+            (1..=MAX_THREAD_COUNT).contains(&thread_count),
+            "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
+        );
+        self.check_remaining_bytes(0)?;
+        self.write_reply(HELLO, &[&PROTOCOL_VERSION.to_le_bytes(), NAME.as_bytes()])?;
+        Ok((Workers::new(thread_count as usize), chain_id))
+    }
+
+    fn handle_import(&mut self, workers: &Workers) -> Result<State> {
+        let length = self.input.limit() as usize;
+        ensure!((1..=MAX_PATH_BYTES).contains(&length), "path length {length} is outside 1 to {MAX_PATH_BYTES}");
+        let mut path = vec![0; length];
+        self.input.read_exact(&mut path).context("cannot read the path")?;
+        ensure!(!path.contains(&0), "path contains a NUL byte");
+        let path = std::str::from_utf8(&path).context("path is not UTF-8")?;
+        // The cause precedes the path, because a long message is truncated.
+        let state = load_checkpoint(workers, path).map_err(|error| anyhow!("{error:#} (checkpoint {path})"))?;
+        self.write_reply(IMPORT, &[&state.compute_root(workers)])?;
+        Ok(state)
+    }
+
+    fn handle_apply(&mut self, workers: &Workers, state: &mut State) -> Result<()> {
+        let header: WriteSetHeader = self.read_record()?;
+        let WriteSetHeader { change_count, id_count, .. } = header;
+        self.check_remaining_bytes(
+            change_count as usize * size_of::<Change>() + id_count as usize * size_of::<TransactionId>(),
+        )
+        .with_context(|| format!("change_count {change_count}, id_count {id_count}"))?;
+        state.apply_write_set(workers, &header, &mut self.input)?;
+        self.write_reply(APPLY, &[&state.compute_root(workers)])
+    }
+
     fn handle_execute(&mut self, workers: &Workers, state: &mut State, chain_id: &ChainId) -> Result<()> {
-        let mut payload = &*self.payload;
-        let height = parse_field(&mut payload, "height")?;
-        let time_ms = parse_field(&mut payload, "time_ms")?;
-        let with_outputs: u8 = parse_field(&mut payload, "with_outputs")?;
-        let body_count: u32 = parse_field(&mut payload, "body_count")?;
+        let ExecuteHeader { height, time_ms, with_outputs, body_count } = self.read_record()?;
+        let body_count = body_count as usize;
         ensure!(with_outputs <= 1, "with_outputs is {with_outputs}, expected 0 or 1");
         ensure!(
-            body_count as usize <= MAX_BLOCK_TRANSACTIONS,
+            body_count <= MAX_BLOCK_TRANSACTIONS,
             "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS {MAX_BLOCK_TRANSACTIONS}"
         );
-        let bodies = parse_records(&mut payload, body_count, "bodies")?;
-        check_payload_end(payload)?;
+        self.check_remaining_bytes(body_count * size_of::<Body>())
+            .with_context(|| format!("body_count {body_count}"))?;
 
-        let result = state.execute_block(workers, &Block { chain_id, height, time_ms, bodies })?;
+        let block = Block { chain_id, height, time_ms, body_count };
+        let result = state.execute_block(workers, &block, |bodies| {
+            self.input.read_exact(bytemuck::cast_slice_mut(bodies)).context("cannot read the bodies")
+        })?;
         if with_outputs == 0 {
             return self.write_reply(EXECUTE, &[result.as_flattened()]);
         }
@@ -113,26 +170,40 @@ impl<R: Read, W: Write> Connection<R, W> {
         )
     }
 
-    /// Reads one frame into `self.payload` and returns its type, or `None` at the end of the input.
-    fn read_request(&mut self, phase: &str, allowed_types: &[u8]) -> Result<Option<u8>> {
-        if self.payload.len() > MAX_RETAINED_PAYLOAD_BYTES {
-            self.payload = MappedArray::default();
-        }
+    /// Reads and validates a frame header. Returns the frame's type, or `None` at the end of the input.
+    fn read_header(&mut self, phase: &str, allowed_types: &[u8]) -> Result<Option<u8>> {
+        self.input.set_limit(size_of::<FrameHeader>() as u64);
         if self.input.fill_buf().context("cannot read standard input")?.is_empty() {
             return Ok(None);
         }
-        let mut header = FrameHeader::zeroed();
-        self.input.read_exact(bytemuck::bytes_of_mut(&mut header)).context("cannot read the 9-byte frame header")?;
-        let FrameHeader { frame_type, length } = header;
+        let FrameHeader { frame_type, length } = self.read_record().context("frame header")?;
         ensure!((HELLO..=DISCARD).contains(&frame_type), "unknown request type {frame_type}");
         ensure!(
             allowed_types.contains(&frame_type),
             "request type {frame_type} is not allowed in phase {phase}, expected one of {allowed_types:?}"
         );
         ensure!(length <= MAX_PAYLOAD_BYTES, "payload length {length} exceeds the limit {MAX_PAYLOAD_BYTES}");
-        self.payload.resize(length as usize)?;
-        self.input.read_exact(&mut self.payload).with_context(|| format!("cannot read a payload of {length} bytes"))?;
+        self.input.set_limit(length);
         Ok(Some(frame_type))
+    }
+
+    fn read_record<T: Pod>(&mut self) -> Result<T> {
+        let (remaining, byte_count) = (self.input.limit(), size_of::<T>());
+        ensure!(remaining >= byte_count as u64, "payload has {remaining} bytes, expected at least {byte_count}");
+        let mut record = T::zeroed();
+        self.input
+            .read_exact(bytemuck::bytes_of_mut(&mut record))
+            .with_context(|| format!("cannot read {byte_count} bytes"))?;
+        Ok(record)
+    }
+
+    fn check_remaining_bytes(&self, expected: usize) -> Result<()> {
+        let remaining = self.input.limit();
+        ensure!(
+            remaining == expected as u64,
+            "payload has {remaining} bytes after its fixed fields, expected {expected}"
+        );
+        Ok(())
     }
 
     fn write_reply(&mut self, frame_type: u8, parts: &[&[u8]]) -> Result<()> {
@@ -144,57 +215,4 @@ impl<R: Read, W: Write> Connection<R, W> {
             .and_then(|()| self.output.flush())
             .context("cannot write the reply")
     }
-}
-
-fn parse_hello(mut payload: &[u8]) -> Result<(Workers, ChainId)> {
-    let version: u32 = parse_field(&mut payload, "version")?;
-    ensure!(version == PROTOCOL_VERSION, "version is {version}, expected {PROTOCOL_VERSION}");
-    let thread_count: u32 = parse_field(&mut payload, "thread_count")?;
-    ensure!(
-        (1..=MAX_THREAD_COUNT).contains(&thread_count),
-        "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
-    );
-    let chain_id = parse_field(&mut payload, "chain_id")?;
-    check_payload_end(payload)?;
-    Ok((Workers::new(thread_count as usize), chain_id))
-}
-
-fn handle_import(workers: &Workers, payload: &[u8]) -> Result<State> {
-    let length = payload.len();
-    ensure!((1..=MAX_PATH_BYTES).contains(&length), "path length {length} is outside 1 to {MAX_PATH_BYTES}");
-    ensure!(!payload.contains(&0), "path contains a NUL byte");
-    let path = std::str::from_utf8(payload).context("path is not UTF-8")?;
-    // The cause precedes the path, because a long message is truncated.
-    load_checkpoint(workers, path).or_else(|error| bail!("{error:#} (checkpoint {path})"))
-}
-
-fn handle_apply(workers: &Workers, state: &mut State, mut payload: &[u8]) -> Result<()> {
-    let new_height = parse_field(&mut payload, "new_height")?;
-    let change_count = parse_field(&mut payload, "change_count")?;
-    let id_count = parse_field(&mut payload, "id_count")?;
-    let changes = parse_records(&mut payload, change_count, "changes")?;
-    let ids = parse_records(&mut payload, id_count, "transaction ids")?;
-    check_payload_end(payload)?;
-    state.apply_write_set(workers, new_height, changes, ids)
-}
-
-fn take_bytes<'a>(payload: &mut &'a [u8], byte_count: usize, field_name: &str) -> Result<&'a [u8]> {
-    let remaining = payload.len();
-    payload
-        .split_off(..byte_count)
-        .with_context(|| format!("payload has {remaining} bytes left for {field_name}, expected {byte_count}"))
-}
-
-fn parse_field<T: Pod>(payload: &mut &[u8], field_name: &str) -> Result<T> {
-    take_bytes(payload, size_of::<T>(), field_name).map(bytemuck::pod_read_unaligned)
-}
-
-/// `T` has an alignment of 1.
-fn parse_records<'a, T: Pod>(payload: &mut &'a [u8], record_count: u32, field_name: &str) -> Result<&'a [T]> {
-    take_bytes(payload, record_count as usize * size_of::<T>(), field_name).map(bytemuck::cast_slice)
-}
-
-fn check_payload_end(payload: &[u8]) -> Result<()> {
-    ensure!(payload.is_empty(), "payload has {} trailing bytes", payload.len());
-    Ok(())
 }
