@@ -1,4 +1,4 @@
-//! A growable contiguous array that moves from the heap to a huge-page mapping once it is large.
+//! A growable contiguous array that moves from the heap to an anonymous mapping once it is large.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::io;
@@ -11,6 +11,8 @@ use zerocopy::FromBytes;
 use crate::layout::Record;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A heap array of this size moves to a mapping when it next grows, because a mapping grows without a copy.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 const CACHE_LINE_BYTES: usize = 64;
 /// Number of loop iterations between the prefetch of an element and its use.
 pub const PREFETCH_DISTANCE: usize = 16;
@@ -39,11 +41,14 @@ impl Storage {
 
     #[cold]
     fn grow_capacity(&mut self, min_bytes: usize) -> io::Result<()> {
+        let old_bytes = self.as_bytes().len();
         // The headroom is untouched in a mapping, so it costs address space only.
-        let byte_count = min_bytes + self.as_bytes().len() / 2;
+        let byte_count = min_bytes + old_bytes / 2;
         let mapping_bytes = (byte_count + byte_count / 8).next_multiple_of(HUGE_PAGE_BYTES);
         match self {
-            Self::Heap(bytes) if byte_count < HUGE_PAGE_BYTES => bytes.resize(byte_count, 0),
+            Self::Heap(bytes) if byte_count < HUGE_PAGE_BYTES && old_bytes < MAX_COPIED_BYTES => {
+                bytes.resize(byte_count, 0);
+            }
             #[cfg(target_os = "linux")]
             // SAFETY: the mapping is anonymous, so all of the new length is valid memory, and `&mut self` excludes
             // references into the old address range.
@@ -52,12 +57,17 @@ impl Storage {
             },
             _ => {
                 let mut mapping = MmapMut::map_anon(mapping_bytes)?;
-                // The advice is optional: it fails on kernels without transparent huge pages.
-                #[cfg(target_os = "linux")]
-                let _ = mapping.advise(memmap2::Advice::HugePage);
-                mapping[..self.as_bytes().len()].copy_from_slice(self.as_bytes());
+                mapping[..old_bytes].copy_from_slice(self.as_bytes());
                 *self = Self::Mapped(mapping);
             }
+        }
+        // Slowly growing arrays keep small pages: many buckets would otherwise fault a huge page in the same block.
+        #[cfg(target_os = "linux")]
+        if let Self::Mapped(mapping) = self
+            && (min_bytes - old_bytes >= HUGE_PAGE_BYTES || min_bytes >= 8 * HUGE_PAGE_BYTES)
+        {
+            // The advice is optional: it fails on kernels without transparent huge pages.
+            let _ = mapping.advise(memmap2::Advice::HugePage);
         }
         Ok(())
     }

@@ -18,6 +18,8 @@ use crate::merkle::MerkleTree;
 const MAX_BUCKET_HASHES: usize = 1 << 30;
 /// Entries moved from the previous table per new entry, which completes a migration before the next one is due.
 const MIGRATION_RATE: usize = 3;
+/// The successor of a smaller table is cheap to fault in at once.
+const MIN_PREFAULT_SLOTS: usize = 1 << 21;
 
 /// Senders choose transaction hashes by trial, so the table hash has a per-process key from the operating system.
 static TABLE_HASHER: LazyLock<SeedableRandomState> = LazyLock::new(|| {
@@ -40,10 +42,11 @@ struct Table {
 }
 
 impl Table {
-    /// Creates a table that is at most half full with `entry_count` entries.
-    fn new(entry_count: usize) -> Self {
+    /// Creates a table that is at most half full with `entry_count` entries. `slots` must be all zero.
+    fn new(entry_count: usize, mut slots: Array<U32>) -> Self {
         let slot_count = (2 * entry_count).next_power_of_two().max(16);
-        Self { slots: Array::new_zeroed(slot_count), mask: (slot_count - 1) as u32, occupied_count: 0 }
+        slots.set_len(slot_count);
+        Self { slots, mask: (slot_count - 1) as u32, occupied_count: 0 }
     }
 
     fn get_capacity(&self) -> usize {
@@ -106,6 +109,8 @@ struct Migration {
 pub struct Bucket {
     hashes: Array<TransactionHash>,
     table: Table,
+    /// The zeroed slots of the next table that are already resident.
+    next_slots: Array<U32>,
     migration: Option<Migration>,
     tree: MerkleTree<TransactionHash, 256>,
     root: Digest,
@@ -117,7 +122,8 @@ impl Default for Bucket {
     fn default() -> Self {
         Self {
             hashes: Array::default(),
-            table: Table::new(0),
+            table: Table::new(0, Array::default()),
+            next_slots: Array::default(),
             migration: None,
             tree: MerkleTree::new(Tag::Bucket),
             root: Digest::default(),
@@ -142,11 +148,27 @@ impl Bucket {
         let required_count = hash_count.max(self.table.occupied_count + unmigrated_count + additional_count);
         if required_count > self.table.get_capacity() {
             self.migrate_entries(unmigrated_count);
-            let table = std::mem::replace(&mut self.table, Table::new(hash_count));
+            let next_table = Table::new(hash_count, std::mem::take(&mut self.next_slots));
+            let table = std::mem::replace(&mut self.table, next_table);
             self.migration = Some(Migration { table, remaining: 0..self.hashes.len() });
+        } else {
+            self.prefault_next_slots(required_count);
         }
         self.migrate_entries(MIGRATION_RATE * additional_count);
         Ok(())
+    }
+
+    /// Faults in the next table while the load factor rises from 5/8 to 3/4. Otherwise the first block to use a
+    /// large table would fault in all of its pages.
+    fn prefault_next_slots(&mut self, occupied_count: usize) {
+        let (slot_count, resident_count) = (self.table.slots.len(), self.next_slots.len());
+        let target_count = 16 * occupied_count.saturating_sub(slot_count / 8 * 5);
+        if slot_count >= MIN_PREFAULT_SLOTS && target_count > resident_count {
+            // Allocating the final length first selects huge pages.
+            self.next_slots.set_len(2 * slot_count);
+            self.next_slots.set_len(target_count);
+            self.next_slots[resident_count..].fill(U32::ZERO);
+        }
     }
 
     fn migrate_entries(&mut self, max_entry_count: usize) {

@@ -1,0 +1,42 @@
+# The flat executor
+
+**Problem.** Execute blocks over 40M accounts with contiguous arrays, in-place updates under an undo log and an array
+Merkle tree, within 12 ms for 15,000 transfers and 130 ms for 300,000.
+
+All figures are measured through 1 MiB pipes, with outputs, 40M accounts and `thread_count` 4, on a shared 32-core
+AMD EPYC virtual machine with AVX-512. A value is the median block of one run; a range spans runs. One binary varied by
+up to 30% between runs, so only interleaved runs are compared.
+
+## Options tried
+
+| Option | Before | After | Decision |
+|---|---|---|---|
+| Baseline: 16-lane hashing, parallel subtrees, prefetching, huge pages, one sequential rules pass | | 300,000 Zipf: 120–153 ms | The parts were not measured separately |
+| Replay check and settlement pipelined on two threads | 300,000 Zipf: 126–142 ms; uniform: 184–205 ms | 109–111 ms; 161–169 ms | Kept. No gain at 15,000 |
+| Discard restores accounts and tree concurrently | 300,000 uniform: 17–19 ms | 11–12 ms | Kept |
+| Prefetch distance 48 instead of 16 | 300,000 Zipf: 109–111 ms; uniform: 161–169 ms | 108–110 ms; 210–220 ms | Rejected |
+| Prefetch into L2 instead of L1 | The same | 113–122 ms; 179–204 ms | Rejected |
+| Slowly growing arrays move to small-page mappings at 64 KiB, not to huge pages at 2 MiB | Growing to 30M hashes in 100 buckets, slowest block: 274–310 ms; peak RSS 3.09 GiB | 189–198 ms; 2.93 GiB | Kept. Commit rose from 0.1 to 0.4 ms |
+| The next hash table is faulted in gradually | Growing to 30M hashes in one bucket, slowest block: 1,065 ms (one run) | 301–315 ms | Kept |
+
+The rules pass is the largest phase, and 67% of its profile samples were on prefetch instructions, which suggests TLB
+misses. That would explain why a longer prefetch distance did not help and a second core did. Pipe transfers take
+about 40 ms of a 300,000-transfer block.
+
+## Result
+
+| Request | Time | CPU per transfer |
+|---|---|---|
+| execute, 15,000 Zipf(1.1) | 9.3–10.2 ms | 1.3–1.4 µs |
+| execute, 15,000 uniform | 14–16 ms | 2.2–2.6 µs |
+| execute, 300,000 Zipf(1.1) | 119–140 ms | 0.7–0.8 µs |
+| execute, 300,000 uniform | 206–238 ms | 1.5–1.7 µs |
+| execute, 300,000 Zipf(1.1), one bucket growing to 30M hashes | 165–175 ms | |
+| commit | under 0.5 ms | |
+| discard, 300,000 Zipf(1.1) | 6–7 ms | |
+| import | 0.37–0.41 s; one run took 2.2 s | |
+| apply, 3M accounts and 2M ids | 0.84–1.07 s | |
+
+Peak RSS was 2.46 GiB, and 2.63 GiB after that apply. The baseline's apply ranged from 0.78 to 0.97 s, and one
+instrumented run of the pipelined version took 0.37 s. The likely cause of this spread and of the slow import is the first
+touch of memory that the guest had returned to the host; this was not confirmed.
