@@ -1,0 +1,78 @@
+//! The blocking client of the admin socket.
+
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use qledger_types::{Declaration, Operation, Rejoin, Signed};
+
+use super::{
+    ADMIN_VERSION, AdminReply, AdminRequest, AdminStatus, DisputeExport, Envelope, MAX_ADMIN_MESSAGE_BYTES,
+    ProgramReplacement, use_socket_path,
+};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+/// An export may copy a whole checkpoint.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Clone)]
+pub struct AdminClient {
+    data_dir: PathBuf,
+}
+
+impl AdminClient {
+    pub fn new(data_dir: impl Into<PathBuf>) -> Self {
+        Self { data_dir: data_dir.into() }
+    }
+
+    pub fn get_status(&self) -> Result<AdminStatus> {
+        match self.send_request(AdminRequest::GetStatus, REPLY_TIMEOUT)? {
+            AdminReply::Status(status) => Ok(*status),
+            reply => bail!("the node replied {reply:?}, expected a status"),
+        }
+    }
+
+    pub fn swap_executor(
+        &self,
+        declaration: Option<Signed<Declaration>>,
+        program: Option<ProgramReplacement>,
+    ) -> Result<()> {
+        self.send_request(AdminRequest::Swap { declaration, program }, REPLY_TIMEOUT).map(drop)
+    }
+
+    pub fn submit_operation(&self, operation: Operation) -> Result<()> {
+        self.send_request(AdminRequest::SubmitOperation(operation), REPLY_TIMEOUT).map(drop)
+    }
+
+    pub fn submit_rejoin(&self, rejoin: Signed<Rejoin>) -> Result<()> {
+        self.send_request(AdminRequest::Rejoin(rejoin), REPLY_TIMEOUT).map(drop)
+    }
+
+    pub fn export_dispute(&self, output_directory: &Path) -> Result<DisputeExport> {
+        let request = AdminRequest::ExportDispute { output_directory: std::path::absolute(output_directory)? };
+        match self.send_request(request, EXPORT_TIMEOUT)? {
+            AdminReply::Dispute(export) => Ok(*export),
+            reply => bail!("the node replied {reply:?}, expected a dispute"),
+        }
+    }
+
+    fn send_request(&self, request: AdminRequest, timeout: Duration) -> Result<AdminReply> {
+        let name = self.data_dir.display();
+        let mut stream = use_socket_path(&self.data_dir, |path| UnixStream::connect(path))
+            .with_context(|| format!("cannot connect to the admin socket in {name}; is the node running?"))?;
+        stream.set_read_timeout(Some(timeout))?;
+        stream.set_write_timeout(Some(timeout))?;
+        stream.write_all(&serde_json::to_vec(&Envelope { version: ADMIN_VERSION, request })?)?;
+        stream.shutdown(Shutdown::Write)?;
+        let mut reply = Vec::new();
+        let received = stream.take(MAX_ADMIN_MESSAGE_BYTES).read_to_end(&mut reply);
+        received.with_context(|| format!("no reply from the node in {name} within {timeout:?}"))?;
+        match serde_json::from_slice(&reply).with_context(|| format!("malformed reply from the node in {name}"))? {
+            AdminReply::Refused(reason) => bail!("the node in {name} refused the request: {reason}"),
+            reply => Ok(reply),
+        }
+    }
+}

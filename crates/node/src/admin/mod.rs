@@ -1,0 +1,116 @@
+//! The admin protocol: one JSON request and one JSON reply per connection to an owner-only Unix socket in the data
+//! directory. Nothing here is reachable through the member API.
+
+mod client;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+pub use client::AdminClient;
+use qledger_replica::{ExecutorStatus, NodeState, VoteSummary};
+use qledger_types::{
+    Declaration, Hash, Height, ImplementationId, Membership, Operation, PublicKey, Rejoin, Round, Signed, ValidatorId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::config::Program;
+
+pub const ADMIN_VERSION: u32 = 1;
+pub const SOCKET_NAME: &str = "admin.sock";
+pub const MAX_ADMIN_MESSAGE_BYTES: u64 = 8 << 20;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminRequest {
+    GetStatus,
+    /// A patched build of the same implementation needs only `program`, another implementation only `declaration`.
+    Swap {
+        declaration: Option<Signed<Declaration>>,
+        program: Option<ProgramReplacement>,
+    },
+    SubmitOperation(Operation),
+    Rejoin(Signed<Rejoin>),
+    /// `output_directory` is absolute.
+    ExportDispute {
+        output_directory: PathBuf,
+    },
+}
+
+/// Overrides the configuration's program for one implementation, also after a restart.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramReplacement {
+    pub implementation: String,
+    /// Its path is absolute.
+    pub program: Program,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminStatus {
+    pub chain_id: Hash,
+    pub key: PublicKey,
+    pub state: NodeState,
+    pub height: Height,
+    pub round: Round,
+    pub membership: Membership,
+    /// `None` for an observer.
+    pub validator: Option<ValidatorId>,
+    /// The primary implementation, after any swap.
+    pub implementation: Option<ImplementationId>,
+    pub is_abstaining: bool,
+    pub executors: Vec<ExecutorStatus>,
+    /// The programs that the configuration or a swap names, by implementation name.
+    pub programs: BTreeMap<String, Program>,
+    pub connected_validators: Vec<ValidatorId>,
+    /// Swaps seen in votes and not yet recorded on chain.
+    pub declarations: Vec<Declaration>,
+    pub backlog_count: u64,
+    pub current_votes: VoteSummary,
+}
+
+/// Everything that re-executes a disputed block without the node. Also saved as `dispute.json`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DisputeExport {
+    pub version: u32,
+    pub chain_id: Hash,
+    pub height: Height,
+    pub time_ms: u64,
+    pub block_hash: Hash,
+    /// The certified root of `height - 1`.
+    pub parent_state_root: Hash,
+    /// Relative to the output directory, like the next two: a checkpoint (E18) at or below `height - 1`.
+    pub checkpoint_path: PathBuf,
+    /// The payloads of `apply` requests (X6) that lead from the checkpoint to `height - 1`, in order.
+    pub write_set_paths: Vec<PathBuf>,
+    /// The block's signed transactions, 176 bytes each, in execution order.
+    pub transactions_path: PathBuf,
+    pub votes: VoteSummary,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminReply {
+    Status(Box<AdminStatus>),
+    Accepted,
+    Dispute(Box<DisputeExport>),
+    Refused(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    version: u32,
+    request: AdminRequest,
+}
+
+/// Calls `action` with a path of the socket that fits the 108 bytes of `sockaddr_un`, however long `data_dir` is.
+fn use_socket_path<T>(data_dir: &Path, action: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    const MAX_SOCKET_PATH_BYTES: usize = 100;
+    let path = data_dir.join(SOCKET_NAME);
+    if path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES {
+        return action(&path);
+    }
+    let directory = File::open(data_dir)?;
+    action(Path::new(&format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd())))
+}

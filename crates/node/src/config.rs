@@ -1,0 +1,273 @@
+//! The node's TOML configuration (`docs/configuration.md`).
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use qledger_replica::Settings;
+use qledger_types::{Genesis, PublicKey, SignatureLibrary};
+use serde::{Deserialize, Serialize};
+
+pub const CONFIG_VERSION: u32 = 1;
+pub const MAX_THREAD_COUNT: usize = 1024;
+
+/// [`Config::load`] resolves relative paths against the file's directory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub version: u32,
+    /// The genesis document, as JSON.
+    pub genesis_path: PathBuf,
+    /// The state at height 0. Without it, a node with an empty `data_dir` fetches the state from peers.
+    pub genesis_checkpoint_path: Option<PathBuf>,
+    /// Without it the node is an observer with a random identity.
+    pub key_path: Option<PathBuf>,
+    pub data_dir: PathBuf,
+    #[serde(default)]
+    pub signature_library: SignatureLibrary,
+    #[serde(default)]
+    pub network: NetworkConfig,
+    #[serde(default)]
+    pub api: ApiConfig,
+    /// By implementation name. Any other implementation runs as the current binary with `executor run NAME`.
+    #[serde(default)]
+    pub executors: BTreeMap<String, Program>,
+    #[serde(default)]
+    pub threads: ThreadConfig,
+    #[serde(default)]
+    pub replica: Settings,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Program {
+    pub path: PathBuf,
+    #[serde(default)]
+    pub arguments: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seed {
+    pub key: PublicKey,
+    /// `host:port`.
+    pub address: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    pub listen_address: SocketAddr,
+    /// Peers to dial in addition to the registry's validators.
+    pub seeds: Vec<Seed>,
+    /// `host:port` to dial instead of the registry's address, by validator name or key.
+    pub address_overrides: BTreeMap<String, String>,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, 7300).into(),
+            seeds: Vec::new(),
+            address_overrides: BTreeMap::new(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub listen_address: SocketAddr,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 7400).into() }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ThreadConfig {
+    /// Asynchronous workers for the mesh and the API.
+    pub io: usize,
+    /// Signature verification.
+    pub verification: usize,
+    /// Hashing of the certified state and of executor outputs.
+    pub state: usize,
+    /// The `thread_count` of each executor process.
+    pub executor: usize,
+}
+
+impl ThreadConfig {
+    /// The pool sizes for a node that has `core_count` cores to itself.
+    pub fn from_core_count(core_count: usize) -> Self {
+        let limit = |maximum| core_count.clamp(1, maximum);
+        Self { io: limit(4), verification: limit(16), state: limit(8), executor: limit(8) }
+    }
+}
+
+impl Default for ThreadConfig {
+    fn default() -> Self {
+        Self::from_core_count(std::thread::available_parallelism().map_or(1, usize::from))
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    /// A level, or `tracing` directives such as `info,qledger_network=debug`.
+    pub filter: String,
+    pub format: LogFormat,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self { filter: "info".into(), format: LogFormat::default() }
+    }
+}
+
+impl Config {
+    /// A configuration with every default, for an observer.
+    pub fn new(genesis_path: PathBuf, data_dir: PathBuf) -> Self {
+        Self {
+            version: CONFIG_VERSION,
+            genesis_path,
+            genesis_checkpoint_path: None,
+            key_path: None,
+            data_dir,
+            signature_library: SignatureLibrary::default(),
+            network: NetworkConfig::default(),
+            api: ApiConfig::default(),
+            executors: BTreeMap::new(),
+            threads: ThreadConfig::default(),
+            replica: Settings::default(),
+            storage: StorageConfig::default(),
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Parses and validates the file. It opens no file that the configuration names; see [`Self::check_files`].
+    pub fn load(path: &Path) -> Result<Self> {
+        let load = || {
+            let mut config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
+            config.validate()?;
+            anyhow::Ok(config)
+        };
+        load().with_context(|| format!("cannot load configuration {}", path.display()))
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let required = [&mut self.genesis_path, &mut self.data_dir];
+        let optional = [&mut self.genesis_checkpoint_path, &mut self.key_path];
+        let programs = self.executors.values_mut().map(|program| &mut program.path);
+        for path in required.into_iter().chain(optional.into_iter().flatten()).chain(programs) {
+            *path = directory.join(&*path);
+        }
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        ensure!(self.version == CONFIG_VERSION, "version is {}, expected {CONFIG_VERSION}", self.version);
+        let ThreadConfig { io, verification, state, executor } = self.threads;
+        for (name, count) in [("io", io), ("verification", verification), ("state", state), ("executor", executor)] {
+            let is_valid = (1..=MAX_THREAD_COUNT).contains(&count);
+            ensure!(is_valid, "threads.{name} is {count}, expected 1 to {MAX_THREAD_COUNT}");
+        }
+        let Settings { base_timeout_ms, max_timeout_ms, backlog_limit, lane_bytes_per_second, .. } = self.replica;
+        ensure!(
+            (1..=max_timeout_ms).contains(&base_timeout_ms),
+            "replica.base_timeout_ms is {base_timeout_ms}, expected 1 to replica.max_timeout_ms ({max_timeout_ms})"
+        );
+        ensure!(backlog_limit > 0, "replica.backlog_limit is 0, expected at least 1");
+        ensure!(lane_bytes_per_second > 0, "replica.lane_bytes_per_second is 0, expected at least 1");
+        let seed_addresses = self.network.seeds.iter().map(|seed| &seed.address);
+        for address in seed_addresses.chain(self.network.address_overrides.values()) {
+            let is_valid =
+                address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+            ensure!(is_valid, "peer address {address:?} is not of the form host:port");
+        }
+        tracing_subscriber::EnvFilter::try_new(&self.log.filter)
+            .with_context(|| format!("log.filter {:?} is invalid", self.log.filter))?;
+        Ok(())
+    }
+
+    pub fn load_genesis(&self) -> Result<Genesis> {
+        let load = || {
+            let genesis = serde_json::from_slice(&std::fs::read(&self.genesis_path)?)?;
+            qledger_registry::check_genesis(&genesis)?;
+            anyhow::Ok(genesis)
+        };
+        load().with_context(|| format!("cannot load genesis {}", self.genesis_path.display()))
+    }
+
+    /// Checks the genesis document, the key and the executor programs without starting anything.
+    pub fn check_files(&self) -> Result<()> {
+        self.load_genesis()?;
+        self.key_path.as_deref().map(crate::key_file::read_key).transpose()?;
+        if let Some(path) = &self.genesis_checkpoint_path {
+            ensure!(path.is_file(), "genesis_checkpoint_path {} is not a file", path.display());
+        }
+        for (name, program) in &self.executors {
+            ensure!(program.path.is_file(), "executors.{name}.path {} is not a file", program.path.display());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = "version = 1\ngenesis_path = 'genesis.json'\ndata_dir = 'data'\n";
+
+    fn load_text(text: &str) -> Result<Config> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, text)?;
+        Config::load(&path)
+    }
+
+    #[test]
+    fn minimal_file_gets_absolute_paths_and_round_trips() {
+        let config = load_text(MINIMAL).unwrap();
+        assert!(config.data_dir.is_absolute() && config.data_dir.ends_with("data"));
+        assert!(config.api.listen_address.ip().is_loopback());
+        assert_eq!(load_text(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn errors_name_the_setting() {
+        for (addition, expected) in [
+            ("data_directory = 'x'", "data_directory"),
+            ("[threads]\nio = 0", "threads.io is 0"),
+            ("[replica]\nbase_timeout_ms = 9000", "replica.base_timeout_ms is 9000"),
+            ("[network.address_overrides]\nfirst = 'localhost'", "\"localhost\" is not of the form"),
+            ("[log]\nfilter = 'a=b=c'", "log.filter"),
+        ] {
+            let message = format!("{:#}", load_text(&format!("{MINIMAL}{addition}")).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}
