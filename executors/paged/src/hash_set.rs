@@ -5,12 +5,13 @@ use std::sync::LazyLock;
 use anyhow::{Result, ensure};
 use bytemuck::{Pod, Zeroable};
 
-use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::mapped::{HUGE_PAGE_BYTES, MappedArray, PREFETCH_DISTANCE, prefetch_record};
 use crate::records::TransactionHash;
 
 /// 72 GiB of hashes: the most that 32-bit fingerprints can index at the maximum load factor of 3/4.
 const MAX_BUCKET_HASHES: usize = 3 << 30;
 const SLOTS_PER_PAGE: usize = 512;
+const SLOTS_PER_HUGE_PAGE: usize = HUGE_PAGE_BYTES / size_of::<Slot>();
 /// With doubling at a load factor of 3/4, any value above 4/3 completes a migration before the next one starts.
 const MIGRATED_SLOTS_PER_INSERT: usize = 8;
 /// A window has up to 1,024 lists, so only large ones may have a partly used huge page.
@@ -121,7 +122,11 @@ impl TransactionHashSet {
         self.hashes.append_records(new_hashes)?;
         // From a load factor of 5/8 to 3/4, 16 slots per insert add up to twice the current slot count.
         if let Some(excess_count) = self.hashes.len().checked_sub(self.slots.len() / 8 * 5) {
-            self.prefault_next_slots(2 * self.slots.len(), 16 * excess_count)?;
+            // A per-set delay keeps buckets of equal size from faulting their huge pages in the same block.
+            let slot_count = 2 * self.slots.len();
+            let max_delay = if slot_count >= SLOTS_PER_HUGE_PAGE { SLOTS_PER_HUGE_PAGE } else { 1 };
+            let delay = compute_fingerprint(&self.hashes[0]) as usize % max_delay;
+            self.prefault_next_slots(slot_count, (16 * excess_count).saturating_sub(delay))?;
         }
         let (slots, hashes) = (&mut *self.slots, &*self.hashes);
         for (index, hash) in hashes.iter().enumerate().skip(first_index) {
