@@ -1,0 +1,45 @@
+//! Errors of both clients.
+
+use std::time::Duration;
+
+use qledger_schema::{ErrorCode, ErrorDetail};
+
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum ClientError {
+    #[error("{0}")]
+    Config(String),
+    /// No connection was made, so the node did not receive the request.
+    #[error("cannot connect to {url}: {reason}")]
+    Connect { url: String, reason: String },
+    /// The node may have received the request.
+    #[error("the request to {url} failed: {reason}")]
+    Transport { url: String, reason: String },
+    #[error("{url} answered: {detail}")]
+    Api { url: String, detail: ErrorDetail },
+    /// The answer cannot be decoded, or failed verification.
+    #[error("{url} sent an invalid answer: {reason}")]
+    InvalidResponse { url: String, reason: String },
+    #[error("no node gave a valid answer within {timeout:?}; last error: {last_error}")]
+    Timeout { timeout: Duration, last_error: String },
+}
+
+impl ClientError {
+    /// The node's error code, if it answered with one.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api { detail, .. } => Some(detail.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the same request may succeed later, or at another node.
+    pub fn is_retryable(&self) -> bool {
+        !matches!(self, Self::Config(_)) && self.get_code().is_none_or(ErrorCode::is_retryable)
+    }
+}
+
+/// Joins the whole chain of causes, because the outermost error of an HTTP request names none.
+pub(crate) fn describe_error(error: &dyn std::error::Error) -> String {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}

@@ -1,0 +1,273 @@
+//! One method per endpoint, for one node, without verification or retries.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use qledger_schema::{
+    AccountView, BINARY_CONTENT_TYPE, BinaryRecord, BlockView, ErrorResponse, EvidenceList, GenesisView, HaltReport,
+    MembershipView, Outcome, StatementPage, Status, SubmissionResult, TransactionRequest, TransactionStatus,
+    TransitionPage, decode_records, encode_records,
+};
+use qledger_types::{AccountId, Hash, Height, Receipt, Transaction, TransactionId};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+
+use crate::ClientError;
+use crate::error::describe_error;
+
+/// Above the transactions of the largest block (92 MB).
+const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// Below the server's idle timeout, so that a request is not sent on a connection that is being closed.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub struct ConnectionOptions {
+    /// The member token, for nodes that require one.
+    pub token: Option<String>,
+    /// PEM certificates to trust instead of the system's.
+    pub root_certificates_pem: Option<Vec<u8>>,
+    pub connect_timeout: Duration,
+    /// For one request, in addition to the time for which it asks the node to wait.
+    pub request_timeout: Duration,
+}
+
+impl Default for ConnectionOptions {
+    fn default() -> Self {
+        let (connect_timeout, request_timeout) = (Duration::from_secs(2), Duration::from_secs(10));
+        Self { token: None, root_certificates_pem: None, connect_timeout, request_timeout }
+    }
+}
+
+/// The answer to a binary submission.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BatchOutcomes {
+    /// The node's finalized height.
+    pub height: Height,
+    /// In the order of the submission.
+    pub outcomes: Vec<Outcome>,
+}
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct RawClient {
+    http: reqwest::Client,
+    url: String,
+    token: Option<String>,
+    request_timeout: Duration,
+    min_height: Height,
+}
+
+impl RawClient {
+    /// `url` is a base URL, such as `http://127.0.0.1:8600`.
+    pub fn new(url: &str, options: &ConnectionOptions) -> Result<Self, ClientError> {
+        let is_valid = reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+        if !is_valid {
+            return Err(ClientError::Config(format!("node URL {url:?} is not http://HOST:PORT or https://HOST:PORT")));
+        }
+        let describe = |error| ClientError::Config(format!("cannot set up HTTP: {}", describe_error(&error)));
+        let mut builder = reqwest::Client::builder()
+            .connect_timeout(options.connect_timeout)
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy();
+        if let Some(pem) = &options.root_certificates_pem {
+            builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem).map_err(describe)?);
+        } else if url.starts_with("http://") {
+            // Loading the system's certificates is slow, and fails on a machine that has none.
+            builder = builder.tls_certs_only([]);
+        }
+        Ok(Self {
+            http: builder.build().map_err(describe)?,
+            url: url.trim_end_matches('/').into(),
+            token: options.token.clone(),
+            request_timeout: options.request_timeout,
+            min_height: 0,
+        })
+    }
+
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
+    /// A clone that sends `min_height` with every request.
+    pub fn with_min_height(&self, min_height: Height) -> Self {
+        Self { min_height, ..self.clone() }
+    }
+
+    pub async fn get_status(&self) -> Result<Status, ClientError> {
+        self.get_json("/v1/status").await
+    }
+
+    pub async fn get_halt(&self) -> Result<HaltReport, ClientError> {
+        self.get_json("/v1/halt").await
+    }
+
+    pub async fn get_genesis(&self) -> Result<GenesisView, ClientError> {
+        self.get_json("/v1/genesis").await
+    }
+
+    pub async fn get_membership(&self) -> Result<MembershipView, ClientError> {
+        self.get_json("/v1/membership").await
+    }
+
+    pub async fn get_transitions(&self, after_epoch: u64) -> Result<TransitionPage, ClientError> {
+        self.get_json(&format!("/v1/membership/transitions?after_epoch={after_epoch}")).await
+    }
+
+    pub async fn get_evidence(&self) -> Result<EvidenceList, ClientError> {
+        self.get_json("/v1/evidence").await
+    }
+
+    pub async fn get_account(&self, id: AccountId, with_proof: bool) -> Result<AccountView, ClientError> {
+        self.get_json(&format!("/v1/accounts/{id}?proof={with_proof}")).await
+    }
+
+    pub async fn get_statement(
+        &self,
+        id: AccountId,
+        after_entry: u64,
+        limit: usize,
+    ) -> Result<StatementPage, ClientError> {
+        self.get_json(&format!("/v1/accounts/{id}/statement?after_entry={after_entry}&limit={limit}")).await
+    }
+
+    pub async fn get_block(&self, height: Height) -> Result<BlockView, ClientError> {
+        self.get_json(&format!("/v1/blocks/{height}")).await
+    }
+
+    pub async fn get_latest_block(&self) -> Result<BlockView, ClientError> {
+        self.get_json("/v1/blocks/latest").await
+    }
+
+    pub async fn get_block_receipts(&self, chain_id: &Hash, height: Height) -> Result<Vec<Receipt>, ClientError> {
+        self.get_block_records(chain_id, height, "receipts").await
+    }
+
+    /// In execution order, including those that were skipped.
+    pub async fn get_block_transactions(
+        &self,
+        chain_id: &Hash,
+        height: Height,
+    ) -> Result<Vec<Transaction>, ClientError> {
+        self.get_block_records(chain_id, height, "transactions").await
+    }
+
+    /// The node answers as soon as there is a terminal result, or else after `wait`.
+    pub async fn get_transaction(
+        &self,
+        id: &TransactionId,
+        with_proof: bool,
+        wait: Duration,
+    ) -> Result<TransactionStatus, ClientError> {
+        let path = format!("/v1/transactions/{id}?proof={with_proof}&wait_ms={}", wait.as_millis());
+        self.read_json(self.build_request(Method::GET, &path).timeout(self.request_timeout + wait)).await
+    }
+
+    /// Submits one transaction as JSON. A refusal is a [`ClientError::Api`].
+    pub async fn submit_transaction(
+        &self,
+        request: &TransactionRequest,
+        with_proof: bool,
+        wait: Duration,
+    ) -> Result<TransactionStatus, ClientError> {
+        let path = format!("/v1/transactions?proof={with_proof}&wait_ms={}", wait.as_millis());
+        self.read_json(self.build_request(Method::POST, &path).json(request).timeout(self.request_timeout + wait)).await
+    }
+
+    /// Submits up to [`qledger_schema::MAX_SUBMISSION_TRANSACTIONS`] in binary. The node answers as soon as none is
+    /// pending, or else after `wait`.
+    pub async fn submit_batch(
+        &self,
+        chain_id: &Hash,
+        transactions: &[Transaction],
+        wait: Duration,
+    ) -> Result<BatchOutcomes, ClientError> {
+        let request = self
+            .build_request(Method::POST, &format!("/v1/transactions/batch?wait_ms={}", wait.as_millis()))
+            .header(CONTENT_TYPE, BINARY_CONTENT_TYPE)
+            .body(encode_records(chain_id, 0, transactions))
+            .timeout(self.request_timeout + wait);
+        let bytes = self.read_body(self.send_request(request).await?).await?;
+        let (height, results) =
+            decode_records::<SubmissionResult>(chain_id, &bytes).map_err(|error| self.reject_response(error))?;
+        if results.len() != transactions.len() {
+            return Err(self.reject_response(format!("{} results, expected {}", results.len(), transactions.len())));
+        }
+        Ok(BatchOutcomes { height, outcomes: results.iter().copied().map(Outcome::from).collect() })
+    }
+
+    pub async fn get_metrics(&self) -> Result<String, ClientError> {
+        String::from_utf8(self.get_bytes("/metrics").await?).map_err(|error| self.reject_response(error))
+    }
+
+    /// The body of any successful `GET`. `path` starts with a slash and may have a query.
+    pub async fn get_bytes(&self, path: &str) -> Result<Vec<u8>, ClientError> {
+        let request = self.build_request(Method::GET, path).timeout(self.request_timeout);
+        self.read_body(self.send_request(request).await?).await
+    }
+
+    async fn get_block_records<T: BinaryRecord>(
+        &self,
+        chain_id: &Hash,
+        height: Height,
+        name: &str,
+    ) -> Result<Vec<T>, ClientError> {
+        let bytes = self.get_bytes(&format!("/v1/blocks/{height}/{name}")).await?;
+        let (_, records) = decode_records(chain_id, &bytes).map_err(|error| self.reject_response(error))?;
+        Ok(records.to_vec())
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.read_json(self.build_request(Method::GET, path).timeout(self.request_timeout)).await
+    }
+
+    async fn read_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, ClientError> {
+        let bytes = self.read_body(self.send_request(request).await?).await?;
+        serde_json::from_slice(&bytes).map_err(|error| self.reject_response(error))
+    }
+
+    pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        if self.min_height > 0 {
+            request = request.query(&[("min_height", self.min_height)]);
+        }
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+
+    pub(crate) async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let response = request.send().await.map_err(|error| self.convert_error(error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(match serde_json::from_slice::<ErrorResponse>(&self.read_body(response).await?) {
+            Ok(response) => ClientError::Api { url: self.url.clone(), detail: response.error },
+            Err(_) => self.reject_response(format!("HTTP status {status} without a JSON error")),
+        })
+    }
+
+    async fn read_body(&self, mut response: Response) -> Result<Vec<u8>, ClientError> {
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(|error| self.convert_error(error))? {
+            if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
+                return Err(self.reject_response(format!("the body exceeds {MAX_RESPONSE_BYTES} bytes")));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body)
+    }
+
+    pub(crate) fn convert_error(&self, error: reqwest::Error) -> ClientError {
+        let (url, is_connect) = (self.url.clone(), error.is_connect());
+        let reason = describe_error(&error.without_url());
+        if is_connect { ClientError::Connect { url, reason } } else { ClientError::Transport { url, reason } }
+    }
+
+    pub(crate) fn reject_response(&self, reason: impl Display) -> ClientError {
+        ClientError::InvalidResponse { url: self.url.clone(), reason: reason.to_string() }
+    }
+}

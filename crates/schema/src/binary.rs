@@ -1,0 +1,173 @@
+//! The binary formats: a header that names the content and its version, then fixed-size little-endian records.
+
+use qledger_types::{Hash, Height, Receipt, Record, Transaction};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::ErrorCode;
+
+pub const BINARY_VERSION: u16 = 1;
+pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+/// The most transactions in one binary submission.
+pub const MAX_SUBMISSION_TRANSACTIONS: usize = 16_384;
+
+#[derive(Debug, Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct BinaryHeader {
+    pub magic: [u8; 4],
+    pub version: U16,
+    pub reserved: [u8; 2],
+    pub record_count: U64,
+    /// A block's height; in submission results, the node's height; in a submission, 0.
+    pub height: U64,
+    pub chain_id: Hash,
+}
+
+/// A record type that has a binary list format.
+pub trait BinaryRecord: Record {
+    const MAGIC: [u8; 4];
+}
+
+impl BinaryRecord for Transaction {
+    const MAGIC: [u8; 4] = *b"QLTX";
+}
+
+impl BinaryRecord for Receipt {
+    const MAGIC: [u8; 4] = *b"QLRC";
+}
+
+impl BinaryRecord for SubmissionResult {
+    const MAGIC: [u8; 4] = *b"QLRS";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BinaryError {
+    #[error("the body does not start with a 56-byte header whose magic is {0:?} and whose reserved bytes are zero")]
+    Header(String),
+    #[error("the binary format version is {0}, expected {BINARY_VERSION}")]
+    Version(u16),
+    #[error("the chain id is {actual}, expected {expected}")]
+    WrongChain { actual: Hash, expected: Hash },
+    #[error("{byte_count} bytes follow the header, expected {record_count} records of {record_size} bytes")]
+    Length { byte_count: usize, record_count: u64, record_size: usize },
+}
+
+pub fn encode_records<T: BinaryRecord>(chain_id: &Hash, height: Height, records: &[T]) -> Vec<u8> {
+    let header = BinaryHeader {
+        magic: T::MAGIC,
+        version: BINARY_VERSION.into(),
+        reserved: [0; 2],
+        record_count: (records.len() as u64).into(),
+        height: height.into(),
+        chain_id: *chain_id,
+    };
+    [header.as_bytes(), records.as_bytes()].concat()
+}
+
+/// Returns the header's height and the records, without copying them.
+pub fn decode_records<'a, T: BinaryRecord>(chain_id: &Hash, bytes: &'a [u8]) -> Result<(Height, &'a [T]), BinaryError> {
+    let (header, payload) = BinaryHeader::ref_from_prefix(bytes)
+        .ok()
+        .filter(|(header, _)| header.magic == T::MAGIC && header.reserved == [0; 2])
+        .ok_or_else(|| BinaryError::Header(String::from_utf8_lossy(&T::MAGIC).into()))?;
+    if header.version != BINARY_VERSION {
+        return Err(BinaryError::Version(header.version.get()));
+    }
+    if header.chain_id != *chain_id {
+        return Err(BinaryError::WrongChain { actual: header.chain_id, expected: *chain_id });
+    }
+    let record_count = header.record_count.get();
+    let records = <[T]>::ref_from_bytes(payload).ok().filter(|records| records.len() as u64 == record_count);
+    let error = BinaryError::Length { byte_count: payload.len(), record_count, record_size: size_of::<T>() };
+    Ok((header.height.get(), records.ok_or(error)?))
+}
+
+/// Why a node did not admit a transaction. It says nothing about copies that were sent before or elsewhere.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Refusal {
+    Malformed = 1,
+    InvalidSignature = 2,
+    ExpiryTooFar = 3,
+    UnknownSender = 4,
+    WrongKey = 5,
+    /// Send it again later.
+    BacklogFull = 6,
+}
+
+impl Refusal {
+    fn from_code(code: u8) -> Option<Self> {
+        use Refusal::*;
+        [Malformed, InvalidSignature, ExpiryTooFar, UnknownSender, WrongKey, BacklogFull]
+            .into_iter()
+            .find(|refusal| *refusal as u8 == code)
+    }
+
+    pub fn get_error_code(self) -> ErrorCode {
+        match self {
+            Self::Malformed => ErrorCode::MalformedTransaction,
+            Self::InvalidSignature => ErrorCode::InvalidSignature,
+            Self::ExpiryTooFar => ErrorCode::ExpiryTooFar,
+            Self::UnknownSender => ErrorCode::UnknownSender,
+            Self::WrongKey => ErrorCode::WrongKey,
+            Self::BacklogFull => ErrorCode::BacklogFull,
+        }
+    }
+}
+
+/// What a node answers for one submitted transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// No terminal result yet.
+    Pending,
+    /// The receipt at `index` of block `height` has this `status`: 0 if it settled, else a code of E9.
+    Executed {
+        height: Height,
+        index: u32,
+        status: u8,
+    },
+    Expired,
+    /// The node lacks the history to know.
+    Unknown,
+    Refused(Refusal),
+}
+
+/// The 16-byte encoding of an [`Outcome`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct SubmissionResult {
+    outcome: u8,
+    reason: u8,
+    reserved: [u8; 2],
+    index: U32,
+    height: U64,
+}
+
+impl From<Outcome> for SubmissionResult {
+    fn from(outcome: Outcome) -> Self {
+        let (outcome, reason, index, height) = match outcome {
+            Outcome::Pending => (0, 0, 0, 0),
+            Outcome::Executed { height, index, status: 0 } => (1, 0, index, height),
+            Outcome::Executed { height, index, status } => (2, status, index, height),
+            Outcome::Expired => (3, 0, 0, 0),
+            Outcome::Unknown => (4, 0, 0, 0),
+            Outcome::Refused(refusal) => (5, refusal as u8, 0, 0),
+        };
+        Self { outcome, reason, reserved: [0; 2], index: index.into(), height: height.into() }
+    }
+}
+
+impl From<SubmissionResult> for Outcome {
+    /// A code of a later version reads as [`Outcome::Unknown`].
+    fn from(result: SubmissionResult) -> Self {
+        match (result.outcome, result.reason) {
+            (0, _) => Self::Pending,
+            (1, status @ 0) | (2, status @ 1..) => {
+                Self::Executed { height: result.height.get(), index: result.index.get(), status }
+            }
+            (3, _) => Self::Expired,
+            (5, code) => Refusal::from_code(code).map_or(Self::Unknown, Self::Refused),
+            _ => Self::Unknown,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The body of every response whose status is 400 or above.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    WrongChain,
+    MalformedTransaction,
+    InvalidSignature,
+    ExpiryTooFar,
+    UnknownSender,
+    WrongKey,
+    Unauthorized,
+    NotFound,
+    MethodNotAllowed,
+    RequestTimeout,
+    /// The node does not store this part of the history. Another node may.
+    HistoryUnavailable,
+    BodyTooLarge,
+    RateLimited,
+    /// The node has not caught up yet.
+    Syncing,
+    HeightNotReached,
+    BacklogFull,
+    Overloaded,
+    /// The node cannot work until its operator intervenes.
+    Unhealthy,
+    Internal,
+    /// A code of a later version.
+    #[serde(other)]
+    Other,
+}
+
+impl ErrorCode {
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest | Self::WrongChain | Self::MalformedTransaction => 400,
+            Self::Unauthorized => 401,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::RequestTimeout => 408,
+            Self::HistoryUnavailable => 410,
+            Self::BodyTooLarge => 413,
+            Self::InvalidSignature | Self::ExpiryTooFar | Self::UnknownSender | Self::WrongKey => 422,
+            Self::RateLimited => 429,
+            Self::Internal | Self::Other => 500,
+            Self::Syncing | Self::HeightNotReached | Self::BacklogFull | Self::Overloaded | Self::Unhealthy => 503,
+        }
+    }
+
+    /// Whether the same request may succeed later, or at another node.
+    pub fn is_retryable(self) -> bool {
+        matches!(self.get_http_status(), 408 | 410 | 429 | 500..)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ErrorDetail {
+    pub code: ErrorCode,
+    pub message: String,
+    /// Also sent, rounded up to seconds, as `Retry-After`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorResponse {
+    pub error: ErrorDetail,
+}

@@ -1,0 +1,193 @@
+//! Accounts, blocks, proofs, statements and stream events as JSON.
+
+use std::fmt;
+use std::str::FromStr;
+
+use qledger_types::merkle::RecordProof;
+use qledger_types::{
+    AccountId, Body, Certificate, Evidence, Genesis, Hash, Header, Height, Membership, MembershipTransition, PublicKey,
+    Receipt, Record, Records, Reference, TransactionId, TransactionKind, ValidatorId,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zerocopy::IntoBytes;
+
+use crate::{Amount, ReceiptView};
+
+/// The path from one record to a commitment (E14, E15).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MerkleProof {
+    pub record_count: u64,
+    /// All records of the leaf that holds the proved record, concatenated, in hexadecimal.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub group: Vec<u8>,
+    /// From the leaf upward. A node without a partner has no entry.
+    pub siblings: Vec<Hash>,
+}
+
+impl<T: Record> From<RecordProof<T>> for MerkleProof {
+    fn from(proof: RecordProof<T>) -> Self {
+        Self { record_count: proof.record_count, group: proof.group.as_bytes().to_vec(), siblings: proof.siblings }
+    }
+}
+
+impl MerkleProof {
+    /// Returns `None` unless `group` holds whole records.
+    pub fn to_record_proof<T: Record>(&self) -> Option<RecordProof<T>> {
+        let group = Records::<T>::from_bytes(self.group.clone()).ok()?.to_vec();
+        Some(RecordProof { record_count: self.record_count, group, siblings: self.siblings.clone() })
+    }
+}
+
+/// Leads from an account to the state root (E16).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountProof {
+    pub accounts: MerkleProof,
+    pub window_root: Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountView {
+    pub id: AccountId,
+    /// The finalized height of this state.
+    pub height: Height,
+    pub key: PublicKey,
+    pub balance: Amount,
+    pub entry_count: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<AccountProof>,
+}
+
+/// A finalized block. Height 0 is genesis: its hash is the chain id, and it has no header, body or certificate.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockView {
+    pub height: Height,
+    pub hash: Hash,
+    pub time_ms: u64,
+    pub state_root: Hash,
+    pub receipts_root: Hash,
+    pub write_set_digest: Hash,
+    pub receipt_count: u64,
+    pub header: Option<Header>,
+    pub body: Option<Body>,
+    pub certificate: Option<Certificate>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GenesisView {
+    pub chain_id: Hash,
+    pub genesis: Genesis,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MembershipView {
+    /// The membership votes on the block after this height.
+    pub height: Height,
+    pub membership: Membership,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransitionPage {
+    pub height: Height,
+    /// The epoch of the node's current membership.
+    pub latest_epoch: u64,
+    /// By ascending epoch, starting at `after_epoch + 1`.
+    pub transitions: Vec<MembershipTransition>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceEntry {
+    pub offender: ValidatorId,
+    /// The block that recorded it, or null while it waits for one.
+    pub recorded_height: Option<Height>,
+    pub evidence: Evidence,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceList {
+    pub height: Height,
+    pub evidence: Vec<EvidenceEntry>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Debit,
+    Credit,
+}
+
+/// One settled transaction, seen from one account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementEntry {
+    /// The account's entry count after this transaction. Consecutive numbers show that none is missing.
+    pub entry: u64,
+    pub height: Height,
+    pub index: u32,
+    pub time_ms: u64,
+    pub id: TransactionId,
+    pub reference: Reference,
+    pub kind: TransactionKind,
+    pub direction: Direction,
+    pub counterparty: Option<AccountId>,
+    pub amount: Amount,
+    /// The account's balance after this transaction.
+    pub balance: Amount,
+}
+
+impl StatementEntry {
+    /// `receipt` must be settled and involve `account`.
+    pub fn new(account: AccountId, height: Height, index: u32, time_ms: u64, receipt: &Receipt) -> Self {
+        let view = ReceiptView::new(height, index, receipt);
+        let (direction, counterparty, entry, balance) = if view.from == account {
+            (Direction::Debit, view.to, view.from_entry_count, view.from_balance)
+        } else {
+            (Direction::Credit, Some(view.from), view.to_entry_count, view.to_balance)
+        };
+        let ReceiptView { id, reference, kind, amount, .. } = view;
+        Self { entry, height, index, time_ms, id, reference, kind, direction, counterparty, amount, balance }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementPage {
+    pub account: AccountId,
+    pub height: Height,
+    /// The account's entry count at `height`.
+    pub entry_count: u64,
+    pub entries: Vec<StatementEntry>,
+    /// The `after_entry` of the next page, or null on the last page.
+    pub next_after_entry: Option<u64>,
+}
+
+/// The position of the next receipt that a stream examines, written `HEIGHT-INDEX`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamCursor {
+    pub height: Height,
+    pub index: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("a stream cursor must be HEIGHT-INDEX, such as 120-0")]
+pub struct CursorError;
+
+impl FromStr for StreamCursor {
+    type Err = CursorError;
+
+    fn from_str(text: &str) -> Result<Self, CursorError> {
+        let (height, index) = text.split_once('-').ok_or(CursorError)?;
+        Ok(Self { height: height.parse().map_err(|_| CursorError)?, index: index.parse().map_err(|_| CursorError)? })
+    }
+}
+
+impl fmt::Display for StreamCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.height, self.index)
+    }
+}
+
+/// The data of a `block` event: every matching receipt up to and including this block has been sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StreamProgress {
+    pub height: Height,
+}

@@ -1,0 +1,16 @@
+//! The JSON and binary types of the HTTP API (`docs/api.md`), shared by the server and its clients.
+
+mod amount;
+mod binary;
+mod error;
+mod ledger;
+mod status;
+mod transaction;
+
+pub use amount::*;
+pub use binary::*;
+pub use error::*;
+pub use ledger::*;
+pub use qledger_replica::{ExecutorState, NodeState};
+pub use status::*;
+pub use transaction::*;

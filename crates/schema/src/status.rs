@@ -1,0 +1,139 @@
+//! The state of a node, and the explanation of a halt, as JSON.
+
+use std::collections::BTreeMap;
+
+use qledger_quorum::Evaluation;
+use qledger_replica::{ExecutorState, NodeState};
+use qledger_types::{Declaration, ExecutionResult, Hash, Height, Round, ValidatorId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SyncProgress {
+    /// What the node is doing, such as `fetching chunks`.
+    pub phase: String,
+    pub target_height: Height,
+    pub completed_chunk_count: u64,
+    pub total_chunk_count: u64,
+    pub received_bytes: u64,
+    /// The peers that lied or stalled, each with the reason.
+    pub rejected_peers: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExecutorView {
+    pub implementation: String,
+    pub is_primary: bool,
+    pub state: ExecutorState,
+    pub last_failure: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub state: NodeState,
+    /// The finalized, durable height that reads are answered from. While `syncing` it only shows progress.
+    pub height: Height,
+    pub chain_id: Hash,
+    pub network_name: String,
+    pub software_version: String,
+    pub block_hash: Hash,
+    pub state_root: Hash,
+    pub block_time_ms: u64,
+    /// The highest finalized height that a third of the stake claims.
+    pub network_height: Height,
+    pub round: Round,
+    /// Milliseconds since this node last finalized a block, or started.
+    pub finality_age_ms: u64,
+    pub membership_epoch: u64,
+    /// Null for an observer.
+    pub validator: Option<ValidatorId>,
+    /// The primary implementation, after any swap.
+    pub implementation: Option<String>,
+    pub is_abstaining: bool,
+    pub executors: Vec<ExecutorView>,
+    pub connected_validator_count: usize,
+    pub diverged_validators: Vec<ValidatorId>,
+    /// Unfinalized transactions over all lanes.
+    pub backlog_count: u64,
+    /// How many more transactions this node accepts.
+    pub intake_capacity: u64,
+    /// How many disputes `/v1/halt` lists.
+    pub dispute_count: usize,
+    pub sync: Option<SyncProgress>,
+}
+
+/// The validators whose latest prevote names one block and result.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ResultReport {
+    pub block_hash: Hash,
+    /// Null for validators whose executor gave no result.
+    pub result: Option<ExecutionResult>,
+    pub validators: Vec<ValidatorId>,
+    pub stake: u64,
+    /// By implementation name.
+    pub stake_by_implementation: BTreeMap<String, u64>,
+    /// Those of `Q1`, `Q2` and `Q3` that these votes fail.
+    pub failed_clauses: Vec<String>,
+    /// For each failed clause, what this result lacks.
+    pub shortfalls: Vec<String>,
+    pub evaluation: Evaluation,
+}
+
+/// An operator's validators that have no prevote for any block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MissingOperator {
+    pub operator: String,
+    pub validators: Vec<ValidatorId>,
+    pub stake: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VoteReport {
+    pub height: Height,
+    /// By descending stake.
+    pub results: Vec<ResultReport>,
+    /// By descending stake.
+    pub missing_operators: Vec<MissingOperator>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HaltCause {
+    /// Executors give different results for one block, or fail on it.
+    Dispute,
+    /// Too few validators vote.
+    MissingVotes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HaltReport {
+    pub state: NodeState,
+    /// Also true on a `diverged` node while no block is finalized.
+    pub is_halted: bool,
+    /// Null unless halted.
+    pub cause: Option<HaltCause>,
+    /// The last finalized height.
+    pub height: Height,
+    pub round: Round,
+    pub finality_age_ms: u64,
+    pub backlog_count: u64,
+    pub total_stake: u64,
+    /// The names, indexed by implementation id.
+    pub implementations: Vec<String>,
+    /// The height being decided.
+    pub votes: VoteReport,
+    /// The last finalized height, late prevotes included.
+    pub previous_votes: Option<VoteReport>,
+    /// What would restore finality. Empty unless halted.
+    pub remedies: Vec<String>,
+    /// Swaps seen in votes and not yet recorded on chain.
+    pub declarations: Vec<Declaration>,
+    /// The latest finalized heights at which validators disagreed about a result.
+    pub disputes: Vec<VoteReport>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    pub state: NodeState,
+    pub height: Height,
+}
