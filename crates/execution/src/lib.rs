@@ -1,0 +1,13 @@
+//! The node's side of `spec/executor-protocol.md`. Every reply of an executor is untrusted input.
+
+mod conformance;
+mod pipe;
+mod process;
+mod worker;
+mod write_set;
+
+pub use conformance::{VectorOutcome, check_conformance};
+pub use pipe::{ExecutorError, Program};
+pub use process::ExecutorProcess;
+pub use worker::{ChainSource, StateExport, Worker, WorkerOptions};
+pub use write_set::WriteSet;

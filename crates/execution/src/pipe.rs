@@ -1,0 +1,246 @@
+//! A child process, and frames (X1, X2) over its standard streams with a timeout.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 30;
+const FAILURE_TYPE: u8 = 255;
+const MAX_FAILURE_BYTES: usize = 4096;
+const PIPE_BYTES: libc::c_int = 1 << 20;
+/// How often a blocked call checks for cancellation.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a process that closed its output gets to report its exit status.
+const EXIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A program that speaks the executor protocol.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Program {
+    pub path: PathBuf,
+    #[serde(default)]
+    pub arguments: Vec<String>,
+}
+
+impl Program {
+    /// The current binary with the arguments `executor run NAME`.
+    pub fn from_builtin_name(name: &str) -> io::Result<Self> {
+        Ok(Self { path: std::env::current_exe()?, arguments: ["executor", "run", name].map(String::from).into() })
+    }
+}
+
+/// After any of these the process is unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum ExecutorError {
+    #[error("cannot start executor {}: {cause}", path.display())]
+    Spawn { path: PathBuf, cause: io::Error },
+    #[error("the executor exceeded the timeout of {0:.1?}")]
+    Timeout(Duration),
+    #[error("the executor exited ({0})")]
+    Exited(ExitStatus),
+    #[error("the executor reported a failure: {0:?}")]
+    Reported(String),
+    #[error("the executor broke the protocol: {0}")]
+    Protocol(String),
+    #[error("the request has {0} bytes, expected at most {MAX_REQUEST_BYTES}")]
+    RequestTooLarge(usize),
+    #[error("the executor was stopped")]
+    Cancelled,
+    #[error("executor I/O failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, ExecutorError>;
+
+pub(crate) struct Pipe {
+    child: Child,
+    input: Option<ChildStdin>,
+    output: ChildStdout,
+    is_cancelled: Arc<AtomicBool>,
+    timeout: Duration,
+    /// Time spent blocked on the current request.
+    waited: Duration,
+}
+
+impl Pipe {
+    /// The kernel kills the child when the calling thread ends.
+    pub(crate) fn spawn(program: &Program, stderr: Stdio, is_cancelled: Arc<AtomicBool>) -> Result<Self> {
+        let mut command = Command::new(&program.path);
+        command.args(&program.arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(stderr);
+        let parent_id = std::process::id();
+        // SAFETY: `isolate_child` only makes system calls, which is allowed between fork and exec.
+        unsafe { command.pre_exec(move || isolate_child(parent_id)) };
+        let mut child = command.spawn().map_err(|cause| ExecutorError::Spawn { path: program.path.clone(), cause })?;
+        let input = child.stdin.take().expect("stdin is piped");
+        let output = child.stdout.take().expect("stdout is piped");
+        let descriptors = [input.as_raw_fd(), output.as_raw_fd()];
+        let (timeout, waited) = (Duration::ZERO, Duration::ZERO);
+        let pipe = Self { child, input: Some(input), output, is_cancelled, timeout, waited };
+        descriptors.into_iter().try_for_each(configure_descriptor)?;
+        Ok(pipe)
+    }
+
+    /// Writes a frame header. `timeout` covers the payload and the reply.
+    pub(crate) fn begin_request(&mut self, frame_type: u8, length: usize, timeout: Duration) -> Result<()> {
+        if length > MAX_REQUEST_BYTES {
+            return Err(ExecutorError::RequestTooLarge(length));
+        }
+        (self.timeout, self.waited) = (timeout, Duration::ZERO);
+        self.write_bytes(&[&[frame_type], &(length as u64).to_le_bytes()[..]].concat())
+    }
+
+    pub(crate) fn send_request(&mut self, frame_type: u8, parts: &[&[u8]], timeout: Duration) -> Result<()> {
+        self.begin_request(frame_type, parts.iter().map(|part| part.len()).sum(), timeout)?;
+        parts.iter().try_for_each(|part| self.write_bytes(part))
+    }
+
+    pub(crate) fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let input = self.input.as_mut().ok_or(ExecutorError::Cancelled)?;
+            let descriptor = input.as_raw_fd();
+            match input.write(bytes) {
+                Ok(count) => bytes = &bytes[count..],
+                Err(error) if is_retryable(&error) => self.wait_until_ready(descriptor, libc::POLLOUT)?,
+                // A failure reply may precede the end of the request (X2), and names the real cause.
+                Err(error) => return Err(self.read_header(FAILURE_TYPE, 0).err().unwrap_or(error.into())),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the length of a successful reply's payload, which is at most `max_length`.
+    pub(crate) fn read_header(&mut self, expected_type: u8, max_length: usize) -> Result<usize> {
+        let [frame_type, length @ ..] = self.read_array::<9>()?;
+        let length = u64::from_le_bytes(length);
+        if frame_type != FAILURE_TYPE && frame_type != expected_type {
+            return Err(ExecutorError::Protocol(format!("reply type is {frame_type}, expected {expected_type}")));
+        }
+        let allowed = if frame_type == FAILURE_TYPE { 1..=MAX_FAILURE_BYTES as u64 } else { 0..=max_length as u64 };
+        if !allowed.contains(&length) {
+            let message = format!("reply of type {frame_type} has length {length}, expected {allowed:?}");
+            return Err(ExecutorError::Protocol(message));
+        }
+        if frame_type == FAILURE_TYPE {
+            return Err(match String::from_utf8(self.read_bytes(length as usize)?) {
+                Ok(message) => ExecutorError::Reported(message),
+                Err(_) => ExecutorError::Protocol("the failure message is not UTF-8".into()),
+            });
+        }
+        Ok(length as usize)
+    }
+
+    pub(crate) fn read_reply(&mut self, expected_type: u8, max_length: usize) -> Result<Vec<u8>> {
+        let length = self.read_header(expected_type, max_length)?;
+        self.read_bytes(length)
+    }
+
+    pub(crate) fn read_array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let mut bytes = [0; N];
+        self.fill_buffer(&mut bytes).map(|()| bytes)
+    }
+
+    pub(crate) fn read_bytes(&mut self, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.fill_buffer(&mut bytes).map(|()| bytes)
+    }
+
+    fn fill_buffer(&mut self, mut buffer: &mut [u8]) -> Result<()> {
+        while !buffer.is_empty() {
+            match self.read_available(buffer)? {
+                0 => {
+                    let closed = || ExecutorError::Protocol("it closed its standard output".into());
+                    return Err(self.wait_for_exit(EXIT_TIMEOUT)?.map_or_else(closed, ExecutorError::Exited));
+                }
+                count => buffer = &mut buffer[count..],
+            }
+        }
+        Ok(())
+    }
+
+    fn read_available(&mut self, buffer: &mut [u8]) -> Result<usize> {
+        loop {
+            match self.output.read(buffer) {
+                Err(error) if is_retryable(&error) => self.wait_until_ready(self.output.as_raw_fd(), libc::POLLIN)?,
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    /// Ends the input (X3) and returns the exit status. Further output is an error.
+    pub(crate) fn close_input(&mut self, timeout: Duration) -> Result<ExitStatus> {
+        (self.input, self.timeout, self.waited) = (None, timeout, Duration::ZERO);
+        if self.read_available(&mut [0])? > 0 {
+            return Err(ExecutorError::Protocol("it wrote output after its last reply".into()));
+        }
+        self.wait_for_exit(timeout)?.ok_or(ExecutorError::Timeout(timeout))
+    }
+
+    fn wait_for_exit(&mut self, timeout: Duration) -> io::Result<Option<ExitStatus>> {
+        let start = Instant::now();
+        while self.child.try_wait()?.is_none() && start.elapsed() < timeout {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.child.try_wait()
+    }
+
+    fn wait_until_ready(&mut self, descriptor: RawFd, events: libc::c_short) -> Result<()> {
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return Err(ExecutorError::Cancelled);
+        }
+        if self.waited >= self.timeout {
+            return Err(ExecutorError::Timeout(self.timeout));
+        }
+        let start = Instant::now();
+        let mut entry = libc::pollfd { fd: descriptor, events, revents: 0 };
+        // SAFETY: `entry` is one valid `pollfd`. The result is unused, because the caller retries its own call.
+        unsafe { libc::poll(&mut entry, 1, POLL_INTERVAL.as_millis() as libc::c_int) };
+        // Capped, so that time during which the whole machine was paused does not count against the executor.
+        self.waited += start.elapsed().min(2 * POLL_INTERVAL);
+        Ok(())
+    }
+}
+
+impl Drop for Pipe {
+    fn drop(&mut self) {
+        // Both calls fail only if the process is already gone.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn is_retryable(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}
+
+fn configure_descriptor(descriptor: RawFd) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and both commands take an integer.
+    let status = unsafe {
+        // Refused beyond the per-user pipe quota, which only costs throughput.
+        libc::fcntl(descriptor, libc::F_SETPIPE_SZ, PIPE_BYTES);
+        libc::fcntl(descriptor, libc::F_SETFL, libc::O_NONBLOCK)
+    };
+    if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// Makes the child die with its parent and inherit only the standard streams.
+fn isolate_child(parent_id: u32) -> io::Result<()> {
+    // SAFETY: these system calls take only integers.
+    unsafe {
+        if libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong) < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        if libc::getppid() as u32 != parent_id {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        // Needs Linux 5.11. It only adds descriptors that the node itself inherited: its own are close-on-exec.
+        libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC);
+    }
+    Ok(())
+}

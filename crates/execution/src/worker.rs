@@ -1,0 +1,284 @@
+//! One thread per executor: it imports the certified state, follows every commit, and executes proposed blocks.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::{Condvar, Mutex};
+use qledger_replica::{Event, ExecutionRequest, ExecutorId};
+use qledger_types::{Batch, FinalizedBlock, Hash, Height, Value};
+
+use crate::{ExecutorProcess, Program, WriteSet};
+
+/// Older blocks are read from the ledger, so a slow executor holds no more memory than this.
+const MAX_QUEUED_BLOCKS: usize = 4;
+/// A lagging executor applies merged write sets, each of which ends once it reaches either limit.
+const MAX_MERGED_BLOCKS: usize = 1024;
+const MAX_MERGED_RECEIPTS: usize = 1 << 20;
+/// How often to look for a finalized block that the ledger has not stored yet.
+const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A certified state, as a checkpoint and the changes since.
+pub struct StateExport {
+    pub checkpoint_path: PathBuf,
+    pub checkpoint_height: Height,
+    pub checkpoint_root: Hash,
+    /// Keeps `checkpoint_path` from being deleted until it is dropped.
+    pub pin: Box<dyn Send>,
+    /// Its `new_height` equals `checkpoint_height` if nothing changed.
+    pub write_set: WriteSet,
+    pub state_root: Hash,
+}
+
+/// What a worker reads from the node's ledger.
+pub trait ChainSource: Send + Sync {
+    fn export_state(&self) -> Result<StateExport>;
+    /// `None` above the durable tip. A pruned or damaged block is an error.
+    fn load_block(&self, height: Height) -> Result<Option<Arc<FinalizedBlock>>>;
+    fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>>;
+}
+
+pub struct WorkerOptions {
+    pub executor: ExecutorId,
+    pub name: String,
+    /// The registry's implementations. `program` may claim `name` or an unregistered name, but no other of these.
+    pub registered_names: Vec<String>,
+    pub program: Program,
+    pub chain_id: Hash,
+    pub thread_count: usize,
+    /// The height of the last commit before the worker started. The ledger may not have stored it yet.
+    pub finalized_height: Height,
+    pub source: Arc<dyn ChainSource>,
+    /// Must not block.
+    pub send_event: Box<dyn Fn(Event) + Send>,
+    /// Receives the name and duration of each completed step: `import`, `apply`, `execute` or `commit`.
+    pub record_duration: Box<dyn Fn(&'static str, Duration) + Send>,
+}
+
+struct Mailbox {
+    finalized_height: Height,
+    recent_blocks: VecDeque<Arc<FinalizedBlock>>,
+    /// With its `with_outputs`.
+    request: Option<(Arc<ExecutionRequest>, bool)>,
+}
+
+struct Shared {
+    mailbox: Mutex<Mailbox>,
+    wakeup: Condvar,
+    is_stopped: Arc<AtomicBool>,
+}
+
+/// No method blocks, except [`Self::join_thread`]. Dropping it stops the executor.
+pub struct Worker {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Worker {
+    pub fn start(options: WorkerOptions) -> std::io::Result<Self> {
+        let finalized_height = options.finalized_height;
+        let mailbox = Mutex::new(Mailbox { finalized_height, recent_blocks: VecDeque::new(), request: None });
+        let shared = Arc::new(Shared { mailbox, wakeup: Condvar::new(), is_stopped: Arc::default() });
+        let thread = std::thread::Builder::new().name(format!("exec-{}", options.name)).spawn({
+            let shared = shared.clone();
+            move || run_worker(&options, &shared)
+        })?;
+        Ok(Self { shared, thread: Some(thread) })
+    }
+
+    /// Replaces any request that has not started.
+    pub fn request_execution(&self, request: Arc<ExecutionRequest>, with_outputs: bool) {
+        self.shared.mailbox.lock().request = Some((request, with_outputs));
+        self.shared.wakeup.notify_one();
+    }
+
+    pub fn follow_commit(&self, finalized: Arc<FinalizedBlock>) {
+        let mut mailbox = self.shared.mailbox.lock();
+        mailbox.finalized_height = finalized.block.header.height;
+        if mailbox.recent_blocks.len() == MAX_QUEUED_BLOCKS {
+            mailbox.recent_blocks.pop_front();
+        }
+        mailbox.recent_blocks.push_back(finalized);
+        self.shared.wakeup.notify_one();
+    }
+
+    /// Stops the executor and waits until its process is gone.
+    pub fn join_thread(mut self) {
+        let thread = self.thread.take();
+        drop(self);
+        if let Some(Err(panic)) = thread.map(JoinHandle::join) {
+            std::panic::resume_unwind(panic);
+        }
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let _mailbox = self.shared.mailbox.lock();
+        self.shared.is_stopped.store(true, Ordering::Relaxed);
+        self.shared.wakeup.notify_one();
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the executor computed {actual} at height {height}, but the certificate has {expected}")]
+struct Contradiction {
+    height: Height,
+    actual: String,
+    expected: String,
+}
+
+fn compare_with_certificate<T: PartialEq + std::fmt::Debug>(height: Height, actual: T, expected: T) -> Result<()> {
+    ensure!(
+        actual == expected,
+        Contradiction { height, actual: format!("{actual:?}"), expected: format!("{expected:?}") }
+    );
+    Ok(())
+}
+
+fn run_worker(options: &WorkerOptions, shared: &Shared) {
+    // The process is gone before the event is sent.
+    let outcome = Follower::import_state(options, shared).and_then(Follower::serve_mailbox);
+    let (Err(error), false) = (outcome, shared.is_stopped.load(Ordering::Relaxed)) else {
+        return;
+    };
+    let (executor, reason) = (options.executor, format!("{error:#}"));
+    tracing::error!(implementation = options.name, reason, "executor stopped");
+    (options.send_event)(match error.downcast_ref() {
+        Some(&Contradiction { height, .. }) => Event::ExecutorContradicted { executor, height },
+        None => Event::ExecutorFailed { executor, reason },
+    });
+}
+
+struct Follower<'a> {
+    options: &'a WorkerOptions,
+    shared: &'a Shared,
+    process: ExecutorProcess,
+    height: Height,
+    /// The executed block at `height + 1`.
+    pending: Option<Value>,
+}
+
+impl<'a> Follower<'a> {
+    fn import_state(options: &'a WorkerOptions, shared: &'a Shared) -> Result<Self> {
+        let WorkerOptions { name, program, chain_id, thread_count, .. } = options;
+        let start = Instant::now();
+        let mut process =
+            ExecutorProcess::start_with(program, chain_id, *thread_count, Stdio::inherit(), shared.is_stopped.clone())?;
+        // A wrong program would make this validator attest an implementation that it does not run.
+        let claimed_name = process.get_name().to_owned();
+        let is_allowed = claimed_name == *name || !options.registered_names.contains(&claimed_name);
+        ensure!(is_allowed, "{} implements {claimed_name}, expected {name}", program.path.display());
+        let export = options.source.export_state()?;
+        let mut height = export.checkpoint_height;
+        compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;
+        let WriteSet { new_height, changes, transaction_ids } = &export.write_set;
+        // An oversized write set is replaced by the smaller ones of `advance_height`.
+        if *new_height > height && export.write_set.fits_request() {
+            height = *new_height;
+            let root = process.apply_write_set(height, changes, transaction_ids)?;
+            compare_with_certificate(height, root, export.state_root)?;
+        }
+        (options.record_duration)("import", start.elapsed());
+        let elapsed_ms = start.elapsed().as_millis();
+        tracing::info!(implementation = name, height, elapsed_ms, "executor reproduced the certified root");
+        (options.send_event)(Event::ExecutorReady(options.executor));
+        Ok(Self { options, shared, process, height, pending: None })
+    }
+
+    fn serve_mailbox(mut self) -> Result<()> {
+        loop {
+            let mut mailbox = self.shared.mailbox.lock();
+            let finalized_height = mailbox.finalized_height;
+            mailbox.recent_blocks.retain(|finalized| finalized.block.header.height > self.height);
+            if self.shared.is_stopped.load(Ordering::Relaxed) {
+                return Ok(());
+            } else if self.height < finalized_height {
+                drop(mailbox);
+                self.advance_height(finalized_height)?;
+            } else if let Some((request, with_outputs)) =
+                mailbox.request.take_if(|(request, _)| request.height <= self.height + 1)
+            {
+                drop(mailbox);
+                if request.height > self.height {
+                    self.execute_request(&request, with_outputs)?;
+                }
+            } else {
+                self.shared.wakeup.wait(&mut mailbox);
+            }
+        }
+    }
+
+    fn load_block(&self, height: Height) -> Result<Option<Arc<FinalizedBlock>>> {
+        let mailbox = self.shared.mailbox.lock();
+        let recent = mailbox.recent_blocks.iter().find(|finalized| finalized.block.header.height == height).cloned();
+        drop(mailbox);
+        recent.map_or_else(|| self.options.source.load_block(height), |finalized| Ok(Some(finalized)))
+    }
+
+    /// Moves toward `finalized_height` by one commit or one merged write set.
+    fn advance_height(&mut self, finalized_height: Height) -> Result<()> {
+        let start = Instant::now();
+        let Some(first) = self.load_block(self.height + 1)? else {
+            std::thread::sleep(LEDGER_POLL_INTERVAL);
+            return Ok(());
+        };
+        let certified = first.certificate.value;
+        if let Some(pending) = self.pending.take_if(|pending| pending.block_hash == certified.block_hash) {
+            self.height += 1;
+            compare_with_certificate(self.height, pending.result, certified.result)?;
+            self.process.commit_block()?;
+            (self.options.record_duration)("commit", start.elapsed());
+            return Ok(());
+        }
+        self.discard_pending()?;
+        let (mut receipt_count, mut expected_root) = (first.outputs.get_receipts().len(), certified.result.state_root);
+        let mut blocks = vec![first.outputs.clone()];
+        self.height += 1;
+        while self.height < finalized_height && blocks.len() < MAX_MERGED_BLOCKS && receipt_count < MAX_MERGED_RECEIPTS
+        {
+            let Some(next) = self.load_block(self.height + 1)? else { break };
+            self.height += 1;
+            receipt_count += next.outputs.get_receipts().len();
+            expected_root = next.certificate.value.result.state_root;
+            blocks.push(next.outputs.clone());
+        }
+        let merged = WriteSet::merge_outputs(self.height, blocks.iter().map(Arc::as_ref));
+        let root = self.process.apply_write_set(self.height, &merged.changes, &merged.transaction_ids)?;
+        (self.options.record_duration)("apply", start.elapsed());
+        compare_with_certificate(self.height, root, expected_root)
+    }
+
+    fn discard_pending(&mut self) -> Result<()> {
+        if self.pending.take().is_some() {
+            self.process.discard_block()?;
+        }
+        Ok(())
+    }
+
+    fn execute_request(&mut self, request: &ExecutionRequest, with_outputs: bool) -> Result<()> {
+        let start = Instant::now();
+        let loaded: Result<Vec<_>> = request.batches.iter().map(|hash| self.options.source.load_batch(hash)).collect();
+        // Finalizing another block at this height may have dropped the batches.
+        if loaded.is_err() && self.shared.mailbox.lock().finalized_height >= request.height {
+            return Ok(());
+        }
+        let loaded = loaded.with_context(|| format!("cannot load the batches of height {}", request.height))?;
+        let batches: Vec<_> = loaded.iter().map(|batch| batch.get_transactions()).collect();
+        self.discard_pending()?;
+        let (result, outputs) = self
+            .process
+            .execute_block(request.height, request.time_ms, &batches, with_outputs)
+            .with_context(|| format!("cannot execute height {}", request.height))?;
+        let (executor, block_hash) = (self.options.executor, request.block_hash);
+        self.pending = Some(Value { block_hash, result });
+        (self.options.send_event)(Event::Executed { executor, block_hash, result, outputs: outputs.map(Arc::new) });
+        (self.options.record_duration)("execute", start.elapsed());
+        Ok(())
+    }
+}
