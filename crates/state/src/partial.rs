@@ -1,0 +1,95 @@
+//! A checkpoint that is assembled from untrusted chunks.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use qledger_types::{Hash, merkle};
+
+use crate::layout::ChunkRange;
+use crate::{Manifest, StateError};
+
+/// Keeps no record of its progress: after a crash, [`Self::has_chunk`] verifies what the file holds.
+pub struct PartialCheckpoint {
+    path: PathBuf,
+    file: File,
+    chunks: Vec<ChunkRange>,
+    chunk_roots: Vec<Hash>,
+    /// The file's length before it was opened. No chunk beyond it can be present.
+    previous_length: u64,
+}
+
+impl PartialCheckpoint {
+    /// Verifies `manifest`, and creates or reuses the file. Chunks left from another height count if they are equal.
+    pub fn open(path: &Path, manifest: &Manifest, state_root: &Hash) -> Result<Self, StateError> {
+        manifest.verify_root(state_root)?;
+        let layout = &manifest.layout;
+        let prepare_file = || -> io::Result<(File, u64)> {
+            let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            let previous_length = file.metadata()?.len();
+            file.set_len(layout.count_file_bytes() as u64)?;
+            file.write_all_at(&layout.encode_header(), 0)?;
+            for (bucket, hashes) in layout.locate_buckets() {
+                let header = bucket.encode_header();
+                file.write_all_at(&header, (hashes.start - header.len()) as u64)?;
+            }
+            Ok((file, previous_length))
+        };
+        let (file, previous_length) = prepare_file().map_err(StateError::wrap_io(path))?;
+        let (chunks, chunk_roots) = (layout.list_chunks(), manifest.chunk_roots.clone());
+        Ok(Self { path: path.to_owned(), file, chunks, chunk_roots, previous_length })
+    }
+
+    pub fn count_chunks(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// Whether the file already held this chunk when it was opened.
+    pub fn has_chunk(&self, index: usize) -> Result<bool, StateError> {
+        let Some(range) = self.chunks.get(index).filter(|range| range.bytes.end as u64 <= self.previous_length) else {
+            return Ok(false);
+        };
+        let mut chunk = vec![0; range.bytes.len()];
+        self.file.read_exact_at(&mut chunk, range.bytes.start as u64).map_err(StateError::wrap_io(&self.path))?;
+        Ok(self.verify_chunk(index, &chunk).is_ok())
+    }
+
+    /// Writes `chunk` only if it matches the manifest. Otherwise the error is [`StateError::InvalidChunk`].
+    pub fn write_chunk(&self, index: usize, chunk: &[u8]) -> Result<(), StateError> {
+        let offset = self.verify_chunk(index, chunk)?.bytes.start;
+        self.file.write_all_at(chunk, offset as u64).map_err(StateError::wrap_io(&self.path))?;
+        start_writeback(&self.file, offset, chunk.len());
+        Ok(())
+    }
+
+    pub fn sync_file(&self) -> Result<(), StateError> {
+        self.file.sync_all().map_err(StateError::wrap_io(&self.path))
+    }
+
+    fn verify_chunk(&self, index: usize, chunk: &[u8]) -> Result<&ChunkRange, StateError> {
+        let reject = |reason| Err(StateError::InvalidChunk { index, reason });
+        let Some(range) = self.chunks.get(index) else {
+            return reject(format!("the manifest has {} chunks", self.chunks.len()));
+        };
+        if chunk.len() != range.bytes.len() {
+            return reject(format!("it has {} bytes, expected {}", chunk.len(), range.bytes.len()));
+        }
+        let root = merkle::compute_root(&range.hash_leaves(chunk));
+        if root != self.chunk_roots[index] {
+            return reject(format!("its root is {root}, expected {}", self.chunk_roots[index]));
+        }
+        Ok(range)
+    }
+}
+
+/// Overlaps disk writes with the download. Only a hint: the final sync reports any error.
+#[cfg(target_os = "linux")]
+fn start_writeback(file: &File, offset: usize, length: usize) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the descriptor is open, and the call accesses no memory of this process.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn start_writeback(_file: &File, _offset: usize, _length: usize) {}

@@ -1,0 +1,242 @@
+//! Opening, advancing and reading the certified state.
+//!
+//! Lock order: `window`, `head`, shards. `window` serializes all writers, and readers never take it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::{Mutex, RwLock};
+use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
+use qledger_types::{Account, AccountChange, AccountId, Hash, HashTag, Height, Outputs, PublicKey, TransactionId};
+use zerocopy::IntoBytes;
+
+use crate::delta::{Delta, SharedShard, get_id, split_changes};
+use crate::layout::MAX_ACCOUNTS;
+use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
+use crate::window::Window;
+use crate::workers::Workers;
+use crate::{Checkpoint, CheckpointJob, StateError, StateSummary};
+
+/// Key lookups whose cache misses overlap.
+const KEY_BATCH_SIZE: usize = 32;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct AccountRead {
+    pub summary: StateSummary,
+    /// `None` if the id is not below `summary.account_count`.
+    pub account: Option<Account>,
+    /// Present if the account exists and a proof was requested.
+    pub proof: Option<RecordProof<Account>>,
+}
+
+/// Everything between a checkpoint and the state's height, as one write set (E17).
+#[derive(Debug)]
+pub struct MergedWriteSet {
+    pub checkpoint: Arc<Checkpoint>,
+    pub height: Height,
+    pub state_root: Hash,
+    pub changes: Vec<AccountChange>,
+    /// Grouped by expiry, and without the expired ones.
+    pub transaction_ids: Vec<TransactionId>,
+}
+
+/// What readers see. They hold its read lock for a whole read, so the next height's merge cannot start under them.
+pub(crate) struct Head {
+    pub summary: StateSummary,
+    pub checkpoint: Arc<Checkpoint>,
+    pub shards: Arc<Vec<SharedShard>>,
+    /// From the shard roots up to the root.
+    top_levels: Vec<Vec<Hash>>,
+    /// The last block's changes, until all are merged into the shards.
+    deltas: Arc<Vec<Delta>>,
+}
+
+pub(crate) struct Shared {
+    pub window: Mutex<Window>,
+    pub head: RwLock<Head>,
+    pub has_checkpoint_job: AtomicBool,
+}
+
+pub struct CertifiedState {
+    shared: Arc<Shared>,
+    workers: Workers,
+}
+
+impl CertifiedState {
+    /// Maps the checkpoint at `path` read-only, builds its tree and checks it against `state_root`.
+    pub fn open(path: &Path, state_root: &Hash, thread_count: usize) -> Result<Self, StateError> {
+        let workers = Workers::new(thread_count)?;
+        let (checkpoint, mut shards) = Checkpoint::open_with(path, state_root, &workers, Shard::from_leaves)?;
+        let manifest = checkpoint.get_manifest();
+        let bucket_chunks = shards.split_off(manifest.layout.count_shards());
+        let chunk_leaves = bucket_chunks.into_iter().map(|mut chunk| std::mem::take(&mut chunk.levels[0]));
+        let window = Mutex::new(Window::new(&checkpoint, chunk_leaves));
+        let head = RwLock::new(Head {
+            summary: checkpoint.get_summary(),
+            top_levels: build_top_levels(manifest.chunk_roots[..shards.len()].to_vec()),
+            shards: Arc::new(shards.into_iter().map(|shard| Arc::new(RwLock::new(shard))).collect()),
+            checkpoint: Arc::new(checkpoint),
+            deltas: Arc::default(),
+        });
+        Ok(Self { shared: Arc::new(Shared { window, head, has_checkpoint_job: AtomicBool::new(false) }), workers })
+    }
+
+    /// Applies the outputs of the next block, if they lead to `state_root`. An error leaves the state unchanged.
+    pub fn apply(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+        let mut window = self.shared.window.lock();
+        let (previous, checkpoint, mut shards, mut shard_roots) = {
+            let head = self.shared.head.read();
+            (head.summary, Arc::clone(&head.checkpoint), Arc::clone(&head.shards), head.top_levels[0].clone())
+        };
+        let reject = |reason| StateError::InvalidWriteSet { height, reason };
+        if height != previous.height + 1 || height >= 1 << 63 {
+            return Err(reject(format!("the state is at height {}", previous.height)));
+        }
+        let account_count = count_accounts_after(previous.account_count, outputs.get_changes()).map_err(reject)?;
+        let window_update = window.prepare_update(height, outputs.get_receipts()).map_err(reject)?;
+        let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
+        if shard_count > shards.len() {
+            Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
+            shard_roots.resize(shard_count, Hash::ZERO);
+        }
+        let compute_delta = |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize);
+        let deltas = Arc::new(self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta));
+        deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
+        let top_levels = build_top_levels(shard_roots);
+        let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
+        let summary = StateSummary::new(height, account_count, accounts_root, window_update.window_root)
+            .check_root(state_root)?;
+
+        *self.shared.head.write() =
+            Head { summary, checkpoint, shards: Arc::clone(&shards), top_levels, deltas: Arc::clone(&deltas) };
+        self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
+        self.shared.head.write().deltas = Arc::default();
+        window.commit_update(window_update);
+        Ok(())
+    }
+
+    pub fn get_summary(&self) -> StateSummary {
+        self.shared.head.read().summary
+    }
+
+    /// The checkpoint under the overlay.
+    pub fn get_checkpoint(&self) -> Arc<Checkpoint> {
+        Arc::clone(&self.shared.head.read().checkpoint)
+    }
+
+    /// Fails only if the account's leaf no longer matches the tree: the mapped file was damaged after it was opened.
+    pub fn read_account(&self, id: AccountId, with_proof: bool) -> Result<AccountRead, StateError> {
+        let head = self.shared.head.read();
+        let (summary, id) = (head.summary, id as usize);
+        let account_count = summary.account_count as usize;
+        if id >= account_count {
+            return Ok(AccountRead { summary, account: None, proof: None });
+        }
+        let (shard, delta) = (head.shards[id / SHARD_ACCOUNTS].read(), Delta::find_covering(&head.deltas, id));
+        let get_node = |level: usize, index: usize| match level.checked_sub(SHARD_DEPTH) {
+            Some(top_level) => head.top_levels[top_level][index],
+            None => {
+                *delta.and_then(|delta| delta.get_node(level, index)).unwrap_or_else(|| shard.get_node(level, index))
+            }
+        };
+        let leaf_index = id / GROUP_SIZE;
+        let group: Vec<Account> = (leaf_index * GROUP_SIZE..account_count)
+            .zip(shard.read_group(&head.checkpoint, leaf_index))
+            .map(|(id, stored)| delta.and_then(|delta| delta.get_account(id)).copied().unwrap_or(stored))
+            .collect();
+        if Hash::from_parts(HashTag::Leaf, &[group.as_bytes()]) != get_node(0, leaf_index) {
+            let reason = format!("the leaf of account {id} changed after the file was verified");
+            return Err(StateError::InvalidCheckpoint { path: head.checkpoint.get_path().to_owned(), reason });
+        }
+        let account = Some(group[id % GROUP_SIZE]);
+        let proof = with_proof.then(|| {
+            let positions =
+                merkle::list_sibling_positions(leaf_index as u64, account_count.div_ceil(GROUP_SIZE) as u64);
+            let siblings = positions.map(|(level, index)| get_node(level, index as usize)).collect();
+            RecordProof { record_count: summary.account_count, group, siblings }
+        });
+        Ok(AccountRead { summary, account, proof })
+    }
+
+    /// The key of each account, or `None` for an unknown id, all at the returned height.
+    pub fn read_keys(&self, ids: &[AccountId]) -> (Height, Vec<Option<PublicKey>>) {
+        let head = self.shared.head.read();
+        let get_stored = |id: usize| head.checkpoint.get_accounts(id..id + 1).first();
+        let lock_shard = |id: usize| head.shards.get(id / SHARD_ACCOUNTS).map(|shard| shard.read());
+        let mut keys = Vec::with_capacity(ids.len());
+        for batch in ids.chunks(KEY_BATCH_SIZE) {
+            let batch = batch.iter().map(|id| *id as usize);
+            for id in batch.clone() {
+                get_stored(id).into_iter().for_each(prefetch_value);
+                lock_shard(id).into_iter().for_each(|shard| shard.prefetch_slots(id));
+            }
+            keys.extend(batch.map(|id| {
+                let shard = lock_shard(id)?;
+                let unmerged = Delta::find_covering(&head.deltas, id).and_then(|delta| delta.get_account(id));
+                Some(unmerged.or_else(|| shard.get_changed_account(id)).or_else(|| get_stored(id))?.key)
+            }));
+        }
+        (head.summary.height, keys)
+    }
+
+    /// The heap bytes that a checkpoint would free. Waits for a running apply.
+    pub fn get_overlay_bytes(&self) -> u64 {
+        let window = self.shared.window.lock();
+        let account_bytes: usize =
+            self.shared.head.read().shards.iter().map(|shard| shard.read().count_overlay_bytes()).sum();
+        (account_bytes + window.count_segment_bytes()) as u64
+    }
+
+    /// Freezes the current height for a checkpoint, without copying it. At most one job exists at a time.
+    pub fn begin_checkpoint(&self) -> Result<CheckpointJob, StateError> {
+        CheckpointJob::new(&self.shared)
+    }
+
+    /// Copies the overlay, which delays an apply for as long.
+    pub fn export_write_set(&self) -> MergedWriteSet {
+        let window = self.shared.window.lock();
+        let head = self.shared.head.read();
+        let shard_changes =
+            self.workers.map_items(&Vec::from_iter(head.shards.iter().enumerate()), |(index, shard)| {
+                let shard = shard.read();
+                let ids =
+                    index * SHARD_ACCOUNTS..(head.summary.account_count as usize).min((index + 1) * SHARD_ACCOUNTS);
+                let build_change =
+                    |id| Some(AccountChange { id: (id as u32).into(), account: *shard.get_changed_account(id)? });
+                ids.filter_map(build_change).collect::<Vec<_>>()
+            });
+        let (summary, checkpoint, buckets) = (head.summary, Arc::clone(&head.checkpoint), window.freeze_buckets());
+        drop((head, window));
+        let mut transaction_ids = Vec::new();
+        for bucket in buckets {
+            transaction_ids.extend(bucket.segments.iter().flat_map(|segment| segment.iter()).map(|hash| {
+                let mut id = TransactionId::ZERO;
+                id.0[..8].copy_from_slice(&bucket.size.expiry.to_be_bytes());
+                id.0[8..].copy_from_slice(hash);
+                id
+            }));
+        }
+        let (height, state_root) = (summary.height, summary.state_root);
+        MergedWriteSet { checkpoint, height, state_root, changes: shard_changes.concat(), transaction_ids }
+    }
+}
+
+/// Checks the change ids as E17 requires.
+fn count_accounts_after(mut account_count: u64, changes: &[AccountChange]) -> Result<u64, String> {
+    let mut lowest_id = 0;
+    for id in changes.iter().map(|change| get_id(change) as u64) {
+        let allowed = lowest_id..=account_count.min(MAX_ACCOUNTS - 1);
+        if !allowed.contains(&id) {
+            return Err(format!("a change has account id {id}, expected {allowed:?}"));
+        }
+        lowest_id = id + 1;
+        account_count = account_count.max(lowest_id);
+    }
+    Ok(account_count)
+}
+
+fn build_top_levels(shard_roots: Vec<Hash>) -> Vec<Vec<Hash>> {
+    let build_next = |level: &Vec<Hash>| (level.len() > 1).then(|| merkle::build_parent_level(level));
+    std::iter::successors(Some(shard_roots), build_next).collect()
+}

@@ -1,0 +1,27 @@
+//! A thread pool that starts no thread when its size is 1.
+
+use rayon::prelude::*;
+
+use crate::StateError;
+
+pub(crate) struct Workers(Option<rayon::ThreadPool>);
+
+impl Workers {
+    pub const INLINE: Self = Self(None);
+
+    pub fn new(thread_count: usize) -> Result<Self, StateError> {
+        if thread_count <= 1 {
+            return Ok(Self::INLINE);
+        }
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+        let pool = builder.thread_name(|index| format!("state-{index}")).build();
+        pool.map(|pool| Self(Some(pool))).map_err(|error| StateError::Thread(error.to_string()))
+    }
+
+    pub fn map_items<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
+        match &self.0 {
+            Some(pool) if items.len() > 1 => pool.install(|| items.par_iter().with_max_len(1).map(&function).collect()),
+            _ => items.iter().map(function).collect(),
+        }
+    }
+}

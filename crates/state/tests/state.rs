@@ -1,0 +1,285 @@
+//! The certified state against the plain model.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use qledger_state::testing::{ModelState, build_account, build_receipt};
+use qledger_state::{CertifiedState, Checkpoint, GenesisWriter, PartialCheckpoint, StateError, write_genesis};
+use qledger_types::{AccountChange, Hash, HashTag, Outputs, Records, merkle};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const SHARD_ACCOUNTS: u64 = 32_768;
+
+struct Fixture {
+    directory: tempfile::TempDir,
+    model: ModelState,
+    state: CertifiedState,
+    rng: StdRng,
+}
+
+impl Fixture {
+    fn new(account_count: u64, thread_count: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let model = ModelState::new((0..account_count).map(build_account).collect());
+        let path = directory.path().join("genesis");
+        assert_eq!(write_genesis(&path, &model.accounts).unwrap().state_root, model.compute_root());
+        let state = CertifiedState::open(&path, &model.compute_root(), thread_count).unwrap();
+        Self { directory, model, state, rng: StdRng::seed_from_u64(account_count) }
+    }
+
+    fn build_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn apply_random_block(&mut self, change_count: usize, opened_count: u32) {
+        let (height, account_count) = (self.model.height + 1, self.model.accounts.len() as u32);
+        let mut ids: BTreeSet<u32> = (0..change_count).map(|_| self.rng.random_range(0..account_count)).collect();
+        ids.extend(account_count..account_count + opened_count);
+        let changes = ids.into_iter().map(|id| build_change(id, self.rng.random())).collect();
+        let receipts = (0..change_count)
+            .map(|_| build_receipt(height + [0, 1, 2, 5, 1023][self.rng.random_range(0..5)], self.rng.random()))
+            .collect();
+        self.apply_outputs(&Outputs::new(receipts, changes));
+    }
+
+    fn apply_outputs(&mut self, outputs: &Outputs) {
+        let state_root = self.model.apply(outputs);
+        self.state.apply(self.model.height, outputs, &state_root).unwrap();
+        self.check_reads();
+    }
+
+    fn check_reads(&mut self) {
+        let account_count = self.model.accounts.len() as u32;
+        let mut ids: Vec<u32> = (0..40).map(|_| self.rng.random_range(0..account_count)).collect();
+        ids.extend([0, account_count - 1, account_count, u32::MAX]);
+        let expected: Vec<_> = ids.iter().map(|id| self.model.accounts.get(*id as usize).copied()).collect();
+        for (id, account) in ids.iter().zip(&expected) {
+            assert_eq!(read_proved_account(&self.state, *id).1, *account, "account {id}");
+        }
+        let keys = expected.iter().map(|account| account.map(|account| account.key)).collect();
+        assert_eq!(self.state.read_keys(&ids), (self.model.height, keys));
+    }
+}
+
+fn build_change(id: u32, seed: u64) -> AccountChange {
+    AccountChange { id: id.into(), account: build_account(seed) }
+}
+
+fn read_proved_account(state: &CertifiedState, id: u32) -> (u64, Option<qledger_types::Account>) {
+    let read = state.read_account(id, true).unwrap();
+    assert_eq!(read.proof.is_some(), read.account.is_some());
+    if let Some(proof) = read.proof {
+        let (account, accounts_root) = proof.open(HashTag::Accounts, id.into()).unwrap();
+        let state_root = merkle::compute_state_root(read.summary.height, &accounts_root, &read.summary.window_root);
+        assert_eq!((Some(account), state_root), (read.account, read.summary.state_root));
+    }
+    (read.summary.height, read.account)
+}
+
+#[test]
+fn roots_and_proofs_match_the_model_while_accounts_are_opened() {
+    for (account_count, thread_count) in [(1, 1), (7, 1), (64, 2), (SHARD_ACCOUNTS - 9, 1), (2 * SHARD_ACCOUNTS, 2)] {
+        let mut fixture = Fixture::new(account_count, thread_count);
+        for (change_count, opened_count) in [(0, 0), (1, 0), (3, 1), (700, 8), (0, 1), (5000, 30), (2, 0), (0, 0)] {
+            fixture.apply_random_block(change_count, opened_count);
+        }
+    }
+}
+
+#[test]
+fn one_block_opens_several_shards() {
+    let mut fixture = Fixture::new(5, 2);
+    fixture.apply_random_block(3, 2 * SHARD_ACCOUNTS as u32);
+    fixture.apply_random_block(100, 0);
+}
+
+#[test]
+fn rejected_outputs_leave_the_state_unchanged() {
+    let mut fixture = Fixture::new(20, 1);
+    let build_outputs = |ids: &[u32], expiry| {
+        Outputs::new(
+            [build_receipt(expiry, 1)].into_iter().collect(),
+            ids.iter().map(|id| build_change(*id, 9)).collect(),
+        )
+    };
+    let error = fixture.state.apply(1, &build_outputs(&[3, 20], 4), &Hash::ZERO).unwrap_err();
+    assert!(matches!(error, StateError::RootMismatch { height: 1, .. }), "{error}");
+    let invalid: [(u64, &[u32], u64); 6] =
+        [(2, &[], 4), (1, &[4, 3], 4), (1, &[3, 3], 4), (1, &[21], 4), (1, &[], 1026), (1, &[], u64::MAX)];
+    for (height, ids, expiry) in invalid {
+        let error = fixture.state.apply(height, &build_outputs(ids, expiry), &Hash::ZERO).unwrap_err();
+        assert!(matches!(error, StateError::InvalidWriteSet { .. }), "{error}");
+    }
+    fixture.check_reads();
+    fixture.apply_random_block(5, 1);
+}
+
+#[test]
+fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
+    let mut fixture = Fixture::new(SHARD_ACCOUNTS - 3, 2);
+    for name in ["first", "second"] {
+        fixture.apply_random_block(3000, 5);
+        // The changes of a dropped job must reach the next one.
+        drop(fixture.state.begin_checkpoint().unwrap());
+        fixture.apply_random_block(3000, 5);
+        let (job, frozen_model) = (fixture.state.begin_checkpoint().unwrap(), fixture.model.clone());
+        assert!(matches!(fixture.state.begin_checkpoint(), Err(StateError::CheckpointInProgress)));
+        fixture.apply_random_block(300, 5);
+
+        let merged = fixture.state.export_write_set();
+        let mut imported = CertifiedState::open(merged.checkpoint.get_path(), &merged.checkpoint.get_state_root(), 1)
+            .map(|state| read_model(&state, merged.checkpoint.get_path()))
+            .unwrap();
+        assert_eq!(
+            imported.apply_write_set(merged.height, &merged.changes, &merged.transaction_ids),
+            merged.state_root
+        );
+
+        let (path, overlay_bytes) = (fixture.build_path(name), fixture.state.get_overlay_bytes());
+        job.write(&path, 0, &AtomicBool::new(false)).unwrap();
+        assert!(fs::read(&path).unwrap() == frozen_model.encode_checkpoint());
+        assert!(fixture.state.get_overlay_bytes() < overlay_bytes / 2);
+        assert_eq!(fixture.state.get_checkpoint().get_path(), path);
+        fixture.check_reads();
+    }
+    let path = fixture.build_path("third");
+    fixture.state.begin_checkpoint().unwrap().write(&path, 0, &AtomicBool::new(false)).unwrap();
+    assert_eq!(fixture.state.get_overlay_bytes(), 0);
+    fixture.state = CertifiedState::open(&path, &fixture.model.compute_root(), 1).unwrap();
+    fixture.apply_random_block(3000, 0);
+}
+
+/// Decodes the checkpoint at `path`, on which `state` was just opened.
+fn read_model(state: &CertifiedState, path: &std::path::Path) -> ModelState {
+    let (file, checkpoint) = (fs::read(path).unwrap(), state.get_checkpoint());
+    let layout = &checkpoint.get_manifest().layout;
+    let (accounts, mut rest) = file[4096..].split_at(layout.account_count as usize * 48);
+    let mut model = ModelState::new(Records::from_bytes(accounts.to_vec()).unwrap().to_vec());
+    for bucket in &layout.buckets {
+        let hashes;
+        (hashes, rest) = rest[16..].split_at(bucket.hash_count as usize * 24);
+        model.window.insert(bucket.expiry, hashes.as_chunks().0.to_vec());
+    }
+    model
+}
+
+#[test]
+fn cancelled_checkpoint_leaves_no_file() {
+    let mut fixture = Fixture::new(100, 1);
+    fixture.apply_random_block(10, 0);
+    let job = fixture.state.begin_checkpoint().unwrap();
+    assert!(matches!(job.write(&fixture.build_path("next"), 0, &AtomicBool::new(true)), Err(StateError::Cancelled)));
+    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
+    fixture.apply_random_block(10, 0);
+}
+
+#[test]
+fn damage_after_opening_reaches_neither_readers_nor_checkpoints() {
+    let fixture = Fixture::new(100, 1);
+    let path = fixture.build_path("genesis");
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0xAA], 4096 + 48 * 50 + 32).unwrap();
+    assert!(fixture.state.read_account(50, false).unwrap_err().is_damage());
+    let job = fixture.state.begin_checkpoint().unwrap();
+    assert!(job.write(&fixture.build_path("next"), 0, &AtomicBool::new(false)).unwrap_err().is_damage());
+    assert!(!fixture.build_path("next").exists());
+    assert!(Checkpoint::open(&path, &fixture.model.compute_root(), 1).unwrap_err().is_damage());
+}
+
+#[test]
+fn malformed_checkpoints_are_rejected() {
+    let mut fixture = Fixture::new(9, 1);
+    fixture.apply_random_block(8, 0);
+    let (file, state_root, path) =
+        (fixture.model.encode_checkpoint(), fixture.model.compute_root(), fixture.build_path("bad"));
+    let offsets = (0..33).chain(4095..file.len());
+    let flipped = offsets.clone().map(|offset| [&file[..offset], &[!file[offset]], &file[offset + 1..]].concat());
+    for content in flipped.chain(offsets.map(|length| file[..length].to_vec())).chain([[&file[..], &[0]].concat()]) {
+        fs::write(&path, content).unwrap();
+        assert!(Checkpoint::open(&path, &state_root, 1).unwrap_err().is_damage());
+    }
+}
+
+#[test]
+fn concurrent_readers_see_one_whole_height() {
+    let mut fixture = Fixture::new(2 * SHARD_ACCOUNTS + 100, 2);
+    let ids: Vec<u32> = (0..2 * SHARD_ACCOUNTS as u32 + 100).step_by(13).collect();
+    let blocks: Vec<_> = (1..=12)
+        .map(|height| Outputs::new(Records::default(), ids.iter().map(|id| build_change(*id, height)).collect()))
+        .map(|outputs| (fixture.model.apply(&outputs), outputs))
+        .collect();
+    let (state, is_done) = (&fixture.state, AtomicBool::new(false));
+    state.apply(1, &blocks[0].1, &blocks[0].0).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for sample in ids.chunks(1700).cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                let (height, account) = read_proved_account(state, sample[0]);
+                assert_eq!(account, Some(build_account(height)));
+                let sample = [sample[0], ids[0], ids[ids.len() / 2], ids[ids.len() - 1]];
+                let (height, keys) = state.read_keys(&sample);
+                assert_eq!(keys, [Some(build_account(height).key); 4]);
+            }
+        });
+        for (height, (state_root, outputs)) in (1..).zip(&blocks).skip(1) {
+            state.apply(height, outputs, state_root).unwrap();
+            if height == 4 {
+                let (job, path) = (state.begin_checkpoint().unwrap(), fixture.build_path("next"));
+                scope.spawn(move || job.write(&path, 0, &AtomicBool::new(false)).unwrap());
+            }
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+    fixture.check_reads();
+}
+
+#[test]
+fn genesis_root_does_not_depend_on_slice_lengths() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, model) = (directory.path().join("genesis"), ModelState::new((0..203).map(build_account).collect()));
+    for slice_length in [1, 7, 8, 9, 64] {
+        let mut writer = GenesisWriter::create(&path).unwrap();
+        model.accounts.chunks(slice_length).for_each(|accounts| writer.append_accounts(accounts).unwrap());
+        assert_eq!(writer.finish().unwrap().state_root, model.compute_root());
+        assert_eq!(fs::read(&path).unwrap(), model.encode_checkpoint());
+    }
+    assert!(write_genesis(&path, &[]).unwrap_err().to_string().contains("account_count is 0"));
+}
+
+#[test]
+fn chunks_rebuild_the_checkpoint_and_wrong_ones_are_refused() {
+    let mut fixture = Fixture::new(SHARD_ACCOUNTS + 5, 1);
+    fixture.apply_outputs(&Outputs::new((0..70_000).map(|seed| build_receipt(9, seed)).collect(), Records::default()));
+    fixture.apply_random_block(20, 0);
+    let job = fixture.state.begin_checkpoint().unwrap();
+    let source = job.write(&fixture.build_path("source"), 0, &AtomicBool::new(false)).unwrap();
+    let (manifest, state_root, path) = (source.get_manifest(), source.get_state_root(), fixture.build_path("copy"));
+
+    let mutations: [fn(&mut qledger_state::Manifest); 5] = [
+        |manifest| manifest.chunk_roots[1].0[0] ^= 1,
+        |manifest| manifest.chunk_roots.truncate(2),
+        |manifest| manifest.layout.account_count += 1,
+        |manifest| manifest.layout.buckets[0].hash_count = u64::MAX,
+        |manifest| manifest.layout.buckets.reverse(),
+    ];
+    for mutate in mutations {
+        let mut wrong = manifest.clone();
+        mutate(&mut wrong);
+        assert!(wrong.verify_root(&state_root).is_err());
+    }
+
+    for index in 0..manifest.chunk_roots.len() {
+        let partial = PartialCheckpoint::open(&path, manifest, &state_root).unwrap();
+        assert!(!partial.has_chunk(index).unwrap() && (index == 0 || partial.has_chunk(index - 1).unwrap()));
+        let chunk = source.get_chunk(index).unwrap();
+        for wrong in [&chunk[1..], &[&[!chunk[0]], &chunk[1..]].concat()] {
+            assert!(matches!(partial.write_chunk(index, wrong), Err(StateError::InvalidChunk { .. })));
+        }
+        partial.write_chunk(index, chunk).unwrap();
+    }
+    assert!(fs::read(&path).unwrap() == fixture.model.encode_checkpoint());
+    fixture.state = CertifiedState::open(&path, &state_root, 2).unwrap();
+    fixture.apply_outputs(&Outputs::new((0..300).map(|seed| build_receipt(9, !seed)).collect(), Records::default()));
+}
