@@ -1,0 +1,95 @@
+//! Local settings. Peers need not agree on any of them except the chain id.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use qledger_types::{Hash, MAX_MESSAGE_BYTES, PublicKey, SecretKey};
+
+use crate::StartError;
+
+const MIN_TIMEOUT_MS: u64 = 100;
+const MAX_TIMEOUT_MS: u64 = 3_600_000;
+const MAX_SERVED_REQUESTS: usize = 65_536;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub chain_id: Hash,
+    pub key: SecretKey,
+    pub listen_address: SocketAddr,
+    /// `host:port` to dial instead of the address given to [`crate::Network::set_validators`].
+    pub address_overrides: BTreeMap<PublicKey, String>,
+    /// `host:port` of nodes to stay connected to, whichever key they have.
+    pub seeds: Vec<String>,
+    pub limits: Limits,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Sessions with keys that are neither validators nor seeds.
+    pub max_observers: usize,
+    /// Inbound handshakes in progress, in addition to two for each validator.
+    pub max_pending_handshakes: usize,
+    /// Validators' requests that are served at once.
+    pub max_validator_requests: usize,
+    /// Observers' requests that are served at once.
+    pub max_observer_requests: usize,
+    /// Per peer. Overflow closes the session.
+    pub control_queue_bytes: usize,
+    /// Per peer. Overflow drops the message.
+    pub bulk_queue_bytes: usize,
+    /// A further cap on each of the two queues to a peer that is not a validator.
+    pub observer_queue_bytes: usize,
+    /// Closes a session whose control connection delivers nothing. The peer sends heartbeats at a third of it.
+    pub silence_timeout_ms: u64,
+    /// Closes a bulk or request connection that has data outstanding and makes no progress.
+    pub stall_timeout_ms: u64,
+    pub handshake_timeout_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_observers: 64,
+            max_pending_handshakes: 128,
+            max_validator_requests: 32,
+            max_observer_requests: 8,
+            control_queue_bytes: 16 << 20,
+            bulk_queue_bytes: 64 << 20,
+            observer_queue_bytes: 16 << 20,
+            silence_timeout_ms: 3000,
+            stall_timeout_ms: 10_000,
+            handshake_timeout_ms: 5000,
+        }
+    }
+}
+
+impl Config {
+    pub(crate) fn validate(&self) -> Result<(), StartError> {
+        for address in self.seeds.iter().chain(self.address_overrides.values()) {
+            let parts = address.rsplit_once(':');
+            if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)) {
+                return Err(StartError::InvalidAddress(address.clone()));
+            }
+        }
+        let limits = &self.limits;
+        let queue_range = (2 * MAX_MESSAGE_BYTES as u64, 1 << 40);
+        let timeout_range = (MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+        for (name, value, (minimum, maximum)) in [
+            ("max_pending_handshakes", limits.max_pending_handshakes as u64, (1, 1 << 20)),
+            ("max_validator_requests", limits.max_validator_requests as u64, (1, MAX_SERVED_REQUESTS as u64)),
+            ("max_observer_requests", limits.max_observer_requests as u64, (0, MAX_SERVED_REQUESTS as u64)),
+            ("control_queue_bytes", limits.control_queue_bytes as u64, queue_range),
+            ("bulk_queue_bytes", limits.bulk_queue_bytes as u64, queue_range),
+            ("observer_queue_bytes", limits.observer_queue_bytes as u64, queue_range),
+            ("silence_timeout_ms", limits.silence_timeout_ms, timeout_range),
+            ("stall_timeout_ms", limits.stall_timeout_ms, timeout_range),
+            ("handshake_timeout_ms", limits.handshake_timeout_ms, timeout_range),
+        ] {
+            if !(minimum..=maximum).contains(&value) {
+                return Err(StartError::InvalidLimit { name, value, minimum, maximum });
+            }
+        }
+        Ok(())
+    }
+}

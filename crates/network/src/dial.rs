@@ -1,0 +1,184 @@
+//! Outbound connections: one task for each validator and seed keeps a session open.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use qledger_types::PublicKey;
+use tokio::net::TcpStream;
+use tokio::task::AbortHandle;
+
+use crate::error::{ConnectionError, run_with_timeout};
+use crate::handshake::{Connection, authenticate_listener, exchange_hellos, negotiate_session};
+use crate::network::{Context, Shared, increase_counter};
+use crate::session::Session;
+use crate::socket::connect_to_any;
+use crate::tls::Stream;
+use crate::wire::{Purpose, Refusal};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(400);
+/// The cap after an error that a retry does not fix, such as another chain id.
+const MAX_PERSISTENT_BACKOFF: Duration = Duration::from_secs(3);
+/// Raises the cap when many validators are missing. A returning validator dials too, so it does not wait for this.
+const BACKOFF_PER_MISSING_VALIDATOR: Duration = Duration::from_millis(10);
+/// A shorter session counts as a failure, so two processes with one key cannot cause a busy loop.
+const MIN_STABLE_SESSION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Target {
+    /// `None` for a seed.
+    key: Option<PublicKey>,
+    address: String,
+}
+
+pub(crate) async fn supervise_dialers(context: Context) {
+    let shared = &context.shared;
+    let mut dialers: HashMap<Target, AbortHandle> = HashMap::new();
+    loop {
+        let validators = shared.peers.read().validators.clone();
+        let validators = validators.into_iter().map(|(key, address)| Target { key: Some(key), address });
+        let seeds = shared.config.seeds.iter().map(|address| Target { key: None, address: address.clone() });
+        let targets: HashSet<_> = validators.chain(seeds).collect();
+        dialers.extract_if(|target, _| !targets.contains(target)).for_each(|(_, dialer)| dialer.abort());
+        for target in targets {
+            dialers
+                .entry(target)
+                .or_insert_with_key(|target| shared.spawn_task(maintain_session(context.clone(), target.clone())));
+        }
+        shared.validators_changed.notified().await;
+    }
+}
+
+fn get_backoff_cap(shared: &Shared) -> Duration {
+    let peers = shared.peers.read();
+    let missing_count = peers.validators.len().saturating_sub(peers.sessions.len());
+    shared.extend_timeout(MAX_BACKOFF.max(BACKOFF_PER_MISSING_VALIDATOR * missing_count as u32).as_millis() as u64)
+}
+
+fn compute_backoff(failure_count: u32, cap: Duration) -> Duration {
+    (INITIAL_BACKOFF * (1 << failure_count.min(16))).min(cap).mul_f64(rand::random_range(0.5..1.0))
+}
+
+async fn maintain_session(context: Context, target: Target) {
+    let shared = &context.shared;
+    let mut key = target.key;
+    let mut failure_count = 0u32;
+    let mut last_warning = String::new();
+    // Spreads the handshakes of a large set, at one per millisecond.
+    let validator_count = shared.peers.read().validators.len() as u64;
+    let mut delay = Duration::from_millis(rand::random_range(0..=validator_count));
+    loop {
+        tokio::time::sleep(delay).await;
+        let (session, suspension) = key.map_or((None, None), |key| {
+            let peers = shared.peers.read();
+            (peers.sessions.get(&key).cloned(), peers.get_remaining_suspension(&key))
+        });
+        if let Some(session) = session {
+            session.finished.cancelled().await;
+            let was_stable = session.start_time.elapsed() >= MIN_STABLE_SESSION;
+            failure_count = if was_stable { 0 } else { failure_count.saturating_add(1) };
+            delay = compute_backoff(failure_count, get_backoff_cap(shared));
+            last_warning.clear();
+            continue;
+        }
+        if let Some(suspension) = suspension {
+            delay = suspension;
+            continue;
+        }
+        let start_time = Instant::now();
+        let mut cap = Duration::ZERO;
+        if let Err(error) = Box::pin(dial_control(&context, &target, &mut key)).await {
+            if matches!(error, ConnectionError::RefusedLocally(Refusal::SameKey)) {
+                return tracing::debug!(address = target.address, "ignoring a seed that has this node's key");
+            }
+            if error.is_persistent() {
+                cap = MAX_PERSISTENT_BACKOFF;
+            }
+            if error.is_persistent() && last_warning != error.to_string() {
+                last_warning = error.to_string();
+                tracing::warn!(address = target.address, "cannot connect: {error}");
+            } else {
+                tracing::debug!(address = target.address, "cannot connect: {error}");
+            }
+            failure_count = failure_count.saturating_add(1);
+        }
+        delay = compute_backoff(failure_count, cap.max(get_backoff_cap(shared)));
+        // A session that has just opened is awaited at once, and a slow attempt has served as the delay.
+        let is_connected = key.is_some_and(|key| shared.peers.read().sessions.contains_key(&key));
+        delay = if is_connected { Duration::ZERO } else { delay.saturating_sub(start_time.elapsed()) };
+    }
+}
+
+/// Sets `key` as soon as TLS has proved it.
+async fn dial_control(context: &Context, target: &Target, key: &mut Option<PublicKey>) -> Result<(), ConnectionError> {
+    let shared = &context.shared;
+    let socket = connect_to_address(shared, &target.address).await?;
+    let handshake = async {
+        let (stream, peer) = authenticate_listener(shared, socket, target.key).await?;
+        *key = Some(peer);
+        {
+            let mut peers = shared.peers.write();
+            if target.key.is_none() {
+                peers.seed_keys.insert(target.address.clone(), peer);
+            }
+            peers.check_key(&peer).map_err(ConnectionError::RefusedLocally)?;
+            if peers.get_open_session(&peer).is_some() {
+                return Ok(());
+            }
+        }
+        negotiate_session(context, exchange_hellos(shared, (stream, peer), Purpose::Control).await?).await
+    };
+    run_with_timeout("handshake", shared.get_handshake_timeout(), handshake)
+        .await
+        .inspect_err(|_| increase_counter(&shared.counters.failed_handshakes, 1))
+}
+
+/// Retries until it succeeds. The monitor closes the session if that takes longer than the stall timeout.
+pub(crate) async fn dial_bulk(shared: &Shared, session: &Session) -> Stream {
+    let address = session.remote_address.to_string();
+    let purpose = Purpose::Bulk { session_number: session.number };
+    let mut failure_count = 0u32;
+    loop {
+        match open_connection(shared, &address, session.peer, purpose).await {
+            Ok(connection) => return connection.stream,
+            Err(error) => tracing::debug!(address, "cannot open the bulk connection: {error}"),
+        }
+        tokio::time::sleep(compute_backoff(failure_count, get_backoff_cap(shared))).await;
+        failure_count = failure_count.saturating_add(1);
+    }
+}
+
+/// Opens a bulk or request connection.
+pub(crate) async fn open_connection(
+    shared: &Shared,
+    address: &str,
+    peer: PublicKey,
+    purpose: Purpose,
+) -> Result<Connection, ConnectionError> {
+    let socket = connect_to_address(shared, address).await?;
+    let handshake =
+        async { exchange_hellos(shared, authenticate_listener(shared, socket, Some(peer)).await?, purpose).await };
+    run_with_timeout("handshake", shared.get_handshake_timeout(), handshake)
+        .await
+        .inspect_err(|_| increase_counter(&shared.counters.failed_handshakes, 1))
+}
+
+async fn connect_to_address(shared: &Shared, address: &str) -> io::Result<TcpStream> {
+    connect_to_any(&resolve_address(shared, address).await?, get_backoff_cap(shared)).await
+}
+
+async fn resolve_address(shared: &Shared, address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
+    }
+    let permit = shared.lookup_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
+    let address = address.to_owned();
+    let look_up = move || {
+        // The lookup cannot be cancelled, so it holds the permit itself.
+        let _permit = permit;
+        address.to_socket_addrs().map(Iterator::collect)
+    };
+    tokio::task::spawn_blocking(look_up).await?
+}

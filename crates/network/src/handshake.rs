@@ -1,0 +1,81 @@
+//! The exchange after TLS: both hellos, then for a control connection the arbiter's decision.
+
+use std::net::SocketAddr;
+
+use qledger_types::PublicKey;
+use tokio::net::TcpStream;
+
+use crate::error::ConnectionError;
+use crate::network::{Context, Shared};
+use crate::session::start_session;
+use crate::tls::Stream;
+use crate::wire::{self, Decision, Hello, Purpose, Refusal};
+
+/// An authenticated connection to a peer of the same chain and wire version.
+pub(crate) struct Connection {
+    pub stream: Stream,
+    pub peer: PublicKey,
+    pub hello: Hello,
+    pub is_dialer: bool,
+    pub remote_address: SocketAddr,
+}
+
+pub(crate) async fn write_hello(
+    shared: &Shared,
+    stream: &mut Stream,
+    purpose: Result<Purpose, Refusal>,
+) -> std::io::Result<()> {
+    let limits = &shared.config.limits;
+    let hello = Hello {
+        chain_id: shared.config.chain_id,
+        incarnation: shared.incarnation,
+        listen_port: shared.local_address.port(),
+        timeout_ms: if purpose == Ok(Purpose::Control) { limits.silence_timeout_ms } else { limits.stall_timeout_ms },
+        purpose,
+    };
+    wire::write_and_flush(stream, &wire::encode_hello(&hello)).await
+}
+
+/// Runs TLS as the client, and returns the listener's key.
+pub(crate) async fn authenticate_listener(
+    shared: &Shared,
+    socket: TcpStream,
+    expected_key: Option<PublicKey>,
+) -> Result<(Stream, PublicKey), ConnectionError> {
+    let (stream, actual) = shared.tls.connect(socket).await?;
+    match expected_key {
+        Some(expected) if expected != actual => Err(ConnectionError::Key { expected, actual }),
+        _ => Ok((stream, actual)),
+    }
+}
+
+/// The dialer's half of the hello exchange.
+pub(crate) async fn exchange_hellos(
+    shared: &Shared,
+    (mut stream, peer): (Stream, PublicKey),
+    purpose: Purpose,
+) -> Result<Connection, ConnectionError> {
+    let remote_address = stream.get_ref().0.get_remote_address()?;
+    write_hello(shared, &mut stream, Ok(purpose)).await?;
+    let hello = wire::read_hello(&mut stream, shared.config.chain_id).await?;
+    if hello.purpose.map_err(ConnectionError::RefusedByPeer)? != purpose {
+        return Err(ConnectionError::Protocol);
+    }
+    Ok(Connection { stream, peer, hello, is_dialer: true, remote_address })
+}
+
+/// The node with the lower key is the arbiter. The other node starts only sessions that the arbiter has started,
+/// so simultaneous dials give one session and one event on each side.
+pub(crate) async fn negotiate_session(context: &Context, mut connection: Connection) -> Result<(), ConnectionError> {
+    if context.shared.own_key > connection.peer {
+        let decision: Decision = wire::read_record(&mut connection.stream).await?;
+        let number = decision.map_err(ConnectionError::RefusedByPeer)?;
+        return start_session(context, connection, Some(number))
+            .map_err(|(refusal, _)| ConnectionError::RefusedLocally(refusal));
+    }
+    if let Err((refusal, mut stream)) = start_session(context, connection, None) {
+        wire::write_and_flush(&mut stream, &wire::encode_record(&Decision::Err(refusal))).await?;
+        return Err(ConnectionError::RefusedLocally(refusal));
+    }
+    Ok(())
+}

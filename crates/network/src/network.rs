@@ -1,0 +1,245 @@
+//! The public handle and the state that all tasks share.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use qledger_types::{MAX_MESSAGE_BYTES, PublicKey};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore};
+use tokio_util::sync::CancellationToken;
+
+use crate::peers::{PeerTable, Role};
+use crate::request::RequestPool;
+use crate::serve::RequestServer;
+use crate::session::Session;
+use crate::tls::Tls;
+use crate::{Channel, Config, Handler, PeerStatus, RequestError, StartError, Statistics};
+use crate::{accept, dial, monitor, request, socket};
+
+/// Each DNS lookup occupies a blocking thread.
+const MAX_CONCURRENT_LOOKUPS: usize = 4;
+/// Timeouts grow by this multiple of the recent scheduling lag above [`NORMAL_LAG_MS`].
+const LAG_MULTIPLIER: u64 = 8;
+const NORMAL_LAG_MS: u64 = 50;
+const MAX_LAG_ALLOWANCE_MS: u64 = 30_000;
+
+/// A cheap handle to the mesh. No method blocks, and only [`Network::request`] needs a runtime.
+#[derive(Clone)]
+pub struct Network(pub(crate) Arc<Shared>);
+
+/// A bound socket, to be passed to [`Network::start`].
+pub struct Listener(std::net::TcpListener);
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub own_key: PublicKey,
+    pub incarnation: u64,
+    pub local_address: SocketAddr,
+    pub tls: Tls,
+    pub peers: RwLock<PeerTable>,
+    pub validators_changed: Notify,
+    pub request_pool: RequestPool,
+    pub request_server: RequestServer,
+    pub lookup_permits: Arc<Semaphore>,
+    /// The decaying maximum of the monitor's wakeup latency.
+    pub lag_ms: AtomicU64,
+    pub counters: Counters,
+    pub shutdown: CancellationToken,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub sent_messages: AtomicU64,
+    pub sent_bytes: AtomicU64,
+    pub received_messages: AtomicU64,
+    pub received_bytes: AtomicU64,
+    pub dropped_messages: AtomicU64,
+    pub established_connections: AtomicU64,
+    pub failed_handshakes: AtomicU64,
+}
+
+pub(crate) fn increase_counter(counter: &AtomicU64, amount: usize) {
+    counter.fetch_add(amount as u64, Ordering::Relaxed);
+}
+
+/// What a background task needs. The handler is kept out of [`Shared`], because it usually holds a [`Network`].
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub shared: Arc<Shared>,
+    pub handler: Arc<dyn Handler>,
+}
+
+impl Shared {
+    /// Extends `timeout_ms` while this process is starved of CPU, which peers on the same machine then are too.
+    /// Reconnecting to all of them would add to the load.
+    pub(crate) fn extend_timeout(&self, timeout_ms: u64) -> Duration {
+        let excess_lag_ms = self.lag_ms.load(Ordering::Relaxed).saturating_sub(NORMAL_LAG_MS);
+        let allowance_ms = (excess_lag_ms * LAG_MULTIPLIER).min(MAX_LAG_ALLOWANCE_MS);
+        Duration::from_millis(timeout_ms + allowance_ms)
+    }
+
+    pub(crate) fn get_handshake_timeout(&self) -> Duration {
+        self.extend_timeout(self.config.limits.handshake_timeout_ms)
+    }
+
+    pub(crate) fn get_stall_timeout(&self) -> Duration {
+        self.extend_timeout(self.config.limits.stall_timeout_ms)
+    }
+
+    /// Spawns `task` on the current runtime, and drops it at shutdown.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> tokio::task::AbortHandle {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(Box::pin(task))).abort_handle()
+    }
+
+    fn enqueue_message(&self, session: &Session, role: Role, channel: Channel, message: Bytes) -> bool {
+        let limits = &self.config.limits;
+        let mut limit_bytes = match channel {
+            Channel::Control => limits.control_queue_bytes,
+            Channel::Bulk => limits.bulk_queue_bytes,
+        };
+        if role != Role::Validator {
+            limit_bytes = limit_bytes.min(limits.observer_queue_bytes);
+        }
+        let is_queued = session.get_link(channel).queue.push(message, limit_bytes);
+        if !is_queued {
+            increase_counter(&self.counters.dropped_messages, 1);
+            if channel == Channel::Control {
+                session.close(&format_args!("the control queue exceeded {limit_bytes} bytes"));
+            }
+        }
+        is_queued
+    }
+
+    fn check_message_size(&self, message: &Bytes) -> bool {
+        if message.len() > MAX_MESSAGE_BYTES {
+            tracing::error!("dropped an outbound message of {} bytes; the limit is {MAX_MESSAGE_BYTES}", message.len());
+            increase_counter(&self.counters.dropped_messages, 1);
+        }
+        message.len() <= MAX_MESSAGE_BYTES
+    }
+}
+
+impl Network {
+    /// Validates `config` and binds the listening socket. Nothing is accepted or dialed before [`Self::start`].
+    pub fn bind(config: Config) -> Result<(Self, Listener), StartError> {
+        config.validate()?;
+        let (local_address, listener) = socket::bind_listener(config.listen_address)
+            .and_then(|listener| Ok((listener.local_addr()?, listener)))
+            .map_err(|source| StartError::Bind { address: config.listen_address, source })?;
+        let own_key = config.key.get_public_key();
+        let shared = Shared {
+            own_key,
+            incarnation: rand::random(),
+            local_address,
+            tls: Tls::new(&config.key)?,
+            peers: RwLock::new(PeerTable::new(own_key, config.limits.max_observers)),
+            validators_changed: Notify::new(),
+            request_pool: RequestPool::default(),
+            request_server: RequestServer::new(&config.limits),
+            lookup_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS)),
+            lag_ms: AtomicU64::new(0),
+            counters: Counters::default(),
+            shutdown: CancellationToken::new(),
+            config,
+        };
+        Ok((Self(Arc::new(shared)), Listener(listener)))
+    }
+
+    /// Accepts and dials on `runtime` until [`Self::shut_down`]. Call [`Self::set_validators`] first, or early
+    /// validators count as observers.
+    pub fn start(&self, listener: Listener, handler: Arc<dyn Handler>, runtime: &Handle) {
+        let _runtime_guard = runtime.enter();
+        let context = Context { shared: self.0.clone(), handler };
+        self.0.spawn_task(accept::accept_connections(context.clone(), listener.0));
+        self.0.spawn_task(dial::supervise_dialers(context));
+        self.0.spawn_task(monitor::monitor_connections(self.0.clone()));
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.0.local_address
+    }
+
+    /// Replaces the keys and `host:port` addresses to stay connected to. The own key is ignored.
+    pub fn set_validators(&self, validators: impl IntoIterator<Item = (PublicKey, String)>) {
+        let overrides = &self.0.config.address_overrides;
+        let validators =
+            validators.into_iter().map(|(key, address)| (key, overrides.get(&key).cloned().unwrap_or(address)));
+        let validators = validators.collect();
+        self.0.peers.write().set_validators(validators);
+        self.0.validators_changed.notify_one();
+    }
+
+    /// Queues `message`. Returns false if `peer` has no session, the queue is full or the message is too large.
+    pub fn send(&self, peer: &PublicKey, channel: Channel, message: Bytes) -> bool {
+        let peers = self.0.peers.read();
+        self.0.check_message_size(&message)
+            && peers
+                .get_open_session(peer)
+                .is_some_and(|session| self.0.enqueue_message(session, peers.get_role(peer), channel, message))
+    }
+
+    /// Queues `message` for every connected validator, without copying it.
+    pub fn broadcast(&self, channel: Channel, message: Bytes) {
+        if self.0.check_message_size(&message) {
+            let peers = self.0.peers.read();
+            for session in peers.iterate_open_sessions().filter(|session| peers.validators.contains_key(&session.peer))
+            {
+                self.0.enqueue_message(session, Role::Validator, channel, message.clone());
+            }
+        }
+    }
+
+    /// Sends `request` to a validator, a seed or a connected observer. `timeout` covers the whole exchange.
+    /// The peer may receive a request twice, so requests must be idempotent.
+    pub async fn request(&self, peer: &PublicKey, request: Bytes, timeout: Duration) -> Result<Bytes, RequestError> {
+        let exchange = tokio::time::timeout(timeout, Box::pin(request::send_request(&self.0, peer, request)));
+        match self.0.shutdown.run_until_cancelled(exchange).await {
+            Some(result) => result.unwrap_or(Err(RequestError::Timeout { timeout })),
+            None => Err(RequestError::Connection("the network is shut down".into())),
+        }
+    }
+
+    /// Closes the session with `peer`, and refuses its connections and requests for `duration`.
+    pub fn suspend_peer(&self, peer: &PublicKey, duration: Duration) {
+        self.0.peers.write().suspend_peer(peer, duration);
+    }
+
+    /// Returns the peers that have a session, ordered by key.
+    pub fn get_peers(&self) -> Vec<PeerStatus> {
+        let peers = self.0.peers.read();
+        let describe_session = |session: &Arc<Session>| PeerStatus {
+            key: session.peer,
+            remote_address: session.remote_address,
+            is_validator: peers.get_role(&session.peer) == Role::Validator,
+            has_bulk_connection: session.bulk.is_attached(),
+            control_queued_bytes: session.control.queue.get_byte_count(),
+            bulk_queued_bytes: session.bulk.queue.get_byte_count(),
+        };
+        let mut statuses: Vec<_> = peers.iterate_open_sessions().map(describe_session).collect();
+        statuses.sort_by_key(|status| status.key);
+        statuses
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let counters = &self.0.counters;
+        Statistics {
+            sent_messages: counters.sent_messages.load(Ordering::Relaxed),
+            sent_bytes: counters.sent_bytes.load(Ordering::Relaxed),
+            received_messages: counters.received_messages.load(Ordering::Relaxed),
+            received_bytes: counters.received_bytes.load(Ordering::Relaxed),
+            dropped_messages: counters.dropped_messages.load(Ordering::Relaxed),
+            established_connections: counters.established_connections.load(Ordering::Relaxed),
+            failed_handshakes: counters.failed_handshakes.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Closes the listener and every connection, asynchronously. Queued messages are lost.
+    pub fn shut_down(&self) {
+        self.0.shutdown.cancel();
+        self.0.request_pool.close_idle_connections(Duration::ZERO);
+    }
+}

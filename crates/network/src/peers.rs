@@ -1,0 +1,134 @@
+//! The table of validators, seeds, suspensions and sessions, and the admission rules over it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use qledger_types::PublicKey;
+
+use crate::session::Session;
+use crate::wire::Refusal;
+
+/// Observers can generate keys at no cost, so their suspensions need a bound.
+const MAX_SUSPENSIONS: usize = 4096;
+const MAX_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Validator,
+    Seed,
+    Observer,
+}
+
+pub(crate) struct PeerTable {
+    own_key: PublicKey,
+    max_observers: usize,
+    /// Addresses to dial, without the own key.
+    pub validators: HashMap<PublicKey, String>,
+    /// The key last seen at each seed address.
+    pub seed_keys: BTreeMap<String, PublicKey>,
+    /// A closed session stays here until its last event is delivered, so that its successor can wait for it.
+    pub sessions: HashMap<PublicKey, Arc<Session>>,
+    suspension_deadlines: HashMap<PublicKey, Instant>,
+    pub last_session_number: u64,
+}
+
+impl PeerTable {
+    pub(crate) fn new(own_key: PublicKey, max_observers: usize) -> Self {
+        Self {
+            own_key,
+            max_observers,
+            validators: HashMap::new(),
+            seed_keys: BTreeMap::new(),
+            sessions: HashMap::new(),
+            suspension_deadlines: HashMap::new(),
+            last_session_number: 0,
+        }
+    }
+
+    pub(crate) fn get_role(&self, key: &PublicKey) -> Role {
+        if self.validators.contains_key(key) {
+            Role::Validator
+        } else if self.seed_keys.values().any(|seed_key| seed_key == key) {
+            Role::Seed
+        } else {
+            Role::Observer
+        }
+    }
+
+    pub(crate) fn get_open_session(&self, key: &PublicKey) -> Option<&Arc<Session>> {
+        self.sessions.get(key).filter(|session| session.is_open())
+    }
+
+    pub(crate) fn iterate_open_sessions(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.sessions.values().filter(|session| session.is_open())
+    }
+
+    fn iterate_observers(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.iterate_open_sessions().filter(|session| self.get_role(&session.peer) == Role::Observer)
+    }
+
+    /// Checks whether `key` may have any connection.
+    pub(crate) fn check_key(&self, key: &PublicKey) -> Result<(), Refusal> {
+        if *key == self.own_key {
+            Err(Refusal::SameKey)
+        } else if self.get_remaining_suspension(key).is_some() {
+            Err(Refusal::Suspended)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks whether `key` may have a session.
+    pub(crate) fn check_admission(&self, key: &PublicKey) -> Result<(), Refusal> {
+        self.check_key(key)?;
+        if self.get_role(key) == Role::Observer
+            && self.iterate_observers().filter(|session| session.peer != *key).count() >= self.max_observers
+        {
+            return Err(Refusal::ObserverLimit(self.max_observers as u64));
+        }
+        Ok(())
+    }
+
+    /// A removed validator stays connected as an observer if the limit allows it.
+    pub(crate) fn set_validators(&mut self, mut validators: HashMap<PublicKey, String>) {
+        validators.remove(&self.own_key);
+        self.validators = validators;
+        let mut observers: Vec<_> = self.iterate_observers().collect();
+        observers.sort_by_key(|session| session.start_time);
+        for session in observers.into_iter().skip(self.max_observers) {
+            session.close(&format_args!("max_observers ({}) is exceeded", self.max_observers));
+        }
+    }
+
+    pub(crate) fn suspend_peer(&mut self, key: &PublicKey, duration: Duration) {
+        let now = Instant::now();
+        self.suspension_deadlines.retain(|_, deadline| *deadline > now);
+        if self.suspension_deadlines.len() < MAX_SUSPENSIONS || self.get_role(key) != Role::Observer {
+            let deadline = self.suspension_deadlines.entry(*key).or_insert(now);
+            *deadline = (*deadline).max(now + duration.min(MAX_SUSPENSION));
+        }
+        if let Some(session) = self.sessions.get(key) {
+            session.close(&format_args!("suspended for {duration:?}"));
+        }
+    }
+
+    pub(crate) fn get_remaining_suspension(&self, key: &PublicKey) -> Option<Duration> {
+        self.suspension_deadlines.get(key)?.checked_duration_since(Instant::now())
+    }
+
+    /// The address for a request connection: one that is known to work, else the configured or the announced one.
+    pub(crate) fn find_address(&self, key: &PublicKey) -> Option<String> {
+        let session = self.get_open_session(key);
+        let seed_address = || self.seed_keys.iter().find(|(_, seed_key)| *seed_key == key).map(|(address, _)| address);
+        match (session, self.validators.get(key).or_else(seed_address)) {
+            (Some(session), _) if session.is_dialer => Some(session.remote_address.to_string()),
+            (_, Some(address)) => Some(address.clone()),
+            (session, None) => session.map(|session| {
+                let mut address = session.remote_address;
+                address.set_port(session.hello.listen_port);
+                address.to_string()
+            }),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The client side of requests. Connections are kept briefly, so that a run of requests pays for one handshake.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qledger_types::{PublicKey, encode};
+use tokio::sync::Semaphore;
+
+use crate::RequestError;
+use crate::dial::open_connection;
+use crate::error::{ConnectionError, run_with_timeout};
+use crate::network::{Shared, increase_counter};
+use crate::tls::Stream;
+use crate::wire::{self, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Purpose, Refusal, ResponseHeader};
+
+/// Further requests to the same peer wait, within their timeouts.
+pub(crate) const MAX_REQUESTS_PER_PEER: usize = 8;
+pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer has stalled if this many bytes take longer than the stall timeout.
+pub(crate) const PROGRESS_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct RequestPool(Mutex<HashMap<PublicKey, Arc<PeerPool>>>);
+
+struct PeerPool {
+    permits: Semaphore,
+    idle_connections: Mutex<Vec<(Instant, Stream)>>,
+}
+
+impl RequestPool {
+    fn get_peer_pool(&self, peer: &PublicKey) -> Arc<PeerPool> {
+        let create_pool =
+            || PeerPool { permits: Semaphore::new(MAX_REQUESTS_PER_PEER), idle_connections: Mutex::default() };
+        self.0.lock().entry(*peer).or_insert_with(|| Arc::new(create_pool())).clone()
+    }
+
+    pub(crate) fn close_idle_connections(&self, idle_timeout: Duration) {
+        self.0.lock().retain(|_, pool| {
+            let mut connections = pool.idle_connections.lock();
+            connections.retain(|(release_time, _)| release_time.elapsed() < idle_timeout);
+            !connections.is_empty() || Arc::strong_count(pool) > 1
+        });
+    }
+}
+
+pub(crate) async fn send_request(shared: &Shared, peer: &PublicKey, request: Bytes) -> Result<Bytes, RequestError> {
+    if request.len() > MAX_REQUEST_BYTES {
+        return Err(RequestError::TooLarge { length: request.len(), limit: MAX_REQUEST_BYTES });
+    }
+    let convert_error = |error| match error {
+        ConnectionError::RefusedByPeer(Refusal::RequestLimit) => RequestError::Busy { peer: *peer },
+        ConnectionError::Timeout { timeout, .. } => RequestError::Timeout { timeout },
+        error => RequestError::Connection(error.to_string()),
+    };
+    let address = shared.peers.read().find_address(peer).ok_or(RequestError::UnknownPeer(*peer))?;
+    shared.peers.read().check_key(peer).map_err(ConnectionError::RefusedLocally).map_err(convert_error)?;
+    let pool = shared.request_pool.get_peer_pool(peer);
+    let _permit = pool.permits.acquire().await;
+    let frame = encode(request.as_ref());
+    increase_counter(&shared.counters.sent_bytes, request.len());
+    loop {
+        let pooled = pool.idle_connections.lock().pop();
+        let is_pooled = pooled.is_some();
+        let mut stream = match pooled {
+            Some((_, stream)) => stream,
+            None => open_connection(shared, &address, *peer, Purpose::Request).await.map_err(convert_error)?.stream,
+        };
+        match exchange_request(shared, &mut stream, peer, &frame).await {
+            Ok(response) => {
+                pool.idle_connections.lock().push((Instant::now(), stream));
+                return response;
+            }
+            // The peer closed the pooled connection, or has restarted.
+            Err(ConnectionError::Io(_)) if is_pooled => {}
+            Err(error) => return Err(convert_error(error)),
+        }
+    }
+}
+
+/// After an inner error the connection is still usable.
+async fn exchange_request(
+    shared: &Shared,
+    stream: &mut Stream,
+    peer: &PublicKey,
+    frame: &[u8],
+) -> Result<Result<Bytes, RequestError>, ConnectionError> {
+    run_with_timeout("request", shared.get_stall_timeout(), wire::write_and_flush(stream, frame)).await?;
+    let length = loop {
+        match run_with_timeout("response", shared.get_stall_timeout(), wire::read_record(stream)).await? {
+            ResponseHeader::Pending => {}
+            ResponseHeader::Body(length) => break wire::check_length(length, MAX_RESPONSE_BYTES)?,
+            ResponseHeader::Refused(reason) => return Ok(Err(RequestError::Refused(reason))),
+            ResponseHeader::Busy => return Ok(Err(RequestError::Busy { peer: *peer })),
+        }
+    };
+    let mut body = Vec::with_capacity(length);
+    while body.len() < length {
+        let chunk_length = PROGRESS_BYTES.min(length - body.len());
+        run_with_timeout("response", shared.get_stall_timeout(), wire::read_into(stream, &mut body, chunk_length))
+            .await?;
+        increase_counter(&shared.counters.received_bytes, chunk_length);
+    }
+    Ok(Ok(body.into()))
+}
