@@ -37,6 +37,12 @@ pub struct HeldTip {
     pub fingerprint: [u8; 8],
 }
 
+impl HeldTip {
+    pub fn new(lane: ValidatorId, tip: LaneTip) -> Self {
+        Self { lane, sequence: tip.sequence, fingerprint: *tip.hash.0.first_chunk().expect("a hash has 32 bytes") }
+    }
+}
+
 /// Asks for the batch `tip` and its ancestors, newest first, `batch_count` in all.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchRequest {

@@ -2,13 +2,19 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Declaration, Height, Round, Signed, ValidBlock, Value};
+use crate::{Certificate, Declaration, Height, Round, Signed, ValidBlock, Value};
 
 /// The value of a validator's latest precommit, or of a prevote quorum that it adopted after a restart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lock {
     pub round: Round,
     pub value: Value,
+}
+
+impl From<&Certificate> for Lock {
+    fn from(certificate: &Certificate) -> Self {
+        Self { round: certificate.round, value: certificate.value }
+    }
 }
 
 /// Synced before any signed message is sent.

@@ -1,0 +1,198 @@
+//! The unfinalized batches of one lane, which may have gaps and forks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use qledger_types::{Hash, LaneTip};
+
+/// An owner stops sealing at half of this.
+pub const MAX_LANE_BATCHES: usize = 65_536;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BatchEntry {
+    pub parent: Hash,
+    pub transaction_count: u32,
+    /// The position in the batch log, or 0 if the batch was durable at start.
+    pub ordinal: u64,
+}
+
+/// Where the ancestors of a batch lead.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Ancestry {
+    /// To the finalized tip, through held batches.
+    Complete,
+    /// To this batch, which is not held, after `transaction_count` held transactions.
+    Missing { batch: LaneTip, transaction_count: u64 },
+    /// Past the finalized tip: the batch can never be finalized.
+    Conflicting,
+}
+
+#[derive(Debug)]
+pub struct Lane {
+    finalized: LaneTip,
+    batches: BTreeMap<LaneTip, BatchEntry>,
+    /// The preferred branch, from the finalized tip's child on. The branch that grew last is preferred.
+    chain: VecDeque<Hash>,
+    transaction_count: u64,
+    /// Counts down once per finalized block after a fork was seen.
+    fork_countdown: u8,
+}
+
+impl Lane {
+    pub(crate) fn new(finalized: LaneTip) -> Self {
+        Self { finalized, batches: BTreeMap::new(), chain: VecDeque::new(), transaction_count: 0, fork_countdown: 0 }
+    }
+
+    pub fn get_finalized(&self) -> LaneTip {
+        self.finalized
+    }
+
+    pub fn get_head(&self) -> LaneTip {
+        let sequence = self.finalized.sequence + self.chain.len() as u64;
+        LaneTip { sequence, hash: self.chain.back().copied().unwrap_or(self.finalized.hash) }
+    }
+
+    pub fn get_transaction_count(&self) -> u64 {
+        self.transaction_count
+    }
+
+    pub fn get_batch_count(&self) -> usize {
+        self.batches.len()
+    }
+
+    pub(crate) fn was_forked_recently(&self) -> bool {
+        self.fork_countdown > 0
+    }
+
+    pub(crate) fn get_entry(&self, batch: &LaneTip) -> Option<&BatchEntry> {
+        self.batches.get(batch)
+    }
+
+    /// The preferred branch's batch with this sequence number, the finalized tip included.
+    pub(crate) fn get_on_chain(&self, sequence: u64) -> Option<LaneTip> {
+        match sequence.checked_sub(self.finalized.sequence)? {
+            0 => Some(self.finalized),
+            offset => Some(LaneTip { sequence, hash: *self.chain.get(usize::try_from(offset - 1).ok()?)? }),
+        }
+    }
+
+    fn is_on_chain(&self, batch: &LaneTip) -> bool {
+        self.get_on_chain(batch.sequence) == Some(*batch)
+    }
+
+    /// `tip` and its held ancestors, newest first.
+    pub fn walk_back(&self, tip: LaneTip) -> impl Iterator<Item = (LaneTip, &BatchEntry)> {
+        let look_up = |batch: LaneTip| Some((batch, self.batches.get(&batch)?));
+        std::iter::successors(look_up(tip), move |(batch, entry)| look_up(get_parent(batch, entry)))
+    }
+
+    pub fn trace_ancestry(&self, tip: LaneTip) -> Ancestry {
+        let (mut batch, mut transaction_count) = (tip, 0);
+        while !self.is_on_chain(&batch) {
+            if batch.sequence <= self.finalized.sequence {
+                return Ancestry::Conflicting;
+            }
+            let Some(entry) = self.batches.get(&batch) else { return Ancestry::Missing { batch, transaction_count } };
+            transaction_count += u64::from(entry.transaction_count);
+            batch = get_parent(&batch, entry);
+        }
+        Ancestry::Complete
+    }
+
+    fn list_at(&self, sequence: u64) -> impl Iterator<Item = (&LaneTip, &BatchEntry)> {
+        self.batches.range(LaneTip { sequence, hash: Hash::ZERO }..=LaneTip { sequence, hash: Hash([u8::MAX; 32]) })
+    }
+
+    /// Whether `batch` is new and may still be finalized.
+    pub(crate) fn is_acceptable(&self, batch: &LaneTip, parent: &Hash) -> bool {
+        match batch.sequence.saturating_sub(self.finalized.sequence) {
+            0 => false,
+            1 if *parent != self.finalized.hash => false,
+            _ => !self.batches.contains_key(batch),
+        }
+    }
+
+    pub(crate) fn insert(&mut self, batch: LaneTip, entry: BatchEntry) {
+        if self.list_at(batch.sequence).next().is_some() {
+            self.fork_countdown = u8::MAX;
+        }
+        self.transaction_count += u64::from(entry.transaction_count);
+        self.batches.insert(batch, entry);
+        if self.trace_ancestry(batch) == Ancestry::Complete {
+            let branch: Vec<Hash> = (self.walk_back(batch).take_while(|(ancestor, _)| !self.is_on_chain(ancestor)))
+                .map(|(ancestor, _)| ancestor.hash)
+                .collect();
+            self.chain.truncate((batch.sequence - self.finalized.sequence) as usize - branch.len());
+            self.chain.extend(branch.into_iter().rev());
+            self.extend_chain();
+        }
+    }
+
+    fn extend_chain(&mut self) {
+        loop {
+            let head = self.get_head();
+            let children = self.list_at(head.sequence + 1).filter(|(_, entry)| entry.parent == head.hash);
+            let Some((child, _)) = children.max_by_key(|(_, entry)| entry.ordinal) else { return };
+            self.chain.push_back(child.hash);
+        }
+    }
+
+    fn remove(&mut self, batch: &LaneTip) {
+        self.transaction_count -= self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
+    }
+
+    /// Moves the finalized tip to `tip`, and returns the held batches that this rules out.
+    pub(crate) fn finalize(&mut self, tip: LaneTip) -> Orphans {
+        self.fork_countdown = self.fork_countdown.saturating_sub(1);
+        let mut orphans = Orphans::default();
+        if tip == self.finalized {
+            return orphans;
+        }
+        // Below a gap, a held batch may or may not be an ancestor of `tip`.
+        let certain_sequence = match self.trace_ancestry(tip) {
+            Ancestry::Missing { batch, .. } => batch.sequence,
+            _ => 0,
+        };
+        if self.is_on_chain(&tip) {
+            self.chain.drain(..(tip.sequence - self.finalized.sequence) as usize);
+        } else {
+            self.chain.clear();
+        }
+        let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
+        included.iter().for_each(|batch| self.remove(batch));
+        self.finalized = tip;
+
+        if self.batches.len() > self.chain.len() {
+            let mut ruled_out = BTreeSet::new();
+            for (batch, entry) in &self.batches {
+                let parent = get_parent(batch, entry);
+                if (parent.sequence <= tip.sequence && parent != tip) || ruled_out.contains(&parent) {
+                    ruled_out.insert(*batch);
+                }
+            }
+            for batch in ruled_out {
+                self.remove(&batch);
+                let is_certain = batch.sequence >= certain_sequence;
+                if is_certain { &mut orphans.certain } else { &mut orphans.possible }.push(batch.hash);
+            }
+            self.extend_chain();
+        }
+        orphans
+    }
+
+    /// Forgets every unfinalized batch.
+    pub(crate) fn clear(&mut self) -> Vec<Hash> {
+        std::mem::replace(self, Self::new(self.finalized)).batches.into_keys().map(|batch| batch.hash).collect()
+    }
+}
+
+/// Batches that a lane has forgotten although no block is known to include them.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Orphans {
+    pub certain: Vec<Hash>,
+    /// These may be finalized after all.
+    pub possible: Vec<Hash>,
+}
+
+fn get_parent(batch: &LaneTip, entry: &BatchEntry) -> LaneTip {
+    LaneTip { sequence: batch.sequence - 1, hash: entry.parent }
+}

@@ -1,0 +1,167 @@
+//! All lanes: admission of batches under quotas, and the batches behind a cut.
+
+use std::sync::Arc;
+
+use qledger_types::{
+    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, Membership, Registry,
+    ValidatorId,
+};
+
+use crate::{Ancestry, BatchEntry, Lane, MAX_LANE_BATCHES, Orphans};
+
+/// The batches of a cut, all held.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ResolvedCut {
+    /// In execution order.
+    pub batches: Vec<Hash>,
+    pub transaction_count: u64,
+    /// The block's batches are durable once the log is synced up to here.
+    pub last_ordinal: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum CutError {
+    /// The newest missing batch of each incomplete lane.
+    Missing(Vec<LaneCut>),
+    /// A tip does not extend its finalized tip, or the block is too large.
+    Invalid,
+}
+
+#[derive(Debug)]
+pub struct Lanes {
+    membership: Arc<Membership>,
+    lanes: Vec<Lane>,
+    backlog_limit: u64,
+    backlog_count: u64,
+    last_ordinal: u64,
+}
+
+impl Lanes {
+    /// `stored` are the durable batches from before a restart. They are exempt from quotas.
+    pub fn new(registry: &Registry, backlog_limit: u64, stored: &[BatchHeader]) -> Self {
+        let mut lanes = Self {
+            membership: Arc::clone(&registry.membership),
+            lanes: registry.progress.lane_tips.iter().copied().map(Lane::new).collect(),
+            backlog_limit,
+            backlog_count: 0,
+            last_ordinal: 0,
+        };
+        for header in stored {
+            if let Some(batch) = lanes.check_batch(header) {
+                lanes.insert(batch, header, 0);
+            }
+        }
+        lanes
+    }
+
+    pub fn get_lane(&self, lane: ValidatorId) -> Option<&Lane> {
+        self.lanes.get(usize::from(lane))
+    }
+
+    pub fn get_backlog_count(&self) -> u64 {
+        self.backlog_count
+    }
+
+    /// Grows with every admitted batch.
+    pub fn get_last_ordinal(&self) -> u64 {
+        self.last_ordinal
+    }
+
+    /// How many more transactions `lane` may hold. Every lane is guaranteed an equal share of `limit`, and may use
+    /// whatever the others leave of it, so all lanes together stay under twice the limit.
+    fn compute_room(&self, lane: &Lane, limit: u64) -> u64 {
+        let guaranteed = (limit / self.lanes.len() as u64).saturating_sub(lane.get_transaction_count());
+        guaranteed.max(limit.saturating_sub(self.backlog_count))
+    }
+
+    /// How many more transactions the owner of `lane` accepts.
+    pub fn compute_intake_capacity(&self, lane: ValidatorId) -> u64 {
+        let lane = self.get_lane(lane).filter(|lane| lane.get_batch_count() < MAX_LANE_BATCHES / 2);
+        lane.map_or(0, |lane| self.compute_room(lane, self.backlog_limit))
+    }
+
+    fn check_batch(&self, header: &BatchHeader) -> Option<LaneTip> {
+        let batch = LaneTip { sequence: header.sequence, hash: header.compute_hash() };
+        let is_signed_by_owner = self.membership.get_active(header.lane)?.key == header.signer;
+        (is_signed_by_owner && self.get_lane(header.lane)?.is_acceptable(&batch, &header.parent)).then_some(batch)
+    }
+
+    fn insert(&mut self, batch: LaneTip, header: &BatchHeader, ordinal: u64) {
+        let entry = BatchEntry { parent: header.parent, transaction_count: header.transaction_count, ordinal };
+        self.lanes[usize::from(header.lane)].insert(batch, entry);
+        self.backlog_count += u64::from(header.transaction_count);
+    }
+
+    /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's quota.
+    pub fn admit_batch(&mut self, header: &BatchHeader, is_exempt_from_quota: bool) -> Option<u64> {
+        let batch = self.check_batch(header)?;
+        let lane = self.get_lane(header.lane)?;
+        // The slack covers owners whose view of the backlog is a little behind.
+        let limit = self.backlog_limit + self.backlog_limit / 4 + MAX_BATCH_TRANSACTIONS as u64;
+        let has_room = self.compute_room(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES;
+        (has_room || is_exempt_from_quota).then(|| {
+            self.last_ordinal += 1;
+            self.insert(batch, header, self.last_ordinal);
+            self.last_ordinal
+        })
+    }
+
+    /// `cut` must have passed the registry's checks.
+    pub fn resolve_cut(&self, cut: &[LaneCut]) -> Result<ResolvedCut, CutError> {
+        let mut missing = Vec::new();
+        let mut fetched_count = 0;
+        for LaneCut { lane, tip } in cut {
+            match self.lanes[usize::from(*lane)].trace_ancestry(*tip) {
+                Ancestry::Complete => {}
+                Ancestry::Conflicting => return Err(CutError::Invalid),
+                Ancestry::Missing { batch, transaction_count } => {
+                    missing.push(LaneCut { lane: *lane, tip: batch });
+                    fetched_count += transaction_count;
+                }
+            }
+        }
+        if fetched_count > MAX_BLOCK_TRANSACTIONS as u64 {
+            return Err(CutError::Invalid);
+        }
+        if !missing.is_empty() {
+            return Err(CutError::Missing(missing));
+        }
+        let mut resolved = ResolvedCut::default();
+        for LaneCut { lane, tip } in cut {
+            let start = resolved.batches.len();
+            for (batch, entry) in self.lanes[usize::from(*lane)].walk_back(*tip) {
+                resolved.batches.push(batch.hash);
+                resolved.transaction_count += u64::from(entry.transaction_count);
+                resolved.last_ordinal = resolved.last_ordinal.max(entry.ordinal);
+            }
+            resolved.batches[start..].reverse();
+        }
+        if resolved.transaction_count > MAX_BLOCK_TRANSACTIONS as u64 { Err(CutError::Invalid) } else { Ok(resolved) }
+    }
+
+    /// The heads of the lanes that have unfinalized batches.
+    pub fn list_held_tips(&self) -> Vec<HeldTip> {
+        let advanced = (0..).zip(&self.lanes).filter(|(_, lane)| lane.get_head() != lane.get_finalized());
+        advanced.map(|(id, lane)| HeldTip::new(id, lane.get_head())).collect()
+    }
+
+    /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
+    /// rotated its key loses its unfinalized batches.
+    pub fn finalize(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
+        self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
+        let mut orphans_by_lane = Vec::new();
+        for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
+            let mut orphans = lane.finalize(*tip);
+            let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
+            if get_key(&self.membership) != get_key(&registry.membership) {
+                orphans.certain.extend(lane.clear());
+            }
+            if orphans != Orphans::default() {
+                orphans_by_lane.push((id, orphans));
+            }
+        }
+        self.membership = Arc::clone(&registry.membership);
+        self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
+        orphans_by_lane
+    }
+}

@@ -1,0 +1,173 @@
+//! Fetches finalized blocks that this node missed or could not execute. A claim only prompts a request (C25).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_quorum::{is_at_least_one_third, verify_finality};
+use qledger_registry::check_block;
+use qledger_types::{FinalizedBlock, Height, PublicKey, Registry};
+
+use crate::{Effect, ExecutorState, Replica};
+
+/// Heights requested or buffered at once.
+const FETCH_WINDOW: u64 = 8;
+/// A request that takes this long is repeated to another peer, so that a stalling one costs little.
+const HEDGE_DELAY_MS: u64 = 1000;
+const MAX_REQUESTS_PER_HEIGHT: usize = 3;
+/// How long a node that is one block behind waits for its own votes and executor before it fetches.
+const OWN_PROGRESS_WAIT_MS: u64 = 250;
+/// A peer may not have synced the block yet.
+const UNAVAILABLE_BACKOFF_MS: u64 = 40;
+const STALE_CLAIM_BACKOFF_MS: u64 = 1000;
+const INVALID_BACKOFF_MS: u64 = 10_000;
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// No peer has claimed more. It spares the usual step a scan of all peers.
+    claim_bound: Height,
+    /// When each outstanding request was made.
+    requests: BTreeMap<Height, BTreeMap<PublicKey, u64>>,
+    /// Unverified, because a block can only be checked on top of its parent.
+    fetched: BTreeMap<Height, (PublicKey, Box<FinalizedBlock>)>,
+    /// When this node learned that the current height is finalized elsewhere.
+    behind_since_ms: Option<u64>,
+    /// Peers far ahead that failed to serve the current height.
+    unavailable: BTreeSet<PublicKey>,
+}
+
+impl CatchUp {
+    pub fn note_claim(&mut self, finalized_height: Height) {
+        self.claim_bound = self.claim_bound.max(finalized_height);
+    }
+
+    pub fn start_height(&mut self, height: Height) {
+        self.requests = self.requests.split_off(&height);
+        self.fetched = self.fetched.split_off(&height);
+        self.behind_since_ms = None;
+        self.unavailable.clear();
+    }
+}
+
+impl Replica {
+    fn back_off(&mut self, peer: &PublicKey, delay_ms: u64) {
+        if let Some(state) = self.peers.get_mut(peer) {
+            state.fetch_backoff_until_ms = self.now.monotonic_ms + delay_ms;
+        }
+    }
+
+    pub(crate) fn receive_fetched_block(
+        &mut self,
+        peer: PublicKey,
+        height: Height,
+        reply: Option<Box<FinalizedBlock>>,
+    ) {
+        if self.catch_up.requests.get_mut(&height).and_then(|requests| requests.remove(&peer)).is_none() {
+            return;
+        }
+        match reply {
+            Some(finalized) => _ = self.catch_up.fetched.entry(height).or_insert((peer, finalized)),
+            None if self.peers.get(&peer).is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) => {
+                self.catch_up.unavailable.extend(self.peers.get_validator_id(&peer).map(|_| peer));
+                self.back_off(&peer, STALE_CLAIM_BACKOFF_MS);
+            }
+            None => self.back_off(&peer, UNAVAILABLE_BACKOFF_MS),
+        }
+    }
+
+    pub(crate) fn take_fetched_block(&mut self) -> Option<(FinalizedBlock, Registry)> {
+        let (peer, finalized) = self.catch_up.fetched.remove(&self.get_height())?;
+        match self.check_finalized_block(&finalized) {
+            Ok(registry) => {
+                self.inspect_certificate(&finalized.certificate);
+                Some((*finalized, registry))
+            }
+            Err(reason) => {
+                self.back_off(&peer, INVALID_BACKOFF_MS);
+                self.reject_input(peer, &format!("finalized block {} is invalid: {reason}", self.get_height()));
+                None
+            }
+        }
+    }
+
+    fn check_finalized_block(&self, finalized: &FinalizedBlock) -> Result<Registry, Box<dyn std::error::Error>> {
+        let FinalizedBlock { block, certificate, outputs, .. } = finalized;
+        if !outputs.matches_result(&certificate.value.result) {
+            return Err("its receipts or write set do not match the certified result".into());
+        }
+        verify_finality(self.get_membership(), &*self.verifier, &block.header, certificate)?;
+        Ok(check_block(&self.tip, &*self.verifier, block)?)
+    }
+
+    pub(crate) fn is_history_unavailable(&self) -> bool {
+        let membership = self.get_membership();
+        let validators = self.catch_up.unavailable.iter().filter_map(|peer| self.peers.get_validator_id(peer));
+        let stake = validators.map(|id| membership.validators[usize::from(id)].stake).sum();
+        is_at_least_one_third(stake, membership.sum_stake())
+    }
+
+    /// How long this node's own executor may still take to produce the current height's outputs.
+    fn estimate_own_progress_ms(&self) -> u64 {
+        let is_executing = self.executors.get_primary_state() == Some(ExecutorState::Ready);
+        match self.ballot.get_decision().map(|decision| decision.value.block_hash) {
+            _ if !is_executing || !self.recovery.is_caught_up() => 0,
+            Some(block_hash) if self.ballot.get_block(&block_hash).is_none() => 0,
+            Some(block_hash) if self.executors.find_primary_execution(&block_hash).is_some() => 0,
+            Some(block_hash) => OWN_PROGRESS_WAIT_MS + self.candidates.estimate_work_ms(&block_hash),
+            None => OWN_PROGRESS_WAIT_MS,
+        }
+    }
+
+    pub(crate) fn advance_catch_up(&mut self) {
+        let height = self.get_height();
+        if self.catch_up.claim_bound >= height {
+            self.catch_up.claim_bound = self.peers.list_all().map(|(_, peer)| peer.finalized_height).max().unwrap_or(0);
+        }
+        let is_decided = self.ballot.get_decision().is_some();
+        let last_height = self.catch_up.claim_bound.max(if is_decided { height } else { 0 });
+        if last_height < height {
+            return;
+        }
+        let behind_since_ms = *self.catch_up.behind_since_ms.get_or_insert(self.now.monotonic_ms);
+        if last_height > height || self.outbox.poll_timer(behind_since_ms + self.estimate_own_progress_ms()) {
+            (height..=last_height.min(height + FETCH_WINDOW - 1)).for_each(|height| self.request_block(height));
+        }
+    }
+
+    fn request_block(&mut self, height: Height) {
+        if self.catch_up.fetched.contains_key(&height) {
+            return;
+        }
+        let requests = self.catch_up.requests.entry(height).or_default();
+        let hedge_time_ms = requests.values().max().map_or(0, |time_ms| time_ms + HEDGE_DELAY_MS);
+        if requests.len() >= MAX_REQUESTS_PER_HEIGHT || !self.outbox.poll_timer(hedge_time_ms) {
+            return;
+        }
+        // The signers of a certificate are about to hold its block, although they have not said so yet.
+        let decision = self.ballot.get_decision().filter(|decision| decision.height == height);
+        let is_signer = |id| {
+            decision
+                .is_some_and(|decision| decision.endorsements.binary_search_by_key(&id, |vote| vote.validator).is_ok())
+        };
+        let mut holders = Vec::new();
+        for (key, peer) in self.peers.list_all().filter(|(key, _)| !requests.contains_key(key)) {
+            let validator = self.peers.get_validator_id(key);
+            if (peer.finalized_height >= height || validator.is_some_and(is_signer))
+                && self.outbox.poll_timer(peer.fetch_backoff_until_ms)
+            {
+                holders.push((validator.is_some(), *key));
+            }
+        }
+        // Anyone can connect as an observer and claim a height, so observers are asked only when no validator can be.
+        let has_validator = holders.iter().any(|(is_validator, _)| *is_validator);
+        let holders: Vec<_> = holders
+            .into_iter()
+            .filter(|(is_validator, _)| *is_validator == has_validator)
+            .map(|(_, key)| key)
+            .collect();
+        let observer_count = requests.keys().filter(|key| self.peers.get_validator_id(key).is_none()).count();
+        if let Some(peer) = self.peers.pick(&holders).filter(|_| has_validator || observer_count == 0) {
+            requests.insert(peer, self.now.monotonic_ms);
+            self.outbox.start_timer(HEDGE_DELAY_MS);
+            self.outbox.push(Effect::FetchBlock { peer, height });
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What each connected peer has claimed, and how much work it may still cause.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qledger_consensus::find_highest_of_one_third;
+use qledger_types::{Height, Membership, Message, PublicKey, Round, Signed, ValidatorId, Vote};
+
+/// Messages kept per peer for a round or height that this node has not reached: two rounds' worth.
+const MAX_DEFERRED_MESSAGES: usize = 8;
+/// Work units that a peer may cause per second; `inbound.rs` has the costs.
+const WORK_BUDGET: u32 = 8192;
+/// A peer that sends this many invalid messages is ignored for the rest of the second.
+const MAX_INVALID_COUNT: u32 = 8;
+const BUDGET_PERIOD_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub finalized_height: Height,
+    /// The peer's round at the height after `finalized_height`.
+    pub round: Round,
+    pub is_diverged: bool,
+    /// No block is fetched from the peer before this time.
+    pub fetch_backoff_until_ms: u64,
+    deferred: VecDeque<Message>,
+    period_start_ms: u64,
+    work_done: u32,
+    invalid_count: u32,
+}
+
+impl Peer {
+    pub fn note_position(&mut self, finalized_height: Height, round: Round) {
+        (self.finalized_height, self.round) = (finalized_height, round).max((self.finalized_height, self.round));
+    }
+
+    pub fn defer(&mut self, message: Message) {
+        if self.deferred.contains(&message) {
+            return;
+        }
+        if self.deferred.len() == MAX_DEFERRED_MESSAGES {
+            self.deferred.pop_front();
+        }
+        self.deferred.push_back(message);
+    }
+
+    /// Returns whether the peer may cause `cost` more units of work.
+    pub fn charge(&mut self, cost: u32, now_ms: u64) -> bool {
+        if now_ms >= self.period_start_ms + BUDGET_PERIOD_MS {
+            (self.period_start_ms, self.work_done, self.invalid_count) = (now_ms, 0, 0);
+        }
+        self.work_done = self.work_done.saturating_add(cost);
+        self.invalid_count < MAX_INVALID_COUNT && (cost == 0 || self.work_done <= WORK_BUDGET)
+    }
+
+    pub fn note_invalid(&mut self) {
+        self.invalid_count += 1;
+    }
+}
+
+pub(crate) struct Peers {
+    connected: BTreeMap<PublicKey, Peer>,
+    validator_ids: BTreeMap<PublicKey, ValidatorId>,
+    /// Outlives connections: a validator that lost its disk asks for its own vote. The asker verifies it.
+    latest_votes: BTreeMap<ValidatorId, Signed<Vote>>,
+    /// Spreads requests over peers. It starts at a random value, so that nodes do not all ask the same one.
+    cursor: u64,
+}
+
+impl Peers {
+    pub fn new(cursor: u64) -> Self {
+        Self { connected: BTreeMap::new(), validator_ids: BTreeMap::new(), latest_votes: BTreeMap::new(), cursor }
+    }
+
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.validator_ids = membership.list_active().map(|(id, validator)| (validator.key, id)).collect();
+    }
+
+    /// Forgets the claims of an earlier connection: the peer may have restarted with less.
+    pub fn connect(&mut self, key: PublicKey) {
+        self.connected.insert(key, Peer::default());
+    }
+
+    pub fn disconnect(&mut self, key: &PublicKey) {
+        self.connected.remove(key);
+    }
+
+    pub fn get(&self, key: &PublicKey) -> Option<&Peer> {
+        self.connected.get(key)
+    }
+
+    pub fn get_mut(&mut self, key: &PublicKey) -> Option<&mut Peer> {
+        self.connected.get_mut(key)
+    }
+
+    pub fn get_validator_id(&self, key: &PublicKey) -> Option<ValidatorId> {
+        self.validator_ids.get(key).copied()
+    }
+
+    pub fn list_validators(&self) -> impl Iterator<Item = (PublicKey, ValidatorId, &Peer)> {
+        self.connected.iter().filter_map(|(key, peer)| Some((*key, self.get_validator_id(key)?, peer)))
+    }
+
+    pub fn list_observers(&self) -> impl Iterator<Item = PublicKey> {
+        self.connected.keys().filter(|key| !self.validator_ids.contains_key(key)).copied()
+    }
+
+    pub fn list_all(&self) -> impl Iterator<Item = (&PublicKey, &Peer)> {
+        self.connected.iter()
+    }
+
+    /// Picks one of `candidates`, a different one each time.
+    pub fn pick(&mut self, candidates: &[PublicKey]) -> Option<PublicKey> {
+        self.cursor = self.cursor.wrapping_add(1);
+        Some(candidates[self.cursor.checked_rem(candidates.len() as u64)? as usize])
+    }
+
+    pub fn take_deferred(&mut self) -> Vec<(PublicKey, Message)> {
+        let peers = self.connected.iter_mut();
+        peers.flat_map(|(key, peer)| peer.deferred.drain(..).map(|message| (*key, message))).collect()
+    }
+
+    pub fn note_vote(&mut self, vote: &Signed<Vote>) {
+        let held = self.latest_votes.get(&vote.validator);
+        if held.is_none_or(|held| (held.height, held.round) < (vote.height, vote.round)) {
+            self.latest_votes.insert(vote.validator, vote.clone());
+        }
+    }
+
+    pub fn get_latest_vote(&self, key: &PublicKey) -> Option<&Signed<Vote>> {
+        self.latest_votes.get(&self.get_validator_id(key)?)
+    }
+
+    /// The highest finalized height that at least one honest validator claims.
+    pub fn compute_network_height(&self, membership: &Membership) -> Height {
+        let claims = self
+            .list_validators()
+            .map(|(_, id, peer)| (peer.finalized_height, membership.validators[usize::from(id)].stake));
+        find_highest_of_one_third(claims, 0, membership.sum_stake()).unwrap_or(0)
+    }
+}

@@ -1,0 +1,250 @@
+//! What a node learns from its peers after a start, before it signs or answers clients (C18 to C20).
+
+use std::collections::BTreeMap;
+
+use qledger_consensus::find_highest_of_one_third;
+use qledger_quorum::{can_form_quorum, is_supermajority};
+use qledger_types::{Height, Message, PublicKey, RecoveryAnswer, Rejoin, Round, Signed, ValidatorId};
+
+use crate::{Effect, Replica, Report};
+
+const QUERY_INTERVAL_MS: u64 = 500;
+/// How long a node waits to reach a height that only a minority has claimed.
+const CLAIM_GRACE_MS: u64 = 1000;
+/// A validator can have signed this far beyond the height that its peers have finalized.
+const UNSEEN_HEIGHT_COUNT: u64 = 2;
+
+pub(crate) struct Recovery {
+    nonce: u64,
+    answers: BTreeMap<PublicKey, RecoveryAnswer>,
+    /// The answers have changed, or the height has, since they were last judged.
+    is_dirty: bool,
+    next_query_ms: u64,
+    grace_until_ms: Option<u64>,
+    has_record: bool,
+    is_caught_up: bool,
+    /// The height at which this validator signs although its record says to abstain.
+    rejoined_height: Option<Height>,
+    /// The height of the operator's `rejoin`.
+    permitted_height: Option<Height>,
+}
+
+impl Recovery {
+    pub fn new(nonce: u64, has_record: bool) -> Self {
+        Self {
+            nonce,
+            answers: BTreeMap::new(),
+            is_dirty: true,
+            next_query_ms: 0,
+            grace_until_ms: None,
+            has_record,
+            is_caught_up: false,
+            rejoined_height: None,
+            permitted_height: None,
+        }
+    }
+
+    pub fn has_record(&self) -> bool {
+        self.has_record
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    pub fn start_height(&mut self) {
+        self.is_dirty = true;
+        if self.is_caught_up {
+            // Rejoining at this height needs the peers' rounds and locks of this height.
+            (self.nonce, self.next_query_ms) = (self.nonce.wrapping_add(1), 0);
+            self.answers.clear();
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn is_abstaining(&self) -> bool {
+        let height = self.get_height();
+        !self.recovery.has_record
+            || (height <= self.guard.get_record().abstain_through && self.recovery.rejoined_height != Some(height))
+    }
+
+    fn needs_answers(&self) -> bool {
+        !self.recovery.is_caught_up || (self.validator.is_some() && self.is_abstaining())
+    }
+
+    pub(crate) fn build_recovery_query(&self) -> Option<Message> {
+        self.needs_answers().then_some(Message::RecoveryQuery { nonce: self.recovery.nonce })
+    }
+
+    pub(crate) fn answer_recovery_query(&mut self, peer: PublicKey, nonce: u64) {
+        let answer = RecoveryAnswer {
+            nonce,
+            finalized_height: self.tip.height,
+            round: self.machine.get_round(),
+            has_record: self.recovery.has_record,
+            is_abstaining: self.is_abstaining(),
+            valid: self.ballot.get_valid().cloned(),
+            latest_vote: self.peers.get_latest_vote(&peer).cloned(),
+        };
+        self.outbox.send(peer, Message::RecoveryAnswer(Box::new(answer)));
+    }
+
+    pub(crate) fn receive_recovery_answer(&mut self, peer: PublicKey, answer: RecoveryAnswer) {
+        if answer.nonce == self.recovery.nonce && self.needs_answers() {
+            self.catch_up.note_claim(answer.finalized_height);
+            if let Some(state) = self.peers.get_mut(&peer) {
+                state.note_position(answer.finalized_height, answer.round);
+            }
+            self.recovery.answers.insert(peer, answer);
+            self.recovery.is_dirty = true;
+        }
+    }
+
+    /// Checks that `rejoin` is this validator's operator's permission for the current height.
+    pub fn check_rejoin(&self, rejoin: &Signed<Rejoin>) -> Result<(), String> {
+        let validator = self.validator.filter(|validator| *validator == rejoin.validator);
+        let Some(validator) = validator.and_then(|validator| self.get_membership().get_active(validator)) else {
+            return Err(format!("the rejoin is for validator {}, which this node is not", rejoin.validator));
+        };
+        if rejoin.height != self.get_height() {
+            return Err(format!("the rejoin is for height {}, expected {}", rejoin.height, self.get_height()));
+        }
+        if !rejoin.is_signed_by(&validator.operator_key, &*self.verifier) {
+            return Err("the rejoin is not signed by the validator's operator key".into());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn permit_rejoin(&mut self, rejoin: &Signed<Rejoin>) {
+        if self.check_rejoin(rejoin).is_ok() {
+            (self.recovery.permitted_height, self.recovery.is_dirty) = (Some(rejoin.height), true);
+        }
+    }
+
+    pub(crate) fn advance_recovery(&mut self) {
+        if !self.needs_answers() {
+            return;
+        }
+        if self.outbox.poll_timer(self.recovery.next_query_ms) {
+            self.recovery.next_query_ms = self.outbox.start_timer(QUERY_INTERVAL_MS);
+            self.recovery.is_dirty = true;
+            let is_settled = |answer: &RecoveryAnswer| answer.has_record && answer.finalized_height <= self.tip.height;
+            for (peer, _, _) in self.peers.list_validators() {
+                if !self.recovery.answers.get(&peer).is_some_and(is_settled) {
+                    self.outbox.send(peer, Message::RecoveryQuery { nonce: self.recovery.nonce });
+                }
+            }
+        }
+        if std::mem::take(&mut self.recovery.is_dirty) {
+            if !self.recovery.is_caught_up && self.knows_tip() {
+                self.finish_catch_up();
+            }
+            if self.recovery.is_caught_up && self.validator.is_some() && self.is_abstaining() && self.must_rejoin() {
+                self.recovery.rejoined_height = Some(self.get_height());
+                self.resume_signing();
+                self.outbox.report(Report::Rejoined { height: self.get_height(), round: self.machine.get_round() });
+            }
+        }
+    }
+
+    /// The validators that have answered with a height that this node has reached. A false claim excludes only its
+    /// author.
+    fn list_responders(&self) -> impl Iterator<Item = (ValidatorId, &RecoveryAnswer)> + Clone {
+        let reached = self.recovery.answers.iter().filter(|(_, answer)| answer.finalized_height <= self.tip.height);
+        reached.filter_map(|(peer, answer)| Some((self.peers.get_validator_id(peer)?, answer)))
+    }
+
+    fn sum_stake(&self, validators: impl IntoIterator<Item = ValidatorId>) -> u64 {
+        validators.into_iter().map(|id| self.get_membership().validators[usize::from(id)].stake).sum()
+    }
+
+    /// Whether every other validator has answered, or the operator has accepted a supermajority instead.
+    fn has_final_answers(&self) -> bool {
+        let total_stake = self.get_membership().sum_stake();
+        let stake = self.sum_stake(self.list_responders().map(|(id, _)| id).chain(self.validator));
+        let is_permitted = self.recovery.permitted_height.is_some_and(|height| self.get_height() <= height + 1);
+        stake == total_stake || (is_permitted && is_supermajority(stake, total_stake))
+    }
+
+    /// C18: the responders with intact disks are a supermajority with this node, and no quorum avoids them.
+    fn knows_tip(&mut self) -> bool {
+        let membership = self.get_membership();
+        let mut witnesses: Vec<ValidatorId> =
+            self.list_responders().filter(|(_, answer)| answer.has_record).map(|(id, _)| id).collect();
+        witnesses.sort_unstable();
+        let others = membership.list_active().map(|(id, _)| id).filter(|id| witnesses.binary_search(id).is_err());
+        let stake = self.sum_stake(witnesses.iter().copied().chain(self.validator));
+        let is_enough = is_supermajority(stake, membership.sum_stake()) && !can_form_quorum(membership, others);
+        if !is_enough && !self.has_final_answers() {
+            return false;
+        }
+        let grace_until_ms = *self.recovery.grace_until_ms.get_or_insert(self.now.monotonic_ms + CLAIM_GRACE_MS);
+        self.now.monotonic_ms >= grace_until_ms
+            || self.recovery.answers.values().all(|answer| answer.finalized_height <= self.tip.height)
+    }
+
+    /// The latest slot in which any peer holds a vote signed with this node's key.
+    fn find_latest_own_slot(&self) -> Option<(Height, Round)> {
+        let mut votes: Vec<_> =
+            self.recovery.answers.values().filter_map(|answer| answer.latest_vote.as_ref()).collect();
+        votes.sort_unstable_by_key(|vote| (vote.height, vote.round));
+        let latest = votes.into_iter().rev().find(|vote| vote.is_signed_by(&self.public_key, &*self.verifier))?;
+        Some((latest.height, latest.round))
+    }
+
+    fn finish_catch_up(&mut self) {
+        let height = self.get_height();
+        let network_height = self.list_responders().map(|(_, answer)| answer.finalized_height).max().unwrap_or(0);
+        let (record, own_slot) = (self.guard.get_record(), self.find_latest_own_slot());
+        // A record beyond the current height means that the block log was damaged, and that height's lock is lost.
+        let is_trusted =
+            self.recovery.has_record && own_slot <= Some((record.height, record.round)) && record.height <= height;
+        if !is_trusted {
+            // C19.
+            let signed_height = own_slot.map_or(0, |(height, _)| height).max(record.height);
+            let record = self.guard.extend_abstention(signed_height.max(network_height + UNSEEN_HEIGHT_COUNT));
+            self.outbox.push(Effect::Persist(record));
+        }
+        (self.recovery.has_record, self.recovery.is_caught_up) = (true, true);
+        let abstain_through = self.guard.get_record().abstain_through;
+        self.outbox.report(Report::CaughtUp { height: self.tip.height, abstain_through });
+        if self.validator.is_some() && !self.is_abstaining() && network_height == self.tip.height {
+            self.resume_signing();
+        }
+    }
+
+    /// C20: the chain cannot advance without this validator, and everyone who could hold a higher lock has answered.
+    fn must_rejoin(&self) -> bool {
+        let voters = self.list_responders().filter(|(_, answer)| !answer.is_abstaining).map(|(id, _)| id);
+        self.has_final_answers() && (self.is_halted() || !can_form_quorum(self.get_membership(), voters))
+    }
+
+    /// Adopts the highest lock, and moves to a round in which no earlier process can have signed.
+    fn resume_signing(&mut self) {
+        let (height, membership) = (self.get_height(), self.get_membership());
+        let at_this_height = self.list_responders().filter(|(_, answer)| answer.finalized_height == self.tip.height);
+        let rounds = at_this_height.map(|(id, answer)| (answer.round, self.sum_stake([id])));
+        let peer_round = find_highest_of_one_third(rounds, self.sum_stake(self.validator), membership.sum_stake());
+        let own_round = self.find_latest_own_slot().filter(|slot| slot.0 == height).map(|(_, round)| round);
+        let closed_round = peer_round.unwrap_or(0).saturating_add(1).max(own_round.unwrap_or(0));
+
+        let answers = std::mem::take(&mut self.recovery.answers);
+        let mut valid_blocks: Vec<_> =
+            answers.into_iter().filter_map(|(peer, answer)| Some((peer, answer.valid?))).collect();
+        valid_blocks.sort_by_key(|(_, valid)| std::cmp::Reverse(valid.certificate.round));
+        for (peer, valid) in valid_blocks {
+            if let Err(reason) = self.receive_valid(valid) {
+                self.reject_input(peer, &reason.to_string());
+            }
+        }
+        let record = self.guard.resume_after(height, closed_round, self.ballot.get_valid());
+        let round = record.round.saturating_add(1);
+        self.outbox.push(Effect::Persist(record));
+        if round > self.machine.get_round() {
+            self.machine.enter_round(round, self.now.monotonic_ms);
+            self.start_round();
+        }
+        self.outbox.broadcast(self.build_status_message());
+    }
+}
