@@ -169,7 +169,7 @@ impl Replica {
 
     /// C18: the responders with intact disks are a supermajority with this node, and no quorum avoids them.
     fn knows_tip(&mut self) -> bool {
-        let membership = self.get_membership();
+        let membership = &self.tip.registry.membership;
         let mut witnesses: Vec<ValidatorId> =
             self.list_responders().filter(|(_, answer)| answer.has_record).map(|(id, _)| id).collect();
         witnesses.sort_unstable();
