@@ -101,6 +101,10 @@ impl Layout {
         Ok(layout)
     }
 
+    pub(crate) fn parse_height(header: &[u8]) -> Option<Height> {
+        FileHeader::ref_from_bytes(header).ok().filter(|header| header.magic == MAGIC).map(|header| header.height.get())
+    }
+
     /// The other methods require that this check passed.
     pub(crate) fn check_limits(&self) -> Result<(), String> {
         if self.height >= 1 << 63 {

@@ -5,12 +5,13 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use qledger_types::{Hash, merkle};
+use qledger_types::{Hash, Height, merkle};
 
-use crate::layout::ChunkRange;
-use crate::{Manifest, StateError};
+use crate::layout::{ChunkRange, HEADER_BYTES};
+use crate::workers::Workers;
+use crate::{Layout, Manifest, StateError};
 
-/// Keeps no record of its progress: after a crash, [`Self::has_chunk`] verifies what the file holds.
+/// Keeps no record of its progress: after a crash, [`Self::list_missing_chunks`] verifies what the file holds.
 pub struct PartialCheckpoint {
     path: PathBuf,
     file: File,
@@ -41,12 +42,25 @@ impl PartialCheckpoint {
         Ok(Self { path: path.to_owned(), file, chunks, chunk_roots, previous_length })
     }
 
+    /// The height that the file at `path` was last opened for, if there is such a file. Not verified.
+    pub fn read_height(path: &Path) -> Option<Height> {
+        let mut header = [0; HEADER_BYTES];
+        File::open(path).ok()?.read_exact_at(&mut header, 0).ok()?;
+        Layout::parse_height(&header)
+    }
+
     pub fn count_chunks(&self) -> usize {
         self.chunks.len()
     }
 
-    /// Whether the file already held this chunk when it was opened.
-    pub fn has_chunk(&self, index: usize) -> Result<bool, StateError> {
+    /// The chunks that the file did not hold when it was opened.
+    pub fn list_missing_chunks(&self, thread_count: usize) -> Result<Vec<usize>, StateError> {
+        let indexes = Vec::from_iter(0..self.chunks.len());
+        let find_missing = |index: &usize| self.has_chunk(*index).map(|is_present| (!is_present).then_some(*index));
+        Workers::new(thread_count)?.map_items(&indexes, find_missing).into_iter().filter_map(Result::transpose).collect()
+    }
+
+    fn has_chunk(&self, index: usize) -> Result<bool, StateError> {
         let Some(range) = self.chunks.get(index).filter(|range| range.bytes.end as u64 <= self.previous_length) else {
             return Ok(false);
         };

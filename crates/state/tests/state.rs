@@ -272,7 +272,7 @@ fn chunks_rebuild_the_checkpoint_and_wrong_ones_are_refused() {
 
     for index in 0..manifest.chunk_roots.len() {
         let partial = PartialCheckpoint::open(&path, manifest, &state_root).unwrap();
-        assert!(!partial.has_chunk(index).unwrap() && (index == 0 || partial.has_chunk(index - 1).unwrap()));
+        assert_eq!(partial.list_missing_chunks(2).unwrap(), Vec::from_iter(index..partial.count_chunks()));
         let chunk = source.get_chunk(index).unwrap();
         for wrong in [&chunk[1..], &[&[!chunk[0]], &chunk[1..]].concat()] {
             assert!(matches!(partial.write_chunk(index, wrong), Err(StateError::InvalidChunk { .. })));
