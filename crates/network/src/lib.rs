@@ -12,6 +12,8 @@ mod interface;
 mod monitor;
 mod network;
 mod peers;
+#[cfg(test)]
+mod protocol_tests;
 mod queue;
 mod request;
 mod serve;

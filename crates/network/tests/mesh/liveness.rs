@@ -1,0 +1,106 @@
+//! Failure detection and reconnection.
+
+use std::time::{Duration, Instant};
+
+use qledger_network::Channel::{Bulk, Control};
+use qledger_network::{Config, Limits};
+
+use crate::fixture::Event::{Connected, Disconnected};
+use crate::fixture::*;
+use crate::proxy::Proxy;
+
+fn build_short_limits() -> Limits {
+    Limits { silence_timeout_ms: 600, stall_timeout_ms: 600, ..Limits::default() }
+}
+
+async fn connect_through_proxy(limits: Limits) -> (Node, Node, Proxy) {
+    let [dialer, listener] = [1, 0].map(|index| Node::spawn_with_limits(index, limits.clone()));
+    let proxy = Proxy::connect_nodes(&dialer, &listener).await;
+    (dialer, listener, proxy)
+}
+
+#[tokio::test]
+async fn a_stopped_peer_is_reported_at_once_and_redialed_when_it_returns() {
+    // An address of its own, so that no other test's socket takes the port while the peer is down.
+    let peer = Node::spawn(Config { listen_address: ([127, 0, 77, 1], 0).into(), ..build_config(1) });
+    let node = Node::spawn(build_config(0));
+    node.connect_to(&peer).await;
+    peer.network.shut_down();
+    let detection_time = wait_until("the event", || node.get_events(&peer) == [Connected, Disconnected]).await;
+    assert!(detection_time < Duration::from_millis(500), "{detection_time:?}");
+    sleep_ms(1500).await;
+    let peer = Node::spawn(Config { listen_address: peer.network.get_local_address(), ..build_config(1) });
+    let reconnection_time = wait_for_session(&node, &peer).await;
+    println!("detection {detection_time:?}, reconnection {reconnection_time:?}");
+    assert!(reconnection_time < Duration::from_secs(1), "{reconnection_time:?}");
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_reported_after_the_default_timeout() {
+    let (dialer, listener, proxy) = connect_through_proxy(Limits::default()).await;
+    proxy.freeze_connection(0);
+    let detection_time = wait_until("the event", || dialer.get_events(&listener).contains(&Disconnected)).await;
+    println!("detection {detection_time:?}");
+    assert!((2500..5000).contains(&detection_time.as_millis()), "{detection_time:?}");
+    wait_for_session(&dialer, &listener).await;
+}
+
+#[tokio::test]
+async fn heartbeats_keep_an_idle_session_open_with_unequal_timeouts() {
+    let node = Node::spawn_with_limits(0, Limits { silence_timeout_ms: 60_000, ..Limits::default() });
+    let peer = Node::spawn_with_limits(1, Limits { silence_timeout_ms: 1000, ..Limits::default() });
+    node.connect_to(&peer).await;
+    sleep_ms(2500).await;
+    assert_eq!(peer.get_events(&node), [Connected]);
+}
+
+#[tokio::test]
+async fn a_stalled_bulk_connection_is_replaced() {
+    let (dialer, listener, proxy) = connect_through_proxy(build_short_limits()).await;
+    proxy.freeze_connection(1);
+    dialer.network.send(&listener.key, Bulk, "lost".into());
+    wait_until("a second session", || {
+        // The announcement of the bulk count must also pass on a busy control connection.
+        dialer.network.send(&listener.key, Control, "vote".into());
+        dialer.get_events(&listener) == [Connected, Disconnected, Connected]
+    })
+    .await;
+    dialer.network.send(&listener.key, Bulk, "delivered".into());
+    wait_until("the bulk message", || listener.get_messages(&dialer, Bulk) == ["delivered"]).await;
+}
+
+#[tokio::test]
+async fn backpressure_is_not_a_timeout() {
+    let (dialer, listener, _proxy) = connect_through_proxy(build_short_limits()).await;
+    let guards = (listener.recorder.control_lock.write().await, listener.recorder.bulk_lock.write().await);
+    for channel in [Control, Control, Bulk, Bulk] {
+        dialer.network.send(&listener.key, channel, "message".into());
+    }
+    sleep_ms(1500).await;
+    drop(guards);
+    wait_until("four messages", || listener.get_events(&dialer).len() == 5).await;
+    assert_eq!(dialer.get_events(&listener), [Connected]);
+}
+
+#[tokio::test]
+async fn a_pause_of_both_nodes_closes_no_session() {
+    let (dialer, listener, _proxy) = connect_through_proxy(build_short_limits()).await;
+    for _ in 0..2 {
+        // Blocks the only runtime thread, as CPU starvation does.
+        std::thread::sleep(Duration::from_millis(1000));
+        sleep_ms(100).await;
+    }
+    assert_eq!((dialer.get_events(&listener), listener.get_events(&dialer)), (vec![Connected], vec![Connected]));
+}
+
+#[tokio::test]
+async fn a_suspended_peer_is_refused_until_the_deadline() {
+    let (dialer, listener, _proxy) = connect_through_proxy(Limits::default()).await;
+    let start_time = Instant::now();
+    listener.network.suspend_peer(&dialer.key, Duration::from_secs(1));
+    let error = dialer.network.request(&listener.key, "1".into(), TIMEOUT).await.unwrap_err();
+    assert!(error.to_string().contains("suspended"), "{error}");
+    wait_for_session(&dialer, &listener).await;
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
+    assert_eq!(listener.get_events(&dialer), [Connected, Disconnected, Connected]);
+}

@@ -1,0 +1,8 @@
+//! Tests of the public interface over loopback TCP.
+
+mod fixture;
+mod limits;
+mod liveness;
+mod proxy;
+mod requests;
+mod sessions;
