@@ -28,7 +28,7 @@ impl Checkpoint {
     /// Maps the file and checks every byte of it against `state_root`.
     pub fn open(path: &Path, state_root: &Hash, thread_count: usize) -> Result<Self, StateError> {
         let workers = Workers::new(thread_count)?;
-        let summarize_chunk = |leaves: Vec<Hash>| (merkle::compute_root(&leaves), ());
+        let summarize_chunk = |_: &ChunkRange, leaves: Vec<Hash>| (merkle::compute_root(&leaves), ());
         Ok(Self::open_with(path, state_root, &workers, summarize_chunk)?.0)
     }
 
@@ -37,7 +37,7 @@ impl Checkpoint {
         path: &Path,
         state_root: &Hash,
         workers: &Workers,
-        summarize_chunk: impl Fn(Vec<Hash>) -> (Hash, T) + Sync,
+        summarize_chunk: impl Fn(&ChunkRange, Vec<Hash>) -> (Hash, T) + Sync,
     ) -> Result<(Self, Vec<T>), StateError> {
         let file = File::open(path).map_err(StateError::wrap_io(path))?;
         // SAFETY: a checkpoint is never written once it is complete, and any byte values are valid records.
@@ -47,7 +47,7 @@ impl Checkpoint {
         let chunks = layout.list_chunks();
         let buckets = layout.locate_buckets().map(|(bucket, range)| (bucket.expiry, range)).collect();
         let (chunk_roots, values) = workers
-            .map_items(&chunks, |chunk| summarize_chunk(chunk.hash_leaves(&map[chunk.bytes.clone()])))
+            .map_items(&chunks, |chunk| summarize_chunk(chunk, chunk.hash_leaves(&map[chunk.bytes.clone()])))
             .into_iter()
             .unzip();
         let manifest = Manifest { layout, chunk_roots };

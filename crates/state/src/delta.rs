@@ -120,9 +120,8 @@ impl Delta {
         for changes in self.changes.chunk_by(|left, right| get_shard_index(left) == get_shard_index(right)) {
             let shard_index = get_shard_index(&changes[0]);
             let mut shard = shards[shard_index].write();
-            changes
-                .iter()
-                .for_each(|change| shard.active.set_account(get_id(change) % SHARD_ACCOUNTS, &change.account));
+            let overlay = Arc::make_mut(&mut shard.active);
+            changes.iter().for_each(|change| overlay.set_account(get_id(change) % SHARD_ACCOUNTS, &change.account));
             for (level, cursor) in cursors.iter_mut().enumerate() {
                 let end = (shard_index + 1) << (SHARD_DEPTH - level);
                 while let Some((index, digest)) = cursor.next_if(|(index, _)| **index < end) {

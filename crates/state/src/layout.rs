@@ -14,6 +14,7 @@ pub(crate) const HEADER_BYTES: usize = 4096;
 pub(crate) const MAX_ACCOUNTS: u64 = u32::MAX as u64;
 /// One shard of accounts, or 65,536 hashes of a bucket. Both are complete subtrees.
 pub const MAX_CHUNK_BYTES: usize = SHARD_ACCOUNTS * size_of::<Account>();
+const ACCOUNT_LEAF_BYTES: usize = GROUP_SIZE * size_of::<Account>();
 const BUCKET_HEADER_BYTES: usize = 16;
 /// Above anything that `MAX_LIFETIME` full blocks can add, and small enough that no offset overflows.
 const MAX_BUCKET_HASHES: u64 = 1 << 40;
@@ -65,6 +66,10 @@ pub(crate) struct ChunkRange {
 }
 
 impl ChunkRange {
+    pub fn holds_accounts(&self) -> bool {
+        self.leaf_bytes == ACCOUNT_LEAF_BYTES
+    }
+
     pub fn hash_leaves(&self, chunk: &[u8]) -> Vec<Hash> {
         let mut leaves = Vec::with_capacity(chunk.len().div_ceil(self.leaf_bytes));
         merkle::hash_many(HashTag::Leaf, chunk.chunks(self.leaf_bytes), &mut leaves);
@@ -163,7 +168,7 @@ impl Layout {
 
     /// The account chunks, then each bucket's.
     pub(crate) fn list_chunks(&self) -> Vec<ChunkRange> {
-        let accounts = (self.locate_accounts(), GROUP_SIZE * size_of::<Account>());
+        let accounts = (self.locate_accounts(), ACCOUNT_LEAF_BYTES);
         let buckets = self.locate_buckets().map(|(_, range)| (range, BUCKET_GROUP_SIZE * size_of::<TransactionHash>()));
         let split_list = |(list, leaf_bytes): (Range<usize>, usize)| {
             let end = list.end;

@@ -57,7 +57,11 @@ impl PartialCheckpoint {
     pub fn list_missing_chunks(&self, thread_count: usize) -> Result<Vec<usize>, StateError> {
         let indexes = Vec::from_iter(0..self.chunks.len());
         let find_missing = |index: &usize| self.has_chunk(*index).map(|is_present| (!is_present).then_some(*index));
-        Workers::new(thread_count)?.map_items(&indexes, find_missing).into_iter().filter_map(Result::transpose).collect()
+        Workers::new(thread_count)?
+            .map_items(&indexes, find_missing)
+            .into_iter()
+            .filter_map(Result::transpose)
+            .collect()
     }
 
     fn has_chunk(&self, index: usize) -> Result<bool, StateError> {

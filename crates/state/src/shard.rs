@@ -11,6 +11,10 @@ use crate::Checkpoint;
 /// The level of a shard's root. Leaves are at level 0.
 pub(crate) const SHARD_DEPTH: usize = 12;
 pub(crate) const SHARD_ACCOUNTS: usize = GROUP_SIZE << SHARD_DEPTH;
+/// Levels per block of nodes.
+const BLOCK_DEPTH: usize = SHARD_DEPTH / 2;
+/// 4 KiB.
+const BLOCK_NODES: usize = 2 << BLOCK_DEPTH;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Changed accounts by their offset in the shard. An empty overlay allocates nothing.
@@ -44,6 +48,12 @@ impl Overlay {
         (0..self.slots.len()).filter_map(|offset| Some((offset, self.get_account(offset)?)))
     }
 
+    /// Like [`Self::list_accounts`], with the accounts that only `older` holds too.
+    pub fn list_accounts_over<'a>(&'a self, older: &'a Self) -> impl Iterator<Item = (usize, &'a Account)> {
+        (0..self.slots.len().max(older.slots.len()))
+            .filter_map(|offset| Some((offset, self.get_account(offset).or_else(|| older.get_account(offset))?)))
+    }
+
     pub fn merge_from(&mut self, newer: &Self) {
         newer.list_accounts().for_each(|(offset, account)| self.set_account(offset, account));
     }
@@ -55,36 +65,44 @@ impl Overlay {
 
 #[derive(Default)]
 pub(crate) struct Shard {
-    /// The levels below the shard's root, which the top tree holds.
-    pub levels: [Vec<Hash>; SHARD_DEPTH],
+    /// The nodes below the shard's root, in the order of [`locate_node`]. The top tree holds the root.
+    nodes: Vec<Hash>,
     /// The changes that a checkpoint job is writing, or that a failed one left.
     pub frozen: Arc<Overlay>,
-    /// The changes after those.
-    pub active: Overlay,
+    /// The changes after those. Shared only during an export.
+    pub active: Arc<Overlay>,
+}
+
+/// Stores each subtree of [`BLOCK_DEPTH`] levels in one block, so that a leaf's path touches few memory pages. Block 0
+/// holds the upper levels. `index` counts over the whole tree's level.
+fn locate_node(level: usize, index: usize) -> usize {
+    let (index, block_level) = (index % (1 << (SHARD_DEPTH - level)), level % BLOCK_DEPTH);
+    let block = if level < BLOCK_DEPTH { 1 + (index >> (BLOCK_DEPTH - level)) } else { 0 };
+    (block + 1) * BLOCK_NODES - (BLOCK_NODES >> block_level) + index % (1 << (BLOCK_DEPTH - block_level))
 }
 
 impl Shard {
     /// Returns the shard's root too.
     pub fn from_leaves(leaves: Vec<Hash>) -> (Hash, Self) {
-        let mut level = leaves;
-        let levels = std::array::from_fn(|_| {
-            let parents = merkle::build_parent_level(&level);
-            std::mem::replace(&mut level, parents)
-        });
-        (level[0], Self { levels, ..Self::default() })
-    }
-
-    /// `index` counts over the whole tree's level.
-    pub fn get_node(&self, level: usize, index: usize) -> &Hash {
-        &self.levels[level][index % (1 << (SHARD_DEPTH - level))]
-    }
-
-    /// Appends the node if `index` is the first one past the level's end.
-    pub fn set_node(&mut self, level: usize, index: usize, digest: Hash) {
-        match self.levels[level].get_mut(index % (1 << (SHARD_DEPTH - level))) {
-            Some(node) => *node = digest,
-            None => self.levels[level].push(digest),
+        let nodes = vec![Hash::ZERO; (1 + leaves.len().div_ceil(1 << BLOCK_DEPTH)) * BLOCK_NODES];
+        let (mut shard, mut digests) = (Self { nodes, ..Self::default() }, leaves);
+        for level in 0..SHARD_DEPTH {
+            digests.iter().enumerate().for_each(|(index, digest)| shard.set_node(level, index, *digest));
+            digests = merkle::build_parent_level(&digests);
         }
+        (digests[0], shard)
+    }
+
+    pub fn get_node(&self, level: usize, index: usize) -> &Hash {
+        &self.nodes[locate_node(level, index)]
+    }
+
+    pub fn set_node(&mut self, level: usize, index: usize, digest: Hash) {
+        let position = locate_node(level, index);
+        if position >= self.nodes.len() {
+            self.nodes.resize((position + 1).next_multiple_of(BLOCK_NODES), Hash::ZERO);
+        }
+        self.nodes[position] = digest;
     }
 
     pub fn get_changed_account(&self, id: usize) -> Option<&Account> {
@@ -105,7 +123,7 @@ impl Shard {
     }
 
     pub fn prefetch_slots(&self, id: usize) {
-        for overlay in [&self.active, &*self.frozen] {
+        for overlay in [&self.active, &self.frozen] {
             overlay.slots.get(id % SHARD_ACCOUNTS).into_iter().for_each(prefetch_value);
         }
     }
@@ -119,7 +137,7 @@ impl Shard {
     pub fn freeze_overlay(&mut self) -> Arc<Overlay> {
         let active = std::mem::take(&mut self.active);
         if self.frozen.accounts.is_empty() {
-            self.frozen = Arc::new(active);
+            self.frozen = active;
         } else {
             Arc::make_mut(&mut self.frozen).merge_from(&active);
         }

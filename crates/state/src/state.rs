@@ -12,7 +12,7 @@ use qledger_types::{Account, AccountChange, AccountId, Hash, HashTag, Height, Ou
 use zerocopy::IntoBytes;
 
 use crate::delta::{Delta, SharedShard, get_id, split_changes};
-use crate::layout::MAX_ACCOUNTS;
+use crate::layout::{ChunkRange, MAX_ACCOUNTS};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
 use crate::window::Window;
 use crate::workers::Workers;
@@ -67,14 +67,18 @@ impl CertifiedState {
     /// Maps the checkpoint at `path` read-only, builds its tree and checks it against `state_root`.
     pub fn open(path: &Path, state_root: &Hash, thread_count: usize) -> Result<Self, StateError> {
         let workers = Workers::new(thread_count)?;
-        let (checkpoint, mut shards) = Checkpoint::open_with(path, state_root, &workers, Shard::from_leaves)?;
-        let manifest = checkpoint.get_manifest();
-        let bucket_chunks = shards.split_off(manifest.layout.count_shards());
-        let chunk_leaves = bucket_chunks.into_iter().map(|mut chunk| std::mem::take(&mut chunk.levels[0]));
-        let window = Mutex::new(Window::new(&checkpoint, chunk_leaves));
+        let (checkpoint, chunks) = Checkpoint::open_with(path, state_root, &workers, load_chunk)?;
+        let (mut shards, mut bucket_leaves) = (Vec::new(), Vec::new());
+        for chunk in chunks {
+            match chunk {
+                LoadedChunk::Accounts(shard) => shards.push(shard),
+                LoadedChunk::BucketLeaves(leaves) => bucket_leaves.push(leaves),
+            }
+        }
+        let window = Mutex::new(Window::new(&checkpoint, bucket_leaves.into_iter()));
         let head = RwLock::new(Head {
             summary: checkpoint.get_summary(),
-            top_levels: build_top_levels(manifest.chunk_roots[..shards.len()].to_vec()),
+            top_levels: build_top_levels(checkpoint.get_manifest().chunk_roots[..shards.len()].to_vec()),
             shards: Arc::new(shards.into_iter().map(|shard| Arc::new(RwLock::new(shard))).collect()),
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
@@ -193,21 +197,24 @@ impl CertifiedState {
         CheckpointJob::new(&self.shared)
     }
 
-    /// Copies the overlay, which delays an apply for as long.
+    /// Holds no lock while it copies. An apply that runs meanwhile first copies the shards that are still unread.
     pub fn export_write_set(&self) -> MergedWriteSet {
         let window = self.shared.window.lock();
         let head = self.shared.head.read();
-        let shard_changes =
-            self.workers.map_items(&Vec::from_iter(head.shards.iter().enumerate()), |(index, shard)| {
-                let shard = shard.read();
-                let ids =
-                    index * SHARD_ACCOUNTS..(head.summary.account_count as usize).min((index + 1) * SHARD_ACCOUNTS);
-                let build_change =
-                    |id| Some(AccountChange { id: (id as u32).into(), account: *shard.get_changed_account(id)? });
-                ids.filter_map(build_change).collect::<Vec<_>>()
-            });
+        let share_overlays = |shard: &SharedShard| {
+            let shard = shard.read();
+            (Arc::clone(&shard.frozen), Arc::clone(&shard.active))
+        };
+        let overlays: Vec<_> = head.shards.iter().map(share_overlays).collect();
         let (summary, checkpoint, buckets) = (head.summary, Arc::clone(&head.checkpoint), window.freeze_buckets());
         drop((head, window));
+        let mut changes = Vec::new();
+        for (index, (frozen, active)) in overlays.into_iter().enumerate() {
+            changes.extend(active.list_accounts_over(&frozen).map(|(offset, account)| AccountChange {
+                id: ((index * SHARD_ACCOUNTS + offset) as u32).into(),
+                account: *account,
+            }));
+        }
         let mut transaction_ids = Vec::new();
         for bucket in buckets {
             transaction_ids.extend(bucket.segments.iter().flat_map(|segment| segment.iter()).map(|hash| {
@@ -218,8 +225,21 @@ impl CertifiedState {
             }));
         }
         let (height, state_root) = (summary.height, summary.state_root);
-        MergedWriteSet { checkpoint, height, state_root, changes: shard_changes.concat(), transaction_ids }
+        MergedWriteSet { checkpoint, height, state_root, changes, transaction_ids }
     }
+}
+
+enum LoadedChunk {
+    Accounts(Shard),
+    BucketLeaves(Vec<Hash>),
+}
+
+fn load_chunk(chunk: &ChunkRange, leaves: Vec<Hash>) -> (Hash, LoadedChunk) {
+    if !chunk.holds_accounts() {
+        return (merkle::compute_root(&leaves), LoadedChunk::BucketLeaves(leaves));
+    }
+    let (root, shard) = Shard::from_leaves(leaves);
+    (root, LoadedChunk::Accounts(shard))
 }
 
 /// Checks the change ids as E17 requires.
