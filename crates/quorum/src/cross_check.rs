@@ -2,7 +2,7 @@
 
 use qledger_types::{ImplementationId, Membership, ValidatorId};
 
-use crate::{is_at_least_one_third, is_supermajority};
+use crate::{is_at_least_one_third, is_supermajority, list_implementation_stakes};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CrossCheckPlan {
@@ -16,12 +16,14 @@ pub struct CrossCheckPlan {
 /// each to its first candidate leaves the stake as even as possible.
 pub fn plan_cross_checks(membership: &Membership, validator: ValidatorId) -> CrossCheckPlan {
     let primary = membership.validators[usize::from(validator)].implementation;
-    let mut stakes = vec![0; membership.implementations.len()];
-    membership.validators.iter().for_each(|member| stakes[usize::from(member.implementation)] += member.stake);
+    let stakes = list_implementation_stakes(membership);
     let total_stake = membership.sum_stake();
     let mut others: Vec<(u64, ImplementationId)> =
         stakes.iter().copied().zip(0..).filter(|(stake, id)| *id != primary && *stake > 0).collect();
-    let largest_other = others.iter().map(|(stake, _)| *stake).max().unwrap_or(0);
+    // No cross-check helps after a loss that breaks Q1.
+    let survivable =
+        others.iter().map(|(stake, _)| *stake).filter(|stake| is_supermajority(total_stake - stake, total_stake));
+    let largest_other = survivable.max().unwrap_or(0);
     let is_needed = !is_at_least_one_third(total_stake - stakes[usize::from(primary)] - largest_other, total_stake);
 
     let mut candidates = Vec::new();

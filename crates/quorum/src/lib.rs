@@ -1,9 +1,11 @@
 //! The quorum rule (Q1 to Q3 of `spec/consensus.md`), and the verification of votes and certificates.
 
+mod analysis;
 mod certificate;
 mod cross_check;
 mod rule;
 
+pub use analysis::*;
 pub use certificate::*;
 pub use cross_check::*;
 pub use rule::*;

@@ -1,10 +1,12 @@
 //! The one function that decides whether votes form a quorum.
 
-use qledger_types::{ImplementationId, ImplementationSet, MAX_IMPLEMENTATIONS, Membership, ValidatorId, Vote};
+use qledger_types::{
+    ImplementationId, ImplementationSet, MAX_IMPLEMENTATIONS, Membership, Parameters, ValidatorId, Vote,
+};
 use serde::{Deserialize, Serialize};
 
 /// An implementation agrees only with at least 1/50 (2%) of all stake, so that an empty one cannot pass Q2.
-const IMPLEMENTATION_FLOOR_DIVISOR: u128 = 50;
+const IMPLEMENTATION_FLOOR_DIVISOR: u64 = 50;
 
 pub fn is_supermajority(stake: u64, total_stake: u64) -> bool {
     3 * u128::from(stake) > 2 * u128::from(total_stake)
@@ -13,6 +15,13 @@ pub fn is_supermajority(stake: u64, total_stake: u64) -> bool {
 /// A third of all stake includes an honest validator.
 pub fn is_at_least_one_third(stake: u64, total_stake: u64) -> bool {
     3 * u128::from(stake) >= u128::from(total_stake)
+}
+
+/// The least voted stake with which an implementation of `registered_stake` agrees (Q2).
+pub fn compute_agreeing_stake(parameters: &Parameters, registered_stake: u64, total_stake: u64) -> u64 {
+    let share = parameters.implementation_quorum;
+    let own_share = (u128::from(registered_stake) * u128::from(share.numerator)).div_ceil(share.denominator.into());
+    u64::try_from(own_share).unwrap_or(u64::MAX).max(total_stake.div_ceil(IMPLEMENTATION_FLOOR_DIVISOR)).max(1)
 }
 
 /// What the rule needs from one verified vote.
@@ -104,12 +113,9 @@ pub fn evaluate_quorum(membership: &Membership, voters: impl IntoIterator<Item =
     }
 
     let total_stake = membership.sum_stake();
-    let share = membership.parameters.implementation_quorum;
     for tally in &mut implementations {
-        let voted = u128::from(tally.voted_stake);
-        tally.agrees = voted * u128::from(share.denominator)
-            >= u128::from(tally.registered_stake) * u128::from(share.numerator)
-            && voted * IMPLEMENTATION_FLOOR_DIVISOR >= u128::from(total_stake);
+        tally.agrees =
+            tally.voted_stake >= compute_agreeing_stake(&membership.parameters, tally.registered_stake, total_stake);
     }
     let agreeing_count = implementations.iter().filter(|tally| tally.agrees).count();
     Evaluation {

@@ -1,0 +1,94 @@
+//! How much stake it takes to finalize a wrong root, to fork and to halt.
+//!
+//! Stake is treated as divisible and nobody swaps, so whole validators may need somewhat more.
+
+use qledger_types::{Membership, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+use crate::rule::compute_agreeing_stake;
+
+/// What an adversary needs when one implementation is faulty.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultCost {
+    /// The least Byzantine stake that finalizes the implementation's wrong result.
+    pub wrong_root_stake: u64,
+    /// The least further Byzantine stake that forks when all of the implementation also double-signs.
+    pub fork_stake: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Analysis {
+    pub total_stake: u64,
+    /// Indexed by the faulty implementation's id.
+    pub fault_costs: Vec<FaultCost>,
+    /// The least stake whose silence stops finality.
+    pub halt_stake: u64,
+}
+
+fn sum_by_implementation(membership: &Membership, validators: impl IntoIterator<Item = ValidatorId>) -> Vec<u64> {
+    let mut stakes = vec![0; membership.implementations.len()];
+    for validator in validators.into_iter().filter_map(|id| membership.get_active(id)) {
+        stakes[usize::from(validator.implementation)] += validator.stake;
+    }
+    stakes
+}
+
+/// The registered stake of each implementation.
+pub fn list_implementation_stakes(membership: &Membership) -> Vec<u64> {
+    sum_by_implementation(membership, membership.list_active().map(|(id, _)| id))
+}
+
+fn compute_supermajority_stake(total_stake: u64) -> u64 {
+    2 * total_stake / 3 + 1
+}
+
+/// The least stake among the distinct `live` validators whose silence stops finality, or 0 if they are no quorum.
+pub fn compute_live_margin(membership: &Membership, live: impl IntoIterator<Item = ValidatorId>) -> u64 {
+    let (live_stakes, total_stake) = (sum_by_implementation(membership, live), membership.sum_stake());
+    let supermajority_margin =
+        (live_stakes.iter().sum::<u64>() + 1).saturating_sub(compute_supermajority_stake(total_stake));
+    let mut margins: Vec<u64> = (list_implementation_stakes(membership).into_iter().zip(live_stakes))
+        .map(|(stake, live_stake)| {
+            (live_stake + 1).saturating_sub(compute_agreeing_stake(&membership.parameters, stake, total_stake))
+        })
+        .collect();
+    margins.sort_unstable();
+    let silenced_count = (margins.len() + 1).saturating_sub(membership.parameters.min_implementations.into());
+    supermajority_margin.min(margins.into_iter().take(silenced_count).sum())
+}
+
+/// `membership` must allow a quorum.
+pub fn analyze_membership(membership: &Membership) -> Analysis {
+    let (stakes, total_stake) = (list_implementation_stakes(membership), membership.sum_stake());
+    let needs: Vec<u64> =
+        stakes.iter().map(|stake| compute_agreeing_stake(&membership.parameters, *stake, total_stake)).collect();
+    let list_members = |set: u32| (0..stakes.len()).filter(move |index| set & (1 << index) != 0);
+    let agreeing_sets: Vec<u32> = (0..1_u32 << stakes.len())
+        .filter(|set| set.count_ones() == u32::from(membership.parameters.min_implementations))
+        .filter(|set| list_members(*set).all(|index| needs[index] <= stakes[index]))
+        .collect();
+
+    let compute_cost = |faulty: usize| {
+        let list_others = |set: u32| list_members(set).filter(move |index| *index != faulty);
+        // The stake outside the faulty implementation that a quorum with this agreeing set needs.
+        let sum_outside = |set: u32| {
+            let diversity_stake: u64 = list_others(set).map(|index| needs[index]).sum();
+            diversity_stake.max(compute_supermajority_stake(total_stake).saturating_sub(stakes[faulty]))
+        };
+        let sum_double_signers = |left: u32, right: u32| {
+            let shared: u64 = list_others(left & right).map(|index| 2 * needs[index] - stakes[index]).sum();
+            shared.max((sum_outside(left) + sum_outside(right)).saturating_sub(total_stake - stakes[faulty]))
+        };
+        let pairs = agreeing_sets.iter().flat_map(|left| agreeing_sets.iter().map(move |right| (*left, *right)));
+        let outside_stake = agreeing_sets.iter().map(|set| sum_outside(*set)).min().unwrap_or(total_stake);
+        FaultCost {
+            wrong_root_stake: outside_stake.max(total_stake.div_ceil(3)),
+            fork_stake: pairs.map(|(left, right)| sum_double_signers(left, right)).min().unwrap_or(total_stake),
+        }
+    };
+    Analysis {
+        total_stake,
+        fault_costs: (0..stakes.len()).map(compute_cost).collect(),
+        halt_stake: compute_live_margin(membership, membership.list_active().map(|(id, _)| id)),
+    }
+}

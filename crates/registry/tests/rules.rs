@@ -1,0 +1,97 @@
+//! Operations and the proposer schedule.
+
+use qledger_registry::*;
+use qledger_types::testing::*;
+use qledger_types::*;
+
+struct Chain {
+    id: Hash,
+    tip: ChainTip,
+}
+
+impl Chain {
+    fn new() -> Self {
+        let genesis = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1);
+        Self { id: genesis.compute_chain_id(), tip: genesis.build_tip() }
+    }
+
+    fn append_block(&mut self, round: Round, operations: Vec<Operation>) -> Result<(), BlockError> {
+        let body = Body { cut: Vec::new(), operations };
+        let (header, registry) = build_header(&self.tip, &ChainVerifier(self.id), round, self.tip.time_ms + 1, &body)?;
+        self.tip = build_tip(&header, self.tip.result, registry);
+        Ok(())
+    }
+
+    fn record(&mut self, operation: Operation) -> Result<(), OperationError> {
+        self.append_block(0, vec![operation]).map_err(|error| match error {
+            BlockError::Operation { error, .. } => error,
+            other => panic!("{other}"),
+        })
+    }
+
+    fn approve(&self, action: ChangeAction, operators: &[ValidatorId]) -> Operation {
+        let change = Change { sequence: self.tip.registry.membership.change_count + 1, action };
+        let approve = |key: SecretKey| Approval {
+            operator_key: key.get_public_key(),
+            signature: change.clone().sign(&self.id, &key).signature,
+        };
+        let approvals = operators.iter().map(|id| approve(derive_operator_key(*id))).collect();
+        Operation::Change(ApprovedChange { change, approvals })
+    }
+
+    fn accuse(&self, proposer: ValidatorId, block_bytes: [u8; 2]) -> Operation {
+        let [first, second] = block_bytes.map(|byte| {
+            let proposal = Proposal { height: 1, round: 0, proposer, block_hash: Hash([byte; 32]) };
+            Box::new(proposal.sign(&self.id, &derive_validator_key(proposer)))
+        });
+        Operation::Evidence(Evidence::DoubleProposal { first, second })
+    }
+
+    fn count_slots(&self, validator: ValidatorId, round: Round) -> usize {
+        let heights = self.tip.height + 1..=self.tip.height + 1000;
+        heights.filter(|height| select_proposer(&self.tip.registry, *height, round) == validator).count()
+    }
+}
+
+#[test]
+fn evidence_jails_once_and_survives_a_key_rotation() {
+    let mut chain = Chain::new();
+    assert_eq!(chain.record(chain.accuse(1, [1, 1])), Err(OperationError::NoConflict));
+    let key = derive_validator_key(9).get_public_key();
+    let rotation = Rotation { validator: 1, sequence: 1, key, address: "localhost:1".into() };
+    chain.record(Operation::Rotation(rotation.sign(&chain.id, &derive_operator_key(1)))).unwrap();
+
+    chain.record(chain.accuse(1, [1, 2])).unwrap();
+    assert_eq!([0, 3, 9].map(|round| chain.count_slots(1, round)), [0; 3]);
+    assert_eq!(chain.record(chain.accuse(1, [1, 3])), Err(OperationError::StaleEvidence(1)));
+
+    chain.record(chain.approve(ChangeAction::Unjail(1), &[0, 3])).unwrap();
+    assert!(chain.count_slots(1, 0) > 0);
+    assert_eq!(chain.record(chain.accuse(1, [1, 2])), Err(OperationError::StaleEvidence(1)));
+}
+
+#[test]
+fn a_change_needs_distinct_operators_with_a_supermajority_and_must_leave_a_quorum() {
+    let mut chain = Chain::new();
+    let remove = ChangeAction::RemoveValidator;
+    let insufficient = OperationError::InsufficientApproval { stake: 62, total_stake: 100 };
+    assert_eq!(chain.record(chain.approve(remove(3), &[0])), Err(insufficient));
+    assert_eq!(chain.record(chain.approve(remove(3), &[0, 0])), Err(OperationError::Approval));
+    let approved = chain.approve(remove(3), &[0, 1]);
+    chain.record(approved.clone()).unwrap();
+    assert_eq!(chain.record(approved), Err(OperationError::Sequence { actual: 1, expected: 2 }));
+    assert!(matches!(chain.record(chain.approve(remove(2), &[0, 1])), Err(OperationError::Membership(_))));
+}
+
+#[test]
+fn the_schedule_follows_stake_and_skips_a_proposer_that_missed_its_round() {
+    let mut chain = Chain::new();
+    for (validator, (_, stake)) in (0..).zip(DEFAULT_STAKES) {
+        assert!(chain.count_slots(validator, 0).abs_diff(10 * stake as usize) <= 3);
+        assert_eq!(chain.count_slots(validator, WEIGHTED_ROUND_COUNT), 250);
+    }
+    let absent = select_proposer(&chain.tip.registry, 1, 0);
+    chain.append_block(1, Vec::new()).unwrap();
+    assert!((2..=17).all(|height| select_proposer(&chain.tip.registry, height, 0) != absent));
+    assert!(chain.count_slots(absent, 0) > 0);
+}
