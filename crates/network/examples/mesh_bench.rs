@@ -113,6 +113,7 @@ fn run_node(arguments: &Arguments, index: u16) -> Result<(), Box<dyn Error>> {
                     std::thread::sleep(Duration::from_millis(100));
                 }
             }
+            "report" => {}
             "idle" => std::thread::sleep(Duration::from_secs(arguments.seconds)),
             "load" => send_load(&network, arguments),
             _ => return Err(format!("unknown command {command:?}").into()),
@@ -158,9 +159,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let ports = processes.iter_mut().map(read_line).collect::<Result<Vec<_>, _>>()?;
     let session_ends = f64::from(arguments.nodes) * (f64::from(arguments.nodes) - 1.0);
-    let mut previous = run_command(&mut processes, &format!("configure {}", ports.join(" ")))?;
-    let initial_memory_kib = previous[1];
+    let initial_memory_kib = run_command(&mut processes, &format!("configure {}", ports.join(" ")))?[1];
     for phase in ["connect", "idle", "load"] {
+        let previous = run_command(&mut processes, "report")?;
         let start_time = Instant::now();
         let totals = run_command(&mut processes, phase)?;
         let seconds = start_time.elapsed().as_secs_f64();
@@ -174,7 +175,6 @@ fn main() -> Result<(), Box<dyn Error>> {
             print!(", {:.2} us of CPU per message", cpu_us / message_count);
         }
         println!();
-        previous = totals;
     }
     // Each node exits at the end of its input.
     processes.iter_mut().for_each(|(child, _)| drop(child.stdin.take()));
