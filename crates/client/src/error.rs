@@ -19,6 +19,8 @@ pub enum ClientError {
     /// The answer cannot be decoded, or failed verification.
     #[error("{url} sent an invalid answer: {reason}")]
     InvalidResponse { url: String, reason: String },
+    #[error("no node has a receipt for the transaction")]
+    NoReceipt,
     #[error("no node gave a valid answer within {timeout:?}; last error: {last_error}")]
     Timeout { timeout: Duration, last_error: String },
 }
@@ -34,7 +36,7 @@ impl ClientError {
 
     /// Whether the same request may succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
-        !matches!(self, Self::Config(_)) && self.get_code().is_none_or(ErrorCode::is_retryable)
+        !matches!(self, Self::Config(_) | Self::NoReceipt) && self.get_code().is_none_or(ErrorCode::is_retryable)
     }
 }
 

@@ -3,8 +3,17 @@
 //! [`Client`] verifies every answer against genesis and fails over between nodes. [`RawClient`] talks to one node and
 //! verifies nothing; it is for benchmarks and fault tests.
 
+mod chain;
+mod client;
 mod error;
+mod proof;
 mod raw;
+mod stream;
+mod submit;
 
+pub use client::*;
 pub use error::*;
+pub use proof::*;
 pub use raw::*;
+pub use stream::*;
+pub use submit::*;

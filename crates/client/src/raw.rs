@@ -261,6 +261,13 @@ impl RawClient {
         Ok(body)
     }
 
+    pub(crate) fn check_min_height(&self, height: Height) -> Result<(), ClientError> {
+        if height < self.min_height {
+            return Err(self.reject_response(format!("height {height} is below min_height {}", self.min_height)));
+        }
+        Ok(())
+    }
+
     pub(crate) fn convert_error(&self, error: reqwest::Error) -> ClientError {
         let (url, is_connect) = (self.url.clone(), error.is_connect());
         let reason = describe_error(&error.without_url());

@@ -83,15 +83,20 @@ pub fn decode_records<'a, T: BinaryRecord>(chain_id: &Hash, bytes: &'a [u8]) -> 
 }
 
 /// Why a node did not admit a transaction. It says nothing about copies that were sent before or elsewhere.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[repr(u8)]
 pub enum Refusal {
+    #[error("the transaction is malformed")]
     Malformed = 1,
+    #[error("the signature is not valid for this transaction, key and chain")]
     InvalidSignature = 2,
+    #[error("expiry_height is more than 1024 above the finalized height")]
     ExpiryTooFar = 3,
+    #[error("the sender's account does not exist")]
     UnknownSender = 4,
+    #[error("the signing key does not own the sender's account")]
     WrongKey = 5,
-    /// Send it again later.
+    #[error("the backlog is full; send the same bytes again later")]
     BacklogFull = 6,
 }
 

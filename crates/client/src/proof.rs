@@ -1,0 +1,94 @@
+//! Verification of receipts and accounts against a certified result, and the receipt proof that verifies offline.
+
+use qledger_quorum::VerificationError;
+use qledger_registry::MembershipError;
+use qledger_schema::{AccountView, MerkleProof, ReceiptView};
+use qledger_types::merkle::compute_state_root;
+use qledger_types::{
+    Account, AccountId, CertifiedHeader, Genesis, Hash, HashTag, Height, MembershipTransition, Receipt,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::VerifiedHeader;
+use crate::chain::VerifiedChain;
+
+pub const RECEIPT_PROOF_VERSION: u16 = 1;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("the proof's version is {0}, expected {RECEIPT_PROOF_VERSION}")]
+    Version(u16),
+    #[error("the proof is for chain {actual}, but the genesis is that of chain {expected}")]
+    WrongChain { actual: Hash, expected: Hash },
+    #[error("the genesis is invalid: {0}")]
+    Genesis(#[from] MembershipError),
+    #[error("no membership transition leads to epoch {0}")]
+    UnknownEpoch(u64),
+    #[error("height {height} is outside membership epoch {epoch}")]
+    OutsideEpoch { height: Height, epoch: u64 },
+    #[error(transparent)]
+    Certificate(#[from] VerificationError),
+    #[error("the receipt is not the one at index {index} under the receipts_root of height {height}")]
+    Receipt { height: Height, index: u32 },
+    #[error("account {id} does not match the state_root of height {height}")]
+    Account { height: Height, id: AccountId },
+}
+
+/// Proves a receipt to anyone who has the genesis.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptProof {
+    pub version: u16,
+    pub chain_id: Hash,
+    pub receipt: ReceiptView,
+    pub proof: MerkleProof,
+    pub certified: CertifiedHeader,
+    /// From genesis to the header's epoch.
+    pub transitions: Vec<MembershipTransition>,
+}
+
+impl ReceiptProof {
+    /// Returns the receipt, every field of which is then proved.
+    pub fn verify(&self, genesis: &Genesis) -> Result<ReceiptView, ProofError> {
+        if self.version != RECEIPT_PROOF_VERSION {
+            return Err(ProofError::Version(self.version));
+        }
+        let chain_id = genesis.compute_chain_id();
+        if self.chain_id != chain_id {
+            return Err(ProofError::WrongChain { actual: self.chain_id, expected: chain_id });
+        }
+        let mut chain = VerifiedChain::new(genesis)?;
+        self.transitions.iter().try_for_each(|transition| chain.append_transition(transition))?;
+        let header = chain.build_verifier(self.certified.header.membership_epoch)?.verify_header(&self.certified)?;
+        verify_receipt(&header, &self.receipt, &self.proof)?;
+        Ok(self.receipt.clone())
+    }
+}
+
+pub(crate) fn verify_receipt(
+    header: &VerifiedHeader,
+    view: &ReceiptView,
+    proof: &MerkleProof,
+) -> Result<Receipt, ProofError> {
+    let (height, index) = (header.height, view.index);
+    proof
+        .to_record_proof::<Receipt>()
+        .and_then(|proof| proof.open(HashTag::Receipts, index.into()))
+        .filter(|(receipt, root)| {
+            *root == header.result.receipts_root && ReceiptView::new(height, index, receipt) == *view
+        })
+        .map(|(receipt, _)| receipt)
+        .ok_or(ProofError::Receipt { height, index })
+}
+
+pub(crate) fn verify_account(header: &VerifiedHeader, id: AccountId, view: &AccountView) -> Result<(), ProofError> {
+    let is_proved = view.proof.as_ref().is_some_and(|proof| {
+        let opened = proof.accounts.to_record_proof().and_then(|path| path.open(HashTag::Accounts, id.into()));
+        let claimed = Account { key: view.key, balance: view.balance.0.into(), entry_count: view.entry_count.into() };
+        opened.is_some_and(|(account, accounts_root): (Account, _)| {
+            let state_root = compute_state_root(view.height, &accounts_root, &proof.window_root);
+            view.id == id && account == claimed && state_root == header.result.state_root
+        })
+    });
+    if is_proved { Ok(()) } else { Err(ProofError::Account { height: header.height, id }) }
+}
