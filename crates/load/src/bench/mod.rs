@@ -1,0 +1,272 @@
+//! The open-loop benchmark (`docs/bench.md`).
+//!
+//! ```text
+//! rows -> signer -> dispatcher <-> entry nodes
+//!                      ^  ^------- node monitor (which nodes are available)
+//!                      '---------- block follower (certified receipts) -> balance model
+//! ```
+//!
+//! The schedule never waits for the network, and latency runs from the scheduled time.
+
+mod balances;
+mod check;
+mod dispatcher;
+mod follower;
+mod nodes;
+mod reads;
+mod report;
+mod resources;
+mod signer;
+mod transfer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
+use qledger_client::{Client, ClientOptions, ConnectionOptions};
+use qledger_types::{Genesis, Hash, Height, MAX_LIFETIME};
+use tokio::sync::mpsc;
+
+pub use self::check::CheckReport;
+pub use self::follower::BlockRecord;
+pub use self::report::{LatencySummary, ReadReport, Report, WindowReport, write_receipts};
+pub use self::resources::ValidatorUsage;
+pub use self::transfer::{Execution, Transfer, TransferLog, TransferResult};
+use crate::trace::TraceRow;
+
+/// Lets the signer get ahead of the first row.
+const START_DELAY: Duration = Duration::from_millis(200);
+const DEFAULT_LIFETIME: Duration = Duration::from_secs(120);
+const MAX_VIOLATION_MESSAGES: usize = 20;
+/// Each event holds at most one request's or one slice's worth of rows.
+const EVENT_QUEUE_LENGTH: usize = 256;
+
+/// The network under load. Its accounts must have the test keys.
+#[derive(Clone)]
+pub struct Target {
+    pub genesis: Genesis,
+    /// A trace row's `node` indexes this list.
+    pub urls: Vec<String>,
+    pub connection: ConnectionOptions,
+    /// The local node processes whose CPU time and memory are reported.
+    pub pids: Vec<u32>,
+}
+
+impl Target {
+    pub fn new(genesis: Genesis, urls: Vec<String>) -> Self {
+        Self { genesis, urls, connection: ConnectionOptions::default(), pids: Vec::new() }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct BenchOptions {
+    /// Rows that are due within this interval share one request per entry node.
+    pub group_interval: Duration,
+    /// A node that does not answer a status request within this time is stalled, and its transfers are sent elsewhere.
+    pub stall_timeout: Duration,
+    /// After the last row, the run ends when no transfer was resolved for this long.
+    pub drain_timeout: Duration,
+    /// Requests that wait for their results at once. Further submissions get theirs from the certified blocks.
+    pub max_waiting_requests: usize,
+    /// Heights from signing to expiry. The default corresponds to two minutes.
+    pub lifetime: Option<u64>,
+    /// Account reads per second, beside the transfers.
+    pub read_rate: u64,
+    /// The size of the signing pool and of the I/O pool.
+    pub thread_count: usize,
+}
+
+impl Default for BenchOptions {
+    fn default() -> Self {
+        Self {
+            group_interval: Duration::from_millis(5),
+            stall_timeout: Duration::from_millis(750),
+            drain_timeout: Duration::from_secs(60),
+            max_waiting_requests: 1024,
+            lifetime: None,
+            read_rate: 0,
+            thread_count: std::thread::available_parallelism().map_or(1, usize::from).min(8),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Rows whose scheduled time has come.
+    pub sent_count: u64,
+    pub resolved_count: u64,
+    /// The latest certified block that the run has processed.
+    pub height: Height,
+}
+
+pub struct BenchOutput {
+    pub report: Report,
+    /// Indexed by row.
+    pub transfers: TransferLog,
+    /// The certified blocks that were finalized during the run.
+    pub blocks: Vec<BlockRecord>,
+}
+
+/// What all tasks of one run share.
+struct Run {
+    target: Target,
+    options: BenchOptions,
+    chain_id: Hash,
+    /// The first half of every reference, so that concurrent runs never sign equal transfers.
+    id: [u8; 8],
+    start: Instant,
+    nodes: nodes::NodePool,
+    /// The highest height known to be finalized.
+    network_height: AtomicU64,
+    is_stopped: AtomicBool,
+    is_aborted: AtomicBool,
+    progress: Mutex<Progress>,
+    violations: Mutex<(u64, Vec<String>)>,
+}
+
+impl Run {
+    fn get_elapsed_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.target.genesis.parameters.block_interval_ms.into())
+    }
+
+    fn count_blocks_in(&self, duration: Duration) -> u64 {
+        duration.div_duration_f64(self.get_block_interval()).ceil() as u64
+    }
+
+    fn get_lifetime(&self) -> u64 {
+        self.options.lifetime.unwrap_or(self.count_blocks_in(DEFAULT_LIFETIME).clamp(30, 1000))
+    }
+
+    fn record_violation(&self, describe: impl FnOnce() -> String) {
+        let (count, messages) = &mut *self.violations.lock();
+        *count += 1;
+        if messages.len() < MAX_VIOLATION_MESSAGES {
+            messages.push(describe());
+        }
+    }
+}
+
+fn build_client(target: &Target, urls: &[String], timeout: Duration) -> Result<Client> {
+    let options = ClientOptions { connection: target.connection.clone(), timeout, ..ClientOptions::default() };
+    Ok(Client::new(target.genesis.clone(), urls, options)?)
+}
+
+/// A running benchmark, on threads of its own. Its methods block, so call them outside any async runtime. Dropping it
+/// aborts the run.
+pub struct Bench {
+    run: Arc<Run>,
+    thread: Option<JoinHandle<Result<BenchOutput>>>,
+}
+
+impl Bench {
+    /// `rows` must be in order of `offset_us`, and may be endless. Fails unless some node proves a finalized height.
+    pub fn start(
+        target: Target,
+        options: BenchOptions,
+        rows: impl Iterator<Item = TraceRow> + Send + 'static,
+    ) -> Result<Self> {
+        ensure!(options.thread_count > 0, "thread_count is 0, expected at least 1");
+        ensure!(!options.group_interval.is_zero(), "group_interval is 0, expected at least 1 ms");
+        if let Some(lifetime) = options.lifetime {
+            ensure!(
+                (1..MAX_LIFETIME).contains(&lifetime),
+                "lifetime is {lifetime}, expected 1 to {}",
+                MAX_LIFETIME - 1
+            );
+        }
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(options.thread_count).enable_all().build()?;
+        let client = build_client(&target, &target.urls, ClientOptions::default().timeout)?;
+        let first_height = runtime.block_on(client.get_latest_header()).context("cannot learn the height")?.height;
+        let run = Arc::new(Run {
+            chain_id: target.genesis.compute_chain_id(),
+            id: rand::random(),
+            nodes: nodes::NodePool::new(&target)?,
+            start: Instant::now() + START_DELAY,
+            network_height: first_height.into(),
+            is_stopped: false.into(),
+            is_aborted: false.into(),
+            progress: Progress { height: first_height, ..Progress::default() }.into(),
+            violations: Mutex::default(),
+            target,
+            options,
+        });
+        let thread_run = run.clone();
+        let thread = std::thread::Builder::new()
+            .name("bench-dispatcher".into())
+            .spawn(move || runtime.block_on(execute_run(thread_run, client, first_height, rows)))?;
+        Ok(Self { run, thread: Some(thread) })
+    }
+
+    /// The moment from which all offsets of the run are measured.
+    pub fn get_start(&self) -> Instant {
+        self.run.start
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        *self.run.progress.lock()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    /// Sends no further rows. Those already sent are still resolved and checked.
+    pub fn stop(&self) {
+        self.run.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    /// Like [`Self::stop`], but leaves pending transfers unresolved.
+    pub fn abort(&self) {
+        self.stop();
+        self.run.is_aborted.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits for the end of the rows, for their results and for the final checks.
+    pub fn finish(mut self) -> Result<BenchOutput> {
+        let thread = self.thread.take().expect("only finish takes the thread");
+        thread.join().map_err(|_| anyhow!("the benchmark thread panicked"))?
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        self.abort();
+    }
+}
+
+async fn execute_run(
+    run: Arc<Run>,
+    client: Client,
+    first_height: Height,
+    rows: impl Iterator<Item = TraceRow> + Send + 'static,
+) -> Result<BenchOutput> {
+    let start_time = SystemTime::now() + run.start.saturating_duration_since(Instant::now());
+    let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    let usage_sampler = resources::UsageSampler::start(&run.target.pids);
+    let (slices, signer) = signer::start_signer(run.clone(), rows)?;
+    for node_index in 0..run.nodes.count_nodes() {
+        tokio::spawn(nodes::monitor_node(run.clone(), node_index, events.clone()));
+    }
+    let follower = tokio::spawn(follower::follow_blocks(run.clone(), first_height, events.clone()));
+    let readers = tokio::spawn(reads::run_reads(run.clone()));
+
+    let dispatcher = dispatcher::Dispatcher::new(run.clone(), first_height, events);
+    let (transfers, counters) = dispatcher.run_to_end(slices, event_receiver).await;
+    let validators = usage_sampler.finish().await?;
+    signer.join().map_err(|_| anyhow!("the signer thread panicked"))??;
+    let (blocks, balances) = follower.await??;
+    let reads = readers.await??;
+
+    let check = check::check_run(&run, &client, &transfers, counters.followed_height, &balances).await;
+    let report = Report::new(start_time, &transfers, &counters, &blocks, reads, validators, check);
+    Ok(BenchOutput { report, transfers, blocks })
+}
