@@ -32,7 +32,12 @@ pub struct Program {
 impl Program {
     /// The current binary with the arguments `executor run NAME`.
     pub fn from_builtin_name(name: &str) -> io::Result<Self> {
-        Ok(Self { path: std::env::current_exe()?, arguments: ["executor", "run", name].map(String::from).into() })
+        Ok(Self::from_binary(std::env::current_exe()?, name))
+    }
+
+    /// The built-in executor `name` of the `qledger` binary at `path`.
+    pub fn from_binary(path: PathBuf, name: &str) -> Self {
+        Self { path, arguments: ["executor", "run", name].map(String::from).into() }
     }
 }
 
@@ -49,6 +54,8 @@ pub enum ExecutorError {
     Reported(String),
     #[error("the executor broke the protocol: {0}")]
     Protocol(String),
+    #[error("the program implements {actual}, expected {expected}")]
+    WrongName { actual: String, expected: String },
     #[error("the request has {0} bytes, expected at most {MAX_REQUEST_BYTES}")]
     RequestTooLarge(usize),
     #[error("the executor was stopped")]

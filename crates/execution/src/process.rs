@@ -81,6 +81,15 @@ impl ExecutorProcess {
         &self.name
     }
 
+    /// Refuses an executor that claims another registered name, because its validator would attest an implementation
+    /// that it does not run. An unregistered name is allowed, so that a new executor can be tried in any role.
+    pub fn check_name(&self, expected_name: &str, registered_names: &[String]) -> Result<()> {
+        if self.name != expected_name && registered_names.contains(&self.name) {
+            return Err(ExecutorError::WrongName { actual: self.name.clone(), expected: expected_name.into() });
+        }
+        Ok(())
+    }
+
     /// Returns the root that the executor computed.
     pub fn import_checkpoint(&mut self, path: &Path) -> Result<Hash> {
         // The executor reports an unreadable file itself.

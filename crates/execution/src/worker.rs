@@ -46,7 +46,7 @@ pub trait ChainSource: Send + Sync {
 pub struct WorkerOptions {
     pub executor: ExecutorId,
     pub name: String,
-    /// The registry's implementations. `program` may claim `name` or an unregistered name, but no other of these.
+    /// The registry's implementations, for [`ExecutorProcess::check_name`].
     pub registered_names: Vec<String>,
     pub program: Program,
     pub chain_id: Hash,
@@ -105,6 +105,10 @@ impl Worker {
         }
         mailbox.recent_blocks.push_back(finalized);
         self.shared.wakeup.notify_one();
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.thread.as_ref().is_some_and(|thread| !thread.is_finished())
     }
 
     /// Stops the executor and waits until its process is gone.
@@ -170,10 +174,7 @@ impl<'a> Follower<'a> {
         let start = Instant::now();
         let mut process =
             ExecutorProcess::start_with(program, chain_id, *thread_count, Stdio::inherit(), shared.is_stopped.clone())?;
-        // A wrong program would make this validator attest an implementation that it does not run.
-        let claimed_name = process.get_name().to_owned();
-        let is_allowed = claimed_name == *name || !options.registered_names.contains(&claimed_name);
-        ensure!(is_allowed, "{} implements {claimed_name}, expected {name}", program.path.display());
+        process.check_name(name, &options.registered_names)?;
         let export = options.source.export_state()?;
         let mut height = export.checkpoint_height;
         compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;

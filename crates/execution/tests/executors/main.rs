@@ -1,0 +1,34 @@
+//! Runs real and faulty executor processes.
+
+mod process;
+mod worker;
+
+use std::process::ExitCode;
+
+use libtest_mimic::{Arguments, Trial};
+
+macro_rules! list_trials {
+    ($($test:path),* $(,)?) => {
+        vec![$(Trial::test(stringify!($test), || {
+            $test();
+            Ok(())
+        })),*]
+    };
+}
+
+fn main() -> ExitCode {
+    if std::env::args().skip(1).eq(["executor", "run", "flat"]) {
+        return qledger_executor_flat::run();
+    }
+    let trials = list_trials![
+        process::conformance_passes_a_real_executor_and_fails_others,
+        process::invalid_replies_are_refused,
+        process::hung_executor_times_out,
+        process::child_inherits_no_descriptor,
+        worker::commits_a_pending_block_and_discards_a_losing_one,
+        worker::catches_up_from_the_ledger_before_executing,
+        worker::reports_each_kind_of_contradiction,
+        worker::refuses_a_program_of_another_implementation,
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
