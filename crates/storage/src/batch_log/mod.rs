@@ -1,0 +1,322 @@
+//! The group-committed log of every lane's batches.
+//!
+//! A batch is written once and never moves. Memory holds the locations of unfinalized and recently finalized
+//! batches; older ones are found through their block's manifest.
+
+pub mod segment;
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::{Condvar, Mutex};
+use qledger_types::{Batch, BatchHeader, ChainTip, Hash, Height, LaneTip, ValidatorId};
+
+pub use self::segment::BatchLocation;
+use self::segment::{SegmentWriter, is_unfinalized};
+use crate::cache::ByteCache;
+use crate::error::Result;
+use crate::files::{list_numbers, remove_file};
+use crate::monitor::{Monitor, StorageEvent, join_scoped};
+use crate::settings::StorageSettings;
+
+/// Beyond this, `store_batch` waits for the disk.
+const MAX_UNWRITTEN_BYTES: u64 = 256 << 20;
+/// A batch stays loadable by hash for at least this many heights after it stops being unfinalized.
+const RECENT_HEIGHTS: u64 = 64;
+
+enum Command {
+    Write(BatchLocation, Arc<Batch>),
+    Delete(BatchLocation),
+    SyncAndEmit { ordinal: u64 },
+    SyncAndReply(Sender<()>),
+    Stop,
+}
+
+struct Entry {
+    location: BatchLocation,
+    lane: ValidatorId,
+    sequence: u64,
+    parent: Hash,
+    /// The height since which the batch is finalized or superseded.
+    retired_height: Option<Height>,
+}
+
+struct Catalog {
+    entries: HashMap<Hash, Entry>,
+    /// The number of unfinalized batches in each segment that has any.
+    unfinalized_counts: BTreeMap<u64, u64>,
+    cache: ByteCache<Hash, Arc<Batch>>,
+    unwritten: HashMap<BatchLocation, Arc<Batch>>,
+    unwritten_bytes: u64,
+    segment: u64,
+    segment_end: u64,
+    /// Locations up to this one are durable.
+    last_synced: Option<BatchLocation>,
+    first_unrecovered_segment: u64,
+    recovered_headers: Vec<BatchHeader>,
+    is_stopped: bool,
+}
+
+impl Catalog {
+    fn insert_entry(&mut self, hash: Hash, header: &BatchHeader, location: BatchLocation, retired: Option<Height>) {
+        if retired.is_none() {
+            *self.unfinalized_counts.entry(location.segment).or_default() += 1;
+        }
+        let BatchHeader { lane, sequence, parent, .. } = *header;
+        self.entries.insert(hash, Entry { location, lane, sequence, parent, retired_height: retired });
+    }
+
+    fn retire_entry(&mut self, hash: &Hash, height: Height) {
+        self.cache.remove(hash);
+        let Some(entry) = self.entries.get_mut(hash).filter(|entry| entry.retired_height.is_none()) else { return };
+        entry.retired_height = Some(height);
+        let count = self.unfinalized_counts.entry(entry.location.segment).or_insert(1);
+        *count -= 1;
+        if *count == 0 {
+            self.unfinalized_counts.remove(&entry.location.segment);
+        }
+    }
+
+    fn remove_entry(&mut self, hash: &Hash) {
+        self.retire_entry(hash, 0);
+        self.entries.remove(hash);
+    }
+}
+
+pub struct BatchLog {
+    directory: PathBuf,
+    segment_bytes: u64,
+    monitor: Arc<Monitor>,
+    catalog: Mutex<Catalog>,
+    space_available: Condvar,
+    sender: Sender<Command>,
+    receiver: Receiver<Command>,
+}
+
+impl BatchLog {
+    /// Reads the segments from `first_segment` on. No earlier one may hold a batch beyond `tip`.
+    pub fn open(
+        directory: PathBuf,
+        first_segment: u64,
+        tip: &ChainTip,
+        settings: &StorageSettings,
+        monitor: Arc<Monitor>,
+    ) -> Result<Self> {
+        let mut segments = list_numbers(&directory, segment::EXTENSION)?;
+        // A new segment, so that no location of a lost batch is given to another.
+        let next_segment = segments.last().map_or(0, |last| last + 1).max(first_segment);
+        segments.retain(|segment| *segment >= first_segment);
+        let lane_tips = &tip.registry.progress.lane_tips;
+        let recovered: Vec<_> = std::thread::scope(|scope| {
+            let recover_segment = |number: &u64| segment::recover_segment(&directory, *number, lane_tips, &monitor);
+            let handles: Vec<_> = segments
+                .chunks(segments.len().div_ceil(settings.state_thread_count).max(1))
+                .map(|chunk| scope.spawn(move || chunk.iter().map(recover_segment).collect::<Vec<_>>()))
+                .collect();
+            handles.into_iter().flat_map(join_scoped).collect::<Result<_>>()
+        })?;
+        let mut catalog = Catalog {
+            entries: HashMap::new(),
+            unfinalized_counts: BTreeMap::new(),
+            cache: ByteCache::new(settings.batch_cache_bytes),
+            unwritten: HashMap::new(),
+            unwritten_bytes: 0,
+            segment: next_segment,
+            segment_end: 0,
+            last_synced: None,
+            first_unrecovered_segment: next_segment,
+            recovered_headers: Vec::new(),
+            is_stopped: false,
+        };
+        for (header, location) in recovered.into_iter().flatten() {
+            let hash = header.compute_hash();
+            if catalog.entries.contains_key(&hash) {
+                continue;
+            }
+            let is_unfinalized = is_unfinalized(lane_tips, header.lane, header.sequence);
+            catalog.insert_entry(hash, &header, location, (!is_unfinalized).then_some(tip.height));
+            catalog.recovered_headers.extend(is_unfinalized.then_some(header));
+        }
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        let (segment_bytes, catalog) = (settings.batch_segment_bytes, Mutex::new(catalog));
+        Ok(Self { directory, segment_bytes, monitor, catalog, space_available: Condvar::new(), sender, receiver })
+    }
+
+    /// The batches beyond `lane_tips` that were found at start. Empty after the first `store_batch`.
+    pub fn list_recovered_headers(&self, lane_tips: &[LaneTip]) -> Vec<BatchHeader> {
+        let mut headers = self.catalog.lock().recovered_headers.clone();
+        headers.retain(|header| is_unfinalized(lane_tips, header.lane, header.sequence));
+        headers
+    }
+
+    /// Sending under the lock keeps the commands in location order.
+    fn send_command(&self, catalog: &Catalog, command: Command) {
+        if !catalog.is_stopped {
+            self.sender.send(command).expect("the log owns the receiver");
+        }
+    }
+
+    /// `retired_height` is the current height for a batch that is finalized already.
+    pub fn store_batch(&self, batch: Arc<Batch>, retired_height: Option<Height>) {
+        let (hash, mut extent) = (batch.compute_hash(), segment::compute_extent(&batch, 0));
+        let mut catalog = self.catalog.lock();
+        self.space_available
+            .wait_while(&mut catalog, |catalog| catalog.unwritten_bytes >= MAX_UNWRITTEN_BYTES && !catalog.is_stopped);
+        if retired_height.is_none() {
+            catalog.recovered_headers = Vec::new();
+        }
+        if catalog.is_stopped || catalog.entries.contains_key(&hash) {
+            return;
+        }
+        if catalog.segment_end >= self.segment_bytes {
+            (catalog.segment, catalog.segment_end) = (catalog.segment + 1, 0);
+        }
+        extent.offset = catalog.segment_end;
+        catalog.segment_end = extent.get_end();
+        let (location, byte_count) = (BatchLocation { segment: catalog.segment, extent }, extent.payload_length.into());
+        catalog.insert_entry(hash, batch.get_header(), location, retired_height);
+        if retired_height.is_none() {
+            catalog.cache.insert(hash, Arc::clone(&batch), byte_count);
+        }
+        catalog.unwritten.insert(location, Arc::clone(&batch));
+        catalog.unwritten_bytes += byte_count;
+        self.send_command(&catalog, Command::Write(location, batch));
+    }
+
+    /// Emits `BatchesSynced` once every batch stored so far is durable.
+    pub fn request_sync(&self, ordinal: u64) {
+        self.send_command(&self.catalog.lock(), Command::SyncAndEmit { ordinal });
+    }
+
+    /// Returns once the batch at `location`, and every earlier one, is durable.
+    pub fn sync_through(&self, location: BatchLocation) -> Result<()> {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        {
+            let catalog = self.catalog.lock();
+            if location.segment < catalog.first_unrecovered_segment || Some(location) <= catalog.last_synced {
+                return Ok(());
+            }
+            self.send_command(&catalog, Command::SyncAndReply(sender));
+        }
+        receiver.recv().map_err(|_| self.monitor.build_stop_error())
+    }
+
+    pub fn drop_batches(&self, hashes: &[Hash]) {
+        let mut catalog = self.catalog.lock();
+        for hash in hashes {
+            if let Some(location) = catalog.entries.get(hash).map(|entry| entry.location) {
+                catalog.remove_entry(hash);
+                self.send_command(&catalog, Command::Delete(location));
+            }
+        }
+    }
+
+    /// Returns the batch's location and its parent's hash.
+    pub fn locate_batch(&self, hash: &Hash) -> Option<(BatchLocation, Hash)> {
+        self.catalog.lock().entries.get(hash).map(|entry| (entry.location, entry.parent))
+    }
+
+    pub fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+        self.locate_batch(hash).map_or(Ok(None), |(location, _)| self.read_batch(location, hash))
+    }
+
+    /// A damaged batch is forgotten, so that it can be stored again.
+    pub fn read_batch(&self, location: BatchLocation, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+        {
+            let mut catalog = self.catalog.lock();
+            if let Some(batch) = catalog.cache.get(hash).or_else(|| catalog.unwritten.get(&location).cloned()) {
+                return Ok(Some(batch));
+            }
+        }
+        let batch = self.monitor.filter_damage(segment::read_batch(&self.directory, location, hash))?;
+        if batch.is_none() && self.locate_batch(hash).is_some_and(|(current, _)| current == location) {
+            self.drop_batches(&[*hash]);
+        }
+        Ok(batch.map(Arc::new))
+    }
+
+    /// No earlier segment holds an unfinalized batch, now or later.
+    pub fn get_first_unfinalized_segment(&self) -> u64 {
+        let catalog = self.catalog.lock();
+        catalog.unfinalized_counts.keys().next().copied().unwrap_or(catalog.segment)
+    }
+
+    /// Records that the block at `tip` finalized `hashes`.
+    pub fn retire_batches<'a>(&self, hashes: impl Iterator<Item = &'a Hash>, tip: &ChainTip) {
+        let mut catalog = self.catalog.lock();
+        catalog.recovered_headers = Vec::new();
+        hashes.for_each(|hash| catalog.retire_entry(hash, tip.height));
+        if !tip.height.is_multiple_of(RECENT_HEIGHTS) {
+            return;
+        }
+        let mut superseded = Vec::new();
+        catalog.entries.retain(|hash, entry| {
+            if entry.retired_height.is_none()
+                && !is_unfinalized(&tip.registry.progress.lane_tips, entry.lane, entry.sequence)
+            {
+                superseded.push(*hash);
+            }
+            entry.retired_height.is_none_or(|height| height + RECENT_HEIGHTS > tip.height)
+        });
+        superseded.iter().for_each(|hash| catalog.retire_entry(hash, tip.height));
+        let capacity = 2 * catalog.entries.len();
+        catalog.entries.shrink_to(capacity);
+    }
+
+    pub fn prune_segments(&self, first_kept_segment: u64) -> Result<()> {
+        self.catalog.lock().entries.retain(|_, entry| entry.location.segment >= first_kept_segment);
+        let segments = list_numbers(&self.directory, segment::EXTENSION)?;
+        let mut pruned = segments.into_iter().take_while(|segment| *segment < first_kept_segment);
+        pruned.try_for_each(|number| remove_file(&segment::build_path(&self.directory, number)))
+    }
+
+    /// Makes `run_writer` return after a last sync.
+    pub fn stop_writer(&self) {
+        self.send_command(&self.catalog.lock(), Command::Stop);
+    }
+
+    pub fn run_writer(&self) -> Result<()> {
+        // The failure is recorded first, so that the callers released below can name it.
+        let result = self.monitor.escalate_write_error(self.process_commands());
+        self.catalog.lock().is_stopped = true;
+        self.space_available.notify_all();
+        self.receiver.try_iter().for_each(drop);
+        result
+    }
+
+    fn process_commands(&self) -> Result<()> {
+        let (mut writer, mut last_written) = (SegmentWriter::default(), None);
+        while let Ok(first) = self.receiver.recv() {
+            let (mut ordinals, mut replies, mut is_stopping) = (Vec::new(), Vec::new(), false);
+            // One sync answers every request that is queued now.
+            for command in std::iter::once(first).chain(self.receiver.try_iter().take(self.receiver.len())) {
+                match command {
+                    Command::Write(location, batch) => {
+                        writer.write_batch(&self.directory, location, &batch)?;
+                        last_written = Some(location);
+                        let mut catalog = self.catalog.lock();
+                        catalog.unwritten.remove(&location);
+                        catalog.unwritten_bytes -= u64::from(location.extent.payload_length);
+                        self.space_available.notify_all();
+                    }
+                    Command::Delete(location) => segment::delete_batch(&self.directory, location)?,
+                    Command::SyncAndEmit { ordinal } => ordinals.push(ordinal),
+                    Command::SyncAndReply(reply) => replies.push(reply),
+                    Command::Stop => is_stopping = true,
+                }
+            }
+            if is_stopping || !ordinals.is_empty() || !replies.is_empty() {
+                writer.sync_data()?;
+                self.catalog.lock().last_synced = last_written;
+            }
+            ordinals.into_iter().for_each(|ordinal| self.monitor.emit_event(StorageEvent::BatchesSynced { ordinal }));
+            replies.into_iter().for_each(|reply| _ = reply.send(()));
+            if is_stopping {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,345 @@
+//! Finalized blocks and their manifests, in one append-only segment per range of heights.
+//!
+//! Records are appended in any order, so backfill uses the same path as commit. A segment that holds all of its
+//! blocks and complete manifests is renamed from `.open` to `.log`, so a start scans only the few open ones.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lru::LruCache;
+use parking_lot::Mutex;
+use qledger_types::{Block, Certificate, FinalizedBlock, Height, Proposal, Receipt, Records, Signed, encode};
+use rangemap::RangeSet;
+use zerocopy::IntoBytes;
+
+use crate::error::Result;
+use crate::files::{build_numbered_path, list_numbers, remove_file, rename_durably};
+use crate::log_file::{Extent, LogFile};
+use crate::manifest::Manifest;
+use crate::monitor::Monitor;
+
+pub const SEGMENT_HEIGHTS: u64 = 64;
+const MAX_IDLE_SEGMENTS: usize = 16;
+const OPEN_EXTENSION: &str = "open";
+const SEALED_EXTENSION: &str = "log";
+
+/// A finalized block without its outputs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BlockSummary {
+    pub block: Arc<Block>,
+    pub certificate: Certificate,
+    pub proposal: Option<Signed<Proposal>>,
+    pub receipt_count: u32,
+    pub change_count: u32,
+}
+
+impl From<&FinalizedBlock> for BlockSummary {
+    fn from(finalized: &FinalizedBlock) -> Self {
+        Self {
+            block: Arc::clone(&finalized.block),
+            certificate: finalized.certificate.clone(),
+            proposal: finalized.proposal.clone(),
+            receipt_count: finalized.outputs.get_receipts().len() as u32,
+            change_count: finalized.outputs.get_changes().len() as u32,
+        }
+    }
+}
+
+/// Locates the parts of a block's payload, which is the Borsh encoding of the `FinalizedBlock`.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Layout {
+    receipts_offset: u32,
+    receipt_count: u32,
+    change_count: u32,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Key {
+    Block { height: Height, layout: Layout },
+    Manifest { height: Height, is_complete: bool },
+}
+
+#[derive(Default, Clone, Copy)]
+struct Slot {
+    block: Option<(Extent, Layout)>,
+    manifest: Option<(Extent, bool)>,
+}
+
+#[derive(Default)]
+struct Tail {
+    end: u64,
+    is_sealed: bool,
+}
+
+struct Segment {
+    heights: Range<Height>,
+    /// Unset until the file exists.
+    file: OnceLock<LogFile>,
+    /// Empty until the file is scanned. Never locked across a write or a sync.
+    slots: Mutex<Vec<Slot>>,
+    /// Locked before `slots`.
+    tail: Mutex<Tail>,
+}
+
+impl Segment {
+    fn get_slot_index(&self, height: Height) -> usize {
+        (height - self.heights.start) as usize
+    }
+
+    fn insert_record(&self, slots: &mut [Slot], key: Key, extent: Extent) {
+        let (Key::Block { height, .. } | Key::Manifest { height, .. }) = key;
+        if self.heights.contains(&height) {
+            let slot = &mut slots[self.get_slot_index(height)];
+            match key {
+                Key::Block { layout, .. } => slot.block = Some((extent, layout)),
+                Key::Manifest { is_complete, .. } => slot.manifest = Some((extent, is_complete)),
+            }
+        }
+    }
+}
+
+#[derive(Default, Clone)]
+pub struct Coverage {
+    pub stored: RangeSet<Height>,
+    pub with_manifest: RangeSet<Height>,
+    /// Heights whose manifest locates every batch.
+    pub with_batches: RangeSet<Height>,
+}
+
+pub struct BlockLog {
+    directory: PathBuf,
+    is_writable: bool,
+    monitor: Arc<Monitor>,
+    coverage: Mutex<Coverage>,
+    segments: Mutex<LruCache<Height, Arc<Segment>>>,
+}
+
+/// The first height of the segment that holds `height`. Segments start at 1, because genesis has no block.
+pub fn compute_segment_start(height: Height) -> Height {
+    height.saturating_sub(1) / SEGMENT_HEIGHTS * SEGMENT_HEIGHTS + 1
+}
+
+impl BlockLog {
+    pub fn open(directory: PathBuf, is_writable: bool, monitor: Arc<Monitor>) -> Result<Self> {
+        // Listed first: under a read-only open, the node may seal a segment between the two listings.
+        let open_starts = list_numbers(&directory, OPEN_EXTENSION)?;
+        let sealed_starts = list_numbers(&directory, SEALED_EXTENSION)?;
+        let stored: RangeSet<_> = sealed_starts.iter().map(|start| *start..start + SEGMENT_HEIGHTS).collect();
+        let coverage = Mutex::new(Coverage { with_manifest: stored.clone(), with_batches: stored.clone(), stored });
+        let log = Self { directory, is_writable, monitor, coverage, segments: Mutex::new(LruCache::unbounded()) };
+        open_starts.into_iter().try_for_each(|start| log.load_segment(start).map(drop))?;
+        Ok(log)
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        self.coverage.lock().clone()
+    }
+
+    pub fn has_block(&self, height: Height) -> bool {
+        self.coverage.lock().stored.contains(&height)
+    }
+
+    fn build_path(&self, segment: &Segment, is_sealed: bool) -> PathBuf {
+        let extension = if is_sealed { SEALED_EXTENSION } else { OPEN_EXTENSION };
+        build_numbered_path(&self.directory, segment.heights.start, extension)
+    }
+
+    fn load_segment(&self, height: Height) -> Result<Arc<Segment>> {
+        let start = compute_segment_start(height);
+        let segment = {
+            let mut segments = self.segments.lock();
+            // A segment in use is never evicted, so no file has two tails.
+            if segments.len() > MAX_IDLE_SEGMENTS
+                && let Some((&idle, _)) = segments.iter().rev().find(|(_, segment)| Arc::strong_count(segment) == 1)
+            {
+                segments.pop(&idle);
+            }
+            Arc::clone(segments.get_or_insert(start, || {
+                let heights = start..start + SEGMENT_HEIGHTS;
+                Arc::new(Segment { heights, file: OnceLock::new(), slots: Mutex::default(), tail: Mutex::default() })
+            }))
+        };
+        if segment.slots.lock().is_empty() {
+            let mut tail = segment.tail.lock();
+            if segment.slots.lock().is_empty() {
+                self.monitor.escalate_write_error(self.scan_segment(&segment, &mut tail))?;
+            }
+        }
+        Ok(segment)
+    }
+
+    fn scan_segment(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
+        let mut slots = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
+        for is_sealed in [false, true] {
+            let Some(file) = LogFile::open(&self.build_path(segment, is_sealed), self.is_writable)? else { continue };
+            let scan =
+                if self.is_writable { file.recover_records(&self.monitor) } else { file.scan_records(&self.monitor) }?;
+            scan.records.into_iter().for_each(|(key, extent)| segment.insert_record(&mut slots, key, extent));
+            *tail = Tail { end: scan.end, is_sealed };
+            segment.file.get_or_init(|| file);
+            break;
+        }
+        self.update_slots(segment, |stored_slots| *stored_slots = slots);
+        self.update_name(segment, tail)
+    }
+
+    fn update_slots(&self, segment: &Segment, update: impl FnOnce(&mut Vec<Slot>)) {
+        let mut slots = segment.slots.lock();
+        update(&mut slots);
+        let mut coverage = self.coverage.lock();
+        coverage.stored.remove(segment.heights.clone());
+        coverage.with_manifest.remove(segment.heights.clone());
+        coverage.with_batches.remove(segment.heights.clone());
+        for (height, slot) in segment.heights.clone().zip(slots.iter()).filter(|(_, slot)| slot.block.is_some()) {
+            coverage.stored.insert(height..height + 1);
+            if slot.manifest.is_some() {
+                coverage.with_manifest.insert(height..height + 1);
+            }
+            if matches!(slot.manifest, Some((_, true))) {
+                coverage.with_batches.insert(height..height + 1);
+            }
+        }
+    }
+
+    /// Seals or unseals the segment. To seal it, its records must be durable.
+    fn update_name(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
+        let is_complete =
+            segment.slots.lock().iter().all(|slot| slot.block.is_some() && matches!(slot.manifest, Some((_, true))));
+        if self.is_writable && is_complete != tail.is_sealed {
+            rename_durably(&self.build_path(segment, tail.is_sealed), &self.build_path(segment, is_complete))?;
+            tail.is_sealed = is_complete;
+        }
+        Ok(())
+    }
+
+    /// Appends the records of one height and syncs them. They replace earlier ones.
+    pub fn append(
+        &self,
+        height: Height,
+        finalized: Option<&FinalizedBlock>,
+        manifest: Option<&Manifest>,
+    ) -> Result<()> {
+        self.monitor.check_failure()?;
+        let segment = self.load_segment(height)?;
+        let mut tail = segment.tail.lock();
+        let file = match segment.file.get() {
+            Some(file) => file,
+            None => {
+                let file = LogFile::create(&self.build_path(&segment, false))?;
+                segment.file.get_or_init(|| file)
+            }
+        };
+        let mut records = Vec::new();
+        let mut append_record = |key: Key, parts: &[&[u8]]| {
+            let extent = file.write_record(tail.end, &key, parts)?;
+            tail.end = extent.get_end();
+            records.push((key, extent));
+            Result::Ok(())
+        };
+        if let Some(manifest) = manifest {
+            append_record(Key::Manifest { height, is_complete: manifest.is_complete() }, &[&encode(manifest)])?;
+        }
+        if let Some(FinalizedBlock { block, certificate, proposal, outputs }) = finalized {
+            let (receipts, changes) = (outputs.get_receipts(), outputs.get_changes());
+            let prefix = encode(&(block, certificate, proposal, size_of_val(receipts) as u32));
+            let changes_length = (size_of_val(changes) as u32).to_le_bytes();
+            let layout = Layout {
+                receipts_offset: prefix.len() as u32,
+                receipt_count: receipts.len() as u32,
+                change_count: changes.len() as u32,
+            };
+            let parts = [&prefix, receipts.as_bytes(), &changes_length, changes.as_bytes()];
+            append_record(Key::Block { height, layout }, &parts)?;
+        }
+        file.sync_data()?;
+        self.update_slots(&segment, |slots| {
+            records.into_iter().for_each(|(key, extent)| segment.insert_record(slots, key, extent));
+        });
+        self.update_name(&segment, &mut tail)
+    }
+
+    /// Reads the record that `select` picks, and deletes it if it is damaged.
+    fn read_record<M: Copy, T>(
+        &self,
+        height: Height,
+        select: impl Fn(&mut Slot) -> &mut Option<(Extent, M)>,
+        read: impl FnOnce(&LogFile, Extent, M) -> Result<T>,
+    ) -> Result<Option<T>> {
+        if !self.has_block(height) {
+            return Ok(None);
+        }
+        let segment = self.load_segment(height)?;
+        let index = segment.get_slot_index(height);
+        let record = *select(&mut segment.slots.lock()[index]);
+        let (Some(file), Some((extent, metadata))) = (segment.file.get(), record) else { return Ok(None) };
+        let value = self.monitor.filter_damage(read(file, extent, metadata))?;
+        if value.is_none() && self.is_writable {
+            let mut tail = segment.tail.lock();
+            self.update_slots(&segment, |slots| _ = select(&mut slots[index]).take_if(|(other, _)| *other == extent));
+            let result = self.update_name(&segment, &mut tail).and_then(|()| file.delete_record(extent));
+            self.monitor.escalate_write_error(result)?;
+        }
+        Ok(value)
+    }
+
+    pub fn read_manifest(&self, height: Height) -> Result<Option<Manifest>> {
+        self.read_record(height, |slot| &mut slot.manifest, |file, extent, _| file.read_value(extent))
+    }
+
+    pub fn read_encoded_block(&self, height: Height) -> Result<Option<Vec<u8>>> {
+        self.read_record(height, |slot| &mut slot.block, |file, extent, _| file.read_payload(extent))
+    }
+
+    pub fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
+        let read_block = |file: &LogFile, extent, _| {
+            let finalized: FinalizedBlock = file.read_value(extent)?;
+            let is_certified = finalized.outputs.matches_result(&finalized.certificate.value.result);
+            is_certified.then_some(finalized).ok_or_else(|| file.build_damage_error(extent.offset))
+        };
+        self.read_record(height, |slot| &mut slot.block, read_block)
+    }
+
+    pub fn read_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
+        let read_summary = |file: &LogFile, extent, Layout { receipts_offset, receipt_count, change_count }| {
+            let bytes = file.read_range(extent, 0..receipts_offset as usize)?;
+            let (block, certificate, proposal, _receipts_length): (_, _, _, u32) =
+                borsh::from_slice(&bytes).map_err(|_| file.build_damage_error(extent.offset))?;
+            Ok(BlockSummary { block, certificate, proposal, receipt_count, change_count })
+        };
+        self.read_record(height, |slot| &mut slot.block, read_summary)
+    }
+
+    /// `indexes` is clamped to the block's receipt count.
+    pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Records<Receipt>>> {
+        let read_receipts = |file: &LogFile, extent, layout: Layout| {
+            let indexes = clamp_indexes(indexes, layout.receipt_count as usize);
+            let compute_offset = |index| layout.receipts_offset as usize + index * size_of::<Receipt>();
+            let bytes = file.read_range(extent, compute_offset(indexes.start)..compute_offset(indexes.end))?;
+            Records::from_bytes(bytes).map_err(|_| file.build_damage_error(extent.offset))
+        };
+        self.read_record(height, |slot| &mut slot.block, read_receipts)
+    }
+
+    /// Deletes the segments below `first_kept_height`, which must start a segment.
+    pub fn prune_segments(&self, first_kept_height: Height) -> Result<()> {
+        let mut starts = list_numbers(&self.directory, OPEN_EXTENSION)?;
+        starts.extend(list_numbers(&self.directory, SEALED_EXTENSION)?);
+        starts.sort_unstable();
+        for start in starts.into_iter().take_while(|start| *start < first_kept_height) {
+            let segment = self.load_segment(start)?;
+            let mut tail = segment.tail.lock();
+            self.update_slots(&segment, |slots| slots.fill(Slot::default()));
+            remove_file(&self.build_path(&segment, std::mem::take(&mut tail.is_sealed)))?;
+            // An open descriptor would keep the bytes allocated.
+            self.segments.lock().pop(&start);
+        }
+        Ok(())
+    }
+}
+
+pub fn clamp_indexes(indexes: Range<u32>, count: usize) -> Range<usize> {
+    let end = (indexes.end as usize).min(count);
+    (indexes.start as usize).min(end)..end
+}

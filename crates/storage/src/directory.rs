@@ -1,0 +1,109 @@
+//! The data directory: its lock, its identity and its layout.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use qledger_types::{Hash, Operation, SigningRecord};
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{allow_missing, compute_checksum, sync_parent, sync_path, write_atomically};
+use crate::record_file::RecordFile;
+
+/// The version of every format in `spec/storage.md`.
+pub const FORMAT_VERSION: u32 = 1;
+
+pub const BATCH_DIRECTORY: &str = "batches";
+pub const BLOCK_DIRECTORY: &str = "blocks";
+pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+pub const INDEX_DIRECTORY: &str = "index";
+const DOWNLOAD_DIRECTORY: &str = "download";
+const FORMAT_FILE: &str = "format";
+const FORMAT_MAGIC: &[u8; 8] = b"QLEDGERD";
+const IDENTITY_BYTES: usize = 48;
+
+/// An exclusively locked data directory. The lock ends with this value or with the process.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    chain_id: Hash,
+    _lock: File,
+}
+
+fn encode_identity(chain_id: &Hash) -> Vec<u8> {
+    let fields = [FORMAT_MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &chain_id.0].concat();
+    // Two copies, so that one damaged byte does not cost the whole directory.
+    [fields.as_slice(), &compute_checksum(&[&fields])].concat().repeat(2)
+}
+
+/// Checks the format version and the chain id. Returns whether both copies are intact.
+pub fn check_identity(path: &Path, chain_id: &Hash) -> Result<bool> {
+    let build_error = |reason| Err(StorageError::Format { path: path.into(), reason });
+    let format_path = path.join(FORMAT_FILE);
+    let bytes = allow_missing(fs::read(&format_path)).map_read_error(&format_path)?.unwrap_or_default();
+    let mut identities =
+        bytes.chunks_exact(IDENTITY_BYTES).filter_map(|copy| borsh::from_slice::<([u8; 44], [u8; 4])>(copy).ok());
+    let fields = identities.find(|(fields, checksum)| compute_checksum(&[fields]) == *checksum);
+    match fields.and_then(|(fields, _)| borsh::from_slice::<([u8; 8], u32, Hash)>(&fields).ok()) {
+        None => {
+            build_error(format!("the file `{FORMAT_FILE}` is missing or damaged; use a backup or an empty directory"))
+        }
+        Some((_, version, _)) if version != FORMAT_VERSION => {
+            build_error(format!("its format version is {version}, expected {FORMAT_VERSION}"))
+        }
+        Some((_, _, stored_chain_id)) if stored_chain_id != *chain_id => {
+            build_error(format!("its chain id is {stored_chain_id}, expected {chain_id}"))
+        }
+        Some(_) => Ok(bytes == encode_identity(chain_id)),
+    }
+}
+
+impl DataDirectory {
+    /// Creates the directory if necessary, locks it, and checks its format version and chain id.
+    pub fn open(path: &Path, chain_id: Hash) -> Result<Arc<Self>> {
+        fs::create_dir_all(path).map_write_error(path)?;
+        // Locking the directory itself leaves no lock file that could be deleted under a running node.
+        let lock = File::open(path).map_read_error(path)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.into() }),
+            Err(TryLockError::Error(error)) => return Err(error).map_write_error(path),
+        }
+        let is_new = !path.join(FORMAT_FILE).exists() && !path.join(BLOCK_DIRECTORY).exists();
+        if is_new || !check_identity(path, &chain_id)? {
+            write_atomically(&path.join(FORMAT_FILE), &encode_identity(&chain_id))?;
+        }
+        // A killed process may have left directory entries that are not durable yet.
+        for name in [BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, DOWNLOAD_DIRECTORY] {
+            let subdirectory = path.join(name);
+            fs::create_dir_all(&subdirectory).map_write_error(&subdirectory)?;
+            sync_path(&subdirectory)?;
+        }
+        sync_path(path)?;
+        sync_parent(path)?;
+        Ok(Arc::new(Self { path: path.into(), chain_id, _lock: lock }))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_chain_id(&self) -> Hash {
+        self.chain_id
+    }
+
+    /// Scratch space for state sync, on the same file system as the checkpoints.
+    pub fn get_download_directory(&self) -> PathBuf {
+        self.path.join(DOWNLOAD_DIRECTORY)
+    }
+
+    /// The value is `None` if the record is missing or damaged.
+    pub fn open_signing_record(&self) -> Result<(RecordFile<SigningRecord>, Option<SigningRecord>)> {
+        RecordFile::open(self.path.join("signing"))
+    }
+
+    #[expect(clippy::type_complexity, reason = "the same pair as open_signing_record")]
+    pub fn open_operations(&self) -> Result<(RecordFile<Vec<Operation>>, Option<Vec<Operation>>)> {
+        RecordFile::open(self.path.join("operations"))
+    }
+}

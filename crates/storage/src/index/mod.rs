@@ -1,0 +1,212 @@
+//! The rebuildable index from transaction ids and statement entries to receipts.
+//!
+//! Each block gets a sorted run, and aligned groups of runs merge into larger ones. A search reads the receipts of
+//! any height that no run covers, so a lagging or damaged index costs time but never changes an answer.
+
+pub mod posting;
+mod run;
+mod unexpired;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qledger_types::{Height, Receipt};
+use rangemap::RangeSet;
+
+use self::posting::{Position, Posting, build_postings, decode_position};
+use self::run::{Cursor, Run};
+pub use self::unexpired::UnexpiredIds;
+use crate::block_log::BlockLog;
+use crate::error::{Result, StorageError};
+use crate::files::{list_paths, remove_file};
+use crate::monitor::Monitor;
+
+/// The heights per run after each merge. The first two are quick enough to run between blocks.
+pub const SMALL_MERGE_SPANS: [u64; 2] = [16, 256];
+pub const LARGE_MERGE_SPANS: [u64; 2] = [4096, 65_536];
+
+pub struct Query {
+    pub postings: Range<Posting>,
+    /// The heights that can hold such postings.
+    pub heights: Range<Height>,
+}
+
+enum Source {
+    Run(Arc<Run>),
+    Block(Height),
+}
+
+pub struct Index {
+    directory: PathBuf,
+    monitor: Arc<Monitor>,
+    /// Disjoint, by first height.
+    runs: Mutex<BTreeMap<Height, Arc<Run>>>,
+}
+
+fn is_overlapping(left: &Range<Height>, right: &Range<Height>) -> bool {
+    left.start < right.end && right.start < left.end
+}
+
+impl Index {
+    /// Deletes incomplete files, and the inputs of a merge that finished.
+    pub fn open(directory: PathBuf, monitor: Arc<Monitor>) -> Result<Self> {
+        let mut found = Vec::new();
+        for path in list_paths(&directory)? {
+            match Run::open(&path) {
+                Some(run) => found.push(run),
+                None => remove_file(&path)?,
+            }
+        }
+        found.sort_by_key(|run| (run.heights.start, Reverse(run.heights.end)));
+        let (mut runs, mut end) = (BTreeMap::new(), 0);
+        for run in found {
+            if run.heights.start < end {
+                run.mark_obsolete();
+            } else {
+                end = run.heights.end;
+                runs.insert(run.heights.start, Arc::new(run));
+            }
+        }
+        Ok(Self { directory, monitor, runs: Mutex::new(runs) })
+    }
+
+    fn list_runs(&self) -> Vec<Arc<Run>> {
+        self.runs.lock().values().cloned().collect()
+    }
+
+    /// The part of `heights` that no run covers.
+    pub fn subtract_indexed(&self, mut heights: RangeSet<Height>) -> RangeSet<Height> {
+        self.runs.lock().values().for_each(|run| heights.remove(run.heights.clone()));
+        heights
+    }
+
+    pub fn index_block(&self, height: Height, receipts: &[Receipt]) -> Result<()> {
+        let run = Run::write_block(&self.directory, height, build_postings(height, receipts), &self.monitor)?;
+        self.replace_runs(run);
+        Ok(())
+    }
+
+    /// Inserts `run` in place of the runs that it overlaps.
+    fn replace_runs(&self, run: Run) {
+        let mut runs = self.runs.lock();
+        let replaced: Vec<_> = runs.extract_if(.., |_, other| is_overlapping(&other.heights, &run.heights)).collect();
+        runs.insert(run.heights.start, Arc::new(run));
+        drop(runs);
+        replaced.iter().for_each(|(_, run)| run.mark_obsolete());
+    }
+
+    fn remove_runs(&self, mut predicate: impl FnMut(&Run) -> bool) {
+        let removed: Vec<_> = self.runs.lock().extract_if(.., |_, run| predicate(run)).collect();
+        removed.iter().for_each(|(_, run)| run.mark_obsolete());
+    }
+
+    /// Drops the run that `result` reports as damaged, and then returns `None`.
+    fn drop_damaged_run<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        if let Err(StorageError::Damaged { path, .. }) = &result {
+            self.remove_runs(|run| run.get_path() == path);
+        }
+        self.monitor.filter_damage(result)
+    }
+
+    /// Merges every complete, aligned group of runs that spans `span` heights.
+    pub fn merge_runs(&self, span: u64) -> Result<()> {
+        let mut runs = self.list_runs();
+        runs.retain(|run| run.count_heights() == span / SMALL_MERGE_SPANS[0]);
+        for inputs in runs.chunk_by(|left, right| (left.heights.start - 1) / span == (right.heights.start - 1) / span) {
+            if inputs.len() as u64 == SMALL_MERGE_SPANS[0] {
+                let heights = inputs[0].heights.start..inputs[0].heights.start + span;
+                let merged = self.drop_damaged_run(Run::merge_runs(&self.directory, heights, inputs, &self.monitor))?;
+                merged.into_iter().for_each(|run| self.replace_runs(run));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn prune_runs(&self, first_kept_height: Height) {
+        self.remove_runs(|run| run.heights.end <= first_kept_height);
+    }
+
+    /// Visits the postings within `heights` that match `queries`, which are sorted and disjoint. For each query,
+    /// earlier runs come first. Returns `None` if damage or pruning interrupted the search, which the caller repeats.
+    pub fn search(
+        &self,
+        blocks: &BlockLog,
+        heights: &RangeSet<Height>,
+        queries: &[Query],
+        max_unindexed_count: u64,
+        mut visit: impl FnMut(usize, Posting, Position) -> ControlFlow<()>,
+    ) -> Result<Option<()>> {
+        let (mut sources, mut unindexed) = (BTreeMap::new(), heights.clone());
+        for run in self.list_runs().into_iter().filter(|run| heights.overlaps(&run.heights)) {
+            unindexed.remove(run.heights.clone());
+            sources.insert(run.heights.start, Source::Run(run));
+        }
+        let unindexed_height_count = count_heights(&unindexed);
+        if unindexed_height_count > max_unindexed_count {
+            return Err(StorageError::IndexLagging { unindexed_height_count });
+        }
+        sources.extend(unindexed.into_iter().flatten().map(|height| (height, Source::Block(height))));
+        for (first_height, source) in sources {
+            let mut visit_posting = |query_index, posting| {
+                let position = decode_position(posting, first_height);
+                if heights.contains(&position.height) {
+                    visit(query_index, posting, position)
+                } else {
+                    ControlFlow::Continue(())
+                }
+            };
+            let flow = match source {
+                Source::Run(run) => self.drop_damaged_run(search_run(&run, queries, &mut visit_posting))?,
+                Source::Block(height) => blocks
+                    .read_receipts(height, 0..u32::MAX)?
+                    .map(|receipts| search_postings(&build_postings(height, &receipts), queries, &mut visit_posting)),
+            };
+            if flow != Some(ControlFlow::Continue(())) {
+                return Ok(flow.map(drop));
+            }
+        }
+        Ok(Some(()))
+    }
+}
+
+pub fn count_heights(heights: &RangeSet<Height>) -> u64 {
+    heights.iter().map(|range| range.end - range.start).sum()
+}
+
+fn search_run(
+    run: &Run,
+    queries: &[Query],
+    visit: &mut impl FnMut(usize, Posting) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>> {
+    let mut cursor = Cursor::open(run)?;
+    for (query_index, query) in
+        queries.iter().enumerate().filter(|(_, query)| is_overlapping(&query.heights, &run.heights))
+    {
+        cursor.seek_posting(query.postings.start)?;
+        while let Some(posting) = cursor.read_next()?.filter(|posting| *posting < query.postings.end) {
+            if visit(query_index, posting).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+    }
+    Ok(ControlFlow::Continue(()))
+}
+
+/// `postings` are in receipt order, which for one account is also entry order.
+fn search_postings(
+    postings: &[Posting],
+    queries: &[Query],
+    visit: &mut impl FnMut(usize, Posting) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    for posting in postings {
+        let query_index = queries.partition_point(|query| query.postings.end <= *posting);
+        if queries.get(query_index).is_some_and(|query| query.postings.contains(posting)) {
+            visit(query_index, *posting)?;
+        }
+    }
+    ControlFlow::Continue(())
+}

@@ -1,0 +1,85 @@
+//! Postings: 128-bit integers that map a transaction id or a statement entry to a receipt.
+//!
+//! From the most significant bit: an 85-bit key, the height's low 24 bits, and the 19-bit receipt index. Keys are
+//! truncated, so a reader compares the receipt with what it looked for.
+
+use std::ops::Range;
+
+use qledger_types::{AccountId, Height, NO_ACCOUNT, Receipt, TransactionId};
+
+pub type Posting = u128;
+
+pub const INDEX_BITS: u32 = 19;
+const HEIGHT_BITS: u32 = 24;
+const KEY_SHIFT: u32 = HEIGHT_BITS + INDEX_BITS;
+const ID_FLAG: u128 = 1 << 84;
+const EXPIRY_BITS: u32 = 40;
+const HASH_PREFIX_BITS: u32 = 44;
+const ENTRY_COUNT_BITS: u32 = 52;
+
+const _: () = assert!(qledger_types::MAX_BLOCK_TRANSACTIONS <= 1 << INDEX_BITS);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub height: Height,
+    pub index: u32,
+}
+
+pub fn truncate_bits(value: u64, bit_count: u32) -> u64 {
+    value & ((1 << bit_count) - 1)
+}
+
+pub fn get_hash_prefix(id: &TransactionId) -> u64 {
+    u64::from_be_bytes(*id.get_hash().first_chunk().expect("a hash has 24 bytes")) >> (64 - HASH_PREFIX_BITS)
+}
+
+fn encode_id_key(expiry: Height, hash_prefix: u64) -> Posting {
+    (ID_FLAG | u128::from(truncate_bits(expiry, EXPIRY_BITS)) << HASH_PREFIX_BITS | u128::from(hash_prefix))
+        << KEY_SHIFT
+}
+
+fn encode_entry_key(account: AccountId, entry_count: u64) -> Posting {
+    (u128::from(account) << ENTRY_COUNT_BITS | u128::from(entry_count.min((1 << ENTRY_COUNT_BITS) - 1))) << KEY_SHIFT
+}
+
+/// Returns the expiry and the hash prefix of an id's posting.
+pub fn decode_id_key(posting: Posting) -> (Height, u64) {
+    let key = posting >> KEY_SHIFT;
+    (truncate_bits((key >> HASH_PREFIX_BITS) as u64, EXPIRY_BITS), truncate_bits(key as u64, HASH_PREFIX_BITS))
+}
+
+/// `first_height` is at most the posting's height, and less than 2^24 below it.
+pub fn decode_position(posting: Posting, first_height: Height) -> Position {
+    let height_offset = truncate_bits(((posting >> INDEX_BITS) as u64).wrapping_sub(first_height), HEIGHT_BITS);
+    Position { height: first_height + height_offset, index: truncate_bits(posting as u64, INDEX_BITS) as u32 }
+}
+
+pub fn build_id_range(id: &TransactionId) -> Range<Posting> {
+    let start = encode_id_key(id.get_expiry_height(), get_hash_prefix(id));
+    start..start.saturating_add(1 << KEY_SHIFT)
+}
+
+/// Every id whose expiry is at least `first_expiry`.
+pub fn build_expiry_range(first_expiry: Height) -> Range<Posting> {
+    encode_id_key(first_expiry, 0)..Posting::MAX
+}
+
+pub fn build_statement_range(account: AccountId, first_entry: u64) -> Range<Posting> {
+    encode_entry_key(account, first_entry)..(u128::from(account) + 1) << (ENTRY_COUNT_BITS + KEY_SHIFT)
+}
+
+/// Unsorted.
+pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
+    let mut postings = Vec::with_capacity(3 * receipts.len());
+    for (index, receipt) in receipts.iter().enumerate() {
+        let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | index as u64);
+        postings.push(encode_id_key(receipt.id.get_expiry_height(), get_hash_prefix(&receipt.id)) | position);
+        if receipt.is_settled() {
+            postings.push(encode_entry_key(receipt.from.get(), receipt.from_entry_count.get()) | position);
+            if receipt.to != NO_ACCOUNT {
+                postings.push(encode_entry_key(receipt.to.get(), receipt.to_entry_count.get()) | position);
+            }
+        }
+    }
+    postings
+}

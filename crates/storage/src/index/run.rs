@@ -1,0 +1,212 @@
+//! A run: an immutable file of the sorted postings of a range of heights.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, HashMap};
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use qledger_types::Height;
+
+use super::posting::Posting;
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{allow_missing, compute_checksum, read_bytes, remove_file, start_writeback};
+use crate::monitor::Monitor;
+
+const PAGE_POSTINGS: u64 = 256;
+const POSTING_BYTES: usize = size_of::<Posting>();
+const PAGE_BYTES: u64 = 4 + PAGE_POSTINGS * POSTING_BYTES as u64;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// Smaller runs are neither synced nor written back early: most are merged and deleted before they reach the disk,
+/// and a lost one is quickly rebuilt.
+const MIN_DURABLE_HEIGHTS: u64 = 256;
+const WRITEBACK_PAGES: u64 = 512;
+
+pub struct Run {
+    pub heights: Range<Height>,
+    posting_count: u64,
+    path: PathBuf,
+    is_obsolete: AtomicBool,
+}
+
+impl Drop for Run {
+    /// Deleting here lets readers finish with a run that was merged or pruned meanwhile.
+    fn drop(&mut self) {
+        if *self.is_obsolete.get_mut()
+            && let Err(error) = remove_file(&self.path)
+        {
+            tracing::warn!(%error, "cannot delete an obsolete index run");
+        }
+    }
+}
+
+impl Run {
+    fn new(directory: &Path, heights: Range<Height>, posting_count: u64) -> Self {
+        let path = directory.join(format!("{:012}-{}-{posting_count}.run", heights.start, heights.end - heights.start));
+        Self { heights, posting_count, path, is_obsolete: false.into() }
+    }
+
+    /// Returns `None` unless the file has a run's name and the length that the name implies.
+    pub fn open(path: &Path) -> Option<Self> {
+        let name = path.file_name()?.to_str()?.strip_suffix(".run")?;
+        let fields: Vec<u64> = name.split('-').map(|field| field.parse().ok()).collect::<Option<_>>()?;
+        let [first_height, height_count @ (1..), posting_count] = fields[..] else { return None };
+        let run = Self::new(path.parent()?, first_height..first_height.checked_add(height_count)?, posting_count);
+        let length = posting_count.checked_mul(POSTING_BYTES as u64)?.checked_add(4 * run.count_pages())?;
+        (run.path == path && path.metadata().ok()?.len() == length).then_some(run)
+    }
+
+    pub fn count_heights(&self) -> u64 {
+        self.heights.end - self.heights.start
+    }
+
+    fn count_pages(&self) -> u64 {
+        self.posting_count.div_ceil(PAGE_POSTINGS)
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn mark_obsolete(&self) {
+        self.is_obsolete.store(true, Ordering::Relaxed);
+    }
+
+    fn compute_page_checksum(&self, page_index: u64, postings: &[u8]) -> [u8; 4] {
+        compute_checksum(&[&self.heights.start.to_le_bytes(), &page_index.to_le_bytes(), postings])
+    }
+
+    /// `next_posting` is called `posting_count` times. The file is deleted on an error.
+    fn write_file(mut self, monitor: &Monitor, mut next_posting: impl FnMut() -> Result<Posting>) -> Result<Self> {
+        // An obsolete run of the same name must not share this inode.
+        remove_file(&self.path)?;
+        self.mark_obsolete();
+        let file = File::create(&self.path).map_write_error(&self.path)?;
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file);
+        let (is_durable, mut page) = (self.count_heights() >= MIN_DURABLE_HEIGHTS, Vec::new());
+        for page_index in 0..self.count_pages() {
+            if monitor.is_stopping() {
+                return Err(monitor.build_stop_error());
+            }
+            page.clear();
+            for _ in 0..PAGE_POSTINGS.min(self.posting_count - page_index * PAGE_POSTINGS) {
+                page.extend_from_slice(&next_posting()?.to_le_bytes());
+            }
+            page.extend(self.compute_page_checksum(page_index, &page));
+            writer.write_all(&page).map_write_error(&self.path)?;
+            if is_durable && page_index % WRITEBACK_PAGES == 0 {
+                start_writeback(&file);
+            }
+        }
+        writer.flush().map_write_error(&self.path)?;
+        if is_durable {
+            file.sync_data().map_write_error(&self.path)?;
+        }
+        *self.is_obsolete.get_mut() = false;
+        Ok(self)
+    }
+
+    pub fn write_block(
+        directory: &Path,
+        height: Height,
+        mut postings: Vec<Posting>,
+        monitor: &Monitor,
+    ) -> Result<Self> {
+        postings.sort_unstable();
+        let run = Self::new(directory, height..height + 1, postings.len() as u64);
+        let mut postings = postings.into_iter();
+        run.write_file(monitor, || Ok(postings.next().expect("posting_count is the list's length")))
+    }
+
+    /// `inputs` together cover `heights`.
+    pub fn merge_runs(
+        directory: &Path,
+        heights: Range<Height>,
+        inputs: &[Arc<Run>],
+        monitor: &Monitor,
+    ) -> Result<Self> {
+        let mut cursors = inputs.iter().map(|run| Cursor::open(run)).collect::<Result<Vec<_>>>()?;
+        let mut heap = BinaryHeap::new();
+        for (index, cursor) in cursors.iter_mut().enumerate() {
+            heap.extend(cursor.read_next()?.map(|posting| Reverse((posting, index))));
+        }
+        Self::new(directory, heights, inputs.iter().map(|run| run.posting_count).sum()).write_file(monitor, || {
+            let mut smallest = heap.peek_mut().expect("posting_count is the sum over the inputs");
+            let Reverse((posting, index)) = *smallest;
+            match cursors[index].read_next()? {
+                Some(next) => *smallest = Reverse((next, index)),
+                None => _ = PeekMut::pop(smallest),
+            }
+            Ok(posting)
+        })
+    }
+}
+
+pub struct Cursor<'a> {
+    run: &'a Run,
+    file: File,
+    page: Vec<Posting>,
+    next_page_index: u64,
+    index_in_page: usize,
+    /// The last posting of each page that a seek has read, which makes a bulk lookup about one read per key.
+    last_postings: HashMap<u64, Posting>,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn open(run: &'a Run) -> Result<Self> {
+        let file = allow_missing(File::open(&run.path)).map_read_error(&run.path)?;
+        let file = file.ok_or_else(|| StorageError::Damaged { path: run.path.clone(), offset: 0 })?;
+        Ok(Self { run, file, page: Vec::new(), next_page_index: 0, index_in_page: 0, last_postings: HashMap::new() })
+    }
+
+    fn load_page(&mut self, page_index: u64) -> Result<()> {
+        if self.next_page_index != page_index + 1 {
+            let (run, offset) = (self.run, page_index * PAGE_BYTES);
+            let length = PAGE_POSTINGS.min(run.posting_count - page_index * PAGE_POSTINGS) as usize * POSTING_BYTES;
+            let bytes = read_bytes(&self.file, &run.path, offset, length + 4)?;
+            let (postings, checksum) = bytes.split_at(length);
+            if run.compute_page_checksum(page_index, postings) != checksum {
+                return Err(StorageError::Damaged { path: run.path.clone(), offset });
+            }
+            self.page.clear();
+            self.page.extend(postings.as_chunks().0.iter().map(|bytes| Posting::from_le_bytes(*bytes)));
+        }
+        (self.next_page_index, self.index_in_page) = (page_index + 1, 0);
+        Ok(())
+    }
+
+    /// Positions the cursor before the first posting that is at least `target`.
+    pub fn seek_posting(&mut self, target: Posting) -> Result<()> {
+        let is_in_page = self.page.first().is_some_and(|first| *first < target) && self.page.last() >= Some(&target);
+        if !is_in_page && self.run.posting_count > 0 {
+            let (mut low, mut high) = (0, self.run.count_pages() - 1);
+            while low < high {
+                let middle = low.midpoint(high);
+                if !self.last_postings.contains_key(&middle) {
+                    self.load_page(middle)?;
+                    self.last_postings.insert(middle, self.page[self.page.len() - 1]);
+                }
+                (low, high) = if self.last_postings[&middle] < target { (middle + 1, high) } else { (low, middle) };
+            }
+            self.load_page(low)?;
+        }
+        self.index_in_page = self.page.partition_point(|posting| *posting < target);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn read_next(&mut self) -> Result<Option<Posting>> {
+        if self.index_in_page == self.page.len() {
+            if self.next_page_index == self.run.count_pages() {
+                return Ok(None);
+            }
+            self.load_page(self.next_page_index)?;
+        }
+        self.index_in_page += 1;
+        Ok(Some(self.page[self.index_in_page - 1]))
+    }
+}

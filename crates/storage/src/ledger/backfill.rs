@@ -1,0 +1,160 @@
+//! What is missing from history, how it is inserted later, and the batches of finalized blocks.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use qledger_types::{Batch, FinalizedBlock, Hash, Height, MembershipTransition};
+use rangemap::RangeSet;
+
+use super::Ledger;
+use crate::batch_log::BatchLocation;
+use crate::error::{Result, StorageError};
+use crate::manifest::{Manifest, MissingBatches};
+
+/// The manifests that one call of `list_missing_batches` reads or writes.
+const MAX_VISITED_MANIFESTS: usize = 1024;
+
+impl Ledger {
+    /// The heights within retention, up to the head, whose blocks were skipped by a state sync or damaged. Ascending.
+    pub fn list_history_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        let retained = self.shared.get_retained_heights(self.get_height());
+        self.shared.stores.blocks.get_coverage().stored.gaps(&retained).map(|gap| gap.start..=gap.end - 1).collect()
+    }
+
+    /// Stores the last block of a gap, after checking it against its child. The caller verifies the certificate's
+    /// signatures.
+    pub fn insert_block(&self, finalized: &FinalizedBlock) -> Result<()> {
+        let FinalizedBlock { block, certificate, outputs, .. } = finalized;
+        let (height, tip, stores) = (block.header.height, Arc::clone(&self.get_head().tip), &self.shared.stores);
+        let build_error = |reason| Err(StorageError::InvalidInput(format!("cannot insert block {height}: {reason}")));
+        if !self.shared.get_retained_heights(tip.height).contains(&height) {
+            return build_error("it is above the head or below retention");
+        }
+        let (block_hash, result) = match self.get_block_summary(height + 1)? {
+            Some(child) => (child.block.header.parent_hash, child.block.header.parent_result),
+            None if height == tip.height => (tip.block_hash, tip.result),
+            None => return build_error("its child is not stored"),
+        };
+        if block.header.compute_hash() != block_hash || block.header.body_hash != block.body.compute_hash() {
+            return build_error("its header or body is not the finalized one");
+        }
+        if (certificate.height, certificate.value.block_hash, certificate.value.result) != (height, block_hash, result)
+            || !outputs.matches_result(&result)
+        {
+            return build_error("its certificate or outputs do not match the finalized result");
+        }
+        if !stores.blocks.has_block(height) {
+            self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
+            let result = stores.memberships.append_evidence(block);
+            stores
+                .monitor
+                .escalate_write_error(result.and_then(|()| stores.blocks.append(height, Some(finalized), None)))?;
+            self.shared.trigger_maintenance();
+        }
+        Ok(())
+    }
+
+    /// The first epoch whose transition was lost to damage.
+    pub fn find_missing_transition(&self) -> Option<u64> {
+        self.shared.stores.memberships.find_missing_epoch(self.get_head().tip.registry.membership.epoch)
+    }
+
+    /// Stores transitions that the caller has verified.
+    pub fn insert_transitions(&self, transitions: &[MembershipTransition]) -> Result<()> {
+        let stores = &self.shared.stores;
+        stores.monitor.escalate_write_error(stores.memberships.append_transitions(transitions))
+    }
+
+    pub(super) fn list_incomplete_heights(&self) -> RangeSet<Height> {
+        let mut heights = self.shared.list_readable_heights(self.get_height());
+        self.shared.stores.blocks.get_coverage().with_batches.into_iter().for_each(|range| heights.remove(range));
+        heights
+    }
+
+    /// Applies `update` to the block's manifest and stores any change. A block without a manifest gets one if its
+    /// parent has one, because the parent determines where the block's hash chains end.
+    fn update_manifest(&self, height: Height, update: impl FnOnce(&mut Manifest)) -> Result<Option<Manifest>> {
+        let (_guard, blocks) = (self.shared.manifest_lock.lock(), &self.shared.stores.blocks);
+        let Some(summary) = self.get_block_summary(height)? else { return Ok(None) };
+        let stored = blocks.read_manifest(height)?;
+        let mut manifest = match stored.clone() {
+            Some(manifest) => manifest,
+            None if height == 1 => Manifest::new(&summary.block.body, Vec::new(), None),
+            None => match blocks.read_manifest(height - 1)? {
+                Some(parent) => Manifest::new(&summary.block.body, parent.lane_sequences, None),
+                None => return Ok(None),
+            },
+        };
+        update(&mut manifest);
+        if stored.as_ref() != Some(&manifest) {
+            self.shared.stores.monitor.escalate_write_error(self.shared.append_manifest(height, None, &manifest))?;
+        }
+        Ok(Some(manifest))
+    }
+
+    /// Oldest first. Batches that reached the batch log after their block are attached to it here. The batches of
+    /// a backfilled block are listed once the gap below it is closed. Reads the disk.
+    pub fn list_missing_batches(&self, limit: usize) -> Result<Vec<MissingBatches>> {
+        let (incomplete, coverage) = (self.list_incomplete_heights(), self.shared.stores.blocks.get_coverage());
+        let (mut missing, mut last_visited_height, mut visited_count) = (Vec::new(), 0, 0);
+        let locate_batch = |hash: &Hash| self.shared.batches.locate_batch(hash);
+        for height in incomplete.into_iter().flatten() {
+            if missing.len() >= limit || visited_count == MAX_VISITED_MANIFESTS {
+                break;
+            }
+            if (last_visited_height + 1 == height || coverage.with_manifest.overlaps(&(height - 1..height + 1)))
+                && let Some(manifest) = self.update_manifest(height, |manifest| manifest.extend_chains(locate_batch))?
+            {
+                (last_visited_height, visited_count) = (height, visited_count + 1);
+                missing.extend(manifest.list_missing(height));
+            }
+        }
+        missing.truncate(limit);
+        Ok(missing)
+    }
+
+    /// Stores those of `batches`, given in any order, that the block's hash chains reach, and syncs them.
+    pub fn insert_batches(&self, height: Height, batches: &[Arc<Batch>]) -> Result<()> {
+        let by_hash: HashMap<_, _> = batches.iter().map(|batch| (batch.compute_hash(), batch)).collect();
+        let (log, current_height) = (&self.shared.batches, self.get_height());
+        let store_batch = |hash: &Hash| {
+            if let Some(batch) = by_hash.get(hash) {
+                log.store_batch(Arc::clone(batch), Some(current_height));
+            }
+            log.locate_batch(hash)
+        };
+        self.update_manifest(height, |manifest| manifest.extend_chains(store_batch)).map(drop)
+    }
+
+    fn read_manifest(&self, height: Height) -> Result<Option<Manifest>> {
+        if height > self.get_height() { Ok(None) } else { self.shared.stores.blocks.read_manifest(height) }
+    }
+
+    /// A damaged batch is listed as missing from then on.
+    fn read_located_batch(&self, height: Height, hash: &Hash, location: BatchLocation) -> Result<Option<Arc<Batch>>> {
+        let batch = self.shared.batches.read_batch(location, hash)?;
+        if batch.is_none() {
+            self.update_manifest(height, |manifest| manifest.forget_batch(hash))?;
+        }
+        Ok(batch)
+    }
+
+    /// Finds a batch of the block at `height`, of any age. May read the disk.
+    pub fn load_finalized_batch(&self, height: Height, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+        if let Some(batch) = self.load_batch(hash)? {
+            return Ok(Some(batch));
+        }
+        let manifest = self.read_manifest(height)?;
+        match manifest.iter().flat_map(Manifest::list_located).find(|(candidate, _)| candidate == hash) {
+            Some((_, location)) => self.read_located_batch(height, hash, *location),
+            None => Ok(None),
+        }
+    }
+
+    /// The block's batches in execution order, or `None` if any is missing. Reads the disk.
+    pub fn read_block_batches(&self, height: Height) -> Result<Option<Vec<Arc<Batch>>>> {
+        let Some(manifest) = self.read_manifest(height)?.filter(Manifest::is_complete) else { return Ok(None) };
+        manifest.list_located().map(|(hash, location)| self.read_located_batch(height, hash, *location)).collect()
+    }
+}

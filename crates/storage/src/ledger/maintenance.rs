@@ -1,0 +1,91 @@
+//! Background work: indexing, merging and retention.
+
+use std::sync::atomic::Ordering;
+
+use crossbeam_channel::{Receiver, Sender};
+use qledger_types::Height;
+
+use super::{Shared, Stores};
+use crate::block_log::compute_segment_start;
+use crate::error::{Result, StorageError};
+use crate::index::{LARGE_MERGE_SPANS, SMALL_MERGE_SPANS};
+
+/// A run is deleted only as a whole, so none may span more than this fraction of `retain_heights`.
+const RETAINED_RUN_COUNT: u64 = 4;
+
+impl Stores {
+    /// The first height that retention keeps.
+    pub(super) fn compute_retention_floor(&self, height: Height) -> Height {
+        self.options.settings.retain_heights.map_or(1, |retain_heights| {
+            compute_segment_start(height.saturating_sub(retain_heights).min(self.checkpoints.get_fallback_height()) + 1)
+        })
+    }
+
+    fn merge_runs(&self, spans: [u64; 2]) -> Result<()> {
+        let retain_heights = self.options.settings.retain_heights.unwrap_or(u64::MAX);
+        let max_span = (retain_heights / RETAINED_RUN_COUNT).max(SMALL_MERGE_SPANS[0]);
+        spans.into_iter().filter(|span| *span <= max_span).try_for_each(|span| self.index.merge_runs(span))
+    }
+}
+
+impl Shared {
+    /// Runs `step` after each trigger. Only a write error is fatal: a read is tried again after the next block.
+    fn run_steps(&self, triggers: Receiver<()>, mut step: impl FnMut() -> Result<()>) -> Result<()> {
+        while !self.stores.monitor.is_stopping() && triggers.recv().is_ok() {
+            match step() {
+                Ok(()) | Err(StorageError::Stopped(_)) => {}
+                Err(error @ StorageError::Write { .. }) => return Err(error),
+                Err(error) => tracing::warn!(%error, "index maintenance failed"),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn run_maintenance(&self, triggers: Receiver<()>, merge_trigger: Sender<()>) -> Result<()> {
+        let mut pruned_floor = 1;
+        self.run_steps(triggers, || {
+            self.stores.checkpoints.remove_unused_files(self.stores.options.settings.retain_heights.is_none())?;
+            let floor = self.stores.compute_retention_floor(self.get_height());
+            if floor > pruned_floor {
+                self.prune_history(floor)?;
+                pruned_floor = floor;
+            }
+            self.index_blocks()?;
+            _ = merge_trigger.try_send(());
+            Ok(())
+        })
+    }
+
+    pub(super) fn run_large_merges(&self, triggers: Receiver<()>) -> Result<()> {
+        self.run_steps(triggers, || self.stores.merge_runs(LARGE_MERGE_SPANS))
+    }
+
+    /// Indexes the newest unindexed heights, a few at a time, so that a rebuild delays neither new blocks nor pruning.
+    fn index_blocks(&self) -> Result<()> {
+        let Stores { index, blocks, monitor, .. } = &self.stores;
+        let unindexed = index.subtract_indexed(self.list_readable_heights(self.get_height()));
+        let mut heights = unindexed.iter().rev().flat_map(|heights| heights.clone().rev());
+        for height in heights.by_ref().take(SMALL_MERGE_SPANS[0] as usize).take_while(|_| !monitor.is_stopping()) {
+            let cached = self.cache.lock().get(&height);
+            if let Some(cached) = cached {
+                index.index_block(height, cached.finalized.outputs.get_receipts())?;
+            } else if let Some(receipts) = blocks.read_receipts(height, 0..u32::MAX)? {
+                index.index_block(height, &receipts)?;
+            }
+        }
+        if heights.next().is_some() {
+            self.trigger_maintenance();
+        }
+        self.stores.merge_runs(SMALL_MERGE_SPANS)
+    }
+
+    fn prune_history(&self, floor: Height) -> Result<()> {
+        self.retention_floor.store(floor, Ordering::Relaxed);
+        self.stores.blocks.prune_segments(floor)?;
+        self.stores.index.prune_runs(floor);
+        match self.stores.blocks.read_manifest(floor)?.and_then(|manifest| manifest.first_segment) {
+            Some(first_segment) => self.batches.prune_segments(first_segment),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! The thread-safe facade over the logs, the index and the certified state.
+
+mod backfill;
+mod commit;
+mod lookup;
+mod maintenance;
+mod recovery;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+
+use crossbeam_channel::Sender;
+use parking_lot::{Condvar, Mutex};
+use qledger_state::{AccountRead, CertifiedState};
+use qledger_types::merkle::{RecordProof, RecordTree};
+use qledger_types::{
+    AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height,
+    MembershipTransition, PublicKey, Receipt,
+};
+use rangemap::RangeSet;
+use tokio::sync::watch;
+
+use self::commit::Task;
+pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
+use crate::batch_log::BatchLog;
+use crate::block_log::{BlockLog, BlockSummary, clamp_indexes};
+use crate::cache::ByteCache;
+use crate::checkpoints::{CheckpointStore, Head, ServedCheckpoint};
+use crate::directory::DataDirectory;
+use crate::error::Result;
+use crate::index::{Index, UnexpiredIds, count_heights};
+use crate::membership_log::{MembershipLog, RecordedEvidence};
+use crate::monitor::{Monitor, StorageEvent};
+use crate::settings::StorageSettings;
+
+/// Charged to each cached block beside its records, so that empty blocks are evicted too.
+const CACHE_ENTRY_BYTES: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub struct LedgerOptions {
+    pub directory: Arc<DataDirectory>,
+    pub genesis: Arc<Genesis>,
+    /// The state at height 0. It may be outside the data directory, and is never changed or deleted.
+    pub genesis_checkpoint: Option<PathBuf>,
+    pub settings: StorageSettings,
+    /// Called on storage threads. It must not block.
+    pub on_event: Arc<dyn Fn(StorageEvent) + Send + Sync>,
+}
+
+/// The result of a state sync, with every certificate verified.
+#[derive(Debug, Clone)]
+pub struct Snapshot {
+    /// A checkpoint file on the data directory's file system. Installing moves it.
+    pub path: PathBuf,
+    pub tip: ChainTip,
+    pub certified: Option<CertifiedHeader>,
+    pub transitions: Vec<MembershipTransition>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StorageStatistics {
+    pub oldest_height: Option<Height>,
+    pub checkpoint_height: Height,
+    pub unindexed_height_count: u64,
+    /// Heights within retention whose block is not stored.
+    pub missing_block_count: u64,
+    /// Stored blocks that lack some of their batches.
+    pub incomplete_block_count: u64,
+    /// Records dropped as damaged since the start.
+    pub damaged_record_count: u64,
+}
+
+struct CachedBlock {
+    finalized: Arc<FinalizedBlock>,
+    receipt_tree: OnceLock<RecordTree>,
+}
+
+/// What clients may see. `state` runs one height ahead while a block is being synced.
+#[derive(Clone)]
+struct Published {
+    head: Arc<Head>,
+    state: Arc<CertifiedState>,
+}
+
+/// The durable parts that need no chain tip to open.
+struct Stores {
+    options: LedgerOptions,
+    monitor: Arc<Monitor>,
+    blocks: BlockLog,
+    memberships: MembershipLog,
+    checkpoints: CheckpointStore,
+    index: Index,
+}
+
+struct Shared {
+    stores: Stores,
+    batches: BatchLog,
+    unexpired_ids: UnexpiredIds,
+    cache: Mutex<ByteCache<Height, Arc<CachedBlock>>>,
+    published: Mutex<Published>,
+    published_changed: Condvar,
+    height: watch::Sender<Height>,
+    /// History below this height is pruned or about to be.
+    retention_floor: AtomicU64,
+    /// Held across each read-modify-write of a manifest.
+    manifest_lock: Mutex<()>,
+    maintenance_trigger: Sender<()>,
+}
+
+impl Shared {
+    fn get_height(&self) -> Height {
+        *self.height.borrow()
+    }
+
+    fn get_published(&self) -> Published {
+        self.published.lock().clone()
+    }
+
+    fn get_retained_heights(&self, last_height: Height) -> Range<Height> {
+        self.retention_floor.load(Ordering::Relaxed).min(last_height + 1)..last_height + 1
+    }
+
+    /// The heights up to `last_height` whose block can be read.
+    fn list_readable_heights(&self, last_height: Height) -> RangeSet<Height> {
+        let mut heights = self.stores.blocks.get_coverage().stored;
+        heights.remove(last_height + 1..Height::MAX);
+        heights
+    }
+
+    fn cache_block(&self, finalized: Arc<FinalizedBlock>) -> Arc<CachedBlock> {
+        let record_bytes = size_of_val(finalized.outputs.get_receipts()) + size_of_val(finalized.outputs.get_changes());
+        let height = finalized.block.header.height;
+        let cached = Arc::new(CachedBlock { finalized, receipt_tree: OnceLock::new() });
+        self.cache.lock().insert(height, Arc::clone(&cached), record_bytes as u64 + CACHE_ENTRY_BYTES);
+        cached
+    }
+
+    /// Answers from the cached block, or else from the block log. Only published heights are visible.
+    fn read_height<T>(
+        &self,
+        height: Height,
+        read_cached: impl FnOnce(Arc<CachedBlock>) -> T,
+        read_stored: impl FnOnce(&BlockLog) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        if height > self.get_height() || !self.stores.blocks.has_block(height) {
+            return Ok(None);
+        }
+        let cached = self.cache.lock().get(&height);
+        cached.map_or_else(|| read_stored(&self.stores.blocks), |cached| Ok(Some(read_cached(cached))))
+    }
+
+    fn trigger_maintenance(&self) {
+        // A full channel already holds a trigger.
+        _ = self.maintenance_trigger.try_send(());
+    }
+}
+
+/// Methods that may read the disk say so; call those from a blocking pool.
+pub struct Ledger {
+    shared: Arc<Shared>,
+    tasks: Sender<Task>,
+    /// The commit thread first.
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Ledger {
+    /// Finishes the queued commits, syncs the batch log and joins the threads. Reads keep working.
+    pub fn close(&self) {
+        let mut threads = self.threads.lock();
+        let mut handles = threads.drain(..);
+        _ = self.tasks.send(Task::Stop);
+        handles.next().map(JoinHandle::join);
+        self.shared.stores.monitor.is_stopping.store(true, Ordering::Relaxed);
+        self.shared.batches.stop_writer();
+        self.shared.trigger_maintenance();
+        handles.for_each(|handle| _ = handle.join());
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
+        &self.shared.stores.options.genesis
+    }
+
+    pub fn get_chain_id(&self) -> Hash {
+        self.shared.stores.options.directory.get_chain_id()
+    }
+
+    /// The last height that is both durable and applied.
+    pub fn get_height(&self) -> Height {
+        self.shared.get_height()
+    }
+
+    pub fn subscribe_height(&self) -> watch::Receiver<Height> {
+        self.shared.height.subscribe()
+    }
+
+    pub fn get_head(&self) -> Arc<Head> {
+        self.shared.get_published().head
+    }
+
+    /// For executor imports. It may be one height ahead of [`Self::get_height`].
+    pub fn get_state(&self) -> Arc<CertifiedState> {
+        self.shared.get_published().state
+    }
+
+    /// The durable batches beyond the head, in storage order. Call it before the first batch or commit.
+    pub fn list_unfinalized_batches(&self) -> Result<Vec<BatchHeader>> {
+        self.shared.stores.monitor.check_failure()?;
+        Ok(self.shared.batches.list_recovered_headers(&self.get_head().tip.registry.progress.lane_tips))
+    }
+
+    /// Does no I/O, and blocks only while 256 MiB are unwritten. Batches become durable in call order, so
+    /// [`Self::sync_batches`] needs no record of the ordinal.
+    pub fn store_batch(&self, batch: Arc<Batch>, _ordinal: u64) {
+        self.shared.batches.store_batch(batch, None);
+    }
+
+    /// Emits [`StorageEvent::BatchesSynced`] with `ordinal` once every batch stored so far is durable.
+    pub fn sync_batches(&self, ordinal: u64) {
+        self.shared.batches.request_sync(ordinal);
+    }
+
+    /// Finds unfinalized batches and those of the last 64 heights. May read the disk.
+    pub fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+        self.shared.batches.load_batch(hash)
+    }
+
+    /// Forgets batches that will never be finalized.
+    pub fn drop_batches(&self, hashes: &[Hash]) {
+        self.shared.batches.drop_batches(hashes);
+    }
+
+    fn load_cached_block(&self, height: Height, is_cacheable: bool) -> Result<Option<Arc<CachedBlock>>> {
+        let wrap_block = |finalized| match Arc::new(finalized) {
+            finalized if is_cacheable => self.shared.cache_block(finalized),
+            finalized => Arc::new(CachedBlock { finalized, receipt_tree: OnceLock::new() }),
+        };
+        self.shared.read_height(height, |cached| cached, |blocks| Ok(blocks.read_block(height)?.map(wrap_block)))
+    }
+
+    /// Returns `None` at genesis, above the published height, in a gap and below retention. May read the disk.
+    pub fn get_block(&self, height: Height) -> Result<Option<Arc<FinalizedBlock>>> {
+        Ok(self.load_cached_block(height, false)?.map(|cached| Arc::clone(&cached.finalized)))
+    }
+
+    /// Like [`Self::get_block`], without reading the outputs.
+    pub fn get_block_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
+        self.shared.read_height(height, |cached| (&*cached.finalized).into(), |blocks| blocks.read_summary(height))
+    }
+
+    /// The Borsh encoding of [`Self::get_block`], without decoding it.
+    pub fn read_encoded_block(&self, height: Height) -> Result<Option<Vec<u8>>> {
+        let encode_cached = |cached: Arc<CachedBlock>| qledger_types::encode(&cached.finalized);
+        self.shared.read_height(height, encode_cached, |blocks| blocks.read_encoded_block(height))
+    }
+
+    /// `indexes` is clamped to the block's receipt count. May read the disk, but only the pages of those receipts.
+    pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Vec<Receipt>>> {
+        let read_cached = |cached: Arc<CachedBlock>| {
+            let receipts = cached.finalized.outputs.get_receipts();
+            receipts[clamp_indexes(indexes.clone(), receipts.len())].to_vec()
+        };
+        let read_stored =
+            |blocks: &BlockLog| Ok(blocks.read_receipts(height, indexes.clone())?.map(|list| list.to_vec()));
+        self.shared.read_height(height, read_cached, read_stored)
+    }
+
+    /// The first proof for a block hashes all of its receipts. May read the disk.
+    pub fn prove_receipt(&self, height: Height, index: u32) -> Result<Option<RecordProof<Receipt>>> {
+        Ok(self.load_cached_block(height, true)?.and_then(|cached| {
+            let receipts = cached.finalized.outputs.get_receipts();
+            cached.receipt_tree.get_or_init(|| RecordTree::new(receipts)).build_proof(receipts, index as usize)
+        }))
+    }
+
+    /// Returns the account and the head of the same height. If that height is still being synced, waits for it.
+    pub fn read_account(&self, id: AccountId, with_proof: bool) -> Result<(AccountRead, Arc<Head>)> {
+        let monitor = &self.shared.stores.monitor;
+        loop {
+            let read = self.get_state().read_account(id, with_proof)?;
+            let mut published = self.shared.published.lock();
+            while published.head.tip.height < read.summary.height {
+                monitor.check_failure()?;
+                self.shared.published_changed.wait(&mut published);
+            }
+            if published.head.tip.height == read.summary.height {
+                return Ok((read, Arc::clone(&published.head)));
+            }
+        }
+    }
+
+    /// For admission: each account's key, or `None` for an unknown account, all at the returned height.
+    pub fn read_keys(&self, ids: &[AccountId]) -> (Height, Vec<Option<PublicKey>>) {
+        self.get_state().read_keys(ids)
+    }
+
+    /// The transitions to the consecutive epochs after `after_epoch`. Reads the disk.
+    pub fn list_transitions(&self, after_epoch: u64, limit: usize) -> Result<Vec<MembershipTransition>> {
+        let epochs = (after_epoch..self.get_head().tip.registry.membership.epoch).take(limit);
+        epochs.map_while(|epoch| self.shared.stores.memberships.read_transition(epoch + 1).transpose()).collect()
+    }
+
+    /// The evidence in the blocks that this node has ever stored, by height.
+    pub fn list_evidence(&self) -> Vec<RecordedEvidence> {
+        self.shared.stores.memberships.list_evidence(self.get_height())
+    }
+
+    /// Newest first, at most two.
+    pub fn list_checkpoints(&self) -> Vec<ServedCheckpoint> {
+        self.shared.stores.checkpoints.list_served()
+    }
+
+    pub fn get_oldest_height(&self) -> Option<Height> {
+        self.shared.list_readable_heights(self.get_height()).first().map(|heights| heights.start)
+    }
+
+    pub fn get_statistics(&self) -> StorageStatistics {
+        let stores = &self.shared.stores;
+        let readable_heights = self.shared.list_readable_heights(self.get_height());
+        StorageStatistics {
+            oldest_height: self.get_oldest_height(),
+            checkpoint_height: self.list_checkpoints().first().map_or(0, |served| served.head.tip.height),
+            unindexed_height_count: count_heights(&stores.index.subtract_indexed(readable_heights)),
+            missing_block_count: self.list_history_gaps().iter().map(|gap| gap.end() - gap.start() + 1).sum(),
+            incomplete_block_count: count_heights(&self.list_incomplete_heights()),
+            damaged_record_count: stores.monitor.get_damage_count(),
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Opening a ledger: load the newest usable checkpoint, replay the blocks after it, and start the threads.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+use qledger_state::CertifiedState;
+use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MAX_LIFETIME, MembershipTransition};
+use tokio::sync::watch;
+
+use super::commit::{Committer, MAX_QUEUED_COMMITS};
+use super::{Ledger, LedgerOptions, Published, Shared, Snapshot, Stores};
+use crate::batch_log::BatchLog;
+use crate::block_log::BlockLog;
+use crate::cache::ByteCache;
+use crate::checkpoints::{CheckpointStore, Head, Schedule};
+use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
+use crate::error::{Result, StorageError};
+use crate::index::posting::{build_expiry_range, decode_id_key};
+use crate::index::{Index, Query, UnexpiredIds};
+use crate::manifest::{Manifest, list_lane_sequences};
+use crate::membership_log::MembershipLog;
+use crate::monitor::{Monitor, join_scoped};
+
+/// Blocks that are decoded ahead of the one being applied.
+const REPLAY_QUEUE_LENGTH: usize = 2;
+
+type ThreadTask = Box<dyn FnOnce(&Shared) -> Result<()> + Send>;
+
+struct Recovered {
+    published: Published,
+    schedule: Schedule,
+    unexpired_ids: UnexpiredIds,
+    /// A checkpoint fell due during the replay.
+    is_checkpoint_overdue: bool,
+}
+
+impl Stores {
+    fn open(options: LedgerOptions) -> Result<Self> {
+        options.settings.validate()?;
+        let (path, chain_id) = (options.directory.get_path(), options.genesis.compute_chain_id());
+        if chain_id != options.directory.get_chain_id() {
+            let reason = format!("its chain id is {}, expected {chain_id}", options.directory.get_chain_id());
+            return Err(StorageError::Format { path: path.into(), reason });
+        }
+        let monitor = Monitor::new(Arc::clone(&options.on_event));
+        Ok(Self {
+            blocks: BlockLog::open(path.join(BLOCK_DIRECTORY), true, Arc::clone(&monitor))?,
+            memberships: MembershipLog::open(path, Arc::clone(&monitor))?,
+            checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY))?,
+            index: Index::open(path.join(INDEX_DIRECTORY), Arc::clone(&monitor))?,
+            options,
+            monitor,
+        })
+    }
+
+    /// Makes the snapshot durable, and returns its head.
+    pub(super) fn import_snapshot(&self, snapshot: Snapshot) -> Result<Arc<Head>> {
+        let head = Head { tip: Arc::new(snapshot.tip), certified: snapshot.certified };
+        self.memberships.append_transitions(&snapshot.transitions)?;
+        self.checkpoints.import_file(&snapshot.path, &head)?;
+        Ok(Arc::new(head))
+    }
+
+    /// Stores the evidence and the membership transition of a block that has any.
+    pub(super) fn record_operations(&self, finalized: &FinalizedBlock, head: &Head) -> Result<()> {
+        let membership = &head.tip.registry.membership;
+        if let Some(certified) = head.certified.as_ref().filter(|_| !finalized.block.body.operations.is_empty()) {
+            self.memberships.append_evidence(&finalized.block)?;
+            let transition = MembershipTransition { certified: certified.clone(), membership: (**membership).clone() };
+            self.memberships.append_transitions(&[transition])?;
+        }
+        Ok(())
+    }
+
+    fn recover_state(&self) -> Result<Option<Recovered>> {
+        for height in self.checkpoints.list_heights() {
+            let path = self.checkpoints.build_state_path(height);
+            let recovered = match self.checkpoints.read_head(height)? {
+                Some(head) => self.recover_from_checkpoint(&path, Arc::new(head)),
+                None => Err(StorageError::Damaged { path, offset: 0 }),
+            };
+            match self.monitor.filter_damage(recovered)? {
+                Some(recovered) => return Ok(Some(recovered)),
+                None => self.checkpoints.remove_files(height)?,
+            }
+        }
+        let Some(path) = &self.options.genesis_checkpoint else { return Ok(None) };
+        let head = Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None };
+        self.recover_from_checkpoint(path, Arc::new(head)).map(Some).map_err(|error| match error {
+            StorageError::Damaged { path, .. } => StorageError::InvalidInput(format!(
+                "genesis checkpoint {} does not hold the genesis state root {}",
+                path.display(),
+                self.options.genesis.state_root
+            )),
+            error => error,
+        })
+    }
+
+    pub(super) fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
+        match CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count) {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%error, "a checkpoint failed verification");
+                Err(StorageError::Damaged { path: path.into(), offset: 0 })
+            }
+            result => Ok(Arc::new(result?)),
+        }
+    }
+
+    fn recover_from_checkpoint(&self, path: &Path, checkpoint_head: Arc<Head>) -> Result<Recovered> {
+        let (unexpired_ids, checkpoint_height) = (UnexpiredIds::default(), checkpoint_head.tip.height);
+        let mut schedule = Schedule::new(self.options.settings.checkpoint_interval);
+        let mut is_checkpoint_overdue = false;
+        let published = std::thread::scope(|scope| {
+            let (sender, receiver) = crossbeam_channel::bounded(REPLAY_QUEUE_LENGTH);
+            let unexpired_ids = &unexpired_ids;
+            let loader = scope.spawn(move || {
+                self.load_unexpired_ids(unexpired_ids, checkpoint_height)?;
+                for height in checkpoint_height + 1.. {
+                    let Some(finalized) = self.blocks.read_block(height)? else { break };
+                    unexpired_ids.insert_block(height, finalized.outputs.get_receipts(), height);
+                    if sender.send(finalized).is_err() {
+                        break;
+                    }
+                }
+                Result::Ok(())
+            });
+            let (state, mut head) = (self.open_state(path, &checkpoint_head)?, Arc::clone(&checkpoint_head));
+            for finalized in receiver {
+                head = Arc::new(self.replay_block(&state, &head, &finalized)?);
+                let (receipt_count, summary) = (finalized.outputs.get_receipts().len(), state.get_summary());
+                is_checkpoint_overdue |= schedule.record_block(summary.height, receipt_count, summary.account_count);
+            }
+            join_scoped(loader).map(|()| Published { head, state })
+        })?;
+        unexpired_ids.evict_expired(published.head.tip.height);
+        self.checkpoints.publish_checkpoint(published.state.get_checkpoint(), checkpoint_head);
+        Ok(Recovered { published, schedule, unexpired_ids, is_checkpoint_overdue })
+    }
+
+    /// Recomputes the registry, so that no block has to store it, and completes what a crash interrupted.
+    fn replay_block(&self, state: &CertifiedState, parent: &Head, finalized: &FinalizedBlock) -> Result<Head> {
+        let FinalizedBlock { block, certificate, outputs, .. } = finalized;
+        let (height, result) = (block.header.height, certificate.value.result);
+        let verifier = ChainVerifier(self.options.directory.get_chain_id());
+        let registry = qledger_registry::check_block(&parent.tip, &verifier, block).map_err(|error| {
+            StorageError::State(format!("stored block {height} does not extend its parent: {error}"))
+        })?;
+        state.apply(height, outputs, &result.state_root)?;
+        let head = Head {
+            tip: Arc::new(qledger_registry::build_tip(&block.header, result, registry)),
+            certified: Some(CertifiedHeader { header: block.header.clone(), certificate: certificate.clone() }),
+        };
+        self.record_operations(finalized, &head)?;
+        if self.blocks.read_manifest(height)?.is_none() {
+            self.blocks.append(
+                height,
+                None,
+                Some(&Manifest::new(&block.body, list_lane_sequences(&parent.tip), None)),
+            )?;
+        }
+        Ok(head)
+    }
+
+    /// Loads the ids that stored blocks up to `height` executed and that expire after it.
+    pub(super) fn load_unexpired_ids(&self, unexpired_ids: &UnexpiredIds, height: Height) -> Result<()> {
+        let query = Query {
+            postings: build_expiry_range(height + 1),
+            heights: height.saturating_sub(MAX_LIFETIME)..height + 1,
+        };
+        let (mut tables, queries) = (unexpired_ids.tables.write(), [query]);
+        // Each repetition has one damaged run or block less. Ids that it inserts again are harmless.
+        loop {
+            let heights = &self.blocks.get_coverage().stored & &[queries[0].heights.clone()].into();
+            let search = self.index.search(&self.blocks, &heights, &queries, u64::MAX, |_, posting, position| {
+                let (expiry, hash_prefix) = decode_id_key(posting);
+                tables.insert_id(expiry, hash_prefix, position);
+                ControlFlow::Continue(())
+            });
+            if search?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The first batch segment that can hold a batch beyond `tip_height`.
+    fn find_first_batch_segment(&self, tip_height: Height) -> Result<u64> {
+        let stored = self.blocks.get_coverage().stored;
+        for height in stored.iter().rev().flat_map(|heights| (heights.start..heights.end.min(tip_height + 1)).rev()) {
+            if let Some(segment) = self.blocks.read_manifest(height)?.and_then(|manifest| manifest.first_segment) {
+                return Ok(segment);
+            }
+        }
+        Ok(0)
+    }
+}
+
+impl Ledger {
+    /// Returns `None` if there is neither a usable checkpoint nor a genesis checkpoint: the node needs a state sync
+    /// and then [`Self::open_snapshot`]. A damaged block ends the replay, and the node fetches it again.
+    pub fn open(options: LedgerOptions) -> Result<Option<Arc<Self>>> {
+        let stores = Stores::open(options)?;
+        stores.recover_state()?.map(|recovered| Self::start_threads(stores, recovered)).transpose()
+    }
+
+    /// Opens the ledger at the result of a state sync. Stored history is kept.
+    pub fn open_snapshot(options: LedgerOptions, snapshot: Snapshot) -> Result<Arc<Self>> {
+        let stores = Stores::open(options)?;
+        let head = stores.import_snapshot(snapshot)?;
+        let recovered = stores.recover_from_checkpoint(&stores.checkpoints.build_state_path(head.tip.height), head)?;
+        Self::start_threads(stores, recovered)
+    }
+
+    fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
+        let Recovered { published, schedule, unexpired_ids, is_checkpoint_overdue } = recovered;
+        let (tip, monitor, options) = (&published.head.tip, Arc::clone(&stores.monitor), &stores.options);
+        let (directory, first_segment) =
+            (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);
+        let (maintenance_trigger, maintenance_triggers) = crossbeam_channel::bounded(1);
+        let (merge_trigger, merge_triggers) = crossbeam_channel::bounded(1);
+        let (tasks, queued_tasks) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
+        let shared = Arc::new(Shared {
+            batches: BatchLog::open(directory, first_segment, tip, &options.settings, Arc::clone(&monitor))?,
+            cache: Mutex::new(ByteCache::new(options.settings.block_cache_bytes)),
+            height: watch::Sender::new(tip.height),
+            retention_floor: stores.compute_retention_floor(tip.height).into(),
+            published: Mutex::new(published),
+            published_changed: Condvar::new(),
+            manifest_lock: Mutex::new(()),
+            maintenance_trigger,
+            unexpired_ids,
+            stores,
+        });
+        shared.trigger_maintenance();
+        let committer = Committer::new(Arc::clone(&shared), schedule, is_checkpoint_overdue);
+        let ledger = Self { shared: Arc::clone(&shared), tasks, threads: Mutex::default() };
+        let spawn_thread = |name, task: ThreadTask| {
+            let shared = Arc::clone(&shared);
+            monitor.spawn_thread(name, move || task(&shared)).map(|handle| ledger.threads.lock().push(handle))
+        };
+        spawn_thread("ledger-commit", Box::new(|_| committer.run_tasks(queued_tasks)))?;
+        spawn_thread("ledger-batches", Box::new(|shared| shared.batches.run_writer()))?;
+        spawn_thread("ledger-index", Box::new(|shared| shared.run_maintenance(maintenance_triggers, merge_trigger)))?;
+        spawn_thread("ledger-merge", Box::new(|shared| shared.run_large_merges(merge_triggers)))?;
+        Ok(Arc::new(ledger))
+    }
+}

@@ -1,0 +1,36 @@
+//! Everything that a node keeps on disk (`spec/storage.md`), behind the thread-safe [`Ledger`].
+//!
+//! No read returns data that fails its checksum. Such data is dropped and reads as absent, so that it is fetched
+//! again or rebuilt.
+
+mod archive;
+mod batch_log;
+mod block_log;
+mod cache;
+mod checkpoints;
+mod directory;
+mod error;
+mod files;
+mod index;
+mod ledger;
+mod log_file;
+mod manifest;
+mod membership_log;
+mod monitor;
+mod record_file;
+mod settings;
+
+pub use archive::Archive;
+pub use block_log::BlockSummary;
+pub use checkpoints::{Head, ServedCheckpoint};
+pub use directory::{DataDirectory, FORMAT_VERSION};
+pub use error::{Result, StorageError};
+pub use ledger::{
+    Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, Snapshot, StatementEntry, StatementPage,
+    StorageStatistics,
+};
+pub use manifest::MissingBatches;
+pub use membership_log::RecordedEvidence;
+pub use monitor::StorageEvent;
+pub use record_file::RecordFile;
+pub use settings::StorageSettings;

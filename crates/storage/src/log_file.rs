@@ -1,0 +1,235 @@
+//! The append-only file of checksummed records that underlies every log.
+//!
+//! A record has a small key, which a scan reads, and a payload with one checksum per page, so that a part of it can
+//! be read and verified alone.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{allow_missing, compute_checksum, read_bytes, start_writeback, sync_parent};
+use crate::monitor::Monitor;
+
+const LIVE_MARKER: &[u8; 8] = b"\xC5QLRlive";
+const DELETED_MARKER: &[u8; 8] = b"\xC5QLRgone";
+const HEADER_BYTES: usize = 20;
+const MAX_KEY_BYTES: usize = 236;
+const PAGE_BYTES: usize = 4096;
+/// Smaller payloads are copied, to be written with one system call.
+const COPY_LIMIT_BYTES: usize = 64 << 10;
+const IO_CHUNK_BYTES: usize = 2 << 20;
+
+/// The position and size of a record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub key_length: u32,
+    pub payload_length: u32,
+}
+
+impl Extent {
+    pub fn new(offset: u64, key_length: usize, payload_length: usize) -> Self {
+        Self { offset, key_length: key_length as u32, payload_length: payload_length as u32 }
+    }
+
+    fn get_table_offset(&self) -> u64 {
+        self.offset + HEADER_BYTES as u64 + u64::from(self.key_length)
+    }
+
+    fn get_payload_offset(&self) -> u64 {
+        self.get_table_offset() + 4 * u64::from(self.payload_length).div_ceil(PAGE_BYTES as u64)
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.get_payload_offset() + u64::from(self.payload_length)
+    }
+
+    /// Covers the offset, so that a copy of a record elsewhere is not a record.
+    fn compute_checksum(&self, key: &[u8]) -> [u8; 4] {
+        compute_checksum(&[&qledger_types::encode(self), key])
+    }
+}
+
+pub struct Scan<K> {
+    pub records: Vec<(K, Extent)>,
+    /// The end of the last record. Anything after it is a torn tail.
+    pub end: u64,
+}
+
+pub struct LogFile {
+    path: PathBuf,
+    file: File,
+}
+
+fn append_page_checksums(parts: &[&[u8]], table: &mut Vec<u8>) {
+    let (mut hasher, mut page_length) = (crc32fast::Hasher::new(), 0);
+    for mut part in parts.iter().copied() {
+        while !part.is_empty() {
+            let (prefix, rest) = part.split_at(part.len().min(PAGE_BYTES - page_length));
+            hasher.update(prefix);
+            (part, page_length) = (rest, (page_length + prefix.len()) % PAGE_BYTES);
+            if page_length == 0 {
+                table.extend(std::mem::take(&mut hasher).finalize().to_le_bytes());
+            }
+        }
+    }
+    if page_length > 0 {
+        table.extend(hasher.finalize().to_le_bytes());
+    }
+}
+
+impl LogFile {
+    /// Returns `None` if the file does not exist.
+    pub fn open(path: &Path, is_writable: bool) -> Result<Option<Self>> {
+        let file = allow_missing(File::options().read(true).write(is_writable).open(path)).map_read_error(path)?;
+        Ok(file.map(|file| Self { path: path.into(), file }))
+    }
+
+    /// Opens the file, which is created if necessary, and syncs its directory.
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let file = file.map_write_error(path)?;
+        sync_parent(path)?;
+        Ok(Self { path: path.into(), file })
+    }
+
+    pub fn build_damage_error(&self, offset: u64) -> StorageError {
+        StorageError::Damaged { path: self.path.clone(), offset }
+    }
+
+    /// Lists the records without reading their payloads. A damaged header costs only its own record.
+    pub fn scan_records<K: BorshDeserialize>(&self, monitor: &Monitor) -> Result<Scan<K>> {
+        let file_length = self.file.metadata().map_read_error(&self.path)?.len();
+        let (mut scan, mut offset) = (Scan { records: Vec::new(), end: 0 }, 0);
+        while offset < file_length {
+            let Some((key, extent)) = self.read_header(offset, file_length)? else {
+                offset = self.find_marker(offset + 1, file_length)?;
+                continue;
+            };
+            if extent.get_end() > file_length {
+                break;
+            }
+            if offset != scan.end {
+                monitor.report_damage(&self.build_damage_error(scan.end));
+            }
+            scan.records.extend(key.map(|key| (key, extent)));
+            (offset, scan.end) = (extent.get_end(), extent.get_end());
+        }
+        Ok(scan)
+    }
+
+    /// Scans, truncates a torn tail, and syncs what a killed process may have left in the page cache.
+    pub fn recover_records<K: BorshDeserialize>(&self, monitor: &Monitor) -> Result<Scan<K>> {
+        let scan = self.scan_records(monitor)?;
+        if self.file.metadata().map_read_error(&self.path)?.len() > scan.end {
+            tracing::info!(path = %self.path.display(), offset = scan.end, "truncating a torn tail");
+            self.file.set_len(scan.end).map_write_error(&self.path)?;
+        }
+        self.sync_data()?;
+        Ok(scan)
+    }
+
+    /// The key is `None` for a deleted record.
+    fn read_header<K: BorshDeserialize>(&self, offset: u64, file_length: u64) -> Result<Option<(Option<K>, Extent)>> {
+        let length = (file_length - offset).min((HEADER_BYTES + MAX_KEY_BYTES) as u64);
+        let bytes = read_bytes(&self.file, &self.path, offset, length as usize)?;
+        let parse_header = || {
+            let mut rest = bytes.as_slice();
+            let (marker, key_length, payload_length, checksum) =
+                <([u8; 8], u32, u32, [u8; 4])>::deserialize(&mut rest).ok()?;
+            let extent = Extent { offset, key_length, payload_length };
+            let key = rest.get(..key_length as usize).filter(|key| extent.compute_checksum(key) == checksum)?;
+            match &marker {
+                LIVE_MARKER => Some((Some(borsh::from_slice(key).ok()?), extent)),
+                DELETED_MARKER => Some((None, extent)),
+                _ => None,
+            }
+        };
+        Ok(parse_header())
+    }
+
+    /// Returns the first offset from `offset` on at which a marker may start, or `file_length`.
+    fn find_marker(&self, mut offset: u64, file_length: u64) -> Result<u64> {
+        let prefix = &LIVE_MARKER[..4];
+        while offset + HEADER_BYTES as u64 <= file_length {
+            let length = (file_length - offset).min(COPY_LIMIT_BYTES as u64);
+            let bytes = read_bytes(&self.file, &self.path, offset, length as usize)?;
+            if let Some(index) = memchr::memmem::find(&bytes, prefix) {
+                return Ok(offset + index as u64);
+            }
+            offset += length - prefix.len() as u64;
+        }
+        Ok(file_length)
+    }
+
+    /// The payload is the concatenation of `parts`.
+    pub fn write_record(&self, offset: u64, key: &impl BorshSerialize, parts: &[&[u8]]) -> Result<Extent> {
+        let key = qledger_types::encode(key);
+        let payload_length = parts.iter().map(|part| part.len()).sum();
+        let extent = Extent::new(offset, key.len(), payload_length);
+        let header = (LIVE_MARKER, extent.key_length, extent.payload_length, extent.compute_checksum(&key));
+        let mut prefix = qledger_types::encode(&header);
+        prefix.extend(key);
+        append_page_checksums(parts, &mut prefix);
+        if payload_length <= COPY_LIMIT_BYTES {
+            parts.iter().for_each(|part| prefix.extend_from_slice(part));
+            return self.write_bytes(&prefix, offset).map(|()| extent);
+        }
+        self.write_bytes(&prefix, offset)?;
+        let mut offset = extent.get_payload_offset();
+        for chunk in parts.iter().flat_map(|part| part.chunks(IO_CHUNK_BYTES)) {
+            self.write_bytes(chunk, offset)?;
+            offset += chunk.len() as u64;
+            if chunk.len() == IO_CHUNK_BYTES {
+                self.start_writeback();
+            }
+        }
+        Ok(extent)
+    }
+
+    fn write_bytes(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.file.write_all_at(bytes, offset).map_write_error(&self.path)
+    }
+
+    /// Hides the record from later scans. Not synced: a record that reappears is deleted again.
+    pub fn delete_record(&self, extent: Extent) -> Result<()> {
+        self.write_bytes(DELETED_MARKER, extent.offset)
+    }
+
+    pub fn read_payload(&self, extent: Extent) -> Result<Vec<u8>> {
+        self.read_range(extent, 0..extent.payload_length as usize)
+    }
+
+    pub fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> Result<T> {
+        borsh::from_slice(&self.read_payload(extent)?).map_err(|_| self.build_damage_error(extent.offset))
+    }
+
+    /// Reads and verifies only the pages that hold `range` of the payload.
+    pub fn read_range(&self, extent: Extent, range: Range<usize>) -> Result<Vec<u8>> {
+        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        let start = pages.start * PAGE_BYTES;
+        let end = (pages.end * PAGE_BYTES).min(extent.payload_length as usize);
+        let table_offset = extent.get_table_offset() + 4 * pages.start as u64;
+        let table = read_bytes(&self.file, &self.path, table_offset, 4 * pages.len())?;
+        let mut bytes = read_bytes(&self.file, &self.path, extent.get_payload_offset() + start as u64, end - start)?;
+        if !bytes.chunks(PAGE_BYTES).zip(table.chunks(4)).all(|(page, checksum)| compute_checksum(&[page]) == checksum)
+        {
+            return Err(self.build_damage_error(extent.offset));
+        }
+        bytes.truncate(range.end - start);
+        bytes.drain(..range.start - start);
+        Ok(bytes)
+    }
+
+    pub fn start_writeback(&self) {
+        start_writeback(&self.file);
+    }
+
+    pub fn sync_data(&self) -> Result<()> {
+        self.file.sync_data().map_write_error(&self.path)
+    }
+}

@@ -1,0 +1,106 @@
+//! A block's manifest: where its batches are in the batch log, and which are missing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_types::{Body, ChainTip, Hash, Height, LaneTip, ValidatorId};
+
+use crate::batch_log::BatchLocation;
+
+/// A hash chain of finalized batches that this node lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct MissingBatches {
+    pub height: Height,
+    pub lane: ValidatorId,
+    /// The highest missing batch.
+    pub tip: LaneTip,
+    /// The number of missing batches: `tip` and its ancestors in this block.
+    pub count: u64,
+}
+
+/// One lane's batches in one block.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Chain {
+    lane: ValidatorId,
+    /// The lane's finalized sequence number before the block.
+    parent_sequence: u64,
+    /// From the cut's tip downward.
+    located: Vec<(Hash, BatchLocation)>,
+    /// The batch below `located`. The chain is complete once its sequence number is `parent_sequence`.
+    next: LaneTip,
+}
+
+impl Chain {
+    fn count_missing(&self) -> u64 {
+        self.next.sequence.saturating_sub(self.parent_sequence)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// No earlier batch segment holds a batch of this or a later block. `None` for a backfilled block.
+    pub first_segment: Option<u64>,
+    /// Each lane's finalized sequence number after the block, from which the next manifest can be built.
+    pub lane_sequences: Vec<u64>,
+    chains: Vec<Chain>,
+}
+
+pub fn list_lane_sequences(tip: &ChainTip) -> Vec<u64> {
+    tip.registry.progress.lane_tips.iter().map(|lane_tip| lane_tip.sequence).collect()
+}
+
+impl Manifest {
+    /// Locates nothing yet. `lane_sequences` are those before the block; absent lanes are empty.
+    pub fn new(body: &Body, mut lane_sequences: Vec<u64>, first_segment: Option<u64>) -> Self {
+        let mut chains = Vec::with_capacity(body.cut.len());
+        for cut in &body.cut {
+            let index = usize::from(cut.lane);
+            lane_sequences.resize(lane_sequences.len().max(index + 1), 0);
+            let parent_sequence = std::mem::replace(&mut lane_sequences[index], cut.tip.sequence);
+            chains.push(Chain { lane: cut.lane, parent_sequence, located: Vec::new(), next: cut.tip });
+        }
+        Self { first_segment, lane_sequences, chains }
+    }
+
+    /// Walks each chain down for as long as `locate_batch` returns a location and a parent hash.
+    pub fn extend_chains(&mut self, mut locate_batch: impl FnMut(&Hash) -> Option<(BatchLocation, Hash)>) {
+        for chain in &mut self.chains {
+            while chain.count_missing() > 0
+                && let Some((location, parent)) = locate_batch(&chain.next.hash)
+            {
+                chain.located.push((chain.next.hash, location));
+                chain.next = LaneTip { sequence: chain.next.sequence - 1, hash: parent };
+            }
+        }
+    }
+
+    /// Marks the batch as missing, and its ancestors too, because only a batch names its parent.
+    pub fn forget_batch(&mut self, hash: &Hash) {
+        for chain in &mut self.chains {
+            if let Some(index) = chain.located.iter().position(|(candidate, _)| candidate == hash) {
+                chain.next =
+                    LaneTip { sequence: chain.next.sequence + (chain.located.len() - index) as u64, hash: *hash };
+                chain.located.truncate(index);
+            }
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.chains.iter().all(|chain| chain.count_missing() == 0)
+    }
+
+    /// In execution order.
+    pub fn list_located(&self) -> impl Iterator<Item = &(Hash, BatchLocation)> {
+        self.chains.iter().flat_map(|chain| chain.located.iter().rev())
+    }
+
+    pub fn list_missing(&self, height: Height) -> impl Iterator<Item = MissingBatches> {
+        self.chains
+            .iter()
+            .map(move |chain| MissingBatches {
+                height,
+                lane: chain.lane,
+                tip: chain.next,
+                count: chain.count_missing(),
+            })
+            .filter(|missing| missing.count > 0)
+    }
+}

@@ -1,0 +1,110 @@
+//! Membership transitions and recorded evidence. Retention never deletes them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use qledger_types::{Block, Evidence, Height, MembershipTransition, Operation, encode};
+
+use crate::error::Result;
+use crate::log_file::{Extent, LogFile};
+use crate::monitor::Monitor;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RecordedEvidence {
+    /// The height of the block that recorded it.
+    pub height: Height,
+    pub evidence: Evidence,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Key {
+    Transition { epoch: u64 },
+    Evidence { height: Height },
+}
+
+#[derive(Default)]
+struct Contents {
+    transitions: BTreeMap<u64, Extent>,
+    evidence: BTreeMap<Height, Vec<Evidence>>,
+    end: u64,
+}
+
+pub struct MembershipLog {
+    file: LogFile,
+    monitor: Arc<Monitor>,
+    contents: Mutex<Contents>,
+}
+
+impl MembershipLog {
+    pub fn open(data_directory: &Path, monitor: Arc<Monitor>) -> Result<Self> {
+        let file = LogFile::create(&data_directory.join("membership.log"))?;
+        let scan = file.recover_records(&monitor)?;
+        let mut contents = Contents { end: scan.end, ..Contents::default() };
+        for (key, extent) in scan.records {
+            match (key, monitor.filter_damage(file.read_payload(extent))?) {
+                (_, None) => file.delete_record(extent)?,
+                (Key::Transition { epoch }, _) => _ = contents.transitions.insert(epoch, extent),
+                (Key::Evidence { height }, _) => _ = contents.evidence.insert(height, file.read_value(extent)?),
+            }
+        }
+        Ok(Self { file, monitor, contents: Mutex::new(contents) })
+    }
+
+    /// Appends and syncs the transitions that are not stored yet.
+    pub fn append_transitions(&self, transitions: &[MembershipTransition]) -> Result<()> {
+        let mut contents = self.contents.lock();
+        for transition in transitions {
+            let epoch = transition.membership.epoch;
+            if !contents.transitions.contains_key(&epoch) {
+                let extent =
+                    self.file.write_record(contents.end, &Key::Transition { epoch }, &[&encode(transition)])?;
+                contents.end = extent.get_end();
+                contents.transitions.insert(epoch, extent);
+            }
+        }
+        self.file.sync_data()
+    }
+
+    /// Appends and syncs the block's evidence, if it has any that is not stored yet.
+    pub fn append_evidence(&self, block: &Block) -> Result<()> {
+        let select_evidence = |operation: &Operation| match operation {
+            Operation::Evidence(evidence) => Some(evidence.clone()),
+            _ => None,
+        };
+        let evidence: Vec<_> = block.body.operations.iter().filter_map(select_evidence).collect();
+        let (height, mut contents) = (block.header.height, self.contents.lock());
+        if evidence.is_empty() || contents.evidence.contains_key(&height) {
+            return Ok(());
+        }
+        contents.end =
+            self.file.write_record(contents.end, &Key::Evidence { height }, &[&encode(&evidence)])?.get_end();
+        contents.evidence.insert(height, evidence);
+        self.file.sync_data()
+    }
+
+    /// The transition to the membership of `epoch`.
+    pub fn read_transition(&self, epoch: u64) -> Result<Option<MembershipTransition>> {
+        let Some(extent) = self.contents.lock().transitions.get(&epoch).copied() else { return Ok(None) };
+        let transition = self.monitor.filter_damage(self.file.read_value(extent))?;
+        if transition.is_none() {
+            self.contents.lock().transitions.remove(&epoch);
+        }
+        Ok(transition)
+    }
+
+    pub fn find_missing_epoch(&self, last_epoch: u64) -> Option<u64> {
+        let contents = self.contents.lock();
+        (1..=last_epoch).find(|epoch| !contents.transitions.contains_key(epoch))
+    }
+
+    pub fn list_evidence(&self, last_height: Height) -> Vec<RecordedEvidence> {
+        let contents = self.contents.lock();
+        let records = contents.evidence.range(..=last_height);
+        records
+            .flat_map(|(&height, list)| list.iter().cloned().map(move |evidence| RecordedEvidence { height, evidence }))
+            .collect()
+    }
+}

@@ -1,0 +1,110 @@
+//! Events, failures and damage reports, shared by the storage threads.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+
+use qledger_types::Height;
+
+use crate::error::{Result, StorageError};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum StorageEvent {
+    BatchesSynced {
+        ordinal: u64,
+    },
+    /// The block is durable, applied and published.
+    Committed {
+        height: Height,
+    },
+    /// Sent at most once. The node must stop signing.
+    Failed(StorageError),
+}
+
+pub type EventHandler = Arc<dyn Fn(StorageEvent) + Send + Sync>;
+
+pub struct Monitor {
+    on_event: EventHandler,
+    failure: OnceLock<StorageError>,
+    damage_count: AtomicU64,
+    pub is_stopping: AtomicBool,
+}
+
+impl Monitor {
+    pub fn new(on_event: EventHandler) -> Arc<Self> {
+        Arc::new(Self { on_event, failure: OnceLock::new(), damage_count: 0.into(), is_stopping: false.into() })
+    }
+
+    /// Does nothing after a failure, because a sync that succeeds after a failed one proves nothing.
+    pub fn emit_event(&self, event: StorageEvent) {
+        if self.failure.get().is_none() {
+            (self.on_event)(event);
+        }
+    }
+
+    pub fn report_failure(&self, error: StorageError) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        if self.failure.set(error.clone()).is_ok() {
+            tracing::error!(%error, "storage failed");
+            (self.on_event)(StorageEvent::Failed(error));
+        }
+    }
+
+    /// Makes a write error on a caller's thread as fatal as one on a storage thread.
+    pub fn escalate_write_error<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(error @ StorageError::Write { .. }) = &result {
+            self.report_failure(error.clone());
+        }
+        result
+    }
+
+    pub fn check_failure(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn build_stop_error(&self) -> StorageError {
+        StorageError::Stopped(self.failure.get().map_or("the ledger is closed".into(), ToString::to_string))
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn report_damage(&self, error: &dyn std::fmt::Display) {
+        self.damage_count.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(%error, "dropping damaged data");
+    }
+
+    /// Reports `Damaged` and maps it to `None`.
+    pub fn filter_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error @ StorageError::Damaged { .. }) => {
+                self.report_damage(&error);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    pub fn get_damage_count(&self) -> u64 {
+        self.damage_count.load(Ordering::Relaxed)
+    }
+
+    /// Any error of `task` is fatal.
+    pub fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        task: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<JoinHandle<()>> {
+        let monitor = Arc::clone(self);
+        thread::Builder::new()
+            .name(name.into())
+            .spawn(move || task().unwrap_or_else(|error| monitor.report_failure(error)))
+            .map_err(|error| StorageError::Stopped(format!("cannot start thread {name}: {error}")))
+    }
+}
+
+/// Propagates the thread's panic.
+pub fn join_scoped<T>(handle: thread::ScopedJoinHandle<'_, T>) -> T {
+    handle.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+}

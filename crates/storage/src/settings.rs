@@ -1,0 +1,54 @@
+//! The operator's storage settings.
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, StorageError};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageSettings {
+    /// Keep at least this many recent heights and delete older history. By default nothing is deleted.
+    pub retain_heights: Option<u64>,
+    /// Memory for recent blocks. The newest block is cached whatever its size.
+    pub block_cache_bytes: u64,
+    /// Memory for unfinalized batches. The rest of a backlog is read from disk.
+    pub batch_cache_bytes: u64,
+    /// Threads that update the certified state and verify files at start.
+    pub state_thread_count: usize,
+    /// Checkpoints are taken at multiples of this height. Keep it equal on all nodes: a joiner downloads one
+    /// checkpoint from many peers.
+    pub checkpoint_interval: u64,
+    /// The write rate of a checkpoint; 0 means no limit.
+    pub checkpoint_bytes_per_second: u64,
+    /// The size at which the batch log starts a new file.
+    pub batch_segment_bytes: u64,
+}
+
+impl Default for StorageSettings {
+    fn default() -> Self {
+        Self {
+            retain_heights: None,
+            block_cache_bytes: 128 << 20,
+            batch_cache_bytes: 192 << 20,
+            state_thread_count: std::thread::available_parallelism().map_or(1, |count| count.get().min(4)),
+            checkpoint_interval: 64,
+            checkpoint_bytes_per_second: qledger_state::DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
+            batch_segment_bytes: 64 << 20,
+        }
+    }
+}
+
+impl StorageSettings {
+    pub fn validate(&self) -> Result<()> {
+        let values = [
+            ("retain_heights", self.retain_heights.unwrap_or(1)),
+            ("state_thread_count", self.state_thread_count as u64),
+            ("checkpoint_interval", self.checkpoint_interval),
+            ("batch_segment_bytes", self.batch_segment_bytes),
+        ];
+        match values.into_iter().find(|(_, value)| *value == 0) {
+            Some((name, _)) => Err(StorageError::InvalidInput(format!("storage.{name} is 0, expected at least 1"))),
+            None => Ok(()),
+        }
+    }
+}
