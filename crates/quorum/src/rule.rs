@@ -6,7 +6,7 @@ use qledger_types::{
 use serde::{Deserialize, Serialize};
 
 /// An implementation agrees only with at least 1/50 (2%) of all stake, so that an empty one cannot pass Q2.
-const IMPLEMENTATION_FLOOR_DIVISOR: u64 = 50;
+pub const IMPLEMENTATION_FLOOR_DIVISOR: u64 = 50;
 
 pub fn is_supermajority(stake: u64, total_stake: u64) -> bool {
     3 * u128::from(stake) > 2 * u128::from(total_stake)

@@ -68,7 +68,8 @@ pub struct BlockView {
     pub state_root: Hash,
     pub receipts_root: Hash,
     pub write_set_digest: Hash,
-    pub receipt_count: u64,
+    /// Null, like `body`, for the head of a node that got it by state sync.
+    pub receipt_count: Option<u64>,
     pub header: Option<Header>,
     pub body: Option<Body>,
     pub certificate: Option<Certificate>,

@@ -1,0 +1,164 @@
+//! Decides, for a slice of transactions, which already have a result, which are refused and which enter the lane.
+
+use std::sync::Arc;
+
+use qledger_schema::Refusal;
+use qledger_storage::{Ledger, Outcome};
+use qledger_types::{Height, MAX_LIFETIME, Records, Transaction, TransactionId};
+
+use crate::context::Context;
+use crate::error::ApiResult;
+
+/// `Ok(Outcome::Unexpired)` is `pending`.
+pub type Verdict = Result<Outcome, Refusal>;
+
+/// What is known about some transactions at `height`.
+pub struct Lookup {
+    pub height: Height,
+    pub ids: Vec<TransactionId>,
+    pub verdicts: Vec<Verdict>,
+}
+
+impl Lookup {
+    /// May read the disk.
+    pub fn read_ledger(ledger: &Ledger, ids: Vec<TransactionId>) -> ApiResult<Self> {
+        let (height, outcomes) = ledger.find_outcomes(&ids)?;
+        Ok(Self { height, ids, verdicts: outcomes.into_iter().map(Ok).collect() })
+    }
+}
+
+/// The transactions that passed every check but the signature's.
+struct Candidates {
+    indexes: Vec<usize>,
+    transactions: Arc<Records<Transaction>>,
+}
+
+pub async fn admit_transactions(
+    context: &Arc<Context>,
+    ledger: &Arc<Ledger>,
+    transactions: impl AsRef<[Transaction]> + Send + 'static,
+) -> ApiResult<Lookup> {
+    let work = {
+        let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
+        // The request body is kept until admission ends, so that it counts against `max_request_bytes`.
+        move || Ok((screen_transactions(&context, &ledger, transactions.as_ref())?, transactions))
+    };
+    let ((mut lookup, candidates, key_height), _body) = context.submission_workers.run_blocking(work).await?;
+    if key_height > lookup.height {
+        recheck_wrong_keys(context, ledger, &mut lookup, key_height).await?;
+    }
+    if !candidates.indexes.is_empty() {
+        for index in context.node.verify_signatures(Arc::clone(&candidates.transactions)).await {
+            lookup.verdicts[candidates.indexes[index]] = Err(Refusal::InvalidSignature);
+        }
+        send_candidates(context, &mut lookup, candidates);
+    }
+    context.metrics.count_refusals(&lookup.verdicts);
+    Ok(lookup)
+}
+
+/// Also returns the height at which the keys were read.
+fn screen_transactions(
+    context: &Context,
+    ledger: &Ledger,
+    transactions: &[Transaction],
+) -> ApiResult<(Lookup, Candidates, Height)> {
+    let ids = transactions.iter().map(|transaction| transaction.body.compute_id(&context.chain_id)).collect();
+    let mut lookup = Lookup::read_ledger(ledger, ids)?;
+    let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
+    let (key_height, keys) = ledger.read_keys(&senders);
+
+    let mut indexes = Vec::with_capacity(transactions.len());
+    let mut log = context.intake_log.lock();
+    log.advance_height(lookup.height);
+    let capacity = log.refresh_capacity(context.node.get_replica_status());
+    for (index, (Transaction { body, .. }, verdict)) in transactions.iter().zip(&mut lookup.verdicts).enumerate() {
+        *verdict = Err(if body.parse_action().is_err() {
+            Refusal::Malformed
+        } else if body.expiry_height.get() > lookup.height + MAX_LIFETIME {
+            Refusal::ExpiryTooFar
+        } else if !may_execute(verdict, body.expiry_height.get(), lookup.height) || log.contains_id(&lookup.ids[index])
+        {
+            continue;
+        } else if keys[index].is_none() {
+            Refusal::UnknownSender
+        } else if keys[index] != Some(body.key) {
+            Refusal::WrongKey
+        } else if indexes.len() as u64 >= capacity {
+            Refusal::BacklogFull
+        } else {
+            indexes.push(index);
+            continue;
+        });
+    }
+    drop(log);
+
+    let selected = if indexes.len() == transactions.len() {
+        transactions.into()
+    } else {
+        indexes.iter().map(|index| transactions[*index]).collect()
+    };
+    Ok((lookup, Candidates { indexes, transactions: Arc::new(selected) }, key_height))
+}
+
+/// An unexpired transaction may be `Unknown` on a node that lacks history. It is admitted: a second copy is skipped.
+fn may_execute(verdict: &Verdict, expiry_height: Height, height: Height) -> bool {
+    matches!(verdict, Ok(Outcome::Unexpired | Outcome::Unknown)) && expiry_height > height
+}
+
+/// A block between the outcomes and the keys may have executed a transaction and then rotated its key. Such a resend
+/// must get its receipt, not `wrong_key`.
+async fn recheck_wrong_keys(
+    context: &Context,
+    ledger: &Arc<Ledger>,
+    lookup: &mut Lookup,
+    key_height: Height,
+) -> ApiResult<()> {
+    let indexes: Vec<_> =
+        (0..lookup.ids.len()).filter(|index| matches!(lookup.verdicts[*index], Err(Refusal::WrongKey))).collect();
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    context.require_height(ledger, key_height).await?;
+    let (ledger, ids) = (Arc::clone(ledger), indexes.iter().map(|index| lookup.ids[*index]).collect());
+    let later = context.submission_workers.run_blocking(move || Lookup::read_ledger(&ledger, ids)).await?;
+    for (index, verdict) in indexes.into_iter().zip(later.verdicts) {
+        if !matches!(verdict, Ok(Outcome::Unexpired)) {
+            lookup.verdicts[index] = verdict;
+        }
+    }
+    Ok(())
+}
+
+/// Ids and capacity are checked again under the lock, because other requests ran during signature verification.
+fn send_candidates(context: &Context, lookup: &mut Lookup, candidates: Candidates) {
+    let mut log = context.intake_log.lock();
+    let capacity = log.refresh_capacity(context.node.get_replica_status());
+    let mut admitted = Vec::with_capacity(candidates.indexes.len());
+    for (candidate_index, index) in candidates.indexes.iter().copied().enumerate() {
+        if lookup.verdicts[index].is_err() || log.contains_id(&lookup.ids[index]) {
+            continue;
+        }
+        if admitted.len() as u64 >= capacity {
+            lookup.verdicts[index] = Err(Refusal::BacklogFull);
+            continue;
+        }
+        log.insert_id(&lookup.ids[index]);
+        admitted.push(candidate_index);
+    }
+    let transactions = if admitted.len() == candidates.indexes.len() {
+        Arc::unwrap_or_clone(candidates.transactions)
+    } else {
+        admitted.iter().map(|index| candidates.transactions[*index]).collect()
+    };
+    if admitted.is_empty() || context.node.send_intake(transactions) {
+        context.metrics.count_admissions(admitted.len());
+        return;
+    }
+    admitted.iter().for_each(|index| log.remove_id(&lookup.ids[candidates.indexes[*index]]));
+    for index in candidates.indexes {
+        if lookup.verdicts[index].is_ok() && !log.contains_id(&lookup.ids[index]) {
+            lookup.verdicts[index] = Err(Refusal::BacklogFull);
+        }
+    }
+}

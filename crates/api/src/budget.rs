@@ -1,0 +1,72 @@
+//! Named limits on what requests hold at the same time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::error::{ApiError, ApiResult};
+
+/// How long work may queue for a blocking thread before it is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Budget {
+    name: &'static str,
+    limit: u32,
+    semaphore: Arc<Semaphore>,
+}
+
+/// Returns its units to the budget when dropped.
+pub struct Reservation {
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Budget {
+    pub fn new(name: &'static str, limit: u32) -> Self {
+        Self { name, limit, semaphore: Arc::new(Semaphore::new(limit as usize)) }
+    }
+
+    pub fn get_name(&self) -> &'static str {
+        self.name
+    }
+
+    pub fn count_reserved(&self) -> usize {
+        self.limit as usize - self.semaphore.available_permits()
+    }
+
+    /// Never waits. A `unit_count` above the limit takes the whole budget, so that one request alone always fits.
+    pub fn reserve(&self, unit_count: usize) -> ApiResult<Reservation> {
+        let unit_count = unit_count.min(self.limit.max(1) as usize) as u32;
+        let permit = Arc::clone(&self.semaphore).try_acquire_many_owned(unit_count);
+        permit.map(|_permit| Reservation { _permit }).map_err(|_| ApiError::from_limit(self.name, self.limit))
+    }
+
+    /// Runs `work` on a blocking thread, once one unit is free.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = tokio::time::timeout(QUEUE_TIMEOUT, Arc::clone(&self.semaphore).acquire_owned()).await;
+        let permit = permit.map_err(|_| ApiError::from_limit(self.name, self.limit))?;
+        // The permit moves to the thread, because the work goes on if the client disconnects.
+        let task = tokio::task::spawn_blocking(move || (work(), permit).0);
+        task.await.map_err(ApiError::from_internal)?
+    }
+}
+
+impl Reservation {
+    /// Keeps the reservation for as long as any part of `bytes` is referenced.
+    pub fn attach_to(self, bytes: Bytes) -> Bytes {
+        struct Owner {
+            bytes: Bytes,
+            _reservation: Reservation,
+        }
+        impl AsRef<[u8]> for Owner {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        Bytes::from_owner(Owner { bytes, _reservation: self })
+    }
+}

@@ -1,0 +1,147 @@
+//! The `[api]` section of a node's configuration.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::TlsAcceptor;
+
+use crate::access::Members;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ConfigError(pub(crate) String);
+
+impl ConfigError {
+    pub(crate) fn from_file(setting: &str, path: &Path, reason: impl std::fmt::Display) -> Self {
+        Self(format!("api.{setting} {}: {reason}", path.display()))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// Any address but loopback requires the three files below.
+    pub listen: SocketAddr,
+    /// The certificate chain, in PEM.
+    pub tls_certificate: Option<PathBuf>,
+    pub tls_key: Option<PathBuf>,
+    /// One `NAME TOKEN` per line.
+    pub tokens_file: Option<PathBuf>,
+    pub limits: Limits,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        let listen = (Ipv4Addr::LOCALHOST, 8600).into();
+        Self { listen, tls_certificate: None, tls_key: None, tokens_file: None, limits: Limits::default() }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_connections: u32,
+    pub max_streams: u32,
+    /// Transactions whose requests wait for a receipt.
+    pub max_waiting_transactions: u32,
+    /// Request bodies that are being received or checked.
+    pub max_request_bytes: u32,
+    /// Large responses that clients have not read yet.
+    pub max_response_bytes: u32,
+    /// Admitted ids that are remembered, at about 16 bytes each, to keep resends out of the lane.
+    pub max_recent_admissions: u32,
+    /// Blocking threads for each kind of work: submissions, history reads and streams.
+    pub worker_count: u32,
+    /// The cap on `wait_ms`.
+    pub max_wait_ms: u32,
+    /// How long a request waits for its `min_height`.
+    pub min_height_timeout_ms: u32,
+    /// How long a client may take to send a request, or go without reading its response.
+    pub io_timeout_ms: u32,
+    /// Per member token.
+    pub requests_per_second: NonZeroU32,
+    /// Per member token.
+    pub transactions_per_second: NonZeroU32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connections: 8192,
+            max_streams: 2048,
+            max_waiting_transactions: 2_000_000,
+            max_request_bytes: 256 << 20,
+            max_response_bytes: 256 << 20,
+            max_recent_admissions: 4_000_000,
+            worker_count: 2,
+            max_wait_ms: 60_000,
+            min_height_timeout_ms: 2000,
+            io_timeout_ms: 30_000,
+            requests_per_second: const { NonZeroU32::new(10_000).unwrap() },
+            transactions_per_second: const { NonZeroU32::new(50_000).unwrap() },
+        }
+    }
+}
+
+impl Limits {
+    fn check(&self) -> Result<(), ConfigError> {
+        let minimums = [
+            ("max_connections", self.max_connections, 1),
+            ("max_waiting_transactions", self.max_waiting_transactions, MAX_SUBMISSION_TRANSACTIONS as u32),
+            ("max_request_bytes", self.max_request_bytes, crate::extract::MAX_BINARY_BODY_BYTES as u32),
+            ("max_response_bytes", self.max_response_bytes, 1 << 20),
+            ("worker_count", self.worker_count, 1),
+            ("io_timeout_ms", self.io_timeout_ms, 100),
+        ];
+        match minimums.into_iter().find(|(_, value, minimum)| value < minimum) {
+            Some((name, value, minimum)) => {
+                Err(ConfigError(format!("api.limits.{name} is {value}, expected at least {minimum}")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl ApiConfig {
+    /// Also reads and checks the files that it names.
+    pub fn check(&self) -> Result<(), ConfigError> {
+        self.load_credentials().map(drop)
+    }
+
+    pub(crate) fn load_credentials(&self) -> Result<(Option<TlsAcceptor>, Option<Members>), ConfigError> {
+        self.limits.check()?;
+        let tls = match (&self.tls_certificate, &self.tls_key) {
+            (Some(certificate), Some(key)) => Some(load_tls(certificate, key)?),
+            (None, None) => None,
+            _ => return Err(ConfigError("api.tls_certificate and api.tls_key must be set together".into())),
+        };
+        let members = self.tokens_file.as_ref().map(|path| Members::load(path, &self.limits)).transpose()?;
+        if !self.listen.ip().to_canonical().is_loopback() && (tls.is_none() || members.is_none()) {
+            return Err(ConfigError(format!(
+                "api.listen {} is not a loopback address, so api.tls_certificate, api.tls_key and api.tokens_file \
+                 are required",
+                self.listen
+            )));
+        }
+        Ok((tls, members))
+    }
+}
+
+fn load_tls(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor, ConfigError> {
+    let certificates = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    let key =
+        PrivateKeyDer::from_pem_file(key_path).map_err(|error| ConfigError::from_file("tls_key", key_path, error))?;
+    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
+        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    Ok(Arc::new(config).into())
+}

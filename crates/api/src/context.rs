@@ -1,0 +1,123 @@
+//! What all requests share, and the gate in front of every answer about the ledger.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qledger_replica::ReplicaStatus;
+use qledger_schema::ErrorCode;
+use qledger_storage::Ledger;
+use qledger_types::{Genesis, Hash, Height};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::access::Members;
+use crate::block_cache::{AccountIndex, BlockCache, IdIndex};
+use crate::budget::Budget;
+use crate::error::{ApiError, ApiResult};
+use crate::metrics::Metrics;
+use crate::recent::IntakeLog;
+use crate::{Limits, NodeHandle};
+
+pub struct Context {
+    pub node: Arc<dyn NodeHandle>,
+    pub genesis: Arc<Genesis>,
+    pub chain_id: Hash,
+    pub limits: Limits,
+    pub members: Option<Members>,
+    pub metrics: Metrics,
+    pub shutdown: CancellationToken,
+    pub connections: Budget,
+    pub streams: Budget,
+    pub waiting_transactions: Budget,
+    pub request_bytes: Budget,
+    pub response_bytes: Budget,
+    // Separate, so that neither history downloads nor streams delay a submission.
+    pub submission_workers: Budget,
+    pub history_workers: Budget,
+    pub stream_workers: Budget,
+    pub intake_log: Mutex<IntakeLog>,
+    pub id_indexes: BlockCache<IdIndex>,
+    pub account_indexes: BlockCache<AccountIndex>,
+    /// The finalized height when the replica was first seen caught up, or `Height::MAX` before that.
+    caught_up_height: AtomicU64,
+}
+
+impl Context {
+    pub fn new(node: Arc<dyn NodeHandle>, genesis: Arc<Genesis>, limits: Limits, members: Option<Members>) -> Self {
+        Self {
+            node,
+            chain_id: genesis.compute_chain_id(),
+            genesis,
+            members,
+            metrics: Metrics::default(),
+            shutdown: CancellationToken::new(),
+            connections: Budget::new("max_connections", limits.max_connections),
+            streams: Budget::new("max_streams", limits.max_streams),
+            waiting_transactions: Budget::new("max_waiting_transactions", limits.max_waiting_transactions),
+            request_bytes: Budget::new("max_request_bytes", limits.max_request_bytes),
+            response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
+            submission_workers: Budget::new("worker_count", limits.worker_count),
+            history_workers: Budget::new("worker_count", limits.worker_count),
+            stream_workers: Budget::new("worker_count", limits.worker_count),
+            intake_log: Mutex::new(IntakeLog::new(limits.max_recent_admissions as usize)),
+            id_indexes: BlockCache::default(),
+            account_indexes: BlockCache::default(),
+            caught_up_height: Height::MAX.into(),
+            limits,
+        }
+    }
+
+    pub fn get_io_timeout(&self) -> Duration {
+        Duration::from_millis(self.limits.io_timeout_ms.into())
+    }
+
+    /// The height that the ledger must reach before any answer, or `None` while the replica has not caught up.
+    pub fn get_caught_up_height(&self, status: &ReplicaStatus) -> Option<Height> {
+        if !status.is_caught_up {
+            // State sync starts a new replica, which must catch up again.
+            self.caught_up_height.store(Height::MAX, Ordering::Relaxed);
+            return None;
+        }
+        let earlier_height = self.caught_up_height.fetch_min(status.finalized_height, Ordering::Relaxed);
+        Some(earlier_height.min(status.finalized_height))
+    }
+
+    /// The only way in which a handler gets the ledger.
+    pub async fn get_ready_ledger(&self, min_height: Height) -> ApiResult<Arc<Ledger>> {
+        let build_error = || ApiError::new(ErrorCode::Syncing, "the node has not caught up yet; see /v1/status");
+        let status = self.node.get_replica_status().ok_or_else(build_error)?;
+        let caught_up_height = self.get_caught_up_height(&status).ok_or_else(build_error)?;
+        let ledger = self.node.get_ledger().ok_or_else(build_error)?;
+        match self.require_height(&ledger, min_height.max(caught_up_height)).await {
+            Err(_) if ledger.get_height() < caught_up_height => Err(build_error()),
+            result => result.map(|()| ledger),
+        }
+    }
+
+    /// For answers that need no ledger unless the client asks for a height.
+    pub async fn check_min_height(&self, min_height: Height) -> ApiResult<()> {
+        if min_height > 0 {
+            self.get_ready_ledger(min_height).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn require_height(&self, ledger: &Ledger, min_height: Height) -> ApiResult<()> {
+        let timeout = Duration::from_millis(self.limits.min_height_timeout_ms.into());
+        if ledger.get_height() >= min_height || self.wait_for_height(ledger, min_height, Instant::now() + timeout).await
+        {
+            return Ok(());
+        }
+        let message = format!("the node's height is {}, below min_height {min_height}", ledger.get_height());
+        Err(ApiError::new(ErrorCode::HeightNotReached, message))
+    }
+
+    /// Returns false at `deadline`, and when the server or the ledger stops.
+    pub async fn wait_for_height(&self, ledger: &Ledger, height: Height, deadline: Instant) -> bool {
+        let mut receiver = ledger.subscribe_height();
+        let wait = timeout_at(deadline, receiver.wait_for(|published| *published >= height));
+        matches!(self.shutdown.run_until_cancelled(wait).await, Some(Ok(Ok(_))))
+    }
+}

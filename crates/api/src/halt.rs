@@ -1,0 +1,181 @@
+//! Explains the votes at a height: which clause each result fails, and what would restore finality.
+//!
+//! It never says which result is correct, because the node cannot know.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_quorum::{Evaluation, IMPLEMENTATION_FLOOR_DIVISOR, can_form_quorum};
+use qledger_replica::{NodeState, ReplicaStatus, ResultSupport, VoteSummary};
+use qledger_schema::{HaltCause, HaltReport, MissingOperator, ResultReport, VoteReport};
+use qledger_types::{Height, Membership, ValidatorId};
+
+/// For a node whose own state, `diverged` or `syncing`, hides whether the chain advances.
+const HALT_INTERVAL_COUNT: u64 = 5;
+
+pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Height) -> HaltReport {
+    let membership = &*status.membership;
+    let is_stalled = status.network_height <= status.finalized_height
+        && status.finality_age_ms > HALT_INTERVAL_COUNT * u64::from(membership.parameters.block_interval_ms);
+    let is_halted = state == NodeState::Halted || (state != NodeState::Live && is_stalled);
+    let votes = build_vote_report(membership, &status.current_votes);
+    let is_disputed = votes.results.iter().any(|report| is_contested(&votes, report));
+    let cause = is_halted.then_some(if is_disputed { HaltCause::Dispute } else { HaltCause::MissingVotes });
+    HaltReport {
+        state,
+        is_halted,
+        cause,
+        height,
+        round: status.round,
+        finality_age_ms: status.finality_age_ms,
+        backlog_count: status.backlog_count,
+        total_stake: membership.sum_stake(),
+        implementations: membership.implementations.clone(),
+        remedies: if is_halted { list_remedies(status, &votes) } else { Vec::new() },
+        votes,
+        previous_votes: status.previous_votes.as_ref().map(|votes| build_vote_report(membership, votes)),
+        declarations: status.declarations.clone(),
+        disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
+    }
+}
+
+fn is_contested(votes: &VoteReport, report: &ResultReport) -> bool {
+    report.result.is_none()
+        || votes.results.iter().any(|other| other.block_hash == report.block_hash && other.result != report.result)
+}
+
+fn build_vote_report(membership: &Membership, votes: &VoteSummary) -> VoteReport {
+    VoteReport {
+        height: votes.height,
+        results: votes.results.iter().map(|support| build_result_report(membership, support)).collect(),
+        missing_operators: group_by_operator(membership, votes.missing_validators.iter().copied()),
+    }
+}
+
+fn build_result_report(membership: &Membership, support: &ResultSupport) -> ResultReport {
+    let stakes = membership.implementations.iter().cloned().zip(support.stake_by_implementation.iter().copied());
+    ResultReport {
+        block_hash: support.block_hash,
+        result: support.result,
+        validators: support.validators.clone(),
+        stake: support.stake_by_implementation.iter().sum(),
+        stake_by_implementation: stakes.collect(),
+        failed_clauses: support.evaluation.list_failed_clauses().into_iter().map(String::from).collect(),
+        shortfalls: match support.result {
+            Some(_) => list_shortfalls(membership, &support.evaluation),
+            None => vec!["these validators' executors gave no result, which counts towards no quorum".into()],
+        },
+        evaluation: support.evaluation.clone(),
+    }
+}
+
+fn list_shortfalls(membership: &Membership, evaluation: &Evaluation) -> Vec<String> {
+    let Evaluation { total_stake, voted_stake, .. } = *evaluation;
+    let tallies = || membership.implementations.iter().zip(&evaluation.implementations);
+    let mut shortfalls = Vec::new();
+    if !evaluation.has_supermajority {
+        let required = 2 * total_stake / 3 + 1;
+        shortfalls.push(format!("Q1: its voters hold {voted_stake} of {total_stake} stake, and need {required}"));
+    }
+    if !evaluation.has_diversity {
+        let share = membership.parameters.implementation_quorum;
+        let gaps = tallies().filter(|(_, tally)| !tally.agrees).map(|(name, tally)| {
+            let required = (u128::from(tally.registered_stake) * u128::from(share.numerator))
+                .div_ceil(share.denominator.into())
+                .max(u128::from(total_stake).div_ceil(IMPLEMENTATION_FLOOR_DIVISOR.into()));
+            format!("{name} has {} of the {required} stake that it needs", tally.voted_stake)
+        });
+        shortfalls.push(format!(
+            "Q2: {} of the required {} implementations agree ({})",
+            tallies().filter(|(_, tally)| tally.agrees).count(),
+            membership.parameters.min_implementations,
+            gaps.collect::<Vec<_>>().join(", ")
+        ));
+    }
+    let weakest = tallies().min_by_key(|(_, tally)| tally.independent_stake);
+    if let Some((name, tally)) = weakest.filter(|_| !evaluation.has_independence) {
+        shortfalls.push(format!(
+            "Q3: {} stake computed it with an implementation other than {name}, and {} must",
+            tally.independent_stake,
+            total_stake.div_ceil(3)
+        ));
+    }
+    shortfalls
+}
+
+fn group_by_operator(membership: &Membership, validators: impl Iterator<Item = ValidatorId>) -> Vec<MissingOperator> {
+    let mut by_name: BTreeMap<&str, MissingOperator> = BTreeMap::new();
+    for (id, validator) in validators.filter_map(|id| Some((id, membership.get_active(id)?))) {
+        let entry = by_name.entry(&validator.operator).or_insert_with(|| MissingOperator {
+            operator: validator.operator.clone(),
+            validators: Vec::new(),
+            stake: 0,
+        });
+        entry.validators.push(id);
+        entry.stake += validator.stake;
+    }
+    let mut operators: Vec<_> = by_name.into_values().collect();
+    operators.sort_by_key(|operator| Reverse(operator.stake));
+    operators
+}
+
+/// The names of operators whose other validators complete a quorum with `present`. None of them is superfluous.
+fn list_needed_operators(membership: &Membership, present: &BTreeSet<ValidatorId>) -> String {
+    let absent = membership.list_active().map(|(id, _)| id).filter(|id| !present.contains(id));
+    let mut needed = group_by_operator(membership, absent);
+    for index in (0..needed.len()).rev() {
+        let removed = needed.remove(index);
+        let others = needed.iter().flat_map(|operator| &operator.validators);
+        if !can_form_quorum(membership, present.iter().chain(others).copied()) {
+            needed.insert(index, removed);
+        }
+    }
+    needed.into_iter().map(|operator| operator.operator).collect::<Vec<_>>().join(", ")
+}
+
+fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
+    let membership = &*status.membership;
+    let mut remedies = Vec::new();
+    let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
+    if !can_form_quorum(membership, online.iter().copied()) {
+        remedies.push(format!(
+            "The validators connected to this node cannot form a quorum. Restarting or reconnecting the validators of \
+             these operators is enough: {}.",
+            list_needed_operators(membership, &online)
+        ));
+    }
+    for report in &votes.results {
+        let Some(result) = report.result else { continue };
+        let voters: BTreeSet<_> = report.validators.iter().copied().collect();
+        let (root, shortfalls) = (result.state_root, report.shortfalls.join("; "));
+        if is_contested(votes, report) {
+            let names = report.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0);
+            remedies.push(format!(
+                "If the result of {} (state root {root:?}, receipts root {:?}) is correct, validators with another \
+                 result or none must move to a correct executor with `qledger swap`, until it meets every clause. \
+                 {shortfalls}.",
+                names.map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", "),
+                result.receipts_root
+            ));
+        } else if report.failed_clauses == ["Q3"] {
+            remedies.push(format!("More voters must cross-check with a second implementation. {shortfalls}."));
+        } else if remedies.is_empty() && !can_form_quorum(membership, voters.iter().copied()) {
+            remedies.push(format!(
+                "Enough validators are connected, but too few vote: they may be syncing, abstaining or diverged. \
+                 Votes from these operators are enough: {}.",
+                list_needed_operators(membership, &voters)
+            ));
+        }
+    }
+    if votes.results.iter().any(|report| is_contested(votes, report)) {
+        remedies.push("`qledger dispute` names the first transaction and account on which executors differ.".into());
+    }
+    if remedies.is_empty() {
+        remedies.push(
+            "Enough validators are connected, but they finalize no block. Check `is_abstaining`, the executors and the \
+             clock on each, and the connections between them."
+                .into(),
+        );
+    }
+    remedies
+}

@@ -1,0 +1,24 @@
+//! The HTTP API of a node (`docs/api.md`). It serves members and auditors, and has no administration.
+
+mod access;
+mod admission;
+mod block_cache;
+mod budget;
+mod config;
+mod context;
+mod error;
+mod extract;
+mod halt;
+mod metrics;
+mod middleware;
+mod node;
+mod recent;
+mod routes;
+mod server;
+mod waiting;
+
+pub use config::*;
+pub use node::*;
+pub use qledger_schema::SyncProgress;
+pub use routes::build_openapi_document;
+pub use server::*;

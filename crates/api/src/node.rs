@@ -1,0 +1,30 @@
+//! What the API needs from the node around it.
+
+use std::pin::Pin;
+use std::sync::Arc;
+
+use qledger_replica::ReplicaStatus;
+use qledger_schema::SyncProgress;
+use qledger_storage::Ledger;
+use qledger_types::{Records, Transaction};
+
+pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+/// Every method is called on async threads, per request: it must be cheap and must not block.
+pub trait NodeHandle: Send + Sync + 'static {
+    /// `None` until the replica runs. Return the same Arc until there is a newer snapshot: the API subtracts what it
+    /// admitted since a snapshot first appeared from that snapshot's `intake_capacity`.
+    fn get_replica_status(&self) -> Option<Arc<ReplicaStatus>>;
+    /// `Some` while state sync runs.
+    fn get_sync_progress(&self) -> Option<SyncProgress>;
+    /// `None` until it exists. May become `None` or another Ledger (state sync).
+    fn get_ledger(&self) -> Option<Arc<Ledger>>;
+    /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Drives /health/live.
+    fn get_failure(&self) -> Option<String>;
+    /// The indexes of the invalid signatures. At most 16,384 well-formed transactions per call, often just one.
+    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>>;
+    /// Queues `Event::Intake`. Returns false if the queue is full or closed.
+    fn send_intake(&self, transactions: Records<Transaction>) -> bool;
+    /// Prometheus text format 0.0.4, without "# EOF". The API appends its own qledger_api_* series.
+    fn render_metrics(&self) -> String;
+}

@@ -1,0 +1,168 @@
+//! Accounts and their statements.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use qledger_schema::{AccountProof, AccountView, Amount, ErrorCode, StatementEntry, StatementPage};
+use qledger_storage::{Ledger, LocatedReceipt};
+use qledger_types::{AccountId, Height};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::build_history_error;
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{Path, Query};
+
+const DEFAULT_STATEMENT_LIMIT: usize = 100;
+const MAX_STATEMENT_LIMIT: usize = 50_000;
+const CSV_COLUMNS: [&str; 11] = [
+    "entry",
+    "height",
+    "index",
+    "time_ms",
+    "id",
+    "reference",
+    "kind",
+    "direction",
+    "counterparty",
+    "amount",
+    "balance",
+];
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct AccountQuery {
+    /// Answer from this finalized height or a later one.
+    min_height: Height,
+    /// Include the proof against the state root.
+    proof: bool,
+}
+
+/// Get an account
+#[utoipa::path(get, path = "/v1/accounts/{id}", params(("id" = u32, Path), AccountQuery),
+    responses((status = 200, description = "The account at the latest finalized height", body = AccountView)))]
+pub async fn get_account(
+    State(context): State<Arc<Context>>,
+    Path(id): Path<AccountId>,
+    Query(query): Query<AccountQuery>,
+) -> ApiResult<Json<AccountView>> {
+    let ledger = context.get_ready_ledger(query.min_height).await?;
+    read_account(&context, &ledger, id, query.proof).await.map(Json)
+}
+
+async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_proof: bool) -> ApiResult<AccountView> {
+    // The state is in memory, but may be one height ahead of what is durable. Waiting for that height here, instead of
+    // in `Ledger::read_account`, blocks no thread.
+    let read = ledger.get_state().read_account(id, with_proof).map_err(ApiError::from_internal)?;
+    let (height, window_root) = (read.summary.height, read.summary.window_root);
+    context.require_height(ledger, height).await?;
+    let account = read.account.ok_or_else(|| {
+        let account_count = read.summary.account_count;
+        let message = format!("account {id} does not exist at height {height}, which has {account_count} accounts");
+        ApiError::new(ErrorCode::NotFound, message)
+    })?;
+    Ok(AccountView {
+        id,
+        height,
+        key: account.key,
+        balance: Amount(account.balance.get()),
+        entry_count: account.entry_count.get(),
+        proof: read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root }),
+    })
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum StatementFormat {
+    #[default]
+    Json,
+    Csv,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct StatementQuery {
+    /// Answer from this finalized height or a later one.
+    min_height: Height,
+    /// Start after this entry number. The first entry is 1.
+    after_entry: u64,
+    /// The page size: 100 by default, at most 50,000.
+    limit: Option<usize>,
+    #[param(inline)]
+    format: StatementFormat,
+}
+
+/// Get a page of an account's statement
+///
+/// With `format=csv`, the `Qledger-Next-After-Entry` header is present on every page but the last.
+#[utoipa::path(get, path = "/v1/accounts/{id}/statement", params(("id" = u32, Path), StatementQuery),
+    responses((status = 200, description = "Settled transactions, oldest first, without a gap",
+        content((StatementPage = "application/json"), (String = "text/csv")))))]
+pub async fn get_statement(
+    State(context): State<Arc<Context>>,
+    Path(id): Path<AccountId>,
+    Query(query): Query<StatementQuery>,
+) -> ApiResult<Response> {
+    let limit = query.limit.unwrap_or(DEFAULT_STATEMENT_LIMIT);
+    if !(1..=MAX_STATEMENT_LIMIT).contains(&limit) {
+        return Err(ApiError::from_request(format!("limit is {limit}, expected 1 to {MAX_STATEMENT_LIMIT}")));
+    }
+    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let account = read_account(&context, &ledger, id, false).await?;
+    let build_response = move || {
+        let page = read_statement(&ledger, &account, query.after_entry, limit)?;
+        match query.format {
+            StatementFormat::Json => Ok(Json(page).into_response()),
+            StatementFormat::Csv => build_csv_response(&page),
+        }
+    };
+    context.history_workers.run_blocking(build_response).await
+}
+
+fn read_statement(ledger: &Ledger, account: &AccountView, after_entry: u64, limit: usize) -> ApiResult<StatementPage> {
+    let AccountView { id, height, entry_count, .. } = *account;
+    let expected_count = entry_count.saturating_sub(after_entry).min(limit as u64) as usize;
+    let mut entries: Vec<StatementEntry> = Vec::with_capacity(expected_count);
+    if expected_count > 0 {
+        let stored_entries = ledger.read_statement(id, after_entry + 1, expected_count)?.entries;
+        let first_stored = stored_entries.first().map(|entry| entry.entry_count);
+        // A page ends before any gap in this node's history, so that it never hides one.
+        for (stored, _) in
+            stored_entries.iter().zip(after_entry + 1..).take_while(|(stored, n)| stored.entry_count == *n)
+        {
+            let LocatedReceipt { height, index, receipt } = stored.located;
+            let time_ms = match entries.last().filter(|last| last.height == height) {
+                Some(last) => last.time_ms,
+                None => {
+                    let summary = ledger.get_block_summary(height)?;
+                    summary.ok_or_else(|| build_history_error("block", height))?.block.header.time_ms
+                }
+            };
+            entries.push(StatementEntry::new(id, height, index, time_ms, &receipt));
+        }
+        if entries.is_empty() {
+            let next = first_stored.map_or_else(|| "none".into(), |entry| entry.to_string());
+            let message = format!(
+                "this node does not store entry {} of account {id} (next stored entry: {next}); ask an archive node",
+                after_entry + 1
+            );
+            return Err(ApiError::new(ErrorCode::HistoryUnavailable, message));
+        }
+    }
+    let next_after_entry = entries.last().map(|last| last.entry).filter(|last_entry| *last_entry < entry_count);
+    Ok(StatementPage { account: id, height, entry_count, entries, next_after_entry })
+}
+
+fn build_csv_response(page: &StatementPage) -> ApiResult<Response> {
+    // The header row is written explicitly, so that an empty page has one too.
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    writer.write_record(CSV_COLUMNS).map_err(ApiError::from_internal)?;
+    page.entries.iter().try_for_each(|entry| writer.serialize(entry)).map_err(ApiError::from_internal)?;
+    let next_page = page.next_after_entry.map(|entry| [("qledger-next-after-entry", entry)]);
+    let body = writer.into_inner().map_err(ApiError::from_internal)?;
+    Ok(([(CONTENT_TYPE, "text/csv")], [("qledger-height", page.height)], next_page, body).into_response())
+}

@@ -1,0 +1,118 @@
+//! Finalized blocks, their receipts and their transactions.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use qledger_schema::{BlockView, ErrorCode};
+use qledger_storage::Ledger;
+use qledger_types::{Block, ExecutionResult, Hash, Height, Receipt, Transaction};
+
+use super::{BinaryList, build_history_error};
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{Path, Query, ReadQuery};
+
+/// Runs `read` on a blocking thread, for the finalized height that `height_text` names.
+async fn read_height<T: Send + 'static>(
+    context: &Context,
+    height_text: &str,
+    query: ReadQuery,
+    read: fn(&Ledger, Height) -> ApiResult<T>,
+) -> ApiResult<T> {
+    let requested_height = (height_text != "latest").then(|| height_text.parse()).transpose().map_err(|_| {
+        ApiError::from_request(format!("height is {height_text:.40}, expected a whole number or `latest`"))
+    })?;
+    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let latest_height = ledger.get_height();
+    let height = requested_height.unwrap_or(latest_height);
+    if height > latest_height {
+        let message = format!("block {height} is not finalized yet; the node's height is {latest_height}");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    context.history_workers.run_blocking(move || read(&ledger, height)).await
+}
+
+/// Get a finalized block with its certificate
+#[utoipa::path(get, path = "/v1/blocks/{height}",
+    params(("height" = String, Path, description = "A height, or `latest`"), ReadQuery),
+    responses((status = 200, description = "The block", body = BlockView)))]
+pub async fn get_block(
+    State(context): State<Arc<Context>>,
+    Path(height): Path<String>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<BlockView>> {
+    read_height(&context, &height, query, read_block).await.map(Json)
+}
+
+fn read_block(ledger: &Ledger, height: Height) -> ApiResult<BlockView> {
+    let build_view = |hash: Hash, time_ms: u64, result: ExecutionResult| BlockView {
+        height,
+        hash,
+        time_ms,
+        state_root: result.state_root,
+        receipts_root: result.receipts_root,
+        write_set_digest: result.write_set_digest,
+        receipt_count: Some(0),
+        header: None,
+        body: None,
+        certificate: None,
+    };
+    if height == 0 {
+        let tip = ledger.get_genesis().build_tip();
+        return Ok(build_view(tip.block_hash, tip.time_ms, tip.result));
+    }
+    let (header, body, certificate, receipt_count) = match ledger.get_block_summary(height)? {
+        Some(summary) => {
+            let Block { header, body } = Arc::unwrap_or_clone(summary.block);
+            (header, Some(body), summary.certificate, Some(summary.receipt_count.into()))
+        }
+        // After state sync the head has only its certified header, which clients need to verify accounts.
+        None => {
+            let certified = ledger.get_head().certified.clone().filter(|certified| certified.header.height == height);
+            let certified = certified.ok_or_else(|| build_history_error("block", height))?;
+            (certified.header, None, certified.certificate, None)
+        }
+    };
+    let view = build_view(certificate.value.block_hash, header.time_ms, certificate.value.result);
+    Ok(BlockView { receipt_count, header: Some(header), body, certificate: Some(certificate), ..view })
+}
+
+/// Get a block's receipts in binary
+#[utoipa::path(get, path = "/v1/blocks/{height}/receipts",
+    params(("height" = String, Path, description = "A height, or `latest`"), ReadQuery),
+    responses((status = 200, description = "A `QLRC` list", body = BinaryList, content_type = "application/octet-stream")))]
+pub async fn get_block_receipts(
+    State(context): State<Arc<Context>>,
+    Path(height): Path<String>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<BinaryList> {
+    let read = |ledger: &Ledger, height| {
+        let receipts = if height == 0 { Some(Vec::new()) } else { ledger.read_receipts(height, 0..u32::MAX)? };
+        let receipts: Vec<Receipt> = receipts.ok_or_else(|| build_history_error("receipts", height))?;
+        Ok(BinaryList::new(&ledger.get_chain_id(), height, &receipts))
+    };
+    read_height(&context, &height, query, read).await
+}
+
+/// Get a block's signed transactions in binary
+///
+/// They are in execution order, and include those that were skipped without a receipt.
+#[utoipa::path(get, path = "/v1/blocks/{height}/transactions",
+    params(("height" = String, Path, description = "A height, or `latest`"), ReadQuery),
+    responses((status = 200, description = "A `QLTX` list", body = BinaryList, content_type = "application/octet-stream")))]
+pub async fn get_block_transactions(
+    State(context): State<Arc<Context>>,
+    Path(height): Path<String>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<BinaryList> {
+    let read = |ledger: &Ledger, height| {
+        let batches = if height == 0 { Some(Vec::new()) } else { ledger.read_block_batches(height)? };
+        let batches = batches.ok_or_else(|| build_history_error("transactions", height))?;
+        let transactions: Vec<Transaction> =
+            batches.iter().map(|batch| batch.get_transactions()).collect::<Vec<_>>().concat();
+        drop(batches);
+        Ok(BinaryList::new(&ledger.get_chain_id(), height, &transactions))
+    };
+    read_height(&context, &height, query, read).await
+}

@@ -1,0 +1,112 @@
+//! The endpoints. One list yields both the router and the OpenAPI document.
+
+mod accounts;
+mod blocks;
+mod chain;
+mod status;
+mod stream;
+mod transactions;
+
+use std::sync::Arc;
+
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use qledger_schema::{BINARY_CONTENT_TYPE, BinaryRecord, ErrorCode, ErrorResponse, encode_records};
+use qledger_types::{Hash, Height};
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::context::Context;
+use crate::error::ApiError;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "qledger", description = "Submit transactions, and read the finalized ledger with proofs."),
+    components(schemas(ErrorResponse, qledger_schema::StreamProgress)),
+    security((), ("member_token" = []))
+)]
+struct Document;
+
+/// A 56-byte header and fixed-size records, as in `docs/api.md`.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+struct BinaryList(Vec<u8>);
+
+impl BinaryList {
+    fn new<T: BinaryRecord>(chain_id: &Hash, height: Height, records: &[T]) -> Self {
+        Self(encode_records(chain_id, height, records))
+    }
+}
+
+impl IntoResponse for BinaryList {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, BINARY_CONTENT_TYPE)], self.0).into_response()
+    }
+}
+
+fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(transactions::submit_transaction))
+        .routes(routes!(transactions::submit_batch))
+        .routes(routes!(transactions::get_transaction))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_statement))
+        .routes(routes!(blocks::get_block))
+        .routes(routes!(blocks::get_block_receipts))
+        .routes(routes!(blocks::get_block_transactions))
+        .routes(routes!(chain::get_genesis))
+        .routes(routes!(chain::get_membership))
+        .routes(routes!(chain::get_transitions))
+        .routes(routes!(chain::get_evidence))
+        .routes(routes!(stream::get_stream))
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::get_halt))
+        .routes(routes!(status::get_metrics))
+        .routes(routes!(status::get_liveness))
+        .routes(routes!(status::get_readiness))
+        .split_for_parts();
+    let error = ResponseBuilder::new()
+        .description("An error")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
+        .build();
+    for operation in document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+        operation.responses.responses.insert("default".into(), error.clone().into());
+    }
+    let token_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("member_token", token_scheme);
+    (router, document)
+}
+
+/// What `GET /v1/openapi.json` serves.
+pub fn build_openapi_document() -> openapi::OpenApi {
+    collect_routes().1
+}
+
+pub fn build_router(context: &Arc<Context>) -> Router {
+    let (router, document) = collect_routes();
+    let document = Arc::new(document);
+    router
+        .route("/v1/openapi.json", get(move || async move { Json(document) }))
+        .fallback(|uri: Uri| async move {
+            ApiError::new(
+                ErrorCode::NotFound,
+                format!("no endpoint has path {:.200}; see /v1/openapi.json", uri.path()),
+            )
+        })
+        .method_not_allowed_fallback(|method: Method| async move {
+            ApiError::new(ErrorCode::MethodNotAllowed, format!("this endpoint does not accept method {method}"))
+        })
+        .layer(axum::middleware::from_fn_with_state(Arc::clone(context), crate::middleware::guard_request))
+        .with_state(Arc::clone(context))
+}
+
+fn build_history_error(subject: &str, height: Height) -> ApiError {
+    let message = format!("this node does not store the {subject} of height {height}; ask an archive node");
+    ApiError::new(ErrorCode::HistoryUnavailable, message)
+}

@@ -1,0 +1,134 @@
+//! The node's own state. These endpoints also answer while it syncs.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use qledger_replica::{NodeState, ReplicaStatus};
+use qledger_schema::{ErrorCode, ExecutorView, HaltReport, Health, Status};
+use qledger_types::{ChainTip, ImplementationId};
+
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{Query, ReadQuery};
+use crate::halt::build_halt_report;
+
+struct Snapshot {
+    /// `Syncing` whenever reads are refused, whatever the replica says.
+    state: NodeState,
+    tip: Arc<ChainTip>,
+    replica: Option<Arc<ReplicaStatus>>,
+}
+
+fn take_snapshot(context: &Context) -> Snapshot {
+    let replica = context.node.get_replica_status();
+    let tip = context.node.get_ledger().map(|ledger| Arc::clone(&ledger.get_head().tip));
+    let ready_replica = replica.as_ref().filter(|status| {
+        context.get_caught_up_height(status).zip(tip.as_ref()).is_some_and(|(height, tip)| tip.height >= height)
+    });
+    let state = ready_replica.map_or(NodeState::Syncing, |status| status.state);
+    Snapshot { state, tip: tip.unwrap_or_else(|| Arc::new(context.genesis.build_tip())), replica }
+}
+
+/// Get the node's status
+#[utoipa::path(get, path = "/v1/status", params(ReadQuery),
+    responses((status = 200, description = "The status", body = Status)))]
+pub async fn get_status(
+    State(context): State<Arc<Context>>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<Status>> {
+    context.check_min_height(query.min_height).await?;
+    let Snapshot { state, tip, replica } = take_snapshot(&context);
+    let replica = replica.as_deref();
+    let membership = replica.map_or(&tip.registry.membership, |status| &status.membership);
+    let get_name = |id: ImplementationId| membership.implementations.get(usize::from(id)).cloned();
+    let executors = replica.iter().flat_map(|status| &status.executors).map(|executor| ExecutorView {
+        implementation: get_name(executor.implementation).unwrap_or_default(),
+        is_primary: executor.is_primary,
+        state: executor.state,
+        last_failure: executor.last_failure.clone(),
+    });
+    let sync = context.node.get_sync_progress();
+    let sync_height = sync.as_ref().map_or(0, |sync| sync.target_height);
+    Ok(Json(Status {
+        state,
+        height: tip.height,
+        chain_id: context.chain_id,
+        network_name: context.genesis.network_name.clone(),
+        software_version: env!("CARGO_PKG_VERSION").into(),
+        block_hash: tip.block_hash,
+        state_root: tip.result.state_root,
+        block_time_ms: tip.time_ms,
+        network_height: replica.map_or(sync_height, |status| status.network_height).max(tip.height),
+        round: replica.map_or(0, |status| status.round),
+        finality_age_ms: replica.map_or(0, |status| status.finality_age_ms),
+        membership_epoch: tip.registry.membership.epoch,
+        validator: replica.and_then(|status| status.validator),
+        implementation: replica.and_then(|status| get_name(status.implementation?)),
+        is_abstaining: replica.is_some_and(|status| status.is_abstaining),
+        executors: executors.collect(),
+        connected_validator_count: replica.map_or(0, |status| status.connected_validators.len()),
+        diverged_validators: replica.map(|status| status.diverged_validators.clone()).unwrap_or_default(),
+        backlog_count: replica.map_or(0, |status| status.backlog_count),
+        intake_capacity: replica.map_or(0, |status| status.intake_capacity),
+        dispute_count: replica.map_or(0, |status| status.disputes.len()),
+        sync,
+    }))
+}
+
+/// Explain a halt, and list disputes that did not halt the chain
+#[utoipa::path(get, path = "/v1/halt", params(ReadQuery),
+    responses((status = 200, description = "The votes as this node sees them", body = HaltReport)))]
+pub async fn get_halt(
+    State(context): State<Arc<Context>>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<HaltReport>> {
+    context.check_min_height(query.min_height).await?;
+    let Snapshot { state, tip, replica } = take_snapshot(&context);
+    let replica = replica.ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
+    Ok(Json(build_halt_report(&replica, state, tip.height)))
+}
+
+/// Get Prometheus metrics
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
+pub async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
+    let mut text = context.node.render_metrics();
+    let Context { connections, streams, waiting_transactions, request_bytes, response_bytes, .. } = &*context;
+    context
+        .metrics
+        .append_text(&mut text, &[connections, streams, waiting_transactions, request_bytes, response_bytes]);
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+}
+
+fn check_health(context: &Context) -> ApiResult<Health> {
+    if let Some(failure) = context.node.get_failure() {
+        return Err(ApiError::new(ErrorCode::Unhealthy, failure));
+    }
+    let snapshot = take_snapshot(context);
+    Ok(Health { state: snapshot.state, height: snapshot.tip.height })
+}
+
+/// Check that the node needs no restart
+///
+/// A halt or a sync does not fail it, because a restart would cure neither.
+#[utoipa::path(get, path = "/health/live", security(()),
+    responses((status = 200, description = "The node runs", body = Health)))]
+pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
+    check_health(&context).map(Json)
+}
+
+/// Check that the node should get member traffic
+///
+/// It fails while the node syncs. A halted or diverged node still serves reads and takes submissions.
+#[utoipa::path(get, path = "/health/ready", security(()),
+    responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
+pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
+    match check_health(&context)? {
+        Health { state: NodeState::Syncing, height } => {
+            Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}")))
+        }
+        health => Ok(Json(health)),
+    }
+}

@@ -1,0 +1,190 @@
+//! Finalized receipts as server-sent events.
+//!
+//! A subscriber is only a cursor. It reads the next page from the ledger when its connection can take more, so a slow
+//! reader has no queue, loses nothing and delays nobody.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress};
+use qledger_storage::Ledger;
+use qledger_types::{AccountId, Height, Receipt};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use utoipa::IntoParams;
+
+use super::build_history_error;
+use crate::block_cache::list_parties;
+use crate::budget::Reservation;
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::Query;
+
+const MAX_STREAM_ACCOUNTS: usize = 1024;
+/// About 120 KB, which with the write buffer is all that a stalled reader holds.
+const MAX_PAGE_EVENTS: usize = 256;
+/// Receipts read from the ledger in one step, where no index applies.
+const FILTERED_SCAN_LENGTH: u32 = 8192;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct StreamQuery {
+    /// Start only once the node has this finalized height.
+    min_height: Height,
+    /// Up to 1,024 account ids, separated by commas. By default, every account.
+    accounts: Option<String>,
+    /// The `id` of the last event received, or `HEIGHT-0`. By default, the next block. `Last-Event-ID` overrides it.
+    cursor: Option<String>,
+}
+
+struct Subscriber {
+    context: Arc<Context>,
+    /// Sorted. Empty for every account.
+    accounts: Arc<[AccountId]>,
+    cursor: StreamCursor,
+    _reservation: Reservation,
+}
+
+/// Receipts of one block, and the index at which the next page starts, unless the block is complete.
+type Page = (Vec<(u32, Receipt)>, Option<u32>);
+
+/// Stream finalized receipts
+///
+/// A `receipt` event holds a `ReceiptView`. A `block` event holds a `StreamProgress`, and follows each block's
+/// receipts. An `error` event holds an `ErrorResponse`, and ends the stream.
+#[utoipa::path(get, path = "/v1/stream", params(StreamQuery),
+    responses((status = 200, description = "Server-sent events", body = String, content_type = "text/event-stream")))]
+pub async fn get_stream(
+    State(context): State<Arc<Context>>,
+    Query(query): Query<StreamQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let accounts = query.accounts.as_deref().map(parse_accounts).transpose()?.unwrap_or_default().into();
+    let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
+    let cursor = last_event_id.or(query.cursor).map(|text: String| text.parse::<StreamCursor>());
+    let cursor = cursor.transpose().map_err(ApiError::from_request)?;
+    let _reservation = context.streams.reserve(1)?;
+    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let cursor = cursor.unwrap_or(StreamCursor { height: ledger.get_height() + 1, index: 0 });
+    let cursor = cursor.max(StreamCursor { height: 1, index: 0 });
+    let mut subscriber = Subscriber { context, accounts, cursor, _reservation };
+
+    // The id tells a reconnecting browser where this stream began. The first page is read before the response starts,
+    // so that missing history is an HTTP error.
+    let mut first_chunk = format!("id: {cursor}\n\n").into_bytes();
+    if cursor.height <= ledger.get_height() {
+        first_chunk.extend(subscriber.read_page(ledger).await?);
+    }
+    let later_chunks = futures_util::stream::unfold(Some(subscriber), |subscriber| async move {
+        let mut subscriber = subscriber.filter(|subscriber| !subscriber.context.shutdown.is_cancelled())?;
+        Some(match subscriber.read_chunk().await {
+            Ok(chunk) => (chunk, Some(subscriber)),
+            Err(error) => {
+                let mut chunk = Vec::new();
+                append_event(&mut chunk, "error", subscriber.cursor, &ErrorResponse { error: error.0 });
+                (chunk, None)
+            }
+        })
+    });
+    let chunks = futures_util::stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>);
+    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")], Body::from_stream(chunks)).into_response())
+}
+
+fn parse_accounts(text: &str) -> ApiResult<Vec<AccountId>> {
+    let parse_id = |id: &str| {
+        id.trim().parse().map_err(|_| ApiError::from_request(format!("accounts holds `{id:.40}`, expected an id")))
+    };
+    let mut accounts: Vec<AccountId> = text.split(',').map(parse_id).collect::<Result<_, _>>()?;
+    accounts.sort_unstable();
+    accounts.dedup();
+    if accounts.len() > MAX_STREAM_ACCOUNTS {
+        let count = accounts.len();
+        return Err(ApiError::from_request(format!(
+            "accounts has {count} ids, expected at most {MAX_STREAM_ACCOUNTS}"
+        )));
+    }
+    Ok(accounts)
+}
+
+impl Subscriber {
+    /// Returns the next events, or a comment if there were none for [`KEEPALIVE_INTERVAL`].
+    async fn read_chunk(&mut self) -> ApiResult<Vec<u8>> {
+        let deadline = Instant::now() + KEEPALIVE_INTERVAL;
+        while Instant::now() < deadline {
+            let ledger = self.context.get_ready_ledger(0).await?;
+            if !self.context.wait_for_height(&ledger, self.cursor.height, deadline).await {
+                break;
+            }
+            let chunk = self.read_page(ledger).await?;
+            if !chunk.is_empty() {
+                return Ok(chunk);
+            }
+        }
+        Ok(b":\n\n".into())
+    }
+
+    /// Encodes one page of the cursor's block, which must be published, and advances the cursor past it.
+    async fn read_page(&mut self, ledger: Arc<Ledger>) -> ApiResult<Vec<u8>> {
+        let (workers, accounts, cursor) = (&self.context.stream_workers, Arc::clone(&self.accounts), self.cursor);
+        let account_index = match accounts.is_empty() {
+            true => None,
+            false => self.context.account_indexes.get_index(&ledger, workers, cursor.height).await?,
+        };
+        let encode_next_page = move || {
+            let page = match account_index {
+                Some(index) => cut_page(index.select_receipts(&accounts, cursor.index, MAX_PAGE_EVENTS + 1), None),
+                None => scan_page(&ledger, &accounts, cursor)?,
+            };
+            Ok(encode_page(cursor.height, page))
+        };
+        let (chunk, next_cursor) = workers.run_blocking(encode_next_page).await?;
+        self.cursor = next_cursor;
+        Ok(chunk)
+    }
+}
+
+fn cut_page(mut receipts: Vec<(u32, Receipt)>, next_index: Option<u32>) -> Page {
+    let next_index = receipts.get(MAX_PAGE_EVENTS).map(|(index, _)| *index).or(next_index);
+    receipts.truncate(MAX_PAGE_EVENTS);
+    (receipts, next_index)
+}
+
+fn scan_page(ledger: &Ledger, accounts: &[AccountId], cursor: StreamCursor) -> ApiResult<Page> {
+    let scan_length = if accounts.is_empty() { MAX_PAGE_EVENTS as u32 } else { FILTERED_SCAN_LENGTH };
+    let indexes = cursor.index..cursor.index.saturating_add(scan_length);
+    let receipts = ledger.read_receipts(cursor.height, indexes.clone())?;
+    let receipts = receipts.ok_or_else(|| build_history_error("receipts", cursor.height))?;
+    let next_index = (receipts.len() == scan_length as usize).then_some(indexes.end);
+    let is_selected =
+        |receipt: &Receipt| accounts.is_empty() || list_parties(receipt).any(|id| accounts.binary_search(&id).is_ok());
+    Ok(cut_page(indexes.zip(receipts).filter(|(_, receipt)| is_selected(receipt)).collect(), next_index))
+}
+
+fn encode_page(height: Height, (receipts, next_index): Page) -> (Vec<u8>, StreamCursor) {
+    let mut chunk = Vec::new();
+    for (index, receipt) in receipts {
+        let view = ReceiptView::new(height, index, &receipt);
+        append_event(&mut chunk, "receipt", StreamCursor { height, index: index + 1 }, &view);
+    }
+    if let Some(index) = next_index {
+        return (chunk, StreamCursor { height, index });
+    }
+    let next_cursor = StreamCursor { height: height + 1, index: 0 };
+    append_event(&mut chunk, "block", next_cursor, &StreamProgress { height });
+    (chunk, next_cursor)
+}
+
+fn append_event(chunk: &mut Vec<u8>, name: &str, next_cursor: StreamCursor, data: &impl Serialize) {
+    write!(chunk, "event: {name}\nid: {next_cursor}\ndata: ").expect("writing to memory cannot fail");
+    serde_json::to_writer(&mut *chunk, data).expect("events have only string keys");
+    chunk.extend_from_slice(b"\n\n");
+}

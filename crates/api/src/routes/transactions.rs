@@ -1,0 +1,187 @@
+//! Submission and transaction status.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::RETRY_AFTER;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use qledger_schema::{
+    BinaryError, BinaryHeader, ErrorCode, Outcome, ReceiptView, Refusal, SubmissionResult, TransactionRequest,
+    TransactionState, TransactionStatus, decode_records,
+};
+use qledger_storage::{Ledger, LocatedReceipt, Outcome as LedgerOutcome};
+use qledger_types::{Height, Transaction, TransactionId};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zerocopy::FromBytes;
+
+use super::{BinaryList, build_history_error};
+use crate::access::Member;
+use crate::admission::{Lookup, Verdict, admit_transactions};
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult, DEFAULT_RETRY_AFTER_MS};
+use crate::extract::{MAX_BINARY_BODY_BYTES, MAX_JSON_BODY_BYTES, Path, Query, read_body};
+use crate::waiting::Wait;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransactionQuery {
+    /// Answer from this finalized height or a later one.
+    min_height: Height,
+    /// Wait up to this long for a terminal result.
+    wait_ms: u64,
+    /// Include the receipt's proof.
+    proof: bool,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct BatchQuery {
+    /// Answer from this finalized height or a later one.
+    min_height: Height,
+    /// Wait up to this long until no transaction is pending.
+    wait_ms: u64,
+}
+
+/// A body that [`decode_records`] has accepted.
+struct BinarySubmission(Bytes);
+
+impl AsRef<[Transaction]> for BinarySubmission {
+    fn as_ref(&self) -> &[Transaction] {
+        <[Transaction]>::ref_from_bytes(&self.0[size_of::<BinaryHeader>()..]).expect("the length was checked")
+    }
+}
+
+impl From<BinaryError> for ApiError {
+    fn from(error: BinaryError) -> Self {
+        match error {
+            BinaryError::WrongChain { .. } => Self::new(ErrorCode::WrongChain, error),
+            _ => Self::from_request(error),
+        }
+    }
+}
+
+async fn run_submission(
+    context: &Arc<Context>,
+    member: Option<Extension<Arc<Member>>>,
+    query: BatchQuery,
+    transactions: impl AsRef<[Transaction]> + Send + 'static,
+) -> ApiResult<(Arc<Ledger>, Lookup)> {
+    let count = transactions.as_ref().len();
+    member.map_or(Ok(()), |member| member.charge_transactions(count))?;
+    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let wait = Wait::reserve(context, query.wait_ms, count)?;
+    let mut lookup = admit_transactions(context, &ledger, transactions).await?;
+    wait.wait_for_results(context, &ledger, &mut lookup).await;
+    Ok((ledger, lookup))
+}
+
+/// Submit one transaction
+///
+/// Sending the same bytes again is always safe, and returns the original result once there is one.
+#[utoipa::path(post, path = "/v1/transactions", params(TransactionQuery), request_body = TransactionRequest,
+    responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
+pub async fn submit_transaction(
+    State(context): State<Arc<Context>>,
+    member: Option<Extension<Arc<Member>>>,
+    Query(query): Query<TransactionQuery>,
+    body: Body,
+) -> ApiResult<Json<TransactionStatus>> {
+    let request: TransactionRequest = serde_json::from_slice(&read_body(&context, body, MAX_JSON_BODY_BYTES).await?)
+        .map_err(|error| ApiError::from_request(format!("the body is not a transaction: {error}")))?;
+    if request.chain_id != context.chain_id {
+        return Err(BinaryError::WrongChain { actual: request.chain_id, expected: context.chain_id }.into());
+    }
+    let transaction =
+        request.to_transaction().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
+    transaction.body.parse_action().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
+    let batch_query = BatchQuery { min_height: query.min_height, wait_ms: query.wait_ms };
+    let (ledger, lookup) = run_submission(&context, member, batch_query, [transaction]).await?;
+    let outcome = lookup.verdicts[0].map_err(|refusal| {
+        let (TransactionRequest { from, key, expiry_height, .. }, height) = (request, lookup.height);
+        let message = format!("{refusal} (from {from}, key {key}, expiry_height {expiry_height}, height {height})");
+        ApiError::new(refusal.get_error_code(), message)
+    })?;
+    build_status(&context, ledger, &lookup, outcome, query.proof).await
+}
+
+/// Submit up to 16,384 transactions in binary
+///
+/// The request is a `QLTX` list, and the response a `QLRS` list with one result for each transaction, in order.
+#[utoipa::path(post, path = "/v1/transactions/batch", params(BatchQuery),
+    request_body(content = BinaryList, content_type = "application/octet-stream"),
+    responses((status = 200, description = "The results", body = BinaryList, content_type = "application/octet-stream")))]
+pub async fn submit_batch(
+    State(context): State<Arc<Context>>,
+    member: Option<Extension<Arc<Member>>>,
+    Query(query): Query<BatchQuery>,
+    body: Body,
+) -> ApiResult<Response> {
+    let body = read_body(&context, body, MAX_BINARY_BODY_BYTES).await?;
+    decode_records::<Transaction>(&context.chain_id, &body)?;
+    let (_, lookup) = run_submission(&context, member, query, BinarySubmission(body)).await?;
+    let results: Vec<SubmissionResult> =
+        lookup.verdicts.iter().map(|verdict| convert_verdict(verdict).into()).collect();
+    let is_backlog_full = lookup.verdicts.iter().any(|verdict| matches!(verdict, Err(Refusal::BacklogFull)));
+    let retry_after = is_backlog_full.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
+    Ok((retry_after, BinaryList::new(&context.chain_id, lookup.height, &results)).into_response())
+}
+
+fn convert_verdict(verdict: &Verdict) -> Outcome {
+    match *verdict {
+        Ok(LedgerOutcome::Executed(LocatedReceipt { height, index, receipt })) => {
+            Outcome::Executed { height, index, status: receipt.status }
+        }
+        Ok(LedgerOutcome::Unexpired) => Outcome::Pending,
+        Ok(LedgerOutcome::Expired) => Outcome::Expired,
+        Ok(LedgerOutcome::Unknown) => Outcome::Unknown,
+        Err(refusal) => Outcome::Refused(refusal),
+    }
+}
+
+/// Get a transaction's status
+#[utoipa::path(get, path = "/v1/transactions/{id}",
+    params(("id" = String, Path, description = "64 hexadecimal digits"), TransactionQuery),
+    responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
+pub async fn get_transaction(
+    State(context): State<Arc<Context>>,
+    Path(id): Path<String>,
+    Query(query): Query<TransactionQuery>,
+) -> ApiResult<Json<TransactionStatus>> {
+    let id: TransactionId =
+        id.parse().map_err(|error| ApiError::from_request(format!("invalid transaction id: {error}")))?;
+    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let wait = Wait::reserve(&context, query.wait_ms, 1)?;
+    let reader = Arc::clone(&ledger);
+    let mut lookup = context.history_workers.run_blocking(move || Lookup::read_ledger(&reader, vec![id])).await?;
+    wait.wait_for_results(&context, &ledger, &mut lookup).await;
+    let outcome = lookup.verdicts[0].map_err(ApiError::from_internal)?;
+    build_status(&context, ledger, &lookup, outcome, query.proof).await
+}
+
+async fn build_status(
+    context: &Context,
+    ledger: Arc<Ledger>,
+    lookup: &Lookup,
+    outcome: LedgerOutcome,
+    with_proof: bool,
+) -> ApiResult<Json<TransactionStatus>> {
+    let status = match outcome {
+        LedgerOutcome::Expired => TransactionState::Expired,
+        LedgerOutcome::Unknown => TransactionState::Unknown,
+        _ => TransactionState::Pending,
+    };
+    let mut answer = TransactionStatus { id: lookup.ids[0], status, height: lookup.height, receipt: None, proof: None };
+    if let LedgerOutcome::Executed(LocatedReceipt { height, index, receipt }) = outcome {
+        answer.height = answer.height.max(height);
+        answer.status = answer.receipt.insert(ReceiptView::new(height, index, &receipt)).status;
+        if with_proof {
+            let proof = context.history_workers.run_blocking(move || Ok(ledger.prove_receipt(height, index)?)).await?;
+            answer.proof = Some(proof.ok_or_else(|| build_history_error("receipts", height))?.into());
+        }
+    }
+    Ok(Json(answer))
+}

@@ -1,0 +1,77 @@
+//! Waits for the terminal results of a request's transactions.
+//!
+//! Nothing is registered. A lookup is complete up to its height, and the request then examines each later block in
+//! turn, through an index that all requests share. So no block can fall between a lookup and its wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qledger_storage::{Ledger, LocatedReceipt, Outcome};
+use tokio::time::Instant;
+
+use crate::admission::Lookup;
+use crate::budget::Reservation;
+use crate::context::Context;
+use crate::error::ApiResult;
+
+pub struct Wait {
+    deadline: Instant,
+    _reservation: Reservation,
+}
+
+impl Wait {
+    /// Call it before admission, so that a refusal means that nothing was admitted.
+    pub fn reserve(context: &Context, wait_ms: u64, transaction_count: usize) -> ApiResult<Self> {
+        let wait = Duration::from_millis(wait_ms.min(context.limits.max_wait_ms.into()));
+        let _reservation = context.waiting_transactions.reserve(if wait.is_zero() { 0 } else { transaction_count })?;
+        Ok(Self { deadline: Instant::now() + wait, _reservation })
+    }
+
+    /// Advances `lookup` until nothing is pending or the deadline passes. A failed read ends the wait early, because
+    /// `pending` at the height reached is still true.
+    pub async fn wait_for_results(self, context: &Context, ledger: &Arc<Ledger>, lookup: &mut Lookup) {
+        let mut pending_indexes: Vec<usize> = (0..lookup.ids.len()).collect();
+        loop {
+            pending_indexes.retain(|index| matches!(lookup.verdicts[*index], Ok(Outcome::Unexpired)));
+            if pending_indexes.is_empty()
+                || Instant::now() >= self.deadline
+                || !context.wait_for_height(ledger, lookup.height + 1, self.deadline).await
+                || advance_lookup(context, ledger, lookup, &pending_indexes).await.is_err()
+            {
+                return;
+            }
+        }
+    }
+}
+
+async fn advance_lookup(
+    context: &Context,
+    ledger: &Arc<Ledger>,
+    lookup: &mut Lookup,
+    pending_indexes: &[usize],
+) -> ApiResult<()> {
+    let height = lookup.height + 1;
+    if let Some(block) = context.id_indexes.get_index(ledger, &context.submission_workers, height).await? {
+        let mut has_expiry = false;
+        for index in pending_indexes {
+            let id = &lookup.ids[*index];
+            match block.find_receipt(id) {
+                Some((receipt_index, receipt)) => {
+                    let located = LocatedReceipt { height, index: receipt_index, receipt };
+                    lookup.verdicts[*index] = Ok(Outcome::Executed(located));
+                }
+                None => has_expiry |= id.get_expiry_height() <= height,
+            }
+        }
+        // Only the ledger says `expired`, because only it knows whether its history is complete.
+        if !has_expiry {
+            lookup.height = height;
+            return Ok(());
+        }
+    }
+    let (ledger, ids) = (Arc::clone(ledger), pending_indexes.iter().map(|index| lookup.ids[*index]).collect());
+    let later = context.submission_workers.run_blocking(move || Lookup::read_ledger(&ledger, ids)).await?;
+    pending_indexes.iter().zip(later.verdicts).for_each(|(index, verdict)| lookup.verdicts[*index] = verdict);
+    lookup.height = later.height;
+    Ok(())
+}

@@ -1,0 +1,288 @@
+//! A node without consensus: a test decides when a block is finalized and what it holds.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qledger_api::{ApiConfig, ApiServer, BoxFuture, Limits, NodeHandle, SyncProgress};
+use qledger_client::{Client, ClientError, ClientOptions, ConnectionOptions, RawClient};
+use qledger_registry::{build_header, build_tip};
+use qledger_replica::{NodeState, ReplicaStatus, VoteSummary};
+use qledger_schema::{ErrorCode, Outcome};
+use qledger_state::testing::ModelState;
+use qledger_storage::{DataDirectory, Ledger, LedgerOptions};
+use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis};
+use qledger_types::*;
+use tempfile::TempDir;
+use zerocopy::FromZeros;
+
+pub const ACCOUNT_COUNT: u32 = 20;
+pub const INITIAL_BALANCE: u64 = 1 << 60;
+pub const LONG_WAIT: Duration = Duration::from_secs(30);
+
+pub fn derive_key(id: AccountId) -> SecretKey {
+    SecretKey::from_seed(&[id as u8; 32])
+}
+
+pub fn get_code<T: std::fmt::Debug>(result: Result<T, ClientError>) -> ErrorCode {
+    let error = result.unwrap_err();
+    error.get_code().unwrap_or_else(|| panic!("expected an API error, got {error}"))
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(LONG_WAIT, poll).await.expect("the condition never held");
+}
+
+pub struct TestNode {
+    pub genesis: Arc<Genesis>,
+    pub chain_id: Hash,
+    pub ledger: Arc<Ledger>,
+    pub intake: Mutex<Vec<Transaction>>,
+    pub is_intake_open: AtomicBool,
+    pub failure: Mutex<Option<String>>,
+    status: Mutex<Arc<ReplicaStatus>>,
+    model: Mutex<(ModelState, HashSet<TransactionId>)>,
+    reference_count: AtomicU64,
+    batch_count: AtomicU64,
+    pub directory: TempDir,
+}
+
+impl NodeHandle for TestNode {
+    fn get_replica_status(&self) -> Option<Arc<ReplicaStatus>> {
+        Some(Arc::clone(&self.status.lock()))
+    }
+
+    fn get_sync_progress(&self) -> Option<SyncProgress> {
+        None
+    }
+
+    fn get_ledger(&self) -> Option<Arc<Ledger>> {
+        Some(Arc::clone(&self.ledger))
+    }
+
+    fn get_failure(&self) -> Option<String> {
+        self.failure.lock().clone()
+    }
+
+    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
+        let is_valid = |list: &[Transaction]| SignatureLibrary::default().verify_transactions(&self.chain_id, list);
+        let indexes = if is_valid(&transactions) { 0..0 } else { 0..transactions.len() };
+        Box::pin(std::future::ready(indexes.filter(|index| !is_valid(&transactions[*index..=*index])).collect()))
+    }
+
+    fn send_intake(&self, transactions: Records<Transaction>) -> bool {
+        let is_open = self.is_intake_open.load(Ordering::SeqCst);
+        if is_open {
+            self.intake.lock().extend_from_slice(&transactions);
+        }
+        is_open
+    }
+
+    fn render_metrics(&self) -> String {
+        "qledger_test 1\n".into()
+    }
+}
+
+impl TestNode {
+    pub fn new() -> Arc<Self> {
+        let directory = TempDir::new().unwrap();
+        let build_account = |id| Account {
+            key: derive_key(id).get_public_key(),
+            balance: INITIAL_BALANCE.into(),
+            entry_count: 0.into(),
+        };
+        let model = ModelState::new((0..ACCOUNT_COUNT).map(build_account).collect());
+        let checkpoint_path = directory.path().join("genesis.checkpoint");
+        std::fs::write(&checkpoint_path, model.encode_checkpoint()).unwrap();
+        let genesis = Arc::new(build_genesis(&DEFAULT_STAKES, model.compute_root(), ACCOUNT_COUNT.into()));
+        let chain_id = genesis.compute_chain_id();
+        let options = LedgerOptions {
+            directory: DataDirectory::open(&directory.path().join("data"), chain_id).unwrap(),
+            genesis: Arc::clone(&genesis),
+            genesis_checkpoint: Some(checkpoint_path),
+            settings: Default::default(),
+            on_event: Arc::new(drop),
+        };
+        let status = ReplicaStatus {
+            state: NodeState::Live,
+            is_caught_up: true,
+            finalized_height: 0,
+            network_height: 0,
+            is_history_unavailable: false,
+            round: 0,
+            finality_age_ms: 0,
+            membership: Arc::new(genesis.build_membership()),
+            validator: Some(0),
+            implementation: Some(0),
+            is_abstaining: false,
+            executors: Vec::new(),
+            connected_validators: vec![1, 2, 3],
+            diverged_validators: Vec::new(),
+            declarations: Vec::new(),
+            backlog_count: 0,
+            intake_capacity: 100_000_000,
+            current_votes: VoteSummary { height: 1, results: Vec::new(), missing_validators: Vec::new() },
+            previous_votes: None,
+            disputes: Vec::new(),
+            disputed_block: None,
+            pending_operations: Vec::new(),
+        };
+        Arc::new(Self {
+            genesis,
+            chain_id,
+            ledger: Ledger::open(options).unwrap().unwrap(),
+            intake: Mutex::default(),
+            is_intake_open: true.into(),
+            failure: Mutex::default(),
+            status: Mutex::new(Arc::new(status)),
+            model: Mutex::new((model, HashSet::new())),
+            reference_count: 0.into(),
+            batch_count: 0.into(),
+            directory,
+        })
+    }
+
+    pub fn update_status(&self, update: impl FnOnce(&mut ReplicaStatus)) {
+        update(Arc::make_mut(&mut self.status.lock()));
+    }
+
+    /// Serves on a free loopback port until the test's runtime ends. Returns the address.
+    pub async fn start_server(self: &Arc<Self>, config: ApiConfig) -> std::net::SocketAddr {
+        let config = ApiConfig { listen: ([127, 0, 0, 1], 0).into(), ..config };
+        let server = ApiServer::bind(&config, Arc::clone(&self.genesis), self.clone()).await.unwrap();
+        let address = server.get_local_address();
+        tokio::spawn(server.serve(std::future::pending()));
+        address
+    }
+
+    pub async fn serve_with_limits(self: &Arc<Self>, limits: Limits) -> RawClient {
+        let address = self.start_server(ApiConfig { limits, ..ApiConfig::default() }).await;
+        RawClient::new(&format!("http://{address}"), &ConnectionOptions::default()).unwrap()
+    }
+
+    pub async fn serve_api(self: &Arc<Self>) -> RawClient {
+        self.serve_with_limits(Limits::default()).await
+    }
+
+    pub fn build_client(&self, nodes: &[&RawClient], timeout: Duration) -> Client {
+        let urls: Vec<_> = nodes.iter().map(|node| node.get_url().to_owned()).collect();
+        Client::new(Genesis::clone(&self.genesis), &urls, ClientOptions { timeout, ..Default::default() }).unwrap()
+    }
+
+    pub fn sign_action(&self, from: AccountId, key: &SecretKey, action: Action, expiry: Height) -> Transaction {
+        let reference = Reference(u128::from(self.reference_count.fetch_add(1, Ordering::SeqCst)).to_le_bytes());
+        TransactionBody::new(from, key.get_public_key(), action, reference, expiry).sign(&self.chain_id, key)
+    }
+
+    pub fn sign_transfer(&self, from: AccountId, to: AccountId, amount: u64) -> Transaction {
+        self.sign_action(from, &derive_key(from), Action::Transfer { to, amount }, 1000)
+    }
+
+    /// Distinct transfers without signatures, for blocks that bypass admission.
+    pub fn build_unsigned_transfers(&self, count: u32) -> Vec<Transaction> {
+        let template = self.sign_transfer(0, 1, 1).body;
+        let keys: Vec<_> = (0..ACCOUNT_COUNT).map(|id| derive_key(id).get_public_key()).collect();
+        let build_transfer = |index: u32| {
+            let (from, to) = (index % ACCOUNT_COUNT, (index + 1) % ACCOUNT_COUNT);
+            let action = Action::Transfer { to, amount: u64::from(index) + 1 };
+            let body = TransactionBody::new(from, keys[from as usize], action, template.reference, 1000);
+            Transaction { body, signature: Signature::ZERO }
+        };
+        (0..count).map(build_transfer).collect()
+    }
+
+    pub async fn submit_batch(&self, node: &RawClient, transactions: &[Transaction], wait: Duration) -> Vec<Outcome> {
+        node.submit_batch(&self.chain_id, transactions, wait).await.unwrap().outcomes
+    }
+
+    /// Waits for `count` admitted transactions, and finalizes them.
+    pub async fn finalize_intake(&self, count: usize) {
+        wait_until(async || self.intake.lock().len() >= count).await;
+        let transactions = std::mem::take(&mut *self.intake.lock());
+        self.finalize_block(&transactions, Vec::new()).await;
+    }
+
+    pub async fn finalize_empty_blocks(&self, count: usize) {
+        for _ in 0..count {
+            self.finalize_block(&[], Vec::new()).await;
+        }
+    }
+
+    pub async fn finalize_block(&self, transactions: &[Transaction], operations: Vec<Operation>) {
+        let parent = Arc::clone(&self.ledger.get_head().tip);
+        let height = parent.height + 1;
+        let mut tip = parent.registry.progress.lane_tips[0];
+        for chunk in transactions.chunks(MAX_BATCH_TRANSACTIONS) {
+            let batch = Batch::seal(&self.chain_id, &testing::derive_validator_key(0), 0, tip, chunk.into());
+            tip = LaneTip { sequence: tip.sequence + 1, hash: batch.compute_hash() };
+            self.ledger.store_batch(Arc::new(batch), self.batch_count.fetch_add(1, Ordering::SeqCst) + 1);
+        }
+        let cut = transactions.first().map(|_| LaneCut { lane: 0, tip }).into_iter().collect();
+        let body = Body { cut, operations };
+        let (header, registry) = build_header(&parent, &ChainVerifier(self.chain_id), 0, height * 1000, &body).unwrap();
+        let (outputs, result) = self.execute_block(height, transactions);
+        let value = Value { block_hash: header.compute_hash(), result };
+        let certificate = build_certificate(&self.chain_id, &parent.registry.membership, height, value);
+        let tip = Arc::new(build_tip(&header, result, registry));
+        let block = Arc::new(Block { header, body });
+        let finalized = FinalizedBlock { block, certificate, proposal: None, outputs: Arc::new(outputs) };
+        self.ledger.commit(Arc::new(finalized), tip).unwrap();
+        self.ledger.subscribe_height().wait_for(|published| *published >= height).await.unwrap();
+    }
+
+    /// The subset of `spec/execution.md` that these tests use: transfers, rotations and `insufficient_funds`.
+    fn execute_block(&self, height: Height, transactions: &[Transaction]) -> (Outputs, ExecutionResult) {
+        let (model, executed_ids) = &mut *self.model.lock();
+        let (mut accounts, mut changed_ids, mut receipts) = (model.accounts.clone(), BTreeSet::new(), Vec::new());
+        for Transaction { body, .. } in transactions {
+            let id = body.compute_id(&self.chain_id);
+            if body.expiry_height.get() < height || !executed_ids.insert(id) {
+                continue;
+            }
+            let TransactionBody { reference, kind, from, amount, .. } = *body;
+            let mut receipt =
+                Receipt { id, reference, kind, from, amount, to: NO_ACCOUNT.into(), ..Receipt::new_zeroed() };
+            let (action, sender) = (body.parse_action().unwrap(), &mut accounts[from.get() as usize]);
+            match action {
+                Action::Transfer { to, .. } => receipt.to = to.into(),
+                Action::RotateKey { key } => sender.key = key,
+                Action::OpenAccount { .. } => panic!("the test executor opens no account"),
+            }
+            if amount > sender.balance {
+                receipts.push(Receipt { status: 7, ..receipt });
+                continue;
+            }
+            (sender.balance, sender.entry_count) = (sender.balance - amount, sender.entry_count + 1);
+            (receipt.from_balance, receipt.from_entry_count) = (sender.balance, sender.entry_count);
+            changed_ids.insert(from.get());
+            if let Some(recipient) = accounts.get_mut(receipt.to.get() as usize) {
+                (recipient.balance, recipient.entry_count) = (recipient.balance + amount, recipient.entry_count + 1);
+                (receipt.to_balance, receipt.to_entry_count) = (recipient.balance, recipient.entry_count);
+                changed_ids.insert(receipt.to.get());
+            }
+            receipts.push(receipt);
+        }
+        let changes = changed_ids.into_iter().map(|id| AccountChange { id: id.into(), account: accounts[id as usize] });
+        let outputs = Outputs::new(receipts.as_slice().into(), changes.collect());
+        let result = outputs.build_result(model.apply(&outputs));
+        (outputs, result)
+    }
+}
+
+/// For requests that the typed client cannot make.
+pub fn build_http_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
+}
+
+/// Returns the HTTP status and the `error` object.
+pub async fn read_error(request: reqwest::RequestBuilder) -> (u16, qledger_schema::ErrorDetail) {
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.json::<qledger_schema::ErrorResponse>().await.unwrap().error)
+}

@@ -1,0 +1,64 @@
+//! The explanation of a halt.
+
+use qledger_quorum::{Voter, evaluate_quorum};
+use qledger_replica::{NodeState, ResultSupport};
+use qledger_schema::HaltCause;
+use qledger_types::{ExecutionResult, Hash, ImplementationSet, ValidatorId};
+
+use crate::fixture::*;
+
+/// Validator `i` runs implementation `i`, and attests no other.
+fn build_support(node: &TestNode, root_byte: u8, validators: &[ValidatorId]) -> ResultSupport {
+    let voters = validators.iter().map(|id| Voter {
+        validator: *id,
+        declared_implementation: None,
+        attested: ImplementationSet(1 << id),
+    });
+    let (evaluation, root) = (evaluate_quorum(&node.genesis.build_membership(), voters), Hash([root_byte; 32]));
+    ResultSupport {
+        block_hash: Hash::ZERO,
+        result: Some(ExecutionResult { state_root: root, receipts_root: root, write_set_digest: root }),
+        validators: validators.to_vec(),
+        stake_by_implementation: evaluation.implementations.iter().map(|tally| tally.voted_stake).collect(),
+        evaluation,
+    }
+}
+
+#[tokio::test]
+async fn dispute_shows_both_results_and_picks_neither() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let results = vec![build_support(&node, 0xaa, &[0]), build_support(&node, 0xbb, &[1, 2, 3])];
+    node.update_status(|status| (status.state, status.current_votes.results) = (NodeState::Halted, results));
+    let report = api.get_halt().await.unwrap();
+    assert_eq!(report.cause, Some(HaltCause::Dispute));
+    let [majority, minority] = &report.votes.results[..] else { panic!("{report:?}") };
+    assert_eq!(majority.failed_clauses, ["Q1", "Q2", "Q3"]);
+    assert_eq!((minority.stake, minority.stake_by_implementation["sharded"]), (38, 20));
+    assert_eq!(minority.shortfalls, ["Q1: its voters hold 38 of 100 stake, and need 67"]);
+    assert!(report.remedies[0].starts_with("If the result of flat (state root aaaa"), "{:?}", report.remedies);
+    assert!(report.remedies[1].starts_with("If the result of paged, sharded, tree"), "{:?}", report.remedies);
+
+    node.update_status(|status| {
+        (status.state, status.disputes) = (NodeState::Live, vec![status.current_votes.clone()])
+    });
+    let later = api.get_halt().await.unwrap();
+    assert_eq!((later.is_halted, later.remedies.len(), later.disputes), (false, 0, vec![report.votes]));
+}
+
+#[tokio::test]
+async fn missing_votes_name_the_operators_that_restore_a_quorum() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.update_status(|status| {
+        (status.state, status.finality_age_ms, status.connected_validators) = (NodeState::Diverged, 60_000, vec![1]);
+        status.current_votes.results = vec![build_support(&node, 1, &[0, 1])];
+        status.current_votes.missing_validators = vec![2, 3];
+    });
+    let report = api.get_halt().await.unwrap();
+    assert_eq!(report.cause, Some(HaltCause::MissingVotes));
+    let missing: Vec<_> = report.votes.missing_operators.iter().map(|entry| (&*entry.operator, entry.stake)).collect();
+    assert_eq!(missing, [("operator-2", 11), ("operator-3", 7)]);
+    assert!(report.votes.results[0].shortfalls[0].contains("paged has 0 of the 8 stake"), "{report:?}");
+    assert!(report.remedies[0].ends_with("is enough: operator-2."), "{:?}", report.remedies);
+}

@@ -1,0 +1,9 @@
+//! The server and both clients over loopback, on a real ledger whose blocks the tests finalize.
+
+mod client;
+mod fixture;
+mod halt;
+mod limits;
+mod reads;
+mod stream;
+mod submission;

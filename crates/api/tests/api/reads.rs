@@ -1,0 +1,129 @@
+//! The gate in front of reads, statements, and the OpenAPI document.
+
+use std::time::Duration;
+
+use qledger_api::Limits;
+use qledger_schema::{Direction, ErrorCode, NodeState};
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{Evidence, Hash, Operation, Proposal, Signable};
+use serde_json::Value;
+
+use crate::fixture::*;
+
+fn list_ledger_paths() -> Vec<String> {
+    let paths = "accounts/1 accounts/1/statement blocks/0 blocks/latest/receipts blocks/0/transactions membership \
+                 membership/transitions evidence stream";
+    let transaction_path = format!("transactions/{}", Hash::ZERO);
+    paths.split(' ').chain([transaction_path.as_str()]).map(|path| format!("/v1/{path}")).collect()
+}
+
+#[tokio::test]
+async fn nothing_is_answered_until_the_ledger_reaches_the_caught_up_height() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { min_height_timeout_ms: 1, ..Limits::default() }).await;
+    for is_caught_up in [false, true] {
+        node.update_status(|status| (status.is_caught_up, status.finalized_height) = (is_caught_up, 2));
+        for path in list_ledger_paths().iter().map(String::as_str).chain(["/health/ready"]) {
+            assert_eq!(get_code(api.get_bytes(path).await), ErrorCode::Syncing, "{path}");
+        }
+        let submission = api.submit_batch(&node.chain_id, &[node.sign_transfer(1, 2, 3)], Duration::ZERO).await;
+        assert_eq!(get_code(submission), ErrorCode::Syncing);
+        assert_eq!(api.get_status().await.unwrap().state, NodeState::Syncing);
+        api.get_bytes("/health/live").await.unwrap();
+    }
+    node.finalize_empty_blocks(2).await;
+    node.update_status(|status| status.finalized_height = 3);
+    assert_eq!(api.get_account(1, false).await.unwrap().height, 2);
+    assert_eq!(api.get_status().await.unwrap().state, NodeState::Live);
+    api.get_bytes("/health/ready").await.unwrap();
+
+    *node.failure.lock() = Some("the disk is full".into());
+    for path in ["/health/live", "/health/ready"] {
+        assert_eq!(get_code(api.get_bytes(path).await), ErrorCode::Unhealthy);
+    }
+}
+
+#[tokio::test]
+async fn every_read_honours_min_height() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { min_height_timeout_ms: 1, ..Limits::default() }).await.with_min_height(1);
+    for path in list_ledger_paths().iter().map(String::as_str).chain(["/v1/status", "/v1/halt", "/v1/genesis"]) {
+        assert_eq!(get_code(api.get_bytes(path).await), ErrorCode::HeightNotReached, "{path}");
+    }
+    let api = node.serve_with_limits(Limits { min_height_timeout_ms: 30_000, ..Limits::default() }).await;
+    let api = api.with_min_height(3);
+    let (account, ()) = tokio::join!(api.get_account(1, false), node.finalize_empty_blocks(3));
+    assert_eq!(account.unwrap().height, 3);
+}
+
+#[tokio::test]
+async fn statement_pages_have_no_gap_and_export_as_csv() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    for _ in 0..3 {
+        let transfers = [(1, 2, 10), (1, 2, u64::MAX), (3, 4, 1), (2, 1, 4)];
+        node.finalize_block(&transfers.map(|(from, to, amount)| node.sign_transfer(from, to, amount)), vec![]).await;
+    }
+    let client = node.build_client(&[&api], LONG_WAIT);
+    let first = client.get_statement(1, 0, 4).await.unwrap();
+    let last = client.get_statement(1, 4, 4).await.unwrap();
+    assert_eq!(first, api.get_statement(1, 0, 4).await.unwrap());
+    assert_eq!((first.next_after_entry, last.next_after_entry, last.entries.len()), (Some(4), None, 2));
+    let entry = &last.entries[1];
+    assert_eq!((entry.entry, entry.direction, entry.balance.0), (6, Direction::Credit, INITIAL_BALANCE - 18));
+    assert!(api.get_statement(1, u64::MAX, 4).await.unwrap().entries.is_empty());
+
+    let csv = api.get_bytes("/v1/accounts/1/statement?format=csv&after_entry=5").await.unwrap();
+    let expected = format!(
+        "entry,height,index,time_ms,id,reference,kind,direction,counterparty,amount,balance\n\
+         6,3,3,3000,{},{},transfer,credit,2,4,{}\n",
+        entry.id, entry.reference, entry.balance
+    );
+    assert_eq!(String::from_utf8(csv).unwrap(), expected);
+}
+
+#[tokio::test]
+async fn evidence_is_listed_once_while_pending_and_when_recorded() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let [first, second] = [1, 2].map(|byte| {
+        let proposal = Proposal { height: 1, round: 0, proposer: 2, block_hash: Hash([byte; 32]) };
+        Box::new(proposal.sign(&node.chain_id, &derive_validator_key(2)))
+    });
+    let operations = vec![Operation::Evidence(Evidence::DoubleProposal { first, second })];
+    node.update_status(|status| status.pending_operations = operations.clone());
+    let list_evidence = async || {
+        let entries = api.get_evidence().await.unwrap().evidence;
+        entries.iter().map(|entry| (entry.offender, entry.recorded_height)).collect::<Vec<_>>()
+    };
+    assert_eq!(list_evidence().await, [(2, None)]);
+    node.finalize_block(&[], operations).await;
+    assert_eq!(list_evidence().await, [(2, Some(1))]);
+    assert!(api.get_membership().await.unwrap().membership.validators[2].is_jailed());
+}
+
+fn collect_references<'a>(value: &'a Value, references: &mut Vec<&'a str>) {
+    references.extend(value.get("$ref").and_then(Value::as_str));
+    let children =
+        value.as_object().into_iter().flat_map(|map| map.values()).chain(value.as_array().into_iter().flatten());
+    children.for_each(|child| collect_references(child, references));
+}
+
+#[tokio::test]
+async fn openapi_document_is_complete_and_matches_the_manual() {
+    let api = TestNode::new().serve_api().await;
+    let document: Value = serde_json::from_slice(&api.get_bytes("/v1/openapi.json").await.unwrap()).unwrap();
+    let mut references = Vec::new();
+    collect_references(&document, &mut references);
+    references.retain(|reference| document.pointer(&reference[1..]).is_none());
+    assert_eq!(references, [""; 0]);
+    for (path, item) in document["paths"].as_object().unwrap() {
+        assert!(include_str!("../../../../docs/api.md").contains(&format!(" {path}`")), "{path}");
+        let parameters = item.get("get").unwrap_or(&item["post"])["parameters"].as_array().cloned().unwrap_or_default();
+        let min_height = parameters.iter().find(|parameter| parameter["name"] == "min_height");
+        let is_optional = |parameter: &Value| parameter["in"] == "query" && parameter["required"] == false;
+        assert_eq!(min_height.is_some_and(is_optional), path.starts_with("/v1/"), "{path}: {min_height:?}");
+    }
+    let metrics = api.get_metrics().await.unwrap();
+    assert!(metrics.contains("qledger_test 1") && metrics.contains("qledger_api_responses_total{status=\"200\"} 1"));
+}
