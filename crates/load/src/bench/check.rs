@@ -1,7 +1,6 @@
 //! The checks at the end of a run.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 use std::time::Duration;
 
 use qledger_client::Client;
@@ -11,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::balances::{AccountState, BalanceModel};
-use super::{Run, TransferLog, TransferResult};
+use super::{Run, TransferLog, TransferResult, build_client};
 
 /// This many of the busiest accounts, and as many others, are read back with proofs.
 const SAMPLE_ACCOUNT_COUNT: usize = 128;
@@ -43,18 +42,11 @@ pub struct CheckReport {
     pub incomplete: Vec<String>,
 }
 
-pub async fn check_run(
-    run: &Arc<Run>,
-    client: &Client,
-    transfers: &TransferLog,
-    height: Height,
-    balances: &BalanceModel,
-) -> CheckReport {
+pub async fn check_run(run: &Run, transfers: &TransferLog, height: Height, balances: &BalanceModel) -> CheckReport {
     let mut report = CheckReport { height, accounts_replayed: balances.accounts.len() as u64, ..Default::default() };
     check_results(run, transfers, &mut report);
-    check_roots(run, client, &mut report).await;
-    if report.agreeing_nodes > 0
-        && timeout(BALANCE_TIMEOUT, check_balances(run, client, balances, &mut report)).await.is_err()
+    if let Some(client) = check_roots(run, &mut report).await
+        && timeout(BALANCE_TIMEOUT, check_balances(run, &client, balances, &mut report)).await.is_err()
     {
         report.incomplete.push(format!("the balances were not read within {BALANCE_TIMEOUT:?}"));
     }
@@ -89,7 +81,8 @@ fn check_results(run: &Run, transfers: &TransferLog, report: &mut CheckReport) {
     }
 }
 
-async fn check_roots(run: &Arc<Run>, client: &Client, report: &mut CheckReport) {
+/// Returns a client of the nodes that answered, unless the check is incomplete.
+async fn check_roots(run: &Run, report: &mut CheckReport) -> Option<Client> {
     let height = report.height;
     let mut requests = JoinSet::new();
     for node_index in 0..run.nodes.count_nodes() {
@@ -113,13 +106,14 @@ async fn check_roots(run: &Arc<Run>, client: &Client, report: &mut CheckReport) 
         }
     }
     report.unreachable_nodes.sort_unstable();
-    if blocks.is_empty() {
-        return report.incomplete.push(format!("no node answered for block {height}"));
-    }
-    let header = match client.get_header(height).await {
-        Ok(header) => header,
-        Err(error) => return report.incomplete.push(format!("cannot verify block {height}: {error}")),
+    let urls: Vec<_> = blocks.iter().map(|(node_index, ..)| run.target.urls[*node_index].clone()).collect();
+    let verify_header = async {
+        anyhow::ensure!(!urls.is_empty(), "no node answered");
+        let client = build_client(&run.target, &urls, BALANCE_TIMEOUT)?;
+        Ok((client.get_header(height).await?, client))
     };
+    let record_failure = |error| report.incomplete.push(format!("cannot verify block {height}: {error}"));
+    let (header, client) = verify_header.await.map_err(record_failure).ok()?;
     for (node_index, block_hash, state_root) in blocks {
         if (block_hash, state_root) == (header.block_hash, header.result.state_root) {
             report.agreeing_nodes += 1;
@@ -129,6 +123,7 @@ async fn check_roots(run: &Arc<Run>, client: &Client, report: &mut CheckReport) 
             });
         }
     }
+    Some(client)
 }
 
 async fn check_balances(run: &Run, client: &Client, model: &BalanceModel, report: &mut CheckReport) {

@@ -26,7 +26,7 @@ const MAX_IMMEDIATE_REQUESTS_PER_NODE: usize = 8;
 const HALT_INTERVAL_COUNT: u32 = 4;
 /// Larger groups during a halt keep the number of tracked submissions small.
 const HALT_GROUP_INTERVAL_US: u64 = 100_000;
-const MAX_BACKOFF_EXPONENT: u16 = 4;
+const MAX_BACKOFF_EXPONENT: u16 = 3;
 
 pub enum Event {
     Answer { submission: Arc<Submission>, answer: Result<BatchOutcomes, ClientError> },
@@ -84,7 +84,7 @@ pub struct Dispatcher {
     /// Retry rows without a waiting request. A receipt's reference names only the original row.
     unawaited_retries: Vec<usize>,
     waiting_request_count: usize,
-    next_fallback_index: usize,
+    fallback_index: usize,
     resolved_count: usize,
     /// The highest height that any result depends on. The run follows the chain at least that far.
     answered_height: Height,
@@ -105,7 +105,7 @@ impl Dispatcher {
             submissions: BTreeMap::new(),
             unawaited_retries: Vec::new(),
             waiting_request_count: 0,
-            next_fallback_index: 0,
+            fallback_index: 0,
             resolved_count: 0,
             answered_height: first_height,
             backlog_count: 0,
@@ -171,7 +171,7 @@ impl Dispatcher {
                     transfer = Transfer { transaction, id, original_row, ..transfer };
                 }
                 if !self.nodes[transfer.entry_node as usize].is_accepting() {
-                    node_index = *fallback_index.get_or_insert_with(|| self.select_fallback(None));
+                    node_index = *fallback_index.get_or_insert_with(|| self.select_fallback());
                 }
                 match node_index {
                     Some(node_index) => self.nodes[node_index].queue.push(row),
@@ -191,22 +191,26 @@ impl Dispatcher {
         }
     }
 
-    /// The next accepting node in rotation. `avoided_index` is chosen only if no other node accepts.
-    fn select_fallback(&mut self, avoided_index: Option<usize>) -> Option<usize> {
-        let node_count = self.nodes.len();
-        let rotation = (1..=node_count).map(|offset| (self.next_fallback_index + offset) % node_count);
-        let mut candidates = rotation.filter(|index| Some(*index) != avoided_index).chain(avoided_index);
-        self.next_fallback_index = candidates.find(|index| self.nodes[*index].is_accepting())?;
-        Some(self.next_fallback_index)
+    /// The first accepting node after `previous_index`, wrapping around to that node itself.
+    fn find_accepting_after(&self, previous_index: usize) -> Option<usize> {
+        let mut indexes = (1..=self.nodes.len()).map(|offset| (previous_index + offset) % self.nodes.len());
+        indexes.find(|index| self.nodes[*index].is_accepting())
     }
 
-    /// Resolves what the certified blocks decide, and queues the other rows for another node.
+    /// Spreads the new rows of nodes that do not accept over all that do.
+    fn select_fallback(&mut self) -> Option<usize> {
+        self.fallback_index = self.find_accepting_after(self.fallback_index)?;
+        Some(self.fallback_index)
+    }
+
+    /// Resolves what the certified blocks decide, and queues the other rows for the next node, so that repeated
+    /// failures lead a row to every node in turn.
     fn reroute_rows(&mut self, rows: &[usize], failed_index: usize) {
         let rows: Vec<_> = rows.iter().copied().filter(|row| !self.resolve_from_blocks(*row)).collect();
         if rows.is_empty() {
             return;
         }
-        match self.select_fallback(Some(failed_index)) {
+        match self.find_accepting_after(failed_index) {
             Some(node_index) => self.nodes[node_index].queue.extend(rows),
             None => self.overflow.extend(rows),
         }

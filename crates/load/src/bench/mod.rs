@@ -202,7 +202,7 @@ impl Bench {
         let thread_run = run.clone();
         let thread = std::thread::Builder::new()
             .name("bench-dispatcher".into())
-            .spawn(move || runtime.block_on(execute_run(thread_run, client, first_height, rows)))?;
+            .spawn(move || runtime.block_on(execute_run(thread_run, first_height, rows)))?;
         Ok(Self { run, thread: Some(thread) })
     }
 
@@ -245,7 +245,6 @@ impl Drop for Bench {
 
 async fn execute_run(
     run: Arc<Run>,
-    client: Client,
     first_height: Height,
     rows: impl Iterator<Item = TraceRow> + Send + 'static,
 ) -> Result<BenchOutput> {
@@ -266,7 +265,7 @@ async fn execute_run(
     let (blocks, balances) = follower.await??;
     let reads = readers.await??;
 
-    let check = check::check_run(&run, &client, &transfers, counters.followed_height, &balances).await;
+    let check = check::check_run(&run, &transfers, counters.followed_height, &balances).await;
     let report = Report::new(start_time, &transfers, &counters, &blocks, reads, validators, check);
     Ok(BenchOutput { report, transfers, blocks })
 }

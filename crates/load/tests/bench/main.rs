@@ -1,0 +1,75 @@
+//! The benchmark against mock nodes that stall, refuse, lose transfers, lie or halt.
+
+mod mock;
+
+use std::time::{Duration, Instant};
+
+use mock::{ACCOUNT_COUNT, Fault, Network};
+use qledger_load::bench::{Bench, BenchOptions, Target};
+use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
+use tokio::runtime::Runtime;
+
+const MAX_WAITING_REQUESTS: usize = 16;
+
+fn start_bench(target: Target, seconds: Option<f64>) -> Bench {
+    let traffic = TrafficOptions {
+        shape: Shape::Retries,
+        rate: 400,
+        seconds,
+        seed: 1,
+        account_count: ACCOUNT_COUNT,
+        node_count: 4,
+    };
+    let options = BenchOptions { max_waiting_requests: MAX_WAITING_REQUESTS, thread_count: 2, ..Default::default() };
+    Bench::start(target, options, Traffic::new(traffic).unwrap()).unwrap()
+}
+
+fn wait_for_rows(bench: &Bench, row_count: u64) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while bench.get_progress().sent_count < row_count {
+        assert!(Instant::now() < deadline, "the schedule stopped at {:?}", bench.get_progress());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn one_healthy_node_settles_what_the_others_stall_refuse_or_lose() {
+    let runtime = Runtime::new().unwrap();
+    let (network, target) = Network::start(&runtime);
+    network.chain.lock().faults =
+        [Fault::None, Fault::NeverAnswers, Fault::RefusesSubmissions, Fault::DropsSubmissions];
+    let report = start_bench(target, Some(0.5)).finish().unwrap().report;
+    assert_eq!((report.sent, report.settled, report.check.receipts_checked), (200, 200, 200), "{report:?}");
+    assert!(report.check.passed && report.check.balances_checked > 0 && report.resent > 0, "{report:?}");
+    assert_eq!(report.check.unreachable_nodes, [1]);
+}
+
+#[test]
+fn wrong_receipt_position_fails_the_check() {
+    let runtime = Runtime::new().unwrap();
+    let (network, target) = Network::start(&runtime);
+    network.chain.lock().faults = [Fault::ReportsWrongIndexes; 4];
+    let check = start_bench(target, Some(0.2)).finish().unwrap().report.check;
+    assert!(!check.passed && check.violations.iter().any(|text| text.contains("certified blocks hold")), "{check:?}");
+}
+
+#[test]
+fn schedule_continues_through_a_halt_and_a_full_backlog() {
+    let runtime = Runtime::new().unwrap();
+    let (network, target) = Network::start(&runtime);
+    network.chain.lock().is_halted = true;
+    let bench = start_bench(target, None);
+    wait_for_rows(&bench, 200);
+    network.chain.lock().faults = [Fault::RefusesSubmissions; 4];
+    wait_for_rows(&bench, 400);
+    bench.stop();
+    assert_eq!(bench.get_progress().resolved_count, 0);
+    assert!(network.chain.lock().max_waiting_count <= MAX_WAITING_REQUESTS);
+
+    network.chain.lock().faults = [Fault::None; 4];
+    network.chain.lock().is_halted = false;
+    let output = bench.finish().unwrap();
+    let report = output.report;
+    assert!(report.check.passed && report.settled == report.sent && report.resolved_from_blocks > 0, "{report:?}");
+    assert!(output.transfers[0].get_latency_ms() > 900.0, "latency includes the halt");
+}
