@@ -1,0 +1,87 @@
+//! Clients that submit transfers, and retry only where the replica is allowed to lose one.
+
+use std::collections::BTreeMap;
+
+use qledger_replica::Event;
+use qledger_types::{Action, PublicKey, Reference, Signature, Transaction, TransactionBody, TransactionId};
+
+use crate::Checked;
+use crate::node::NodeIndex;
+use crate::world::{Task, World};
+
+const MAX_SUBMISSION_GAP_MS: u64 = 500;
+const RETRY_DELAY_MS: u64 = 2000;
+/// New transfers keep arriving for this long after the heal time.
+const TRAILING_LOAD_MS: u64 = 500;
+
+struct Submission {
+    transaction: Transaction,
+    id: TransactionId,
+    node: NodeIndex,
+    incarnation: u64,
+    time_ms: u64,
+    /// Forwarding is best effort.
+    is_forwarded: bool,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    transaction_count: u64,
+    pending: BTreeMap<Reference, Submission>,
+}
+
+impl Clients {
+    pub fn build_transaction(&mut self) -> Transaction {
+        self.transaction_count += 1;
+        let reference = Reference(u128::from(self.transaction_count).to_be_bytes());
+        let body = TransactionBody::new(0, PublicKey::ZERO, Action::Transfer { to: 1, amount: 1 }, reference, 1024);
+        // Transaction signatures are verified before the replica, which never reads them.
+        Transaction { body, signature: Signature::ZERO }
+    }
+
+    pub fn note_forwarded(&mut self, transactions: &[Transaction]) {
+        for transaction in transactions {
+            self.pending.entry(transaction.body.reference).and_modify(|pending| pending.is_forwarded = true);
+        }
+    }
+
+    pub fn find_pending(&self) -> Option<(Reference, NodeIndex)> {
+        self.pending.first_key_value().map(|(reference, pending)| (*reference, pending.node))
+    }
+}
+
+impl World {
+    pub fn submit_transactions(&mut self) -> Checked {
+        let delay_ms = self.rng.u64(1..=MAX_SUBMISSION_GAP_MS);
+        self.schedule_task(delay_ms, Task::SubmitTransactions);
+        self.clients.pending.retain(|_, pending| self.checker.find_receipt_height(&pending.id).is_none());
+
+        let node = self.rng.usize(..self.nodes.len());
+        let accepts_intake = self.nodes[node].is_responsive()
+            && self.get_status(node).is_some_and(|status| status.is_caught_up && status.intake_capacity > 0);
+        if !accepts_intake {
+            return Ok(());
+        }
+        let retries = self.clients.pending.values().filter(|pending| self.needs_retry(pending));
+        let mut transactions: Vec<Transaction> = retries.map(|pending| pending.transaction).collect();
+        if self.now_ms < self.scenario.heal_ms + TRAILING_LOAD_MS {
+            transactions.extend((0..self.rng.u8(1..=4)).map(|_| self.clients.build_transaction()));
+        }
+        for transaction in transactions.iter().copied() {
+            let (id, incarnation) = (transaction.body.compute_id(&self.chain_id), self.nodes[node].incarnation);
+            let pending = Submission { transaction, id, node, incarnation, time_ms: self.now_ms, is_forwarded: false };
+            self.clients.pending.insert(transaction.body.reference, pending);
+        }
+        if transactions.is_empty() { Ok(()) } else { self.step_node(node, Event::Intake(transactions[..].into())) }
+    }
+
+    /// A transaction that an honest validator keeps in its own lane must finalize without a retry, unless it crashes.
+    fn needs_retry(&self, pending: &Submission) -> bool {
+        let entry_node = &self.nodes[pending.node];
+        self.now_ms >= pending.time_ms + RETRY_DELAY_MS
+            && (pending.is_forwarded
+                || entry_node.is_byzantine
+                || entry_node.incarnation != pending.incarnation
+                || self.checker.get_membership().get_active(entry_node.validator).is_none())
+    }
+}

@@ -1,0 +1,62 @@
+//! Counts of the injected faults and of the protocol branches seen in effects, messages and reports.
+
+macro_rules! define_counters {
+    ($($name:ident),+ $(,)?) => {
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum Counter { $($name),+ }
+
+        impl Counter {
+            pub const ALL: &[Self] = &[$(Self::$name),+];
+        }
+    };
+}
+
+define_counters! {
+    // Volume.
+    Steps, FinalizedBlocks, FinalizedTransactions, SeedsWith4To7Validators, SeedsWith8To31Validators,
+    SeedsWith32To319Validators, SeedsWith320Validators,
+    // Network, process and disk faults.
+    Delay, Loss, PhaseLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, SlowDisk, Crash,
+    CrashBetweenEffects, TotalPowerLoss, UnsyncedRecordLost, UnsyncedBatchLost, UnsyncedBlockLost, DiskRollback,
+    EmptyDisk, SigningRecordLoss,
+    // Executor faults and operator actions.
+    ExecutorKill, WrongResult, ExecutorCrash, ExecutorHang, BadImport, Swap, Patch, OperatorRejoin, ValidatorAdded,
+    ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated,
+    // Byzantine behavior.
+    TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
+    WithheldCutProposed, FutureRoundFlood, ForgedBlock, FalseRecoveryAnswer,
+    // Protocol branches.
+    RoundFailed, RoundDisputed, FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration,
+    FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,
+    FailedPrevote, EnlargedVote, LockRestored, Abstained, Rejoined, DoubleSignAfterDiskLoss, Diverged,
+    DoubleProposalExposed, DoubleProposalRecorded, DoubleVoteRecorded, LateProposalRelayed, StoredProposalCompared,
+    InvalidInputRejected, BlockFetched, BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
+    DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Coverage([u64; Counter::ALL.len()]);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self([0; Counter::ALL.len()])
+    }
+}
+
+impl Coverage {
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.0[counter as usize]
+    }
+
+    pub(crate) fn add_count(&mut self, counter: Counter, count: impl Into<u64>) {
+        self.0[counter as usize] += count.into();
+    }
+
+    pub(crate) fn increment_count(&mut self, counter: Counter) {
+        self.add_count(counter, 1_u64);
+    }
+
+    pub(crate) fn merge_counts(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    }
+}

@@ -1,0 +1,80 @@
+//! A node's storage: a signing record, a batch log and a block log, each with a synced prefix.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use qledger_types::{Batch, BatchHeader, ChainTip, FinalizedBlock, Hash, Height, Operation, SigningRecord};
+use rustc_hash::FxHashMap;
+
+use crate::{Counter, Coverage};
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub record: Option<SigningRecord>,
+    pub operations: Vec<Operation>,
+    /// Index `i` holds height `i + 1`.
+    pub blocks: Vec<(Arc<FinalizedBlock>, Arc<ChainTip>)>,
+    pub synced_height: Height,
+    batches: Vec<Arc<Batch>>,
+    /// The log index of each batch that has not been dropped.
+    batch_indexes: FxHashMap<Hash, usize>,
+    synced_batch_count: usize,
+}
+
+impl Disk {
+    pub fn get_height(&self) -> Height {
+        self.blocks.len() as Height
+    }
+
+    pub fn get_synced_block(&self, height: Height) -> Option<&Arc<FinalizedBlock>> {
+        (1..=self.synced_height).contains(&height).then(|| &self.blocks[height as usize - 1].0)
+    }
+
+    pub fn get_batch_count(&self) -> usize {
+        self.batches.len()
+    }
+
+    pub fn store_batch(&mut self, hash: Hash, batch: Arc<Batch>) {
+        self.batch_indexes.entry(hash).or_insert(self.batches.len());
+        self.batches.push(batch);
+    }
+
+    pub fn load_batch(&self, hash: &Hash) -> Option<&Arc<Batch>> {
+        self.batch_indexes.get(hash).map(|index| &self.batches[*index])
+    }
+
+    pub fn drop_batch(&mut self, hash: &Hash) {
+        self.batch_indexes.remove(hash);
+    }
+
+    pub fn sync_batches(&mut self, batch_count: usize) {
+        self.synced_batch_count = self.synced_batch_count.max(batch_count);
+    }
+
+    pub fn is_batch_synced(&self, hash: &Hash) -> bool {
+        self.batch_indexes.get(hash).is_some_and(|index| *index < self.synced_batch_count)
+    }
+
+    pub fn list_unfinalized_batches(&self, tip: &ChainTip) -> Vec<BatchHeader> {
+        let mut indexes: Vec<usize> = self.batch_indexes.values().copied().collect();
+        indexes.sort_unstable();
+        let lane_tips = &tip.registry.progress.lane_tips;
+        let headers = indexes.into_iter().map(|index| self.batches[index].get_header().content);
+        headers
+            .filter(|header| lane_tips.get(usize::from(header.lane)).is_none_or(|tip| tip.sequence < header.sequence))
+            .collect()
+    }
+
+    /// Keeps the synced part of each log, and half of the time a random prefix of the rest.
+    pub fn lose_unsynced_writes(&mut self, rng: &mut Rng, coverage: &mut Coverage) {
+        if rng.bool() {
+            self.synced_height = rng.u64(self.synced_height..=self.get_height());
+            self.synced_batch_count = rng.usize(self.synced_batch_count..=self.batches.len());
+        }
+        coverage.add_count(Counter::UnsyncedBlockLost, self.get_height() - self.synced_height);
+        coverage.add_count(Counter::UnsyncedBatchLost, (self.batches.len() - self.synced_batch_count) as u64);
+        self.blocks.truncate(self.synced_height as usize);
+        self.batches.truncate(self.synced_batch_count);
+        self.batch_indexes.retain(|_, index| *index < self.synced_batch_count);
+    }
+}

@@ -1,0 +1,183 @@
+//! Carries out a replica's effects as `qledger_replica::Effect` specifies them.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use qledger_replica::{Effect, Event, Report};
+use qledger_types::{Batch, Hash, Message, PublicKey};
+
+use crate::node::{Input, NodeIndex};
+use crate::world::{World, trace};
+use crate::{Checked, Counter, require};
+
+const MAX_SLOW_SYNC_MS: u64 = 800;
+
+impl World {
+    fn draw_sync_delay_ms(&mut self, node: NodeIndex) -> u64 {
+        let is_slow = self.now_ms < self.nodes[node].slow_disk_until_ms;
+        self.rng.u64(1..=if is_slow { MAX_SLOW_SYNC_MS } else { self.scenario.max_sync_ms })
+    }
+
+    /// Starts the queued effects in order, up to the next blocking write.
+    pub fn run_effects(&mut self, node: NodeIndex) -> Checked {
+        while let Some(process) = self.nodes[node].process.as_mut().filter(|process| !process.is_writing) {
+            let Some(effect) = process.effects.pop_front() else { break };
+            process.crash_countdown = process.crash_countdown.map(|count| count - 1);
+            if process.crash_countdown == Some(0) && self.now_ms < self.scenario.heal_ms {
+                self.coverage.increment_count(Counter::CrashBetweenEffects);
+                let downtime_ms = self.draw_duration_ms();
+                self.crash_node(node, downtime_ms);
+                break;
+            }
+            process.crash_countdown.take_if(|count| *count == 0);
+            trace!(self, "node {node} -> {effect:?}");
+            self.start_effect(node, effect)?;
+        }
+        Ok(())
+    }
+
+    pub fn apply_write(&mut self, node: NodeIndex, write: Effect) {
+        match write {
+            Effect::Persist(record) => self.nodes[node].disk.record = Some(*record),
+            Effect::StoreOperations(operations) => {
+                self.note_stored_operations(node, &operations);
+                self.nodes[node].disk.operations = operations;
+            }
+            effect => unreachable!("{effect:?} is not a blocking write"),
+        }
+    }
+
+    fn start_effect(&mut self, node: NodeIndex, effect: Effect) -> Checked {
+        match effect {
+            Effect::Persist(_) | Effect::StoreOperations(_) => {
+                let delay_ms = self.draw_sync_delay_ms(node);
+                let process = self.nodes[node].get_process();
+                process.effects.push_front(effect);
+                process.is_writing = true;
+                self.schedule_input(node, delay_ms, Input::WriteSynced);
+            }
+            Effect::Send { peer, message } => self.emit_message(node, Some(peer), message)?,
+            Effect::Broadcast(message) => self.emit_message(node, None, message)?,
+            Effect::StoreBatch { batch, ordinal } => {
+                let hash = self.checker.note_batch(&batch);
+                self.nodes[node].disk.store_batch(hash, batch);
+                let batch_count = self.nodes[node].disk.get_batch_count();
+                let batch_counts = &mut self.nodes[node].get_process().batch_counts;
+                require!(ordinal == batch_counts.len() as u64, "node {node} stored ordinal {ordinal} out of order");
+                batch_counts.push(batch_count);
+            }
+            Effect::SyncBatches { ordinal } => {
+                let batch_count = self.nodes[node].get_process().batch_counts[ordinal as usize];
+                let delay_ms = self.draw_sync_delay_ms(node);
+                self.schedule_input(node, delay_ms, Input::BatchesSynced { ordinal, batch_count });
+            }
+            Effect::SendBatches { peer, batches } => {
+                self.coverage.increment_count(Counter::BatchesServed);
+                for batch in self.load_batches(node, &batches)? {
+                    self.emit_message(node, Some(peer), Message::Batch(batch))?;
+                }
+            }
+            Effect::DropBatches { batches, resubmit } => self.drop_batches(node, &batches, resubmit)?,
+            Effect::StartExecutor { executor, .. } => self.start_executor(node, executor),
+            Effect::StopExecutor(executor) => _ = self.nodes[node].get_process().executors.remove(&executor),
+            Effect::Execute { executor, request, with_outputs } => {
+                self.request_execution(node, executor, request, with_outputs)?;
+            }
+            Effect::Commit { finalized, tip } => {
+                self.check_commit(node, &finalized, &tip)?;
+                let delay_ms = self.draw_sync_delay_ms(node);
+                self.schedule_input(node, delay_ms, Input::BlockSynced(tip.height));
+                self.nodes[node].disk.blocks.push((Arc::clone(&finalized), tip));
+                self.commit_executors(node, &finalized.certificate);
+            }
+            Effect::FetchBlock { peer, height } => self.fetch_block(node, peer, height),
+            Effect::LoadProposal(received) => {
+                let block = self.nodes[node].disk.get_synced_block(received.height);
+                if let Some(stored) = block.and_then(|block| block.proposal.clone()) {
+                    self.coverage.increment_count(Counter::StoredProposalCompared);
+                    self.schedule_event(node, 1, Event::ProposalLoaded { stored, received });
+                }
+            }
+            Effect::SetMembership(membership) => {
+                let keys = membership.list_active().map(|(_, validator)| validator.key);
+                self.nodes[node].get_process().validator_keys = keys.collect();
+                self.schedule_connections(node);
+            }
+            Effect::Report(report) => self.inspect_report(node, report)?,
+        }
+        Ok(())
+    }
+
+    pub fn load_batches(&self, node: NodeIndex, hashes: &[Hash]) -> Checked<Vec<Arc<Batch>>> {
+        let load_batch = |hash| {
+            let batch = self.nodes[node].disk.load_batch(hash).cloned();
+            batch.ok_or_else(|| format!("node {node} names batch {hash:?}, which it has not stored"))
+        };
+        hashes.iter().map(load_batch).collect()
+    }
+
+    fn drop_batches(&mut self, node: NodeIndex, hashes: &[Hash], resubmit: bool) -> Checked {
+        let counter = if resubmit { Counter::BatchesResubmitted } else { Counter::BatchesDropped };
+        self.coverage.add_count(counter, hashes.len() as u64);
+        for (hash, batch) in hashes.iter().zip(self.load_batches(node, hashes)?) {
+            if resubmit {
+                self.schedule_event(node, 1, Event::Intake(batch.get_transactions().into()));
+            } else {
+                require!(!self.checker.is_batch_finalized(hash), "P2: node {node} dropped finalized batch {hash:?}");
+            }
+            self.nodes[node].disk.drop_batch(hash);
+        }
+        Ok(())
+    }
+
+    /// Sends to `peer`, or to every connected validator if it is `None`.
+    fn emit_message(&mut self, node: NodeIndex, peer: Option<PublicKey>, message: Message) -> Checked {
+        self.inspect_message(node, &message)?;
+        let process = self.nodes[node].process.as_ref().expect("only a running node has effects");
+        let receivers: Vec<NodeIndex> = match peer {
+            Some(peer) => process.connections.get(&peer).map(|connection| connection.node).into_iter().collect(),
+            None => (0..self.nodes.len())
+                .filter(|receiver| process.validator_keys.contains(&self.nodes[*receiver].public_key))
+                .collect(),
+        };
+        let message = Rc::new(message);
+        if self.is_misbehaving(node) {
+            self.send_byzantine_message(node, &receivers, &message);
+        } else {
+            receivers.into_iter().for_each(|receiver| self.transmit_message(node, receiver, &message));
+            self.collude_with_voter(node, &message);
+        }
+        Ok(())
+    }
+
+    fn inspect_report(&mut self, node: NodeIndex, report: Report) -> Checked {
+        let counter = match report {
+            Report::InvalidInput { peer, reason } => {
+                let is_byzantine = self.nodes.iter().any(|sender| sender.public_key == peer && sender.is_byzantine);
+                require!(is_byzantine, "node {node} rejected input from the honest peer {peer:?}: {reason}");
+                Counter::InvalidInputRejected
+            }
+            Report::RoundFailed { is_disputed: true, .. } => Counter::RoundDisputed,
+            Report::RoundFailed { .. } => Counter::RoundFailed,
+            Report::CaughtUp { height, abstain_through } => {
+                self.check_caught_up(node, height)?;
+                // At genesis nobody has a signing record yet.
+                self.coverage.add_count(Counter::Abstained, abstain_through > height && height > 0);
+                return Ok(());
+            }
+            Report::Rejoined { height, .. } => {
+                self.vote_checker.note_rejoin(self.nodes[node].validator, height);
+                self.coverage.add_count(Counter::Rejoined, height > 2);
+                return Ok(());
+            }
+            Report::EvidenceFound(evidence) => return self.check_accusation(&evidence),
+            Report::Diverged { height } => {
+                require!(self.scenario.bug.is_some(), "P4: node {node} diverged at height {height} without a bug");
+                Counter::Diverged
+            }
+            Report::FirstVote { .. } | Report::Stage { .. } => return Ok(()),
+        };
+        self.coverage.increment_count(counter);
+        Ok(())
+    }
+}

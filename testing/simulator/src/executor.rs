@@ -1,0 +1,166 @@
+//! Model executors. The state is a hash chain, and the receipts name the executed transactions.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use qledger_replica::{Event, ExecutionRequest, ExecutorId};
+use qledger_types::{
+    Batch, Certificate, ExecutionResult, Hash, HashTag, Height, Outputs, Receipt, Records, Transaction, Value,
+};
+
+use crate::node::{Input, NodeIndex};
+use crate::world::{START_UNIX_MS, World};
+use crate::{BugKind, Checked, Counter, ExecutorBug, require};
+
+const MAX_IMPORT_MS: u64 = 300;
+const HANG_TIMEOUT_MS: u64 = 4000;
+
+struct Job {
+    request: Arc<ExecutionRequest>,
+    batches: Vec<Arc<Batch>>,
+    with_outputs: bool,
+}
+
+pub struct Executor {
+    bug: Option<ExecutorBug>,
+    /// The event that the import or execution in progress will end with.
+    completion: Option<Event>,
+    queued: Option<Job>,
+    /// The latest result that is neither committed nor discarded.
+    pending: Option<Value>,
+}
+
+fn build_receipt(chain_id: &Hash, transaction: &Transaction) -> Receipt {
+    let body = &transaction.body;
+    Receipt {
+        id: body.compute_id(chain_id),
+        reference: body.reference,
+        kind: body.kind,
+        status: 0,
+        reserved: [0; 6],
+        from: body.from,
+        to: body.from,
+        amount: body.amount,
+        from_balance: 0.into(),
+        from_entry_count: 0.into(),
+        to_balance: 0.into(),
+        to_entry_count: 0.into(),
+    }
+}
+
+impl World {
+    /// The correct execution of `batches` on top of the finalized state at `height - 1`.
+    pub fn execute_block(&self, height: Height, time_ms: u64, batches: &[Arc<Batch>]) -> (ExecutionResult, Outputs) {
+        let mut executed = BTreeSet::new();
+        let receipts = (batches.iter().flat_map(|batch| batch.get_transactions()))
+            .map(|transaction| build_receipt(&self.chain_id, transaction))
+            .filter(|receipt| self.checker.find_receipt_height(&receipt.id).is_none_or(|earlier| earlier >= height))
+            .filter(|receipt| executed.insert(receipt.id));
+        let outputs = Outputs::new(receipts.collect(), Records::default());
+        let parent_root = self.checker.get_tip_at(height - 1).result.state_root;
+        let state = (parent_root, height, time_ms, outputs.build_result(Hash::ZERO));
+        (outputs.build_result(Hash::from_value(HashTag::State, &state)), outputs)
+    }
+
+    pub fn start_executor(&mut self, node: NodeIndex, executor: ExecutorId) {
+        let is_patched = self.nodes[node].has_patched_program;
+        let bug = self.scenario.bug.filter(|bug| bug.implementation == executor.implementation && !is_patched);
+        let completion = if bug.is_some_and(|bug| bug.kind == BugKind::BadImport && self.now_ms >= bug.start_ms) {
+            self.coverage.increment_count(Counter::BadImport);
+            Event::ExecutorContradicted { executor, height: self.nodes[node].disk.get_height() }
+        } else {
+            Event::ExecutorReady(executor)
+        };
+        let model = Executor { bug, completion: Some(completion), queued: None, pending: None };
+        self.nodes[node].get_process().executors.insert(executor, model);
+        let delay_ms = self.rng.u64(1..=MAX_IMPORT_MS);
+        self.schedule_input(node, delay_ms, Input::ExecutorFinished(executor));
+    }
+
+    pub fn request_execution(
+        &mut self,
+        node: NodeIndex,
+        executor: ExecutorId,
+        request: Arc<ExecutionRequest>,
+        with_outputs: bool,
+    ) -> Checked {
+        let (height, stored_height) = (request.height, self.nodes[node].disk.get_height());
+        require!(height == stored_height + 1, "node {node} executes height {height} on top of {stored_height}");
+        let batches = self.load_batches(node, &request.batches)?;
+        if let Some(model) = self.nodes[node].get_process().executors.get_mut(&executor) {
+            model.queued = Some(Job { request, batches, with_outputs });
+            self.start_executor_job(node, executor);
+        }
+        Ok(())
+    }
+
+    fn get_executor(&mut self, node: NodeIndex, executor: ExecutorId) -> Option<&mut Executor> {
+        self.nodes[node].process.as_mut()?.executors.get_mut(&executor)
+    }
+
+    fn start_executor_job(&mut self, node: NodeIndex, executor: ExecutorId) {
+        let Some(model) = self.get_executor(node, executor).filter(|model| model.completion.is_none()) else { return };
+        let Some(Job { request, batches, with_outputs }) = model.queued.take() else { return };
+        let bug_kind = model.bug.filter(|bug| request.time_ms >= START_UNIX_MS + bug.start_ms).map(|bug| bug.kind);
+        let (mut result, mut outputs) = self.execute_block(request.height, request.time_ms, &batches);
+        let correct_result = result;
+        match bug_kind {
+            Some(BugKind::WrongStateRoot) => result.state_root.0[0] ^= 1,
+            Some(BugKind::NondeterministicRoot) => result.state_root = Hash([self.rng.u8(..); 32]),
+            Some(BugKind::WrongReceipts) => {
+                outputs = Outputs::new(outputs.get_receipts().iter().skip(1).copied().collect(), Records::default());
+                result = outputs.build_result(result.state_root);
+            }
+            _ => {}
+        }
+        self.coverage.add_count(Counter::WrongResult, result != correct_result);
+        let mut delay_ms = self.rng.u64(1..=self.scenario.max_execution_ms);
+        let block_hash = request.block_hash;
+        let completion = match bug_kind {
+            Some(BugKind::Crash) => {
+                self.coverage.increment_count(Counter::ExecutorCrash);
+                Event::ExecutorFailed { executor, reason: "crashed".into() }
+            }
+            Some(BugKind::Hang) => {
+                self.coverage.increment_count(Counter::ExecutorHang);
+                delay_ms = HANG_TIMEOUT_MS;
+                Event::ExecutorFailed { executor, reason: "timed out".into() }
+            }
+            _ => Event::Executed { executor, block_hash, result, outputs: with_outputs.then(|| Arc::new(outputs)) },
+        };
+        let model = self.get_executor(node, executor).expect("the executor exists above");
+        model.pending = matches!(completion, Event::Executed { .. }).then_some(Value { block_hash, result });
+        model.completion = Some(completion);
+        self.schedule_input(node, delay_ms, Input::ExecutorFinished(executor));
+    }
+
+    pub fn finish_executor_job(&mut self, node: NodeIndex, executor: ExecutorId) -> Checked {
+        let Some(event) = self.get_executor(node, executor).and_then(|model| model.completion.take()) else {
+            return Ok(());
+        };
+        if matches!(event, Event::ExecutorFailed { .. } | Event::ExecutorContradicted { .. }) {
+            self.nodes[node].get_process().executors.remove(&executor);
+        }
+        self.start_executor_job(node, executor);
+        self.step_node(node, event)
+    }
+
+    pub fn commit_executors(&mut self, node: NodeIndex, certificate: &Certificate) {
+        let value = certificate.value;
+        let contradicted = self.nodes[node].get_process().executors.extract_if(.., |_, model| {
+            model.queued = None;
+            model.pending.take().is_some_and(|pending| pending.block_hash == value.block_hash && pending != value)
+        });
+        for (executor, _) in contradicted.collect::<Vec<_>>() {
+            self.schedule_event(node, 1, Event::ExecutorContradicted { executor, height: certificate.height });
+        }
+    }
+
+    pub fn kill_executor(&mut self, node: NodeIndex) {
+        let Some(process) = &mut self.nodes[node].process else { return };
+        let Some(executor) = self.rng.choice(process.executors.keys().copied()) else { return };
+        process.executors.remove(&executor);
+        self.coverage.increment_count(Counter::ExecutorKill);
+        self.schedule_event(node, 1, Event::ExecutorFailed { executor, reason: "killed".into() });
+    }
+}

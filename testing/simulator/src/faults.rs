@@ -1,0 +1,164 @@
+//! Injects the scenario's network, process and disk faults until the heal time.
+
+use qledger_types::Phase;
+
+use crate::disk::Disk;
+use crate::network::Impairment;
+use crate::node::NodeIndex;
+use crate::scenario::select_item;
+use crate::world::{Task, World, trace};
+use crate::{Checked, Counter, Fault};
+
+/// Beyond the default `clock_tolerance_ms`.
+const MAX_CLOCK_SKEW_MS: i64 = 25_000;
+
+impl World {
+    /// A fault duration that ends by the heal time.
+    pub fn draw_duration_ms(&mut self) -> u64 {
+        let max_ms = select_item(&mut self.rng, &[100, 1000, 1000, 5000]);
+        self.rng.u64(1..=max_ms).min(self.scenario.heal_ms.saturating_sub(self.now_ms))
+    }
+
+    /// One node, or a random subset.
+    fn select_nodes(&mut self) -> Vec<NodeIndex> {
+        let mut nodes: Vec<NodeIndex> = (0..self.nodes.len()).collect();
+        self.rng.shuffle(&mut nodes);
+        nodes.truncate(if self.rng.bool() { 1 } else { self.rng.usize(1..=nodes.len()) });
+        nodes
+    }
+
+    pub fn inject_fault(&mut self) -> Checked {
+        if self.is_healed() {
+            return Ok(());
+        }
+        let delay_ms = self.rng.u64(1..=2 * self.scenario.mean_fault_gap_ms);
+        self.schedule_task(delay_ms, Task::InjectFault);
+        self.run_adversary();
+        let Some(fault) = self.rng.choice(&self.scenario.faults).copied() else { return Ok(()) };
+        let (nodes, duration_ms) = (self.select_nodes(), self.draw_duration_ms());
+        trace!(self, "fault {fault:?} on nodes {nodes:?} for {duration_ms} ms");
+        let end_ms = self.now_ms + duration_ms;
+        match fault {
+            Fault::Delay | Fault::Loss | Fault::PhaseLoss => self.degrade_links(fault, &nodes, end_ms),
+            Fault::Partition | Fault::OneWayPartition => self.partition_network(fault, nodes, end_ms),
+            Fault::Crash => self.crash_nodes(nodes, Counter::Crash),
+            Fault::TotalPowerLoss => {
+                self.crash_nodes((0..self.nodes.len()).collect(), Counter::TotalPowerLoss);
+                self.check_finalized_batches()?;
+            }
+            Fault::Swap => self.swap_validators(&nodes),
+            Fault::MembershipChange => self.propose_change(nodes[0]),
+            Fault::KeyRotation => self.propose_rotation(nodes[0]),
+            Fault::Patch => self.patch_program(nodes[0]),
+            Fault::Rejoin => nodes.into_iter().for_each(|node| self.permit_rejoin(node)),
+            Fault::DiskLoss => nodes.into_iter().for_each(|node| self.lose_disk(node)),
+            Fault::ExecutorKill => nodes.into_iter().for_each(|node| self.kill_executor(node)),
+            Fault::Pause => nodes.into_iter().for_each(|node| self.pause_node(node, duration_ms)),
+            Fault::Disconnect => {
+                self.coverage.increment_count(Counter::Disconnect);
+                let peers = self.select_nodes();
+                nodes.iter().for_each(|node| peers.iter().for_each(|peer| self.disconnect_nodes(*node, *peer, 0)));
+            }
+            Fault::ClockSkew => {
+                self.coverage.increment_count(Counter::ClockSkew);
+                let max_ms = select_item(&mut self.rng, &[0, 500, MAX_CLOCK_SKEW_MS]);
+                nodes.into_iter().for_each(|node| self.nodes[node].clock_skew_ms = self.rng.i64(-max_ms..=max_ms));
+            }
+            Fault::SlowDisk => {
+                self.coverage.increment_count(Counter::SlowDisk);
+                nodes.into_iter().for_each(|node| self.nodes[node].slow_disk_until_ms = end_ms);
+            }
+            Fault::CrashBetweenEffects => {
+                for node in nodes {
+                    if let Some(process) = &mut self.nodes[node].process {
+                        process.crash_countdown = Some(self.rng.u32(1..40));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn degrade_links(&mut self, fault: Fault, receivers: &[NodeIndex], end_ms: u64) {
+        let phases = [None, Some(Phase::Prevote), Some(Phase::Precommit)];
+        let (impairment, counter) = match fault {
+            Fault::Delay => (Impairment::Delay(select_item(&mut self.rng, &[200, 1000, 3000])), Counter::Delay),
+            Fault::Loss => (Impairment::Loss(self.rng.u8(5..70)), Counter::Loss),
+            _ => (Impairment::PhaseLoss(select_item(&mut self.rng, &phases)), Counter::PhaseLoss),
+        };
+        self.coverage.increment_count(counter);
+        let senders = if self.rng.bool() { self.select_nodes() } else { (0..self.nodes.len()).collect() };
+        for sender in senders {
+            receivers.iter().for_each(|receiver| self.network.impair_link(sender, *receiver, impairment, end_ms));
+        }
+    }
+
+    fn partition_network(&mut self, fault: Fault, mut isolated: Vec<NodeIndex>, end_ms: u64) {
+        let is_one_way = fault == Fault::OneWayPartition;
+        self.coverage.increment_count(if is_one_way { Counter::OneWayPartition } else { Counter::Partition });
+        // A partition along the adversary's sides keeps its conflicting messages apart.
+        if self.rng.bool() {
+            isolated = (0..self.nodes.len()).filter(|node| self.nodes[*node].side).collect();
+        }
+        let impairment = select_item(&mut self.rng, &[Impairment::Drop, Impairment::Stall]);
+        let (closes_connections, is_outbound) = (!is_one_way && self.rng.bool(), self.rng.bool());
+        for outside in (0..self.nodes.len()).filter(|node| !isolated.contains(node)) {
+            for inside in isolated.iter().copied() {
+                let (sender, receiver) = if is_outbound { (inside, outside) } else { (outside, inside) };
+                self.network.impair_link(sender, receiver, impairment, end_ms);
+                if !is_one_way {
+                    self.network.impair_link(receiver, sender, impairment, end_ms);
+                }
+                if closes_connections {
+                    self.disconnect_nodes(inside, outside, 500);
+                }
+            }
+        }
+    }
+
+    fn crash_nodes(&mut self, nodes: Vec<NodeIndex>, counter: Counter) {
+        self.coverage.increment_count(counter);
+        for node in nodes {
+            let downtime_ms = self.draw_duration_ms();
+            self.crash_node(node, downtime_ms);
+        }
+    }
+
+    fn pause_node(&mut self, node: NodeIndex, duration_ms: u64) {
+        if self.nodes[node].is_responsive() {
+            self.coverage.increment_count(Counter::Pause);
+            self.nodes[node].get_process().paused_inputs = Some(Vec::new());
+            self.schedule_task(duration_ms, Task::Resume(node));
+        }
+    }
+
+    /// Takes a backup, restores one, erases the disk or deletes only the signing record, within the fault budget.
+    fn lose_disk(&mut self, node: NodeIndex) {
+        let machine = &mut self.nodes[node];
+        if machine.backup.is_none() && self.rng.u8(..3) > 0 {
+            let backup = machine.backup.insert(machine.disk.clone());
+            return backup.lose_unsynced_writes(&mut self.rng, &mut crate::Coverage::default());
+        }
+        let validator = machine.validator;
+        if !self.is_within_fault_budget(Some(validator)) {
+            return;
+        }
+        let downtime_ms = self.draw_duration_ms();
+        self.crash_node(node, downtime_ms);
+        let machine = &mut self.nodes[node];
+        let counter = if let Some(backup) = machine.backup.take() {
+            machine.disk = backup;
+            Counter::DiskRollback
+        } else if self.rng.bool() {
+            machine.disk = Disk::default();
+            Counter::EmptyDisk
+        } else {
+            machine.disk.record = None;
+            Counter::SigningRecordLoss
+        };
+        self.coverage.increment_count(counter);
+        self.vote_checker.note_disk_loss(validator, machine.disk.record.as_ref().map(|record| record.height));
+        self.checker.note_disk_loss();
+        trace!(self, "node {node} suffers {counter:?}");
+    }
+}

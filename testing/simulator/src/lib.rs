@@ -1,0 +1,79 @@
+//! Seeded deterministic simulation of the production [`qledger_replica::Replica`] (see `README.md`).
+//!
+//! A seed determines a [`Scenario`] and every later random choice. Faults are injected until the heal time, the
+//! checkers run throughout, and afterwards the network must make progress.
+
+mod adversary;
+mod checker;
+mod clients;
+mod coverage;
+mod disk;
+mod effects;
+mod executor;
+mod faults;
+mod network;
+mod node;
+mod operator;
+mod progress;
+mod quorum_oracle;
+mod scenario;
+mod verifier;
+mod vote_checker;
+mod world;
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+pub use coverage::{Counter, Coverage};
+use rayon::prelude::*;
+pub use scenario::{Behavior, BugKind, ExecutorBug, Fault, Scenario};
+
+/// Describes a violated property.
+type Checked<T = ()> = Result<T, String>;
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {{
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(format!($($message)+));
+        }
+    }};
+}
+pub(crate) use require;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outcome {
+    /// A hash of the time, node and kind of every event, and of every vote and finalized block.
+    pub event_digest: u64,
+    pub coverage: Coverage,
+    pub violation: Option<String>,
+}
+
+/// Runs one scenario. `is_traced` prints its events to standard output.
+pub fn run_scenario(scenario: &Scenario, is_traced: bool) -> Outcome {
+    let mut world = world::World::new(scenario.clone(), is_traced);
+    let result = catch_unwind(AssertUnwindSafe(|| world.run_to_completion())).unwrap_or_else(|_| Err("panic".into()));
+    let violation = result.err().map(|violation| format!("at {} ms: {violation}", world.now_ms));
+    Outcome { event_digest: world.get_digest(), coverage: world.coverage, violation }
+}
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub coverage: Coverage,
+    /// By ascending seed.
+    pub violations: Vec<(u64, String)>,
+}
+
+/// Runs `run_seed` for every seed on the current rayon pool, and sums the outcomes.
+pub fn run_seeds(seeds: Range<u64>, run_seed: impl Fn(u64) -> Outcome + Sync) -> Summary {
+    let summary = parking_lot::Mutex::new(Summary::default());
+    seeds.par_bridge().for_each(|seed| {
+        let outcome = run_seed(seed);
+        let mut summary = summary.lock();
+        summary.coverage.merge_counts(&outcome.coverage);
+        summary.violations.extend(outcome.violation.map(|violation| (seed, violation)));
+    });
+    let mut summary = summary.into_inner();
+    summary.violations.sort();
+    summary
+}

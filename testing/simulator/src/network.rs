@@ -1,0 +1,169 @@
+//! Connections and their faults. Like TCP, each channel of a connection delivers in order.
+
+use std::rc::Rc;
+
+use qledger_replica::Event;
+use qledger_types::{Height, Message, Phase, PublicKey};
+
+use crate::node::{Input, NodeIndex};
+use crate::world::{Task, World};
+use crate::{Checked, Counter};
+
+const MAX_CONNECT_DELAY_MS: u64 = 200;
+const FETCH_TIMEOUT_MS: u64 = 2000;
+
+/// One end's view of a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Connection {
+    /// The other end.
+    pub node: NodeIndex,
+    id: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Impairment {
+    /// Up to this many more milliseconds per message.
+    Delay(u64),
+    /// This percentage of the messages is dropped.
+    Loss(u8),
+    /// The votes of this phase are dropped, or the proposals if it is `None`.
+    PhaseLoss(Option<Phase>),
+    /// Every message is dropped, and no connection can be made.
+    Drop,
+    /// Every message is delivered only after the impairment ends, and no connection can be made.
+    Stall,
+}
+
+/// One direction between two nodes.
+#[derive(Clone, Default)]
+struct Link {
+    connection_id: Option<u64>,
+    /// The latest arrival time on the control and the bulk channel.
+    arrival_ms: [u64; 2],
+    /// With its end time.
+    impairment: Option<(Impairment, u64)>,
+}
+
+pub struct Network {
+    /// Indexed by sender, then receiver.
+    links: Vec<Vec<Link>>,
+    last_connection_id: u64,
+}
+
+impl Network {
+    pub fn new(node_count: usize) -> Self {
+        Self { links: vec![vec![Link::default(); node_count]; node_count], last_connection_id: 0 }
+    }
+
+    pub fn impair_link(&mut self, sender: NodeIndex, receiver: NodeIndex, impairment: Impairment, end_ms: u64) {
+        self.links[sender][receiver].impairment = Some((impairment, end_ms));
+    }
+
+    fn get_impairment(&self, sender: NodeIndex, receiver: NodeIndex, now_ms: u64) -> Option<(Impairment, u64)> {
+        self.links[sender][receiver].impairment.filter(|(_, end_ms)| now_ms < *end_ms)
+    }
+
+    fn is_partitioned(&self, first: NodeIndex, second: NodeIndex, now_ms: u64) -> bool {
+        [(first, second), (second, first)].into_iter().any(|(sender, receiver)| {
+            matches!(self.get_impairment(sender, receiver, now_ms), Some((Impairment::Drop | Impairment::Stall, _)))
+        })
+    }
+
+    fn is_connected(&self, first: NodeIndex, second: NodeIndex) -> bool {
+        self.links[first][second].connection_id.is_some()
+    }
+}
+
+impl World {
+    /// Whether both nodes run, one of them dials the other, and no twin rule separates them.
+    pub fn should_connect(&self, first: NodeIndex, second: NodeIndex) -> bool {
+        let (first, second) = (&self.nodes[first], &self.nodes[second]);
+        let (Some(first_process), Some(second_process)) = (&first.process, &second.process) else { return false };
+        first.validator != second.validator
+            && (first.side == second.side || !(first.is_twin || second.is_twin))
+            && (first_process.validator_keys.contains(&second.public_key)
+                || second_process.validator_keys.contains(&first.public_key))
+    }
+
+    fn schedule_connection(&mut self, first: NodeIndex, second: NodeIndex) {
+        if !self.network.is_connected(first, second) && self.should_connect(first, second) {
+            let delay_ms = self.rng.u64(1..=MAX_CONNECT_DELAY_MS);
+            self.schedule_task(delay_ms, Task::Connect(first, second));
+        }
+    }
+
+    pub fn schedule_connections(&mut self, node: NodeIndex) {
+        (0..self.nodes.len()).for_each(|peer| self.schedule_connection(node, peer));
+    }
+
+    pub fn connect_nodes(&mut self, first: NodeIndex, second: NodeIndex) -> Checked {
+        if self.network.is_connected(first, second) || !self.should_connect(first, second) {
+            return Ok(());
+        }
+        let is_responsive = self.nodes[first].is_responsive() && self.nodes[second].is_responsive();
+        if !is_responsive || self.network.is_partitioned(first, second, self.now_ms) {
+            self.schedule_connection(first, second);
+            return Ok(());
+        }
+        self.network.last_connection_id += 1;
+        let id = self.network.last_connection_id;
+        let ends = [(first, second), (second, first)].map(|(node, peer)| (node, peer, self.nodes[peer].public_key));
+        for (node, peer, key) in ends {
+            let link = &mut self.network.links[node][peer];
+            (link.connection_id, link.arrival_ms) = (Some(id), [0; 2]);
+            self.nodes[node].get_process().connections.insert(key, Connection { node: peer, id });
+        }
+        ends.into_iter().try_for_each(|(node, _, key)| self.step_node(node, Event::PeerConnected(key)))
+    }
+
+    /// Each end notices within `max_detection_ms` plus the latency, and receives messages in flight until then.
+    pub fn disconnect_nodes(&mut self, first: NodeIndex, second: NodeIndex, max_detection_ms: u64) {
+        for (node, peer) in [(first, second), (second, first)] {
+            let Some(id) = self.network.links[node][peer].connection_id.take() else { return };
+            let delay_ms = self.rng.u64(..=max_detection_ms + self.scenario.max_latency_ms);
+            let (peer, connection) = (self.nodes[peer].public_key, Connection { node: peer, id });
+            self.schedule_input(node, delay_ms, Input::Disconnected { peer, connection });
+        }
+        self.schedule_connection(first, second);
+    }
+
+    /// Returns `None` if the link drops the message. `message` is `None` for a fetch request or its reply.
+    fn draw_latency_ms(&mut self, sender: NodeIndex, receiver: NodeIndex, message: Option<&Message>) -> Option<u64> {
+        self.network.links[sender][receiver].connection_id?;
+        let extra_ms = match self.network.get_impairment(sender, receiver, self.now_ms) {
+            None => 0,
+            Some((Impairment::Delay(max_ms), _)) => self.rng.u64(..=max_ms),
+            Some((Impairment::Loss(percent), _)) => (self.rng.u8(..100) >= percent).then_some(0)?,
+            Some((Impairment::PhaseLoss(phase), _)) => match message {
+                Some(Message::Vote { vote, .. }) if phase == Some(vote.phase) => return None,
+                Some(Message::Proposal { .. }) if phase.is_none() => return None,
+                _ => 0,
+            },
+            Some((Impairment::Drop, _)) => return None,
+            Some((Impairment::Stall, end_ms)) => end_ms - self.now_ms,
+        };
+        Some(extra_ms + self.rng.u64(1..=self.scenario.max_latency_ms))
+    }
+
+    pub fn transmit_message(&mut self, sender: NodeIndex, receiver: NodeIndex, message: &Rc<Message>) {
+        let Some(id) = self.network.links[sender][receiver].connection_id else { return };
+        let Some(latency_ms) = self.draw_latency_ms(sender, receiver, Some(message)) else { return };
+        let arrival_ms = &mut self.network.links[sender][receiver].arrival_ms[usize::from(message.is_bulk())];
+        *arrival_ms = (self.now_ms + latency_ms).max(*arrival_ms);
+        let delay_ms = *arrival_ms - self.now_ms;
+        let (peer, connection) = (self.nodes[sender].public_key, Connection { node: sender, id });
+        self.schedule_input(receiver, delay_ms, Input::Message { peer, connection, message: Rc::clone(message) });
+    }
+
+    pub fn fetch_block(&mut self, node: NodeIndex, peer: PublicKey, height: Height) {
+        let server = self.nodes[node].get_process().connections.get(&peer).map(|connection| connection.node);
+        let reply = server.filter(|server| self.nodes[*server].is_responsive()).and_then(|server| {
+            let delay_ms = self.draw_latency_ms(node, server, None)? + self.draw_latency_ms(server, node, None)?;
+            let stored = self.nodes[server].disk.get_synced_block(height).map(|block| Box::new((**block).clone()));
+            Some((delay_ms, stored.map(|block| self.forge_block(server, block))))
+        });
+        let (delay_ms, finalized) = reply.unwrap_or((FETCH_TIMEOUT_MS, None));
+        self.coverage.add_count(Counter::BlockFetched, finalized.is_some());
+        self.schedule_event(node, delay_ms, Event::BlockFetched { peer, height, finalized });
+    }
+}

@@ -1,0 +1,235 @@
+//! What operators do: swaps, patches, rejoins, key rotations and membership changes.
+
+use std::collections::BTreeMap;
+
+use qledger_registry::preview_change;
+use qledger_replica::Event;
+use qledger_types::testing::{build_entry, derive_operator_key, derive_validator_key};
+use qledger_types::{
+    Approval, ApprovedChange, Change, ChangeAction, Declaration, ImplementationId, Membership, Operation, Parameters,
+    Rejoin, Rotation, SecretKey, Signable, Signed, ValidatorId,
+};
+
+use crate::node::NodeIndex;
+use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
+use crate::scenario::{IMPLEMENTATION_COUNT, select_item};
+use crate::world::{World, trace};
+use crate::{Checked, Counter};
+
+/// Rotated keys are derived from ids that no validator has.
+const ROTATED_KEY_STRIDE: ValidatorId = 512;
+
+#[derive(Default)]
+pub struct Operator {
+    /// Each validator's latest swap, until it is recorded.
+    declarations: BTreeMap<ValidatorId, Signed<Declaration>>,
+    declaration_count: u64,
+    /// The one change in flight, and the membership that it leads to.
+    change: Option<(Operation, Membership)>,
+    /// With the new key, which the node gets once the rotation is recorded.
+    rotations: BTreeMap<ValidatorId, (Operation, SecretKey)>,
+    has_started_repair: bool,
+}
+
+impl Operator {
+    pub fn has_pending_operations(&self) -> bool {
+        !self.declarations.is_empty() || self.change.is_some() || !self.rotations.is_empty()
+    }
+
+    fn get_declared(&self, validator: ValidatorId) -> Option<ImplementationId> {
+        self.declarations.get(&validator).map(|declaration| declaration.implementation)
+    }
+}
+
+impl World {
+    /// The current membership, and the one after the change in flight.
+    fn list_memberships(&self) -> impl Iterator<Item = &Membership> {
+        std::iter::once(&**self.checker.get_membership()).chain(self.operator.change.iter().map(|(_, next)| next))
+    }
+
+    /// Whether Byzantine validators, those that lost a disk, and `additional` hold under a third of the stake. A disk
+    /// loss counts until the validator has recovered and every height that it has forgotten is finalized.
+    pub fn is_within_fault_budget(&self, additional: Option<ValidatorId>) -> bool {
+        let height = self.checker.get_tip().height + 1;
+        let is_faulty = |id| {
+            let signed_height = self.vote_checker.get_signed_height(id);
+            Some(id) == additional
+                || self.scenario.byzantine.contains(&id)
+                || self.vote_checker.has_forgotten(id, height.min(signed_height))
+        };
+        self.list_memberships().all(|membership| is_under_one_third(membership, is_faulty))
+    }
+
+    /// Whether the validators that `is_voting` selects form a quorum after the pending swaps, attesting `attested`.
+    fn can_finalize(&self, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
+        self.list_memberships().all(|membership| {
+            let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id));
+            let support = |id| (id, Support { declared: self.operator.get_declared(id), attested });
+            is_quorum(membership, &voters.map(support).collect::<Supporters>())
+        })
+    }
+
+    pub fn swap_validators(&mut self, nodes: &[NodeIndex]) {
+        for node in nodes {
+            let implementation = self.rng.u8(..IMPLEMENTATION_COUNT);
+            self.swap_validator(self.nodes[*node].validator, implementation);
+        }
+    }
+
+    /// Declares the swap unless it would leave no possible quorum.
+    fn swap_validator(&mut self, validator: ValidatorId, implementation: ImplementationId) {
+        if self.scenario.byzantine.contains(&validator) || self.checker.get_membership().get_active(validator).is_none()
+        {
+            return;
+        }
+        self.operator.declaration_count += 1;
+        let declaration = Declaration { validator, implementation, sequence: self.operator.declaration_count };
+        let declarations = self.operator.declarations.clone();
+        self.operator.declarations.insert(validator, declaration.sign(&self.chain_id, &derive_operator_key(validator)));
+        if !self.can_finalize(u8::MAX, |_| true) {
+            self.operator.declarations = declarations;
+        }
+    }
+
+    pub fn patch_program(&mut self, node: NodeIndex) {
+        let Some(bug) = self.scenario.bug.filter(|_| !self.nodes[node].has_patched_program) else { return };
+        self.coverage.increment_count(Counter::Patch);
+        self.nodes[node].has_patched_program = true;
+        self.schedule_event(node, 1, Event::ProgramReplaced(bug.implementation));
+    }
+
+    pub fn permit_rejoin(&mut self, node: NodeIndex) {
+        let Some(status) = self.get_status(node).filter(|status| status.is_abstaining) else { return };
+        let Some(validator) = status.validator else { return };
+        let rejoin = Rejoin { validator, height: status.finalized_height + 1 };
+        let rejoin = rejoin.sign(&self.chain_id, &derive_operator_key(validator));
+        if self.nodes[node].get_process().replica.check_rejoin(&rejoin).is_ok() {
+            self.coverage.increment_count(Counter::OperatorRejoin);
+            self.schedule_event(node, 1, Event::Rejoin(rejoin));
+        }
+    }
+
+    pub fn propose_rotation(&mut self, node: NodeIndex) {
+        let validator = self.nodes[node].validator;
+        let Some(member) = self.checker.get_membership().get_active(validator) else { return };
+        if self.nodes[node].is_byzantine || self.operator.rotations.contains_key(&validator) {
+            return;
+        }
+        let sequence = member.rotation_count + 1;
+        let key = derive_validator_key(validator + ROTATED_KEY_STRIDE * sequence as ValidatorId);
+        let rotation = Rotation { validator, sequence, key: key.get_public_key(), address: member.address.clone() };
+        let operation = Operation::Rotation(rotation.sign(&self.chain_id, &derive_operator_key(validator)));
+        self.operator.rotations.insert(validator, (operation, key));
+    }
+
+    pub fn propose_change(&mut self, node: NodeIndex) {
+        if self.operator.change.is_some() {
+            return;
+        }
+        let (membership, validator) = (self.checker.get_membership(), self.nodes[node].validator);
+        let stake = self.rng.u64(1..=2 * membership.sum_stake() / membership.validators.len() as u64);
+        let spare_id = self.scenario.stakes.len() as ValidatorId;
+        let jailed = membership.list_active().find(|(_, member)| member.is_jailed());
+        let action = match (self.rng.u8(..6), jailed) {
+            (0..2, _) if membership.validators.len() == usize::from(spare_id) => {
+                ChangeAction::AddValidator(build_entry(spare_id, self.rng.u8(..IMPLEMENTATION_COUNT), stake))
+            }
+            (0..3, _) => ChangeAction::RemoveValidator(validator),
+            (3, _) => ChangeAction::SetStake { validator, stake },
+            (_, Some((id, _))) => ChangeAction::Unjail(id),
+            (_, None) => {
+                let block_interval_ms = select_item(&mut self.rng, &[300, 600, 1200]);
+                ChangeAction::SetParameters(Parameters { block_interval_ms, ..membership.parameters })
+            }
+        };
+        let Ok(next) = preview_change(membership, 0, &action) else { return };
+        let change = Change { sequence: next.change_count, action };
+        let approve = |(id, member): (ValidatorId, &qledger_types::Validator)| Approval {
+            operator_key: member.operator_key,
+            signature: change.clone().sign(&self.chain_id, &derive_operator_key(id)).signature,
+        };
+        let approvals = membership.list_active().map(approve).collect();
+        self.operator.change = Some((Operation::Change(ApprovedChange { change, approvals }), next));
+        if !self.is_within_fault_budget(None) || !self.can_finalize(u8::MAX, |_| true) {
+            self.operator.change = None;
+        }
+    }
+
+    /// Repeats every operation until it is recorded, and after the heal time repairs what blocks a quorum.
+    pub fn run_operators(&mut self) -> Checked {
+        self.retire_recorded_operations();
+        if self.is_healed() {
+            self.repair_network();
+        }
+        for (validator, declaration) in self.operator.declarations.clone() {
+            let node = &mut self.nodes[usize::from(validator)];
+            let is_stored =
+                node.disk.record.as_ref().is_some_and(|record| record.declaration.as_ref() == Some(&declaration));
+            if !is_stored && node.is_responsive() && node.get_process().replica.check_declaration(&declaration).is_ok()
+            {
+                self.step_node(validator.into(), Event::Swap(declaration))?;
+            }
+        }
+        let rotations = self.operator.rotations.values().map(|(operation, _)| operation);
+        let change = self.operator.change.iter().map(|(operation, _)| operation);
+        for operation in rotations.chain(change).cloned().collect::<Vec<_>>() {
+            let index = self.rng.usize(..self.nodes.len());
+            let node = &mut self.nodes[index];
+            if node.is_responsive() && node.get_process().replica.check_operation(&operation).is_ok() {
+                self.step_node(index, Event::SubmitOperation(operation))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn retire_recorded_operations(&mut self) {
+        let membership = self.checker.get_membership().clone();
+        self.operator.change.take_if(|(_, next)| next.change_count <= membership.change_count);
+        self.operator.declarations.retain(|id, declaration| {
+            membership.get_active(*id).is_some_and(|member| member.declaration_sequence < declaration.sequence)
+        });
+        self.operator.rotations.retain(|id, _| membership.get_active(*id).is_some());
+        let recorded = (self.operator.rotations)
+            .extract_if(.., |id, (_, key)| membership.validators[usize::from(*id)].key == key.get_public_key());
+        for (validator, (_, key)) in recorded.collect::<Vec<_>>() {
+            let downtime_ms = self.draw_duration_ms();
+            self.crash_node(validator.into(), downtime_ms);
+            let node = &mut self.nodes[usize::from(validator)];
+            (node.public_key, node.key) = (key.get_public_key(), key);
+        }
+    }
+
+    /// The implementation whose bug is still installed on some node.
+    pub fn get_faulty_implementation(&self) -> Option<ImplementationId> {
+        let bug = self.scenario.bug.filter(|_| self.nodes.iter().any(|node| !node.has_patched_program));
+        bug.map(|bug| bug.implementation)
+    }
+
+    /// P4: faults stay only while the correct validators can form a quorum without the faulty ones.
+    fn repair_network(&mut self) {
+        let faulty = self.get_faulty_implementation();
+        let is_first_repair = !std::mem::replace(&mut self.operator.has_started_repair, true);
+        if let Some(faulty) =
+            faulty.filter(|_| is_first_repair && self.scenario.has_permanent_faults && self.rng.bool())
+        {
+            let membership = self.checker.get_membership().clone();
+            for (id, _) in membership.list_active().filter(|(_, member)| member.implementation == faulty) {
+                let implementation = (faulty + self.rng.u8(1..IMPLEMENTATION_COUNT)) % IMPLEMENTATION_COUNT;
+                self.swap_validator(id, implementation);
+            }
+        }
+        let attested = !faulty.map_or(0, |implementation| 1 << implementation);
+        let can_finalize_without_byzantine = self.can_finalize(attested, |id| !self.scenario.byzantine.contains(&id));
+        if !(self.scenario.has_permanent_faults && can_finalize_without_byzantine) {
+            self.stop_adversary();
+        }
+        if faulty.is_some() && !(self.scenario.has_permanent_faults && self.can_finalize(attested, |_| true)) {
+            trace!(self, "every node gets the patched program");
+            (0..self.nodes.len()).for_each(|node| self.patch_program(node));
+        }
+        // A Byzantine validator that never answers blocks an automatic rejoin, so the operator must permit it.
+        if self.adversary.is_active() {
+            (0..self.nodes.len()).for_each(|node| self.permit_rejoin(node));
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What must hold again after the heal time.
+
+use qledger_replica::NodeState;
+use qledger_types::Height;
+
+use crate::node::NodeIndex;
+use crate::world::{World, trace};
+use crate::{Checked, Counter};
+
+/// The time after the heal within which every condition must hold. A skewed clock can put the chain's time 25 s ahead.
+const PROGRESS_TIMEOUT_MS: u64 = 90_000;
+/// Every honest node must finalize this many blocks beyond the chain's height at the heal time.
+const REQUIRED_BLOCK_COUNT: Height = 3;
+
+impl World {
+    /// Returns whether the run is complete, and fails if it is not by the timeout.
+    pub fn check_progress(&mut self) -> Checked<bool> {
+        let healed_height = *self.healed_height.get_or_insert(self.checker.get_tip().height);
+        let Some(condition) = self.find_unmet_condition(healed_height) else {
+            self.coverage.add_count(Counter::ProgressDespiteByzantine, self.adversary.is_active());
+            self.coverage.add_count(Counter::ProgressDespiteBug, self.get_faulty_implementation().is_some());
+            return self.check_finalized_batches().map(|()| true);
+        };
+        if self.now_ms < self.scenario.heal_ms + PROGRESS_TIMEOUT_MS {
+            return Ok(false);
+        }
+        (0..self.nodes.len()).for_each(|node| trace!(self, "node {node} has status {:?}", self.get_status(node)));
+        Err(format!("no progress {PROGRESS_TIMEOUT_MS} ms after the heal: {condition}"))
+    }
+
+    fn find_unmet_condition(&self, healed_height: Height) -> Option<String> {
+        let height = self.checker.get_tip().height;
+        if height < healed_height + REQUIRED_BLOCK_COUNT {
+            return Some(format!("P4: the chain is halted at height {height}"));
+        }
+        let mut honest_nodes = (0..self.nodes.len()).filter(|node| !self.nodes[*node].is_byzantine);
+        if let Some(condition) = honest_nodes.find_map(|node| self.find_unmet_node_condition(node, healed_height)) {
+            return Some(condition);
+        }
+        if let Some((reference, node)) = self.clients.find_pending() {
+            return Some(format!("transaction {reference} submitted to node {node} has no result"));
+        }
+        if let Some(proposal) = self.vote_checker.find_unrecorded_offense(self.checker.get_membership()) {
+            return Some(format!("P5: the evidence against {proposal:?} is not recorded"));
+        }
+        self.operator.has_pending_operations().then(|| "a swap, rotation or change is not recorded".into())
+    }
+
+    fn find_unmet_node_condition(&self, node: NodeIndex, healed_height: Height) -> Option<String> {
+        let machine = &self.nodes[node];
+        let Some(status) = self.get_status(node).filter(|status| status.is_caught_up) else {
+            return Some(format!("node {node} does not answer clients"));
+        };
+        if machine.disk.synced_height < healed_height + REQUIRED_BLOCK_COUNT {
+            return Some(format!("node {node} lags at height {}", machine.disk.synced_height));
+        }
+        let faulty = self.get_faulty_implementation().filter(|_| !machine.has_patched_program);
+        let must_vote = status.validator.is_some() && status.implementation != faulty;
+        let has_voted = self.vote_checker.get_signed_height(machine.validator) > healed_height;
+        (must_vote && (!has_voted || status.state == NodeState::Diverged)).then(|| format!("node {node} does not vote"))
+    }
+}

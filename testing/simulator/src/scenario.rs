@@ -1,0 +1,228 @@
+//! What a seed selects before the run: the network, the adversary and the enabled faults.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use qledger_replica::Settings;
+use qledger_types::{ImplementationId, ValidatorId};
+
+pub const IMPLEMENTATION_COUNT: ImplementationId = 4;
+/// Every seed with this remainder modulo this period has 320 validators.
+const FULL_SIZE_PERIOD: u64 = 10_000;
+const FULL_SIZE_REMAINDER: u64 = 5000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    Delay,
+    Loss,
+    /// Some nodes receive no proposals, no prevotes or no precommits, which splits locks.
+    PhaseLoss,
+    Disconnect,
+    Partition,
+    OneWayPartition,
+    Pause,
+    ClockSkew,
+    SlowDisk,
+    Crash,
+    CrashBetweenEffects,
+    TotalPowerLoss,
+    DiskLoss,
+    ExecutorKill,
+    Swap,
+    Patch,
+    Rejoin,
+    MembershipChange,
+    KeyRotation,
+}
+
+impl Fault {
+    #[rustfmt::skip]
+    const ALL: [Self; 19] = [
+        Self::Delay, Self::Loss, Self::PhaseLoss, Self::Disconnect, Self::Partition, Self::OneWayPartition, Self::Pause,
+        Self::ClockSkew, Self::SlowDisk, Self::Crash, Self::CrashBetweenEffects, Self::TotalPowerLoss, Self::DiskLoss,
+        Self::ExecutorKill, Self::Swap, Self::Patch, Self::Rejoin, Self::MembershipChange, Self::KeyRotation,
+    ];
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Behavior {
+    /// Two unmodified replicas share the key, and each talks to one side of the network.
+    Twins,
+    /// Each side of the network receives another signed proposal.
+    Equivocate,
+    /// Every honest voter receives a prevote and a precommit for its own value that attest every implementation.
+    Collude,
+    ForkLane,
+    /// Only one side receives batches, requests for them are ignored, and proposals include them anyway.
+    WithholdLane,
+    Flood,
+    /// Fetched blocks are forged, and recovery answers hide heights, locks and votes.
+    Lie,
+}
+
+impl Behavior {
+    const ALL: [Self; 7] =
+        [Self::Twins, Self::Equivocate, Self::Collude, Self::ForkLane, Self::WithholdLane, Self::Flood, Self::Lie];
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BugKind {
+    WrongStateRoot,
+    WrongReceipts,
+    /// A different wrong root on every node.
+    NondeterministicRoot,
+    Crash,
+    Hang,
+    BadImport,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ExecutorBug {
+    pub implementation: ImplementationId,
+    pub kind: BugKind,
+    /// Affects blocks built, and imports started, from this time on.
+    pub start_ms: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub stakes: Vec<(ImplementationId, u64)>,
+    pub settings: Settings,
+    pub block_interval_ms: u32,
+    pub max_latency_ms: u64,
+    pub max_sync_ms: u64,
+    pub max_execution_ms: u64,
+    /// No fault lasts beyond this time.
+    pub heal_ms: u64,
+    pub mean_fault_gap_ms: u64,
+    pub faults: Vec<Fault>,
+    pub byzantine: BTreeSet<ValidatorId>,
+    pub behaviors: Vec<Behavior>,
+    /// `byzantine` includes all of this implementation, so the one-third bound gives way to S3's.
+    pub byzantine_implementation: Option<ImplementationId>,
+    pub bug: Option<ExecutorBug>,
+    /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum.
+    pub has_permanent_faults: bool,
+}
+
+pub fn select_item<T: Copy>(rng: &mut Rng, items: &[T]) -> T {
+    items[rng.usize(..items.len())]
+}
+
+impl Scenario {
+    /// A network of `stakes` with default settings and no faults.
+    pub fn build_fault_free(seed: u64, stakes: Vec<(ImplementationId, u64)>) -> Self {
+        Self {
+            seed,
+            stakes,
+            settings: Settings::default(),
+            block_interval_ms: 1000,
+            max_latency_ms: 5,
+            max_sync_ms: 5,
+            max_execution_ms: 5,
+            heal_ms: 10_000,
+            mean_fault_gap_ms: 1000,
+            faults: Vec::new(),
+            byzantine: BTreeSet::new(),
+            behaviors: Vec::new(),
+            byzantine_implementation: None,
+            bug: None,
+            has_permanent_faults: false,
+        }
+    }
+
+    /// `validator_count` overrides the size that the seed selects.
+    pub fn generate(seed: u64, validator_count: Option<usize>) -> Self {
+        let rng = &mut Rng::with_seed(seed).fork();
+        let seeded_count = match rng.u32(..2000) {
+            _ if seed % FULL_SIZE_PERIOD == FULL_SIZE_REMAINDER => 320,
+            0 => rng.usize(32..=100),
+            1..20 => rng.usize(13..32),
+            20..240 => rng.usize(8..=12),
+            _ => rng.usize(4..=7),
+        };
+        let validator_count = validator_count.unwrap_or(seeded_count);
+        let mut scenario = Self::build_fault_free(seed, generate_stakes(rng, validator_count));
+        let is_large = validator_count >= 32;
+        scenario.settings.base_timeout_ms = if is_large { 500 } else { select_item(rng, &[100, 250, 500]) };
+        scenario.settings.warm_cross_checks = rng.u8(..4) > 0;
+        if rng.u8(..8) == 0 {
+            scenario.settings.lane_bytes_per_second = 2000 * validator_count as u64;
+        }
+        scenario.block_interval_ms = if is_large { 1000 } else { select_item(rng, &[200, 400, 1000]) };
+        scenario.max_latency_ms = select_item(rng, &[2, 20, 80]);
+        scenario.max_sync_ms = select_item(rng, &[2, 10, 50]);
+        scenario.max_execution_ms = select_item(rng, &[2, 20, 150]);
+        scenario.heal_ms = rng.u64(3000..if is_large { 6000 } else { 14_000 });
+        scenario.mean_fault_gap_ms = select_item(rng, &[300, 700, 1500]);
+        // Few fault kinds per seed reach deeper states than all at once, which mostly halts the chain.
+        let fault_percent = select_item(rng, &[15, 30, 60]);
+        scenario.faults = Fault::ALL.into_iter().filter(|_| rng.u8(..100) < fault_percent).collect();
+        scenario.has_permanent_faults = rng.bool();
+        if rng.bool() {
+            scenario.add_adversary(rng);
+        }
+        if rng.u8(..3) == 0 {
+            use BugKind::*;
+            scenario.bug = Some(ExecutorBug {
+                implementation: scenario.byzantine_implementation.unwrap_or(rng.u8(..IMPLEMENTATION_COUNT)),
+                kind: select_item(rng, &[WrongStateRoot, WrongReceipts, NondeterministicRoot, Crash, Hang, BadImport]),
+                start_ms: rng.u64(..scenario.heal_ms).saturating_sub(1000),
+            });
+        }
+        scenario
+    }
+
+    fn add_adversary(&mut self, rng: &mut Rng) {
+        self.behaviors = Behavior::ALL.into_iter().filter(|_| rng.u8(..3) == 0).collect();
+        self.behaviors.push(select_item(rng, &Behavior::ALL));
+        if rng.u8(..5) == 0 {
+            self.byzantine_implementation = Some(rng.u8(..IMPLEMENTATION_COUNT));
+            // S3 promises only agreement, and assumes a fixed membership without swaps. A third of the stake can
+            // move every node to the last round, so floods are left to the seeds with a smaller adversary.
+            self.behaviors.retain(|behavior| *behavior != Behavior::Flood);
+            self.behaviors.push(select_item(rng, &[Behavior::Twins, Behavior::Collude]));
+            self.faults.retain(|fault| !matches!(fault, Fault::Swap | Fault::MembershipChange | Fault::DiskLoss));
+            self.has_permanent_faults = false;
+        }
+        let mut candidates: Vec<ValidatorId> = (0..self.stakes.len() as ValidatorId).collect();
+        rng.shuffle(&mut candidates);
+        for candidate in candidates {
+            let implementation = self.stakes[usize::from(candidate)].0;
+            let is_in_scope = |other| self.byzantine_implementation.is_none() || other == implementation;
+            let (mut byzantine_stake, mut total_stake) = (0, 0);
+            for (id, (_, stake)) in (0..).zip(&self.stakes).filter(|(_, (other, _))| is_in_scope(*other)) {
+                total_stake += stake;
+                byzantine_stake += if id == candidate || self.byzantine.contains(&id) { *stake } else { 0 };
+            }
+            let is_within_bound = 3 * byzantine_stake < total_stake && rng.u8(..4) > 0;
+            if is_within_bound || self.byzantine_implementation == Some(implementation) {
+                self.byzantine.insert(candidate);
+            }
+        }
+    }
+}
+
+/// Gives every implementation a validator, spreads the rest by share, and splits each share among its validators.
+fn generate_stakes(rng: &mut Rng, validator_count: usize) -> Vec<(ImplementationId, u64)> {
+    let shares: [u64; 4] = match rng.u8(..4) {
+        0 => [25; 4],
+        1 => [0; 4].map(|_| rng.u64(10..80)),
+        _ => [62, 20, 11, 7],
+    };
+    let mut counts = [1; 4];
+    for _ in counts.len()..validator_count {
+        let mut point = rng.u64(..shares.iter().sum::<u64>());
+        let index = shares.iter().position(|share| point.checked_sub(*share).map(|rest| point = rest).is_none());
+        counts[index.expect("point is below the sum of shares")] += 1;
+    }
+    let max_weight = select_item(rng, &[1, 4]);
+    let mut stakes = Vec::new();
+    for (implementation, (share, count)) in (0..).zip(shares.into_iter().zip(counts)) {
+        let weights: Vec<u64> = (0..count).map(|_| rng.u64(1..=max_weight)).collect();
+        let weight_sum: u64 = weights.iter().sum();
+        stakes.extend(weights.iter().map(|weight| (implementation, share * 1200 * weight / weight_sum)));
+    }
+    stakes
+}

@@ -1,0 +1,241 @@
+//! Checks every message that an honest node sends against its disk and against all earlier messages, and P5.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use qledger_types::{
+    Block, Choice, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal, Round, Signed,
+    ValidatorId, Value, Vote,
+};
+use rustc_hash::FxHashMap;
+
+use crate::node::NodeIndex;
+use crate::quorum_oracle::{Support, Supporters, is_quorum};
+use crate::world::World;
+use crate::{Checked, Counter, require};
+
+#[derive(Default)]
+pub struct VoteChecker {
+    blocks: FxHashMap<Hash, Arc<Block>>,
+    proposals: BTreeMap<(ValidatorId, Height, Round), Hash>,
+    votes: BTreeMap<(ValidatorId, Height, Round, Phase), Vote>,
+    /// Everyone who prevoted each value, Byzantine validators included.
+    prevotes: BTreeMap<(Height, Value), BTreeMap<Round, Supporters>>,
+    /// Each validator's latest precommit for a value.
+    locks: BTreeMap<(ValidatorId, Height), Lock>,
+    /// The highest height at which each validator has sent a signed message.
+    signed_heights: BTreeMap<ValidatorId, Height>,
+    /// The highest signed height that each validator lost together with its signing record.
+    forgotten_heights: BTreeMap<ValidatorId, Height>,
+    /// The heights at which a validator may contradict itself: it counts against the one-third budget there.
+    exemptions: BTreeSet<(ValidatorId, Height)>,
+    /// The double proposals whose evidence is on each honest node's disk.
+    stored_offenses: BTreeMap<NodeIndex, Vec<Proposal>>,
+}
+
+impl VoteChecker {
+    pub fn note_prevote(&mut self, vote: &Vote) {
+        if let (Phase::Prevote, Choice::Value(value)) = (vote.phase, vote.choice) {
+            let supporters = self.prevotes.entry((vote.height, value)).or_default().entry(vote.round).or_default();
+            supporters.entry(vote.validator).or_insert(Support::from(vote)).attested |= vote.attested.0;
+        }
+    }
+
+    /// A node cannot always detect a rollback to `record_height`. It always detects a missing record (`None`).
+    pub fn note_disk_loss(&mut self, validator: ValidatorId, record_height: Option<Height>) {
+        let signed_height = self.get_signed_height(validator);
+        self.forgotten_heights.insert(validator, signed_height);
+        let undetectable_heights = record_height.into_iter().flat_map(|height| height..=signed_height);
+        self.exemptions.extend(undetectable_heights.map(|height| (validator, height)));
+        self.stored_offenses.remove(&usize::from(validator));
+    }
+
+    pub fn note_rejoin(&mut self, validator: ValidatorId, height: Height) {
+        if self.has_forgotten(validator, height) {
+            self.exemptions.insert((validator, height));
+        }
+    }
+
+    pub fn has_forgotten(&self, validator: ValidatorId, height: Height) -> bool {
+        self.forgotten_heights.get(&validator).is_some_and(|forgotten| height <= *forgotten)
+    }
+
+    pub fn get_signed_height(&self, validator: ValidatorId) -> Height {
+        self.signed_heights.get(&validator).copied().unwrap_or(0)
+    }
+
+    pub fn find_unrecorded_offense(&self, membership: &Membership) -> Option<&Proposal> {
+        self.stored_offenses.values().flatten().find(|proposal| !is_recorded(membership, proposal))
+    }
+
+    fn has_prevote_quorum(
+        &self,
+        membership: &Membership,
+        height: Height,
+        value: Value,
+        rounds: std::ops::RangeInclusive<Round>,
+    ) -> bool {
+        let by_round = self.prevotes.get(&(height, value));
+        by_round.is_some_and(|by_round| by_round.range(rounds).any(|(_, voters)| is_quorum(membership, voters)))
+    }
+}
+
+fn is_recorded(membership: &Membership, offense: &Proposal) -> bool {
+    let offender = &membership.validators[usize::from(offense.proposer)];
+    offender.has_double_proposal || offender.pardoned_height >= offense.height
+}
+
+fn get_double_proposal(operation: &Operation) -> Option<Proposal> {
+    match operation {
+        Operation::Evidence(Evidence::DoubleProposal { first, .. }) => Some(first.content),
+        _ => None,
+    }
+}
+
+impl World {
+    pub fn note_block(&mut self, block_hash: Hash, block: &Arc<Block>) {
+        self.vote_checker.blocks.insert(block_hash, Arc::clone(block));
+    }
+
+    /// Called when `message` leaves the replica of `node`, before any Byzantine alteration.
+    pub fn inspect_message(&mut self, node: NodeIndex, message: &Message) -> Checked {
+        match message {
+            Message::Proposal { proposal, block, justification } => {
+                self.note_block(proposal.block_hash, block);
+                self.coverage.add_count(Counter::ValidBlockReproposed, justification.is_some());
+                let is_disputed = justification.is_none() && block.header.round < proposal.round;
+                self.coverage.add_count(Counter::DisputedBlockReproposed, is_disputed);
+                if !self.nodes[node].is_byzantine {
+                    self.check_proposal(node, proposal)?;
+                }
+            }
+            Message::Vote { vote, proposal } => {
+                self.update_digest(vote.signature);
+                self.vote_checker.note_prevote(vote);
+                if let Some(Proposal { height, round, block_hash, .. }) = proposal.as_deref() {
+                    self.nodes[node].get_process().named_proposals.insert((*height, *round), *block_hash);
+                }
+                if !self.nodes[node].is_byzantine {
+                    self.check_vote(node, vote, proposal.as_ref())?;
+                }
+            }
+            Message::LateProposal(_) => self.coverage.increment_count(Counter::LateProposalRelayed),
+            Message::Forward(transactions) => {
+                self.coverage.increment_count(Counter::IntakeForwarded);
+                self.clients.note_forwarded(transactions);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_record_synced(&mut self, node: NodeIndex, height: Height, round: Round) -> Checked {
+        let synced_slot = self.nodes[node].disk.record.as_ref().map(|record| (record.height, record.round));
+        require!(
+            synced_slot >= Some((height, round)),
+            "node {node} sent a message for height {height}, round {round} with the synced record at {synced_slot:?}"
+        );
+        let signed_height = self.vote_checker.signed_heights.entry(self.nodes[node].validator).or_default();
+        *signed_height = height.max(*signed_height);
+        Ok(())
+    }
+
+    fn check_proposal(&mut self, node: NodeIndex, proposal: &Proposal) -> Checked {
+        let Proposal { height, round, proposer, block_hash } = *proposal;
+        self.check_record_synced(node, height, round)?;
+        let earlier = self.vote_checker.proposals.insert((proposer, height, round), block_hash);
+        if earlier.is_some_and(|earlier| earlier != block_hash) {
+            let is_exempt = self.vote_checker.exemptions.contains(&(proposer, height));
+            require!(is_exempt, "honest node {node} proposed twice: {proposal:?} after {earlier:?}");
+            self.coverage.increment_count(Counter::DoubleSignAfterDiskLoss);
+        }
+        Ok(())
+    }
+
+    fn check_vote(&mut self, node: NodeIndex, vote: &Vote, proposal: Option<&Signed<Proposal>>) -> Checked {
+        let Vote { height, round, phase, choice, validator, .. } = *vote;
+        self.check_record_synced(node, height, round)?;
+        let is_exempt = self.vote_checker.exemptions.contains(&(validator, height));
+        if let Some(earlier) = self.vote_checker.votes.insert((validator, height, round, phase), vote.clone()) {
+            if earlier.choice == choice {
+                self.coverage.add_count(Counter::EnlargedVote, earlier.attested != vote.attested);
+                return Ok(());
+            }
+            require!(is_exempt, "honest node {node} voted twice: {vote:?} after {earlier:?}");
+            self.coverage.increment_count(Counter::DoubleSignAfterDiskLoss);
+        }
+        let membership = &self.checker.get_tip_at(height - 1).registry.membership;
+        let lock = self.vote_checker.locks.get(&(validator, height)).filter(|_| !is_exempt);
+        match (phase, choice, lock) {
+            (Phase::Prevote, Choice::Failed(_), _) => self.coverage.increment_count(Counter::FailedPrevote),
+            (Phase::Prevote, Choice::Nil, Some(lock)) => {
+                let is_other_block = proposal.is_some_and(|proposal| proposal.block_hash != lock.value.block_hash);
+                self.coverage.add_count(Counter::LockedNilPrevote, is_other_block);
+            }
+            (Phase::Prevote, Choice::Value(value), Some(lock)) if lock.value != value => {
+                let is_unlocked =
+                    self.vote_checker.has_prevote_quorum(membership, height, value, lock.round..=Round::MAX);
+                require!(is_unlocked, "P1: node {node} ignored {lock:?} in {vote:?}");
+                self.coverage.increment_count(Counter::UnlockedPrevote);
+            }
+            (Phase::Precommit, Choice::Value(value), _) => {
+                let has_quorum = self.vote_checker.has_prevote_quorum(membership, height, value, round..=round);
+                require!(has_quorum, "P4: node {node} precommitted without a prevote quorum: {vote:?}");
+                self.check_precommit_durable(node, Lock { round, value })?;
+                self.vote_checker.locks.insert((validator, height), Lock { round, value });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_precommit_durable(&self, node: NodeIndex, lock: Lock) -> Checked {
+        let disk = &self.nodes[node].disk;
+        let synced_lock = disk.record.as_ref().and_then(|record| record.lock);
+        require!(synced_lock == Some(lock), "node {node} precommitted {lock:?} with the synced lock {synced_lock:?}");
+        for batch in self.checker.resolve_batches(&self.vote_checker.blocks[&lock.value.block_hash])? {
+            let hash = batch.compute_hash();
+            require!(disk.is_batch_synced(&hash), "P2: node {node} precommitted before batch {hash:?} was synced");
+        }
+        Ok(())
+    }
+
+    pub fn check_accusation(&self, evidence: &Evidence) -> Checked {
+        let (offender, (height, _)) = (evidence.get_offender(), evidence.get_slot());
+        require!(
+            self.scenario.byzantine.contains(&offender) || self.vote_checker.exemptions.contains(&(offender, height)),
+            "P5: honest validator {offender} is accused by {evidence:?}"
+        );
+        Ok(())
+    }
+
+    /// The proposal in a prevote between two honest validators, if the receiver's own prevote named another one.
+    pub fn find_exposed_proposal(&self, node: NodeIndex, sender: NodeIndex, message: &Message) -> Option<Proposal> {
+        let Message::Vote { proposal: Some(proposal), .. } = message else { return None };
+        let (receiver, sender) = (&self.nodes[node], &self.nodes[sender]);
+        let named_hash = receiver.process.as_ref()?.named_proposals.get(&(proposal.height, proposal.round))?;
+        let is_exposed = *named_hash != proposal.block_hash
+            && !(receiver.is_byzantine || sender.is_byzantine)
+            && self.get_status(node)?.membership.find_by_key(&sender.public_key).is_some();
+        is_exposed.then_some(proposal.content)
+    }
+
+    /// P5: the node must now hold the evidence, or know that it is recorded.
+    pub fn check_exposure(&mut self, node: NodeIndex, proposal: &Proposal) -> Checked {
+        let Some(status) = self.get_status(node) else { return Ok(()) };
+        let mut pending = status.pending_operations.iter().filter_map(get_double_proposal);
+        require!(
+            is_recorded(&status.membership, proposal) || pending.any(|known| known.proposer == proposal.proposer),
+            "P5: node {node} received the conflicting {proposal:?} and has no evidence"
+        );
+        self.coverage.increment_count(Counter::DoubleProposalExposed);
+        Ok(())
+    }
+
+    pub fn note_stored_operations(&mut self, node: NodeIndex, operations: &[Operation]) {
+        if !self.nodes[node].is_byzantine {
+            let offenses = self.vote_checker.stored_offenses.entry(node).or_default();
+            offenses.extend(operations.iter().filter_map(get_double_proposal));
+        }
+    }
+}
