@@ -1,0 +1,22 @@
+//! State sync, history backfill, and the requests that serve them (`spec/sync.md`).
+//!
+//! `machine`, `peers`, `schedule` and `trust` make the decisions of a state sync without I/O. `driver` runs them.
+
+mod backfill;
+mod driver;
+mod machine;
+mod peers;
+pub mod protocol;
+mod schedule;
+mod server;
+mod settings;
+mod transport;
+mod trust;
+
+pub use backfill::run_backfill;
+pub use driver::{SyncError, SyncOptions, sync_state};
+pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
+pub use qledger_storage::Snapshot as SyncedState;
+pub use server::Server;
+pub use settings::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
+pub use transport::{Transport, fetch_block};

@@ -1,0 +1,117 @@
+//! The request and response formats (Y1, Y2).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use qledger_types::{CertifiedHeader, Hash, Height, Progress, encode};
+
+pub const SYNC_VERSION: u16 = 1;
+pub const MAX_REQUEST_BYTES: usize = 4096;
+/// Holds a full block's outputs.
+pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// A list of batches or transitions ends with the item that reaches this size.
+pub const LIST_TARGET_BYTES: usize = 4 << 20;
+pub const MAX_OFFERS: usize = 8;
+pub const MAX_TRANSITIONS: usize = 32;
+/// The limit for every response but a block.
+const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 20;
+const MAX_REASON_BYTES: usize = 256;
+const PREFIX_BYTES: usize = 3;
+
+/// Each variant names the payload of its response.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// A `FinalizedBlock`.
+    Block { height: Height },
+    /// A `Vec<Batch>`: the batch `hash` of the block at `height`, then its ancestors, at most `count` in all.
+    Batches { height: Height, hash: Hash, count: u64 },
+    /// A `Vec<MembershipTransition>` into the epochs that follow `after_epoch`.
+    Transitions { after_epoch: u64 },
+    /// A `Vec<Offer>` of the checkpoints at or above `min_height`.
+    Offers { min_height: Height },
+    /// The `Manifest` of the checkpoint at `height`.
+    Manifest { height: Height },
+    /// The chunk's bytes, without a length.
+    Chunk { height: Height, index: u32 },
+}
+
+/// A checkpoint that a peer serves, with what a joiner needs to derive the chain tip at its height.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Offer {
+    Genesis,
+    Certified { certified: Box<CertifiedHeader>, progress: Progress },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Status {
+    Found,
+    Absent,
+    /// The payload is the reason, in UTF-8.
+    Refused,
+}
+
+/// Why a request yielded nothing usable.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("the peer does not have the item")]
+    Absent,
+    /// An honest peer can cause this: a lost connection, overload or another version.
+    #[error("the request failed: {0}")]
+    Unavailable(String),
+    #[error("no response within {0} ms")]
+    Timeout(u64),
+    #[error("the response is invalid: {0}")]
+    Invalid(String),
+}
+
+impl Failure {
+    pub(crate) fn from_invalid(reason: impl ToString) -> Self {
+        Self::Invalid(reason.to_string())
+    }
+}
+
+impl Request {
+    pub fn encode_bytes(&self) -> Vec<u8> {
+        encode(&(SYNC_VERSION, self))
+    }
+
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self, String> {
+        if bytes.len() > MAX_REQUEST_BYTES {
+            return Err(format!("the request has {} bytes, expected at most {MAX_REQUEST_BYTES}", bytes.len()));
+        }
+        borsh::from_slice(strip_version(bytes)?).map_err(|error| format!("the request is malformed: {error}"))
+    }
+
+    /// Returns the payload of a response to this request.
+    pub fn open_response(&self, response: &Bytes) -> Result<Bytes, Failure> {
+        let max_bytes = if matches!(self, Self::Block { .. }) { MAX_RESPONSE_BYTES } else { MAX_SMALL_RESPONSE_BYTES };
+        if !(PREFIX_BYTES..=max_bytes).contains(&response.len()) {
+            let reason = format!("it has {} bytes, expected {PREFIX_BYTES} to {max_bytes}", response.len());
+            return Err(Failure::Invalid(reason));
+        }
+        let (status, payload) = strip_version(response).map_err(Failure::Unavailable)?.split_at(1);
+        match decode_payload(status)? {
+            Status::Found => Ok(response.slice(PREFIX_BYTES..)),
+            Status::Absent => Err(Failure::Absent),
+            Status::Refused => {
+                let reason = String::from_utf8_lossy(&payload[..payload.len().min(MAX_REASON_BYTES)]);
+                Err(Failure::Unavailable(format!("refused with {reason:?}")))
+            }
+        }
+    }
+}
+
+pub fn encode_response(status: Status, payload: &[u8]) -> Vec<u8> {
+    [&encode(&(SYNC_VERSION, status)), payload].concat()
+}
+
+pub(crate) fn decode_payload<T: BorshDeserialize>(payload: &[u8]) -> Result<T, Failure> {
+    borsh::from_slice(payload).map_err(Failure::from_invalid)
+}
+
+fn strip_version(bytes: &[u8]) -> Result<&[u8], String> {
+    let (version, rest) = bytes.split_first_chunk().ok_or("the message has no version")?;
+    match u16::from_le_bytes(*version) {
+        SYNC_VERSION => Ok(rest),
+        version => Err(format!("the sync version is {version}, expected {SYNC_VERSION}")),
+    }
+}

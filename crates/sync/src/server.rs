@@ -1,0 +1,124 @@
+//! Answers peers' requests from the ledger.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use qledger_state::Checkpoint;
+use qledger_storage::{Ledger, ServedCheckpoint, StorageError};
+use qledger_types::{Batch, Hash, Height, encode};
+
+use crate::protocol::{LIST_TARGET_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_response};
+
+/// How long after its last request a checkpoint is still served, although the ledger has replaced it.
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+/// Bounds the disk space that joiners can keep in use.
+const MAX_LEASES: usize = 2;
+
+pub struct Server {
+    ledger: Arc<Ledger>,
+    /// With the time of the last request, most recent first.
+    leases: Mutex<Vec<(ServedCheckpoint, Instant)>>,
+}
+
+impl Server {
+    pub fn new(ledger: Arc<Ledger>) -> Self {
+        Self { ledger, leases: Mutex::default() }
+    }
+
+    /// Reads the disk, so call it from a bounded pool of blocking threads. Errors are encoded in the response.
+    pub fn serve_request(&self, request: &[u8]) -> Vec<u8> {
+        self.release_idle_checkpoints();
+        let request = match Request::decode_bytes(request) {
+            Ok(request) => request,
+            Err(reason) => return encode_response(Status::Refused, reason.as_bytes()),
+        };
+        match self.build_response(request) {
+            Ok(response) => response.unwrap_or_else(|| encode_response(Status::Absent, &[])),
+            Err(error) => {
+                tracing::warn!(?request, %error, "cannot serve a sync request");
+                encode_response(Status::Refused, b"the storage read failed")
+            }
+        }
+    }
+
+    /// Lets the ledger delete checkpoints that no joiner reads any more. Call it every few seconds; it may block.
+    pub fn release_idle_checkpoints(&self) {
+        let is_idle = |(_, last_use): &mut (ServedCheckpoint, Instant)| last_use.elapsed() >= LEASE_DURATION;
+        let idle: Vec<_> = self.leases.lock().extract_if(.., is_idle).collect();
+        // Unmapping is slow, so it happens outside the lock.
+        drop(idle);
+    }
+
+    fn build_response(&self, request: Request) -> Result<Option<Vec<u8>>, StorageError> {
+        let wrap_payload = |payload: &[u8]| encode_response(Status::Found, payload);
+        let payload = match request {
+            Request::Block { height } => self.ledger.read_encoded_block(height)?,
+            Request::Batches { height, hash, count } => {
+                Some(self.load_batches(height, hash, count)?).filter(|list| !list.is_empty()).map(|list| encode(&list))
+            }
+            Request::Transitions { after_epoch } => {
+                let mut transitions = self.ledger.list_transitions(after_epoch, MAX_TRANSITIONS)?;
+                let mut byte_count = 0;
+                transitions.retain(|transition| {
+                    let previous_count = byte_count;
+                    byte_count += encode(transition).len();
+                    previous_count < LIST_TARGET_BYTES
+                });
+                (!transitions.is_empty()).then(|| encode(&transitions))
+            }
+            Request::Offers { min_height } => Some(encode(&self.list_offers(min_height))),
+            Request::Manifest { height } => self.lease_checkpoint(height).map(|leased| encode(leased.get_manifest())),
+            Request::Chunk { height, index } => {
+                return Ok(self
+                    .lease_checkpoint(height)
+                    .and_then(|leased| leased.get_chunk(index as usize).map(wrap_payload)));
+            }
+        };
+        Ok(payload.as_deref().map(wrap_payload))
+    }
+
+    fn load_batches(&self, height: Height, mut hash: Hash, count: u64) -> Result<Vec<Arc<Batch>>, StorageError> {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        while (batches.len() as u64) < count
+            && byte_count < LIST_TARGET_BYTES
+            && let Some(batch) = self.ledger.load_finalized_batch(height, &hash)?
+        {
+            hash = batch.get_header().parent;
+            byte_count += size_of_val(batch.get_header()) + size_of_val(batch.get_transactions());
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+
+    /// Newest first.
+    fn list_served(&self) -> Vec<ServedCheckpoint> {
+        let mut served = self.ledger.list_checkpoints();
+        served.extend(self.leases.lock().iter().map(|(served, _)| served.clone()));
+        served.sort_by_key(|served| Reverse(served.head.tip.height));
+        served.dedup_by_key(|served| served.head.tip.height);
+        served
+    }
+
+    fn list_offers(&self, min_height: Height) -> Vec<Offer> {
+        let build_offer = |ServedCheckpoint { head, .. }| match head.certified.clone() {
+            Some(certified) => {
+                Offer::Certified { certified: Box::new(certified), progress: head.tip.registry.progress.clone() }
+            }
+            None => Offer::Genesis,
+        };
+        let served = self.list_served().into_iter().filter(|served| served.head.tip.height >= min_height);
+        served.take(MAX_OFFERS).map(build_offer).collect()
+    }
+
+    fn lease_checkpoint(&self, height: Height) -> Option<Arc<Checkpoint>> {
+        let all_served = self.list_served();
+        let served = all_served.iter().find(|served| served.head.tip.height == height)?;
+        let mut leases = self.leases.lock();
+        leases.retain(|(other, _)| other.head.tip.height != height);
+        leases.insert(0, (served.clone(), Instant::now()));
+        leases.truncate(MAX_LEASES);
+        Some(Arc::clone(&served.checkpoint))
+    }
+}

@@ -1,0 +1,71 @@
+//! What an operator configures, and sees, of a state sync.
+
+use qledger_types::{Height, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// None of these affects safety. A count of 0 acts as 1.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SyncSettings {
+    /// A node that is at most this far below the newest checkpoint fetches blocks instead, if a peer has them.
+    pub max_catch_up_heights: u64,
+    /// How long a node that has a state waits for a first answer. A node without one waits indefinitely.
+    pub discovery_timeout_ms: u64,
+    /// How long after the first answer the other peers' offers are awaited.
+    pub offer_wait_ms: u64,
+    pub request_timeout_ms: u64,
+    /// Once every chunk is requested, one that is this late is requested from another peer too.
+    pub hedge_delay_ms: u64,
+    /// How long a peer that lied or stalled is not asked.
+    pub suspension_ms: u64,
+    /// Chunk requests in flight. Each takes up to 1.5 MiB of memory.
+    pub max_requests: usize,
+    pub max_requests_per_peer: usize,
+    /// Chunks that are verified and written at once.
+    pub thread_count: usize,
+}
+
+impl Default for SyncSettings {
+    fn default() -> Self {
+        Self {
+            max_catch_up_heights: 256,
+            discovery_timeout_ms: 1500,
+            offer_wait_ms: 300,
+            request_timeout_ms: 10_000,
+            hedge_delay_ms: 500,
+            suspension_ms: 20_000,
+            max_requests: 24,
+            max_requests_per_peer: 6,
+            thread_count: 4,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncPhase {
+    #[default]
+    Discovering,
+    Downloading,
+    Finished,
+}
+
+/// The latest misbehaviour of one peer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct PeerFault {
+    pub peer: PublicKey,
+    pub reason: String,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct SyncProgress {
+    pub phase: SyncPhase,
+    /// The height of the checkpoint that is being downloaded.
+    pub height: Option<Height>,
+    /// 0 until the manifest has arrived.
+    pub chunk_count: u64,
+    pub verified_chunk_count: u64,
+    /// Connected peers that offer that checkpoint and are not suspended.
+    pub source_count: u64,
+    pub faults: Vec<PeerFault>,
+}

@@ -1,0 +1,72 @@
+use std::sync::Arc;
+
+use qledger_sync::protocol::Request;
+use qledger_sync::{Server, run_backfill};
+use qledger_types::{Batch, FinalizedBlock, encode};
+
+use crate::fixture::*;
+
+/// Forges what no hash covers: signatures.
+fn build_signature_forger(server: &Arc<Server>) -> Responder {
+    build_lying_responder(server, |request, mut payload| {
+        if let Request::Block { .. } = request {
+            let mut finalized: FinalizedBlock = borsh::from_slice(&payload).unwrap();
+            finalized.certificate.endorsements[0].signature.0[0] ^= 1;
+            return Some(encode(&finalized));
+        }
+        let batches: Vec<Batch> = borsh::from_slice(&payload).unwrap();
+        payload[4 + encode(&batches[0].get_header().content).len()] ^= 1;
+        Some(payload)
+    })
+}
+
+/// Serves the valid items of height 9, whatever is requested.
+fn build_wrong_height_responder(chain: &TestChain, server: &Arc<Server>) -> Responder {
+    let (honest, hash) = (build_honest_responder(server), chain.get_entry(9).batches[0].compute_hash());
+    Arc::new(move |request| match request {
+        Request::Batches { count, .. } => honest(Request::Batches { height: 9, hash, count }),
+        _ => honest(Request::Block { height: 9 }),
+    })
+}
+
+#[tokio::test]
+async fn missing_batches_are_fetched_despite_liars() {
+    let chain = TestChain::new(9);
+    let server = chain.open_server(9).await;
+    let ledger = chain.open_ledger(2).await;
+    chain.advance_ledger(&ledger, 7, false).await;
+    assert_eq!(ledger.list_missing_batches(100).unwrap().len(), 5);
+    let responders = [
+        build_honest_responder(&server),
+        build_signature_forger(&server),
+        build_wrong_height_responder(&chain, &server),
+    ];
+    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
+    let task =
+        tokio::spawn(run_backfill(MockTransport::new(responders), Arc::clone(&ledger), genesis, verifier, false));
+    wait_until(|| ledger.list_missing_batches(100).unwrap().is_empty()).await;
+    task.abort();
+    for height in 1..=7 {
+        assert_eq!(ledger.read_block_batches(height).unwrap().as_ref(), Some(&chain.get_entry(height).batches));
+    }
+}
+
+#[tokio::test]
+async fn archive_fetches_the_history_before_its_state_sync_despite_liars() {
+    let chain = TestChain::new(9);
+    let server = chain.open_server(9).await;
+    let transport = MockTransport::new([build_honest_responder(&server)]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let ledger = chain.install_synced(synced, 8);
+    assert_eq!(ledger.list_history_gaps(), [1..=8]);
+    transport.connect_peer(1, build_signature_forger(&server));
+    transport.connect_peer(2, build_wrong_height_responder(&chain, &server));
+    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, verifier, true));
+    wait_until(|| (1..=8).all(|height| ledger.read_block_batches(height).unwrap().is_some())).await;
+    task.abort();
+    for (height, entry) in (1..=8).zip(&chain.entries) {
+        assert_eq!(ledger.get_block(height).unwrap().as_ref(), Some(&entry.finalized));
+        assert_eq!(ledger.read_block_batches(height).unwrap().as_ref(), Some(&entry.batches));
+    }
+}

@@ -1,0 +1,5 @@
+//! State sync and backfill against real ledgers, behind mock peers that may lie.
+
+mod backfill;
+mod fixture;
+mod state_sync;

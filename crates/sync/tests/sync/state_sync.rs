@@ -1,0 +1,280 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use qledger_sync::protocol::{Failure, Offer, Request, Status, encode_response};
+use qledger_sync::{Server, SyncPhase, fetch_block};
+use qledger_types::{CertifiedHeader, MembershipTransition, Progress, encode};
+
+use crate::fixture::*;
+
+fn build_offer_liar(server: &Arc<Server>, mutate: fn(&mut CertifiedHeader, &mut Progress)) -> Responder {
+    build_lying_responder(server, move |request, payload| {
+        let Request::Offers { .. } = request else { return Some(payload) };
+        let mut offers: Vec<Offer> = borsh::from_slice(&payload).unwrap();
+        for offer in &mut offers {
+            if let Offer::Certified { certified, progress } = offer {
+                mutate(certified, progress);
+            }
+        }
+        Some(encode(&offers))
+    })
+}
+
+fn build_chunk_liar(server: &Arc<Server>, mutate: fn(Vec<u8>) -> Option<Vec<u8>>) -> Responder {
+    build_lying_responder(server, move |request, payload| match request {
+        Request::Chunk { .. } => mutate(payload),
+        _ => Some(payload),
+    })
+}
+
+/// Sends the requests that `is_diverted` accepts to `diverted`, and the others to `default`.
+fn split_requests(is_diverted: fn(&Request) -> bool, diverted: Responder, default: Responder) -> Responder {
+    Arc::new(move |request| if is_diverted(&request) { diverted(request) } else { default(request) })
+}
+
+/// Each liar, with a part of the reason for which it must be named.
+async fn list_liars(chain: &TestChain, fork: &TestChain) -> Vec<(Responder, &'static str)> {
+    let (server, fork_server) = (chain.open_server(9).await, fork.open_server(8).await);
+    let (honest, forked) = (build_honest_responder(&server), build_honest_responder(&fork_server));
+    let stale = build_honest_responder(&chain.open_server(4).await);
+    let serve_stale: Responder = Arc::new(move |request| match request {
+        Request::Chunk { index, .. } => stale(Request::Chunk { height: 4, index }),
+        _ => None,
+    });
+    let is_chunk = |request: &Request| matches!(request, Request::Chunk { .. });
+    let is_download = |request: &Request| matches!(request, Request::Chunk { .. } | Request::Manifest { .. });
+    let forge_transitions = |request, payload: Vec<u8>| {
+        let Request::Transitions { .. } = request else { return Some(payload) };
+        let mut transitions: Vec<MembershipTransition> = borsh::from_slice(&payload).unwrap();
+        transitions[0].membership.validators[3].entry.stake = 1000;
+        Some(encode(&transitions))
+    };
+    vec![
+        (build_chunk_liar(&server, |chunk| Some([&[!chunk[0]], &chunk[1..]].concat())), "its root is"),
+        (build_chunk_liar(&server, |chunk| Some(chunk[1..].to_vec())), "bytes, expected"),
+        (split_requests(is_chunk, serve_stale, Arc::clone(&honest)), "its root is"),
+        // A consistent state with a wrong root: under the true certificate, then under A's votes alone.
+        (split_requests(is_download, forked, honest), "expected the certified"),
+        (build_offer_liar(&fork_server, |certified, _| certified.certificate.endorsements.truncate(1)), "no quorum"),
+        (
+            build_offer_liar(&server, |certified, _| certified.certificate.value.result.state_root.0[0] ^= 1),
+            "signature",
+        ),
+        (build_offer_liar(&server, |certified, _| certified.header.height += 1_000_000), "is false"),
+        (build_offer_liar(&server, |certified, _| certified.header.membership_epoch = u64::MAX), "does not have"),
+        (build_offer_liar(&server, |_, progress| progress.lane_tips[1].sequence += 1), "next_progress_hash"),
+        (build_lying_responder(&server, forge_transitions), "not the successor"),
+        (Arc::new(|_| Some(encode_response(Status::Found, &[0xFF; 9]))), "invalid"),
+    ]
+}
+
+#[tokio::test]
+async fn joiner_follows_membership_changes_to_the_newest_checkpoint() {
+    let chain = TestChain::new(9);
+    let servers = [chain.open_server(4).await, chain.open_server(9).await];
+    let transport = MockTransport::new([0, 1, 1].map(|index| build_honest_responder(&servers[index])));
+    let mut options = chain.build_sync_options(None);
+    options.settings.offer_wait_ms = 3_600_000;
+    let mut sync = RunningSync::start(&transport, options);
+    let ledger = chain.install_synced(sync.wait_for_result().await, 8);
+    let progress = sync.get_progress();
+    assert_eq!((progress.phase, progress.height), (SyncPhase::Finished, Some(8)));
+    assert!(progress.chunk_count > 3 && progress.verified_chunk_count == progress.chunk_count, "{progress:?}");
+    assert_eq!(transport.latest_epoch.load(Ordering::Relaxed), 4);
+    chain.advance_ledger(&ledger, 9, false).await;
+}
+
+#[tokio::test]
+async fn genesis_checkpoint_is_downloaded_before_any_block() {
+    let chain = TestChain::new(0);
+    let transport = MockTransport::new([build_honest_responder(&chain.open_server(0).await)]);
+    chain.install_synced(RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await, 0);
+}
+
+#[tokio::test]
+async fn each_liar_is_named_and_replaced() {
+    let (chain, fork) = (TestChain::new(9), TestChain::with_seed(8, 1000));
+    let honest = build_honest_responder(&chain.open_server(9).await);
+    for (liar, expected_reason) in list_liars(&chain, &fork).await {
+        let transport = MockTransport::new([liar]);
+        let mut options = chain.build_sync_options(None);
+        options.settings.offer_wait_ms = 0;
+        let mut sync = RunningSync::start(&transport, options);
+        wait_until(|| !sync.get_progress().faults.is_empty()).await;
+        let fault = &sync.get_progress().faults[0];
+        assert!(fault.reason.contains(expected_reason), "{fault:?} lacks {expected_reason:?}");
+        transport.connect_peer(1, Arc::clone(&honest));
+        chain.install_synced(sync.wait_for_result().await, 8);
+    }
+}
+
+#[tokio::test]
+async fn one_honest_peer_among_liars_and_stalling_peers_suffices() {
+    let (chain, fork) = (TestChain::new(9), TestChain::with_seed(8, 1000));
+    let server = chain.open_server(9).await;
+    let mut responders = vec![build_chunk_liar(&server, |_| None), Arc::new(|_| None)];
+    responders.extend(list_liars(&chain, &fork).await.into_iter().map(|(liar, _)| liar));
+    responders.push(build_honest_responder(&server));
+    let mut options = chain.build_sync_options(None);
+    // The stalled requests never time out, so only hedging can finish the download.
+    options.settings.request_timeout_ms = 3_600_000;
+    let mut sync = RunningSync::start(&MockTransport::new(responders), options);
+    chain.install_synced(sync.wait_for_result().await, 8);
+    let fault = &sync.get_progress().faults[0];
+    assert!(fault.peer == build_peer_key(0) && fault.reason.contains("stalled"), "{fault:?}");
+}
+
+#[tokio::test]
+async fn stalling_holder_of_the_newest_checkpoint_is_replaced_after_its_timeout() {
+    let chain = TestChain::new(8);
+    let transport = MockTransport::new([build_chunk_liar(&chain.open_server(8).await, |_| None)]);
+    let lagging = build_honest_responder(&chain.open_server(5).await);
+    let mut options = chain.build_sync_options(None);
+    (options.settings.request_timeout_ms, options.settings.suspension_ms) = (2000, 3_600_000);
+    let mut sync = RunningSync::start(&transport, options);
+    wait_until(|| transport.count_chunk_requests() > 0).await;
+    transport.connect_peer(1, lagging);
+    chain.install_synced(sync.wait_for_result().await, 4);
+    assert!(sync.get_progress().faults[0].reason.contains("no response within 2000 ms"));
+}
+
+#[tokio::test]
+async fn interrupted_download_resumes_and_repairs_damage() {
+    let chain = TestChain::new(8);
+    let ledger = chain.open_ledger(4).await;
+    let server = Arc::new(Server::new(Arc::clone(&ledger)));
+    let stall_late_chunks =
+        |request, payload| (!matches!(request, Request::Chunk { index: 3.., .. })).then_some(payload);
+    let transport = MockTransport::new([build_lying_responder(&server, stall_late_chunks)]);
+    let mut sync = RunningSync::start(&transport, chain.build_sync_options(None));
+    wait_until(|| sync.get_progress().verified_chunk_count == 3).await;
+    sync.task.abort();
+    assert!((&mut sync.task).await.is_err());
+
+    let options = chain.build_sync_options(None);
+    let file =
+        std::fs::File::options().write(true).open(options.download_directory.join("checkpoint.partial")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 5000).unwrap();
+    chain.advance_ledger(&ledger, 8, true).await;
+    let transport = MockTransport::new([build_honest_responder(&server)]);
+    let mut sync = RunningSync::start(&transport, options);
+    chain.install_synced(sync.wait_for_result().await, 4);
+    assert_eq!(transport.count_chunk_requests() as u64, sync.get_progress().chunk_count - 2);
+}
+
+#[tokio::test]
+async fn download_survives_the_rotation_of_its_checkpoint() {
+    let chain = TestChain::new(16);
+    for has_restarted in [false, true] {
+        let ledger = chain.open_ledger(4).await;
+        let server = Arc::new(Server::new(Arc::clone(&ledger)));
+        let (honest, is_overloaded) = (build_honest_responder(&server), Arc::new(AtomicBool::new(true)));
+        let refuse_while_overloaded = {
+            let is_overloaded = Arc::clone(&is_overloaded);
+            move |request| match request {
+                Request::Chunk { index: 2.., .. } if is_overloaded.load(Ordering::Relaxed) => {
+                    Some(encode_response(Status::Refused, b"busy"))
+                }
+                _ => honest(request),
+            }
+        };
+        let transport = MockTransport::new([Arc::new(refuse_while_overloaded) as Responder]);
+        let mut sync = RunningSync::start(&transport, chain.build_sync_options(None));
+        wait_until(|| sync.get_progress().verified_chunk_count == 2).await;
+        chain.advance_ledger(&ledger, 16, true).await;
+        assert!(ledger.list_checkpoints().iter().all(|served| served.head.tip.height > 4));
+        if has_restarted {
+            // A new server has no lease on the old checkpoint.
+            transport.connect_peer(0, build_honest_responder(&Arc::new(Server::new(ledger))));
+        } else {
+            is_overloaded.store(false, Ordering::Relaxed);
+        }
+        chain.install_synced(sync.wait_for_result().await, if has_restarted { 16 } else { 4 });
+        assert_eq!(sync.get_progress().faults, []);
+    }
+}
+
+#[tokio::test]
+async fn catch_up_is_chosen_only_if_near_and_the_next_block_exists() {
+    let chain = TestChain::new(9);
+    let server = chain.open_server(9).await;
+    let honest = build_honest_responder(&server);
+    let is_block = |request: &Request| matches!(request, Request::Block { .. });
+    let pruned =
+        split_requests(is_block, Arc::new(|_| Some(encode_response(Status::Absent, &[]))), Arc::clone(&honest));
+    let forging = build_lying_responder(&server, move |request, mut payload| {
+        if is_block(&request) {
+            *payload.last_mut().unwrap() ^= 1;
+        }
+        Some(payload)
+    });
+    let cases = [
+        (8, 0, vec![&honest], false),
+        (2, 6, vec![&pruned, &forging, &honest], false),
+        (2, 5, vec![&honest], true),
+        (2, 6, vec![&forging, &pruned], true),
+    ];
+    for (local_height, max_catch_up_heights, responders, expects_download) in cases {
+        let mut options = chain.build_sync_options(Some(local_height));
+        options.settings.max_catch_up_heights = max_catch_up_heights;
+        let synced =
+            RunningSync::start(&MockTransport::new(responders.into_iter().cloned()), options).wait_for_result().await;
+        assert_eq!(synced.map(|synced| synced.tip.height), expects_download.then_some(8), "from {local_height}");
+    }
+}
+
+#[tokio::test]
+async fn node_with_a_state_starts_without_a_usable_source() {
+    let chain = TestChain::new(4);
+    let liar = build_chunk_liar(&chain.open_server(4).await, |_| Some(Vec::new()));
+    for responders in [vec![], vec![liar]] {
+        let mut options = chain.build_sync_options(Some(0));
+        options.settings.max_catch_up_heights = 0;
+        options.settings.discovery_timeout_ms = if responders.is_empty() { 50 } else { 30_000 };
+        let path = options.download_directory.join("checkpoint.partial");
+        assert!(RunningSync::start(&MockTransport::new(responders), options).wait_for_result().await.is_none());
+        assert!(!path.exists());
+    }
+}
+
+#[tokio::test]
+async fn source_that_disconnects_does_not_hold_back_a_node_with_a_state() {
+    let chain = TestChain::new(4);
+    let lagging = build_honest_responder(&chain.open_server(1).await);
+    let busy = Arc::new(|_| Some(encode_response(Status::Refused, b"busy")));
+    let is_manifest = |request: &Request| matches!(request, Request::Manifest { .. });
+    let honest = build_honest_responder(&chain.open_server(4).await);
+    let transport = MockTransport::new([split_requests(is_manifest, busy, honest)]);
+    let mut options = chain.build_sync_options(Some(1));
+    (options.settings.max_catch_up_heights, options.settings.request_timeout_ms) = (0, 1000);
+    let mut sync = RunningSync::start(&transport, options);
+    wait_until(|| sync.get_progress().phase != SyncPhase::Discovering).await;
+    transport.disconnect_peer(0);
+    transport.connect_peer(1, lagging);
+    assert!(sync.wait_for_result().await.is_none());
+}
+
+#[tokio::test]
+async fn server_answers_absent_items_and_refuses_malformed_requests() {
+    let chain = TestChain::new(4);
+    let server = chain.open_server(4).await;
+    let (transport, peer) = (MockTransport::new([build_honest_responder(&server)]), build_peer_key(0));
+    assert_eq!(fetch_block(&*transport, peer, 3).await.as_deref(), Some(&*chain.get_entry(3).finalized));
+    let absent = [
+        Request::Block { height: 0 },
+        Request::Block { height: u64::MAX },
+        Request::Batches { height: u64::MAX, hash: chain.verifier.0, count: u64::MAX },
+        Request::Transitions { after_epoch: u64::MAX },
+        Request::Manifest { height: 3 },
+        Request::Chunk { height: 4, index: u32::MAX },
+    ];
+    for request in absent {
+        assert_eq!(request.open_response(&server.serve_request(&request.encode_bytes()).into()), Err(Failure::Absent));
+    }
+    for (bytes, expected) in
+        [(&[][..], "no version"), (&[2, 0, 0], "version is 2"), (&[1, 0, 99], "malformed"), (&[1; 5000], "5000 bytes")]
+    {
+        let failure = absent[0].open_response(&server.serve_request(bytes).into()).unwrap_err();
+        assert!(failure.to_string().contains(expected), "{failure}");
+    }
+}
