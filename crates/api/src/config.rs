@@ -27,7 +27,7 @@ impl ConfigError {
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
     /// Any address but loopback requires the three files below.
-    pub listen: SocketAddr,
+    pub listen_address: SocketAddr,
     /// The certificate chain, in PEM.
     pub tls_certificate: Option<PathBuf>,
     pub tls_key: Option<PathBuf>,
@@ -38,8 +38,8 @@ pub struct ApiConfig {
 
 impl Default for ApiConfig {
     fn default() -> Self {
-        let listen = (Ipv4Addr::LOCALHOST, 8600).into();
-        Self { listen, tls_certificate: None, tls_key: None, tokens_file: None, limits: Limits::default() }
+        let listen_address = (Ipv4Addr::LOCALHOST, 8600).into();
+        Self { listen_address, tls_certificate: None, tls_key: None, tokens_file: None, limits: Limits::default() }
     }
 }
 
@@ -122,11 +122,11 @@ impl ApiConfig {
             _ => return Err(ConfigError("api.tls_certificate and api.tls_key must be set together".into())),
         };
         let members = self.tokens_file.as_ref().map(|path| Members::load(path, &self.limits)).transpose()?;
-        if !self.listen.ip().to_canonical().is_loopback() && (tls.is_none() || members.is_none()) {
+        if !self.listen_address.ip().to_canonical().is_loopback() && (tls.is_none() || members.is_none()) {
             return Err(ConfigError(format!(
-                "api.listen {} is not a loopback address, so api.tls_certificate, api.tls_key and api.tokens_file \
+                "api.listen_address {} is not a loopback address, so api.tls_certificate, api.tls_key and api.tokens_file \
                  are required",
-                self.listen
+                self.listen_address
             )));
         }
         Ok((tls, members))

@@ -45,8 +45,9 @@ impl ApiServer {
         node: Arc<dyn NodeHandle>,
     ) -> Result<Self, ConfigError> {
         let (tls, members) = config.load_credentials()?;
-        let (local_address, listener) = open_listener(config.listen)
-            .map_err(|error| ConfigError(format!("cannot listen on api.listen {}: {error}", config.listen)))?;
+        let (local_address, listener) = open_listener(config.listen_address).map_err(|error| {
+            ConfigError(format!("cannot listen on api.listen_address {}: {error}", config.listen_address))
+        })?;
         let context = Arc::new(Context::new(node, genesis, config.limits.clone(), members));
         Ok(Self { listener, local_address, tls, context })
     }

@@ -155,7 +155,7 @@ impl TestNode {
 
     /// Serves on a free loopback port until the test's runtime ends. Returns the address.
     pub async fn start_server(self: &Arc<Self>, config: ApiConfig) -> std::net::SocketAddr {
-        let config = ApiConfig { listen: ([127, 0, 0, 1], 0).into(), ..config };
+        let config = ApiConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..config };
         let server = ApiServer::bind(&config, Arc::clone(&self.genesis), self.clone()).await.unwrap();
         let address = server.get_local_address();
         tokio::spawn(server.serve(std::future::pending()));

@@ -30,7 +30,7 @@ fn unsafe_or_invalid_configuration_is_refused() {
     let tokens_file = directory.path().join("tokens");
     std::fs::write(&tokens_file, "# members\nbank too-short\n").unwrap();
     let cases = [
-        (ApiConfig { listen: ([0, 0, 0, 0], 8600).into(), ..ApiConfig::default() }, "not a loopback address"),
+        (ApiConfig { listen_address: ([0, 0, 0, 0], 8600).into(), ..ApiConfig::default() }, "not a loopback address"),
         (ApiConfig { tls_key: Some(tokens_file.clone()), ..ApiConfig::default() }, "set together"),
         (ApiConfig { tokens_file: Some(tokens_file), ..ApiConfig::default() }, "line 2"),
         (ApiConfig { limits: Limits { worker_count: 0, ..Limits::default() }, ..ApiConfig::default() }, "worker_count"),
@@ -39,7 +39,7 @@ fn unsafe_or_invalid_configuration_is_refused() {
         let message = config.check().unwrap_err().to_string();
         assert!(message.contains(cause) && !message.contains("too-short"), "{message}");
     }
-    assert!(ApiConfig::default().listen.ip().is_loopback());
+    assert!(ApiConfig::default().listen_address.ip().is_loopback());
 }
 
 #[tokio::test]
@@ -142,7 +142,7 @@ async fn stalled_senders_and_readers_are_disconnected() {
 #[tokio::test]
 async fn shutdown_answers_waiting_requests() {
     let node = TestNode::new();
-    let config = ApiConfig { listen: ([127, 0, 0, 1], 0).into(), ..ApiConfig::default() };
+    let config = ApiConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..ApiConfig::default() };
     let server = ApiServer::bind(&config, Arc::clone(&node.genesis), node.clone()).await.unwrap();
     let api = RawClient::new(&format!("http://{}", server.get_local_address()), &Default::default()).unwrap();
     let observed_node = Arc::clone(&node);
