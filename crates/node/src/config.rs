@@ -5,9 +5,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+pub use qledger_api::ApiConfig;
 pub use qledger_execution::Program;
 use qledger_replica::Settings;
-use qledger_types::{Genesis, PublicKey, SignatureLibrary};
+pub use qledger_storage::StorageSettings;
+pub use qledger_sync::SyncSettings;
+use qledger_types::{Genesis, SignatureLibrary};
 use serde::{Deserialize, Serialize};
 
 pub const CONFIG_VERSION: u32 = 1;
@@ -25,6 +28,9 @@ pub struct Config {
     /// Without it the node is an observer with a random identity.
     pub key_path: Option<PathBuf>,
     pub data_dir: PathBuf,
+    /// Whether to fetch the blocks that a state sync skipped.
+    #[serde(default)]
+    pub archive: bool,
     #[serde(default)]
     pub signature_library: SignatureLibrary,
     #[serde(default)]
@@ -39,27 +45,22 @@ pub struct Config {
     #[serde(default)]
     pub replica: Settings,
     #[serde(default)]
-    pub storage: StorageConfig,
+    pub storage: StorageSettings,
+    #[serde(default)]
+    pub sync: SyncSettings,
     #[serde(default)]
     pub log: LogConfig,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Seed {
-    pub key: PublicKey,
-    /// `host:port`.
-    pub address: String,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
     pub listen_address: SocketAddr,
-    /// Peers to dial in addition to the registry's validators.
-    pub seeds: Vec<Seed>,
+    /// `host:port` of peers to dial in addition to the registry's validators.
+    pub seeds: Vec<String>,
     /// `host:port` to dial instead of the registry's address, by validator name or key.
     pub address_overrides: BTreeMap<String, String>,
+    pub limits: qledger_network::Limits,
 }
 
 impl Default for NetworkConfig {
@@ -68,19 +69,8 @@ impl Default for NetworkConfig {
             listen_address: (Ipv4Addr::LOCALHOST, 7300).into(),
             seeds: Vec::new(),
             address_overrides: BTreeMap::new(),
+            limits: Default::default(),
         }
-    }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ApiConfig {
-    pub listen_address: SocketAddr,
-}
-
-impl Default for ApiConfig {
-    fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, 7400).into() }
     }
 }
 
@@ -91,8 +81,10 @@ pub struct ThreadConfig {
     pub io: usize,
     /// Signature verification.
     pub verification: usize,
-    /// Hashing of the certified state and of executor outputs.
-    pub state: usize,
+    /// The most threads that read the disk for the API and for peers. They exist only while in use.
+    pub blocking: usize,
+    /// Low-priority threads that serve peers' sync requests.
+    pub sync: usize,
     /// The `thread_count` of each executor process.
     pub executor: usize,
 }
@@ -101,7 +93,7 @@ impl ThreadConfig {
     /// The pool sizes for a node that has `core_count` cores to itself.
     pub fn from_core_count(core_count: usize) -> Self {
         let limit = |maximum| core_count.clamp(1, maximum);
-        Self { io: limit(4), verification: limit(16), state: limit(8), executor: limit(8) }
+        Self { io: limit(4), verification: limit(16), blocking: 4 + limit(4), sync: limit(2), executor: limit(8) }
     }
 }
 
@@ -110,10 +102,6 @@ impl Default for ThreadConfig {
         Self::from_core_count(std::thread::available_parallelism().map_or(1, usize::from))
     }
 }
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct StorageConfig {}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -146,13 +134,15 @@ impl Config {
             genesis_checkpoint_path: None,
             key_path: None,
             data_dir,
+            archive: false,
             signature_library: SignatureLibrary::default(),
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             executors: BTreeMap::new(),
             threads: ThreadConfig::default(),
             replica: Settings::default(),
-            storage: StorageConfig::default(),
+            storage: StorageSettings::default(),
+            sync: SyncSettings::default(),
             log: LogConfig::default(),
         }
     }
@@ -174,7 +164,8 @@ impl Config {
 
     fn resolve_paths(&mut self, directory: &Path) {
         let required = [&mut self.genesis_path, &mut self.data_dir];
-        let optional = [&mut self.genesis_checkpoint_path, &mut self.key_path];
+        let ApiConfig { tls_certificate, tls_key, tokens_file, .. } = &mut self.api;
+        let optional = [&mut self.genesis_checkpoint_path, &mut self.key_path, tls_certificate, tls_key, tokens_file];
         let programs = self.executors.values_mut().map(|program| &mut program.path);
         for path in required.into_iter().chain(optional.into_iter().flatten()).chain(programs) {
             *path = directory.join(&*path);
@@ -183,8 +174,15 @@ impl Config {
 
     pub fn validate(&self) -> Result<()> {
         ensure!(self.version == CONFIG_VERSION, "version is {}, expected {CONFIG_VERSION}", self.version);
-        let ThreadConfig { io, verification, state, executor } = self.threads;
-        for (name, count) in [("io", io), ("verification", verification), ("state", state), ("executor", executor)] {
+        let ThreadConfig { io, verification, blocking, sync, executor } = self.threads;
+        let counts = [
+            ("io", io),
+            ("verification", verification),
+            ("blocking", blocking),
+            ("sync", sync),
+            ("executor", executor),
+        ];
+        for (name, count) in counts {
             let is_valid = (1..=MAX_THREAD_COUNT).contains(&count);
             ensure!(is_valid, "threads.{name} is {count}, expected 1 to {MAX_THREAD_COUNT}");
         }
@@ -195,7 +193,12 @@ impl Config {
         );
         ensure!(backlog_limit > 0, "replica.backlog_limit is 0, expected at least 1");
         ensure!(lane_bytes_per_second > 0, "replica.lane_bytes_per_second is 0, expected at least 1");
-        let seed_addresses = self.network.seeds.iter().map(|seed| &seed.address);
+        ensure!(
+            !self.archive || self.storage.retain_heights.is_none(),
+            "archive is true, but storage.retain_heights is set"
+        );
+        self.storage.validate()?;
+        let seed_addresses = self.network.seeds.iter();
         for address in seed_addresses.chain(self.network.address_overrides.values()) {
             let is_valid =
                 address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
@@ -215,9 +218,10 @@ impl Config {
         load().with_context(|| format!("cannot load genesis {}", self.genesis_path.display()))
     }
 
-    /// Checks the genesis document, the key and the executor programs without starting anything.
+    /// Checks the genesis document, the key, the API's files and the executor programs without starting anything.
     pub fn check_files(&self) -> Result<()> {
         self.load_genesis()?;
+        self.api.check()?;
         self.key_path.as_deref().map(crate::key_file::read_key).transpose()?;
         if let Some(path) = &self.genesis_checkpoint_path {
             ensure!(path.is_file(), "genesis_checkpoint_path {} is not a file", path.display());

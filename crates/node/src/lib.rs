@@ -1,7 +1,31 @@
 //! The node: configuration, key files, the admin socket, and the wiring that runs the replica's effects.
+//!
+//! ```text
+//! mesh --> ingress --> verification --> inbox --> driver --> session --> mesh, ledger, executors
+//!                          API --^        ^-- admin, state sync
+//! ```
 
 pub mod admin;
+mod api_handle;
+mod batch_sender;
+mod chain_source;
 pub mod config;
+mod driver;
+mod inbox;
+mod ingress;
+mod interceptor;
 pub mod key_file;
+mod logging;
+mod metrics;
+mod node;
+mod programs;
+mod run;
+mod session;
+mod state_sync;
+mod status_metrics;
+mod sync_server;
+mod verification;
 
 pub use config::Config;
+pub use interceptor::Interceptor;
+pub use run::{run, run_with};

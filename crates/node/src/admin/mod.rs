@@ -2,6 +2,8 @@
 //! directory. Nothing here is reachable through the member API.
 
 mod client;
+mod export;
+mod server;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,6 +18,7 @@ use qledger_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::server::AdminServer;
 use crate::config::Program;
 
 pub const ADMIN_VERSION: u32 = 1;

@@ -1,0 +1,96 @@
+//! Saves a disputed block with its pre-state.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use qledger_execution::{ChainSource, WriteSet};
+use qledger_replica::{ReplicaStatus, VoteSummary};
+use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+use zerocopy::IntoBytes;
+
+use super::{ADMIN_VERSION, DisputeExport};
+use crate::chain_source::LedgerSource;
+use crate::node::Node;
+
+/// Eight full blocks stay below the limit on an `apply` request.
+const BLOCKS_PER_WRITE_SET: usize = 8;
+
+struct DisputedBlock {
+    height: Height,
+    time_ms: u64,
+    block_hash: Hash,
+    batches: Vec<Arc<Batch>>,
+    votes: VoteSummary,
+}
+
+fn require_block(source: &LedgerSource, height: Height) -> Result<Arc<FinalizedBlock>> {
+    source.load_block(height)?.with_context(|| format!("block {height} is not stored yet; retry"))
+}
+
+/// The block that halts the chain, or else the latest finalized one about whose result validators disagreed.
+fn load_disputed_block(source: &LedgerSource, status: &ReplicaStatus) -> Result<DisputedBlock> {
+    if let Some(request) = &status.disputed_block {
+        return Ok(DisputedBlock {
+            height: request.height,
+            time_ms: request.time_ms,
+            block_hash: request.block_hash,
+            batches: request.batches.iter().map(|hash| source.load_batch(hash)).collect::<Result<_>>()?,
+            votes: status.current_votes.clone(),
+        });
+    }
+    let votes = status.disputes.iter().max_by_key(|votes| votes.height).context("the node knows of no dispute")?;
+    let (height, finalized) = (votes.height, require_block(source, votes.height)?);
+    Ok(DisputedBlock {
+        height,
+        time_ms: finalized.block.header.time_ms,
+        block_hash: finalized.certificate.value.block_hash,
+        batches: source.0.read_block_batches(height)?.with_context(|| format!("block {height} lacks batches"))?,
+        votes: votes.clone(),
+    })
+}
+
+pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExport> {
+    let name = output_directory.display();
+    ensure!(output_directory.is_absolute(), "output_directory {name} is not absolute");
+    let source = LedgerSource(node.get_ledger().context("the node has no state yet")?);
+    let DisputedBlock { height, time_ms, block_hash, batches, votes } =
+        load_disputed_block(&source, &*node.require_status()?)?;
+    // Holding the checkpoint keeps its file on disk.
+    let mut checkpoints = source.0.list_checkpoints().into_iter().map(|served| served.checkpoint);
+    let checkpoint = checkpoints.find(|checkpoint| checkpoint.get_height() < height);
+    let checkpoint = checkpoint.with_context(|| format!("no checkpoint below the disputed height {height} remains"))?;
+    fs::create_dir_all(output_directory).with_context(|| format!("cannot create output_directory {name}"))?;
+    ensure!(fs::read_dir(output_directory)?.next().is_none(), "output_directory {name} is not empty");
+
+    let mut export = DisputeExport {
+        version: ADMIN_VERSION,
+        chain_id: node.chain_id,
+        height,
+        time_ms,
+        block_hash,
+        parent_state_root: checkpoint.get_state_root(),
+        checkpoint_path: "checkpoint.bin".into(),
+        write_set_paths: Vec::new(),
+        transactions_path: "transactions.bin".into(),
+        votes,
+    };
+    fs::copy(checkpoint.get_path(), output_directory.join(&export.checkpoint_path))?;
+    let heights: Vec<_> = (checkpoint.get_height() + 1..height).collect();
+    for chunk in heights.chunks(BLOCKS_PER_WRITE_SET) {
+        let blocks = chunk.iter().map(|height| require_block(&source, *height)).collect::<Result<Vec<_>>>()?;
+        let last = &blocks[blocks.len() - 1].certificate;
+        let write_set = WriteSet::merge_outputs(last.height, blocks.iter().map(|finalized| &*finalized.outputs));
+        let path = PathBuf::from(format!("write-set-{}.bin", last.height));
+        fs::write(output_directory.join(&path), write_set.encode())?;
+        export.write_set_paths.push(path);
+        export.parent_state_root = last.value.result.state_root;
+    }
+    let mut transactions = BufWriter::new(File::create(output_directory.join(&export.transactions_path))?);
+    batches.iter().try_for_each(|batch| transactions.write_all(batch.get_transactions().as_bytes()))?;
+    transactions.flush()?;
+    fs::write(output_directory.join("dispute.json"), serde_json::to_vec_pretty(&export)?)?;
+    Ok(export)
+}

@@ -1,0 +1,191 @@
+//! The node's end of the admin socket.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use qledger_execution::ExecutorProcess;
+use qledger_replica::{Event, Replica};
+use qledger_types::{Declaration, Signed};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::export::export_dispute;
+use super::{
+    ADMIN_VERSION, AdminReply, AdminRequest, AdminStatus, Envelope, MAX_ADMIN_MESSAGE_BYTES, ProgramReplacement,
+    SOCKET_NAME, use_socket_path,
+};
+use crate::inbox::Input;
+use crate::node::Node;
+
+const MAX_CONNECTIONS: usize = 16;
+const IO_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Dropping it removes the socket.
+pub struct AdminServer {
+    node: Arc<Node>,
+    listener: UnixListener,
+    owner_id: u32,
+}
+
+impl AdminServer {
+    pub fn bind(node: Arc<Node>) -> Result<Self> {
+        let data_dir = &node.config.data_dir;
+        let (listener, owner_id) = use_socket_path(data_dir, |path| {
+            // This process holds the data directory's lock, so an existing socket is stale.
+            let _ = fs::remove_file(path);
+            let listener = UnixListener::bind(path)?;
+            fs::set_permissions(path, Permissions::from_mode(0o600))?;
+            Ok((listener, fs::metadata(path)?.uid()))
+        })
+        .with_context(|| format!("cannot create the admin socket in {}", data_dir.display()))?;
+        Ok(Self { node, listener, owner_id })
+    }
+
+    pub async fn serve_connections(&self) -> Result<std::convert::Infallible> {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        loop {
+            let permit = permits.clone().acquire_owned().await?;
+            let Ok((stream, _)) = self.listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            };
+            // The mode is set only after `bind`, so the credentials are checked too.
+            if stream.peer_cred().is_ok_and(|peer| [self.owner_id, 0].contains(&peer.uid())) {
+                let node = self.node.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = serve_connection(&node, stream).await {
+                        tracing::debug!(%error, "cannot send an admin reply");
+                    }
+                    drop(permit);
+                });
+            }
+        }
+    }
+}
+
+impl Drop for AdminServer {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.node.config.data_dir.join(SOCKET_NAME));
+    }
+}
+
+async fn serve_connection(node: &Arc<Node>, mut stream: UnixStream) -> Result<()> {
+    let reply = async { answer_request(node, read_request(&mut stream).await?).await }.await;
+    let reply = reply.unwrap_or_else(|error| AdminReply::Refused(format!("{error:#}")));
+    Ok(timeout(IO_TIMEOUT, stream.write_all(&serde_json::to_vec(&reply)?)).await??)
+}
+
+async fn read_request(stream: &mut UnixStream) -> Result<AdminRequest> {
+    let mut bytes = Vec::new();
+    timeout(IO_TIMEOUT, stream.take(MAX_ADMIN_MESSAGE_BYTES).read_to_end(&mut bytes)).await??;
+    let Envelope { version, request } = serde_json::from_slice(&bytes).context("malformed admin request")?;
+    ensure!(version == ADMIN_VERSION, "admin protocol version is {version}, expected {ADMIN_VERSION}");
+    Ok(request)
+}
+
+async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<AdminReply> {
+    match request {
+        AdminRequest::GetStatus => return Ok(AdminReply::Status(build_status(node)?.into())),
+        AdminRequest::ExportDispute { output_directory } => {
+            let node = node.clone();
+            let export = spawn_blocking(move || export_dispute(&node, &output_directory)).await??;
+            return Ok(AdminReply::Dispute(export.into()));
+        }
+        AdminRequest::Swap { declaration, program } => swap_executor(node, declaration, program).await?,
+        AdminRequest::SubmitOperation(operation) => {
+            submit_events(node, |replica| {
+                replica.check_operation(&operation).map(|()| vec![Event::SubmitOperation(operation)])
+            })
+            .await?;
+            tracing::info!("accepted an operation from the operator");
+        }
+        AdminRequest::Rejoin(rejoin) => {
+            submit_events(node, |replica| replica.check_rejoin(&rejoin).map(|()| vec![Event::Rejoin(rejoin)])).await?;
+            tracing::info!("accepted a rejoin from the operator");
+        }
+    }
+    Ok(AdminReply::Accepted)
+}
+
+/// Runs `build_events` on the replica thread, and returns once the effects of its events have run.
+async fn submit_events(
+    node: &Node,
+    build_events: impl FnOnce(&Replica) -> Result<Vec<Event>, String> + Send + 'static,
+) -> Result<()> {
+    let (reply, receiver) = oneshot::channel();
+    node.inbox.send_control(Input::Call(Box::new(|session| {
+        let outcome = match build_events(&session.replica) {
+            Ok(events) => Ok(events.into_iter().try_for_each(|event| session.process_event(event))?),
+            Err(reason) => Err(anyhow!(reason)),
+        };
+        session.publish_status();
+        let _ = reply.send(outcome);
+        Ok(())
+    })));
+    receiver.await.context("no replica is running: the node is syncing or stopping")?
+}
+
+async fn swap_executor(
+    node: &Arc<Node>,
+    declaration: Option<Signed<Declaration>>,
+    replacement: Option<ProgramReplacement>,
+) -> Result<()> {
+    ensure!(declaration.is_some() || replacement.is_some(), "a swap needs a declaration, a program or both");
+    let names = node.require_status()?.membership.implementations.clone();
+    let mut replaced = None;
+    if let Some(ProgramReplacement { implementation: name, program }) = replacement {
+        let Some(id) = names.iter().position(|candidate| *candidate == name) else {
+            bail!("implementation {name:?} is not registered; expected one of {names:?}");
+        };
+        ensure!(program.path.is_absolute(), "program path {} is not absolute", program.path.display());
+        let chain_id = node.chain_id;
+        // A program that cannot even start must not replace one that works.
+        let probe = move || {
+            ExecutorProcess::start(&program, &chain_id, 1)?.check_name(&name, &names)?;
+            anyhow::Ok((id as u8, name, program))
+        };
+        replaced = Some(spawn_blocking(probe).await??);
+    }
+    let shared_node = node.clone();
+    submit_events(node, move |replica| {
+        declaration.iter().try_for_each(|declaration| replica.check_declaration(declaration))?;
+        let mut events = Vec::new();
+        if let Some((id, name, program)) = replaced {
+            shared_node.programs.replace_program(&name, program).map_err(|error| format!("{error:#}"))?;
+            events.push(Event::ProgramReplaced(id));
+        }
+        events.extend(declaration.map(Event::Swap));
+        Ok(events)
+    })
+    .await?;
+    tracing::info!("accepted a swap from the operator");
+    Ok(())
+}
+
+fn build_status(node: &Node) -> Result<AdminStatus> {
+    let status = Arc::unwrap_or_clone(node.require_status()?);
+    Ok(AdminStatus {
+        chain_id: node.chain_id,
+        key: node.key.get_public_key(),
+        state: status.state,
+        height: status.finalized_height,
+        round: status.round,
+        membership: Arc::unwrap_or_clone(status.membership),
+        validator: status.validator,
+        implementation: status.implementation,
+        is_abstaining: status.is_abstaining,
+        executors: status.executors,
+        programs: node.programs.list_programs(),
+        connected_validators: status.connected_validators,
+        declarations: status.declarations,
+        backlog_count: status.backlog_count,
+        current_votes: status.current_votes,
+    })
+}

@@ -1,0 +1,63 @@
+//! The node as the member API sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qledger_api::{BoxFuture, NodeHandle};
+use qledger_replica::ReplicaStatus;
+use qledger_schema::SyncProgress;
+use qledger_storage::Ledger;
+use qledger_sync::SyncPhase;
+use qledger_types::{Records, Transaction};
+
+use crate::node::Node;
+
+/// A running replica thread publishes several snapshots a second.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl NodeHandle for Node {
+    fn get_replica_status(&self) -> Option<Arc<ReplicaStatus>> {
+        self.get_status()
+    }
+
+    fn get_sync_progress(&self) -> Option<SyncProgress> {
+        let progress = self.sync_progress.lock().as_ref()?.borrow().clone();
+        let phase = match progress.phase {
+            // A node that is only checking whether a state sync would help is not syncing yet.
+            SyncPhase::Discovering if self.status.read().is_some() => return None,
+            SyncPhase::Discovering => "finding a certified checkpoint",
+            SyncPhase::Downloading => "fetching chunks",
+            SyncPhase::Finished => "installing the checkpoint",
+        };
+        Some(SyncProgress {
+            phase: phase.into(),
+            target_height: progress.height.unwrap_or(0),
+            completed_chunk_count: progress.verified_chunk_count,
+            total_chunk_count: progress.chunk_count,
+            received_bytes: 0,
+            rejected_peers: progress.faults.iter().map(|fault| format!("{}: {}", fault.peer, fault.reason)).collect(),
+        })
+    }
+
+    fn get_ledger(&self) -> Option<Arc<Ledger>> {
+        Node::get_ledger(self)
+    }
+
+    fn get_failure(&self) -> Option<String> {
+        let stall = self.status.read().as_ref().map(|(_, time)| time.elapsed()).filter(|age| *age > STALL_TIMEOUT);
+        let describe_stall = |age: Duration| format!("the replica thread has been blocked for {} s", age.as_secs());
+        self.failure.borrow().clone().or_else(|| stall.map(describe_stall))
+    }
+
+    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
+        Box::pin(self.verification.verify_intake(transactions))
+    }
+
+    fn send_intake(&self, transactions: Records<Transaction>) -> bool {
+        self.status.read().is_some() && self.inbox.send_intake(transactions)
+    }
+
+    fn render_metrics(&self) -> String {
+        self.metrics.render_series() + &crate::status_metrics::render_status(self)
+    }
+}

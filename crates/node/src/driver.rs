@@ -1,0 +1,97 @@
+//! The replica thread. It outlives each replica, so that it can tell the next one which peers are connected.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Select};
+use qledger_replica::Event;
+use qledger_types::PublicKey;
+
+use crate::inbox::{InboxReceivers, Input};
+use crate::node::Node;
+use crate::session::Session;
+
+/// After this many other inputs a waiting bulk input goes first, so that a flood of votes cannot starve the lanes.
+const MAX_CONTROL_STREAK: u32 = 16;
+
+struct Driver {
+    node: Arc<Node>,
+    receivers: InboxReceivers,
+    /// Completions addressed to the current session. Replacing it discards those of the previous one.
+    local_events: Receiver<Event>,
+    session: Option<Session>,
+    connected_peers: BTreeSet<PublicKey>,
+    control_streak: u32,
+}
+
+/// Runs until a fatal error, after which nothing more is signed.
+pub fn run_driver(node: Arc<Node>, receivers: InboxReceivers) {
+    let (local_events, connected_peers) = (crossbeam_channel::never(), BTreeSet::new());
+    let mut driver = Driver { node, receivers, local_events, session: None, connected_peers, control_streak: 0 };
+    loop {
+        if let Err(error) = driver.process_next() {
+            return driver.node.report_failure(&error);
+        }
+    }
+}
+
+impl Driver {
+    fn process_next(&mut self) -> Result<()> {
+        if let Some(session) = &mut self.session {
+            session.run_timers()?;
+        }
+        if let Some(input) = self.take_input() {
+            return self.process_input(input);
+        }
+        let mut select = Select::new();
+        select.recv(&self.receivers.control);
+        select.recv(&self.receivers.bulk);
+        select.recv(&self.local_events);
+        match &self.session {
+            Some(session) => _ = select.ready_timeout(session.compute_idle_time()),
+            None => _ = select.ready(),
+        }
+        Ok(())
+    }
+
+    fn take_input(&mut self) -> Option<Input> {
+        let take_control = || {
+            let local = self.local_events.try_recv().map(|event| Input::Event(event, None));
+            local.or_else(|_| self.receivers.control.try_recv()).ok()
+        };
+        if self.control_streak < MAX_CONTROL_STREAK
+            && let Some(input) = take_control()
+        {
+            self.control_streak += 1;
+            return Some(input);
+        }
+        self.control_streak = 0;
+        self.receivers.bulk.try_recv().ok().or_else(take_control)
+    }
+
+    fn process_input(&mut self, input: Input) -> Result<()> {
+        match &input {
+            Input::Event(Event::PeerConnected(peer), _) => _ = self.connected_peers.insert(*peer),
+            Input::Event(Event::PeerDisconnected(peer), _) => _ = self.connected_peers.remove(peer),
+            _ => {}
+        }
+        match (input, &mut self.session) {
+            (Input::Event(event, _permit), Some(session)) => session.process_event(event),
+            (Input::Call(call), Some(session)) => call(session),
+            (Input::Event(..) | Input::Call(_), None) => Ok(()),
+            (Input::StartReplica(ledger), _) => {
+                let (sender, receiver) = crossbeam_channel::unbounded();
+                self.local_events = receiver;
+                let session = self.session.insert(Session::start(self.node.clone(), ledger, sender)?);
+                self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))
+            }
+            (Input::StopReplica(acknowledgement), _) => {
+                self.local_events = crossbeam_channel::never();
+                self.session = None;
+                let _ = acknowledgement.send(());
+                Ok(())
+            }
+        }
+    }
+}

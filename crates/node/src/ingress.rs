@@ -1,0 +1,87 @@
+//! Decodes peers' messages and queues them, within a byte budget per peer and channel.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qledger_network::{BoxFuture, Channel, Handler};
+use qledger_replica::Event;
+use qledger_types::{MAX_MESSAGE_BYTES, Message, PublicKey};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::inbox::Input;
+use crate::node::Node;
+use crate::sync_server::SyncServer;
+
+/// A peer has at most 32 control messages in the queue, so its flood delays other peers' votes very little.
+const CONTROL_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES;
+const MIN_CONTROL_COST_BYTES: usize = CONTROL_BUDGET_BYTES / 32;
+/// About 11 full batches, enough for one lane to keep several verification threads busy.
+const BULK_BUDGET_BYTES: usize = 8 << 20;
+const MIN_BULK_COST_BYTES: usize = BULK_BUDGET_BYTES / 512;
+
+pub struct Ingress {
+    node: Arc<Node>,
+    sync_server: SyncServer,
+    /// By peer, and whether the channel is the bulk one. An entry outlives its connection while permits are out.
+    budgets: Mutex<HashMap<(PublicKey, bool), Arc<Semaphore>>>,
+}
+
+impl Ingress {
+    pub fn new(node: Arc<Node>, sync_server: SyncServer) -> Self {
+        Self { node, sync_server, budgets: Mutex::default() }
+    }
+
+    async fn reserve_budget(&self, peer: PublicKey, is_bulk: bool, length: usize) -> OwnedSemaphorePermit {
+        let (minimum, total) = if is_bulk {
+            (MIN_BULK_COST_BYTES, BULK_BUDGET_BYTES)
+        } else {
+            (MIN_CONTROL_COST_BYTES, CONTROL_BUDGET_BYTES)
+        };
+        let budget = self.budgets.lock().entry((peer, is_bulk)).or_insert_with(|| Semaphore::new(total).into()).clone();
+        budget.acquire_many_owned(length.clamp(minimum, total) as u32).await.expect("the semaphore is never closed")
+    }
+
+    async fn receive_message(&self, peer: PublicKey, is_bulk: bool, bytes: Bytes) {
+        let node = &self.node;
+        // Anyone can create an observer's key, so only validators may use verification time.
+        if is_bulk && (!node.validator_keys.read().contains(&peer) || node.verification.is_penalized(&peer)) {
+            return;
+        }
+        let permit = self.reserve_budget(peer, is_bulk, bytes.len()).await;
+        match borsh::from_slice::<Message>(&bytes) {
+            Err(error) => node.peer_log.record_invalid_input(&peer, &format!("malformed message: {error}")),
+            Ok(message) if message.is_bulk() != is_bulk => {
+                node.peer_log.record_invalid_input(&peer, "message on the wrong connection");
+            }
+            Ok(message) if is_bulk => {
+                let node = node.clone();
+                self.node.verification.verify_message(peer, message, move |verdict| match verdict {
+                    Ok(message) => node.inbox.send_bulk(Event::Message { peer, message }, permit),
+                    Err(reason) => node.peer_log.record_invalid_input(&peer, &reason),
+                });
+            }
+            Ok(message) => node.inbox.send_control(Input::Event(Event::Message { peer, message }, Some(permit))),
+        }
+    }
+}
+
+impl Handler for Ingress {
+    fn handle_connected(&self, peer: PublicKey) {
+        self.node.inbox.send_control(Input::Event(Event::PeerConnected(peer), None));
+    }
+
+    fn handle_disconnected(&self, peer: PublicKey) {
+        self.budgets.lock().retain(|_, budget| Arc::strong_count(budget) > 1);
+        self.node.inbox.send_control(Input::Event(Event::PeerDisconnected(peer), None));
+    }
+
+    fn handle_message(&self, peer: PublicKey, channel: Channel, message: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(self.receive_message(peer, channel == Channel::Bulk, message))
+    }
+
+    fn handle_request(&self, peer: PublicKey, request: Bytes) -> BoxFuture<'_, Result<Bytes, String>> {
+        Box::pin(self.sync_server.serve_request(peer, request))
+    }
+}

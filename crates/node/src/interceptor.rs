@@ -1,0 +1,26 @@
+//! The extension point from which test binaries build Byzantine nodes.
+
+use qledger_replica::{Effect, Event, Now, Replica};
+use qledger_types::PublicKey;
+
+/// Each default method changes nothing.
+pub trait Interceptor: Send + Sync {
+    /// Receives the effects of `Replica::new`, again after every state sync.
+    fn rewrite_initial_effects(&self, effects: Vec<Effect>) -> Vec<Effect> {
+        effects
+    }
+
+    /// Runs on the replica thread for every event.
+    fn step_replica(&self, replica: &mut Replica, now: Now, event: Event) -> Vec<Effect> {
+        replica.step(now, event)
+    }
+
+    /// Answers a sync request; `serve` computes the correct response to any request. `None` leaves it unanswered.
+    fn serve_request(&self, _peer: PublicKey, request: &[u8], serve: &dyn Fn(&[u8]) -> Vec<u8>) -> Option<Vec<u8>> {
+        Some(serve(request))
+    }
+}
+
+pub(crate) struct Identity;
+
+impl Interceptor for Identity {}

@@ -1,0 +1,71 @@
+//! Structured logs on standard error.
+
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use qledger_replica::Report;
+use qledger_types::PublicKey;
+use tracing::{debug, error, info, warn};
+use tracing_subscriber::EnvFilter;
+
+use crate::config::{LogConfig, LogFormat};
+use crate::node::Node;
+
+const PEER_LOG_WINDOW: Duration = Duration::from_secs(10);
+const MAX_PEER_LINES_PER_WINDOW: u64 = 10;
+
+pub fn install_subscriber(config: &LogConfig) {
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&config.filter)).with_writer(std::io::stderr);
+    // Fails only if the embedding program has installed its own subscriber, which is then kept.
+    let _ = match config.format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).with_target(false).try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).try_init(),
+    };
+}
+
+/// Counts every invalid input, but logs only a few per window, so that a peer cannot fill the disk.
+pub struct PeerLog {
+    counter: Counter,
+    /// The current window's start and input count.
+    window: Mutex<(Instant, u64)>,
+}
+
+impl PeerLog {
+    pub fn new(counter: Counter) -> Self {
+        Self { counter, window: Mutex::new((Instant::now(), 0)) }
+    }
+
+    pub fn record_invalid_input(&self, peer: &PublicKey, reason: &str) {
+        let total_count = self.counter.inc() + 1;
+        let mut window = self.window.lock();
+        if window.0.elapsed() >= PEER_LOG_WINDOW {
+            *window = (Instant::now(), 0);
+        }
+        window.1 += 1;
+        if window.1 <= MAX_PEER_LINES_PER_WINDOW {
+            warn!(%peer, reason, total_count, "ignored invalid input from a peer");
+        }
+    }
+}
+
+pub fn log_report(node: &Node, report: &Report) {
+    match report {
+        Report::InvalidInput { peer, reason } => node.peer_log.record_invalid_input(peer, reason),
+        Report::RoundFailed { height, round, is_disputed: true } => warn!(height, round, "round ended in a dispute"),
+        Report::RoundFailed { height, round, .. } => info!(height, round, "round ended without a decision"),
+        Report::CaughtUp { height, abstain_through } => info!(height, abstain_through, "caught up with the network"),
+        Report::Rejoined { height, round } => warn!(height, round, "signing again without the old signing record"),
+        Report::FirstVote { height } => info!(height, "cast the first vote"),
+        Report::EvidenceFound(evidence) => {
+            let (height, round) = evidence.get_slot();
+            warn!(offender = evidence.get_offender(), height, round, "found evidence of double signing");
+        }
+        Report::Diverged { height } => {
+            error!(height, "the primary executor contradicted a certificate; voting is stopped until a swap");
+        }
+        Report::Stage { height, stage } => debug!(height, ?stage, "reached a stage"),
+    }
+}

@@ -1,0 +1,91 @@
+//! Counters and timings that accumulate while the node runs. `status_metrics` adds the gauges.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+use qledger_replica::Stage;
+
+const BUCKETS_SECONDS: [f64; 14] = [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 30.0];
+
+type Label = [(&'static str, &'static str); 1];
+type Histograms<Labels> = Family<Labels, Histogram>;
+
+pub struct Metrics {
+    registry: Registry,
+    stage_seconds: Histograms<Label>,
+    step_seconds: Histograms<Label>,
+    executor_seconds: Histograms<[(&'static str, String); 2]>,
+    pub finalized_transactions: Counter,
+    pub verified_signatures: Counter,
+    pub invalid_inputs: Counter,
+    pub evidence_found: Counter,
+    pub failed_rounds: Family<Label, Counter>,
+}
+
+pub fn register_metric<T: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> T {
+    let metric = T::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+fn register_histograms<Labels>(registry: &mut Registry, name: &str, help: &str) -> Histograms<Labels>
+where
+    Labels: Clone + Eq + std::hash::Hash,
+    Histograms<Labels>: Metric,
+{
+    let family = Histograms::new_with_constructor(|| Histogram::new(BUCKETS_SECONDS));
+    registry.register(name, help, family.clone());
+    family
+}
+
+pub fn render_registry(registry: &Registry) -> String {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode_registry(&mut text, registry).expect("writing to a string cannot fail");
+    text
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut root = Registry::with_prefix("qledger");
+        let registry = &mut root;
+        Self {
+            stage_seconds: register_histograms(registry, "stage_seconds", "Time from a proposal to each stage"),
+            step_seconds: register_histograms(registry, "step_seconds", "Duration of a step inside the node"),
+            executor_seconds: register_histograms(registry, "executor_seconds", "Duration of an executor's step"),
+            finalized_transactions: register_metric(registry, "finalized_transactions", "Receipts in finalized blocks"),
+            verified_signatures: register_metric(registry, "verified_signatures", "Transaction signatures checked"),
+            invalid_inputs: register_metric(registry, "invalid_peer_inputs", "Invalid messages from peers"),
+            evidence_found: register_metric(registry, "evidence_found", "Double proposals and double votes seen"),
+            failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),
+            registry: root,
+        }
+    }
+
+    pub fn record_stage(&self, stage: Stage, since_proposal: Duration) {
+        let label = match stage {
+            Stage::ProposalReceived => "proposal_received",
+            Stage::BatchesResolved => "batches_resolved",
+            Stage::Executed => "executed",
+            Stage::Prevoted => "prevoted",
+            Stage::Precommitted => "precommitted",
+            Stage::Finalized => "finalized",
+        };
+        self.stage_seconds.get_or_create(&[("stage", label)]).observe(since_proposal.as_secs_f64());
+    }
+
+    pub fn record_step(&self, step: &'static str, duration: Duration) {
+        self.step_seconds.get_or_create(&[("step", step)]).observe(duration.as_secs_f64());
+    }
+
+    pub fn record_executor_step(&self, implementation: &str, step: &str, duration: Duration) {
+        let labels = [("implementation", implementation.into()), ("step", step.into())];
+        self.executor_seconds.get_or_create(&labels).observe(duration.as_secs_f64());
+    }
+
+    pub fn render_series(&self) -> String {
+        render_registry(&self.registry)
+    }
+}

@@ -1,0 +1,77 @@
+//! What the node's threads and tasks share.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use parking_lot::{Mutex, RwLock};
+use qledger_network::Network;
+use qledger_replica::ReplicaStatus;
+use qledger_storage::{DataDirectory, Ledger};
+use qledger_types::{Genesis, Hash, Membership, PublicKey, SecretKey};
+use tokio::sync::watch;
+
+use crate::inbox::Inbox;
+use crate::logging::PeerLog;
+use crate::metrics::Metrics;
+use crate::programs::Programs;
+use crate::verification::VerificationPool;
+use crate::{Config, Interceptor};
+
+pub struct Node {
+    pub config: Config,
+    pub genesis: Arc<Genesis>,
+    pub chain_id: Hash,
+    pub key: SecretKey,
+    pub directory: Arc<DataDirectory>,
+    pub network: Network,
+    pub inbox: Inbox,
+    pub verification: VerificationPool,
+    pub programs: Programs,
+    pub metrics: Arc<Metrics>,
+    pub peer_log: PeerLog,
+    pub interceptor: Arc<dyn Interceptor>,
+    pub runtime: tokio::runtime::Handle,
+    pub validator_keys: RwLock<HashSet<PublicKey>>,
+    pub ledger: RwLock<Option<Arc<Ledger>>>,
+    /// Serves `ledger` to peers.
+    pub sync_source: RwLock<Option<Arc<qledger_sync::Server>>>,
+    /// The replica's latest snapshot and when it was taken. `None` while no replica runs.
+    pub status: RwLock<Option<(Arc<ReplicaStatus>, Instant)>>,
+    /// `Some` during a state sync.
+    pub sync_progress: Mutex<Option<watch::Receiver<qledger_sync::SyncProgress>>>,
+    /// The first fatal error. It ends the process.
+    pub failure: watch::Sender<Option<String>>,
+}
+
+impl Node {
+    pub fn get_status(&self) -> Option<Arc<ReplicaStatus>> {
+        self.status.read().as_ref().map(|(status, _)| status.clone())
+    }
+
+    pub fn get_ledger(&self) -> Option<Arc<Ledger>> {
+        self.ledger.read().clone()
+    }
+
+    pub fn require_status(&self) -> Result<Arc<ReplicaStatus>> {
+        self.get_status().context("the node is still loading or fetching its state")
+    }
+
+    pub fn report_failure(&self, error: &anyhow::Error) {
+        self.failure.send_modify(|failure| {
+            failure.get_or_insert_with(|| format!("{error:#}"));
+        });
+    }
+
+    /// Keeps the mesh connected to the validators of `membership`.
+    pub fn connect_validators(&self, membership: &Membership) {
+        let overrides = &self.config.network.address_overrides;
+        let validators = membership.list_active().map(|(_, validator)| {
+            let address = overrides.get(&validator.key.to_string()).or_else(|| overrides.get(&validator.name));
+            (validator.key, address.unwrap_or(&validator.address).clone())
+        });
+        *self.validator_keys.write() = validators.clone().map(|(key, _)| key).collect();
+        self.network.set_validators(validators);
+    }
+}

@@ -1,0 +1,137 @@
+//! Starts every part of the node, and stops them on a signal or a fatal error.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::{Mutex, RwLock};
+use qledger_api::ApiServer;
+use qledger_network::Network;
+use qledger_storage::DataDirectory;
+use qledger_types::SecretKey;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+
+use crate::admin::AdminServer;
+use crate::driver::run_driver;
+use crate::inbox::Inbox;
+use crate::ingress::Ingress;
+use crate::interceptor::Identity;
+use crate::key_file::read_key;
+use crate::logging::{PeerLog, install_subscriber};
+use crate::metrics::Metrics;
+use crate::node::Node;
+use crate::programs::Programs;
+use crate::state_sync::{close_ledger, supervise_ledger};
+use crate::sync_server::SyncServer;
+use crate::verification::VerificationPool;
+use crate::{Config, Interceptor};
+
+const API_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Everything confirmed is already durable, so abandoning a slow shutdown loses nothing.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs a node until SIGINT, SIGTERM or a fatal error. It builds its own runtime, and the process should exit after it.
+pub fn run(config: Config) -> Result<()> {
+    run_with(config, Arc::new(Identity))
+}
+
+pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
+    config.validate()?;
+    install_subscriber(&config.log);
+    // Each validator takes two sockets, and the usual soft limit is 1,024.
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.threads.io)
+        .max_blocking_threads(config.threads.blocking)
+        .thread_name("io")
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve_node(config, interceptor));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let node = start_node(config, interceptor)?;
+    let admin_server = AdminServer::bind(node.clone())?;
+    let api_server = ApiServer::bind(&node.config.api, node.genesis.clone(), node.clone()).await?;
+    tracing::info!(
+        chain_id = %node.chain_id,
+        key = %node.key.get_public_key(),
+        mesh = %node.network.get_local_address(),
+        api = %api_server.get_local_address(),
+        "node started"
+    );
+    let (stop_api, api_stop_request) = oneshot::channel::<()>();
+    let api_task = tokio::spawn(api_server.serve(async { drop(api_stop_request.await) }));
+    let mut failure = node.failure.subscribe();
+    let outcome = tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        message = failure.wait_for(Option::is_some) => Err(anyhow!(message?.clone().unwrap_or_default())),
+        Err(error) = supervise_ledger(&node) => Err(error),
+        Err(error) = admin_server.serve_connections() => Err(error),
+    };
+
+    drop((stop_api, admin_server));
+    match &outcome {
+        // The replica keeps running meanwhile, so that clients who wait for a receipt still get it.
+        Ok(()) => drop(tokio::time::timeout(API_DRAIN_TIMEOUT, api_task).await),
+        Err(error) => tracing::error!(reason = format!("{error:#}"), "stopping after a fatal error"),
+    }
+    node.network.shut_down();
+    let closed = tokio::time::timeout(CLOSE_TIMEOUT, close_ledger(&node)).await;
+    tracing::info!("node stopped");
+    outcome.and(closed.with_context(|| format!("the ledger did not close within {CLOSE_TIMEOUT:?}")).flatten())
+}
+
+/// Starts the mesh and the threads. The replica starts once [`supervise_ledger`] has a ledger for it.
+fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<Node>> {
+    let genesis = Arc::new(config.load_genesis()?);
+    let chain_id = genesis.compute_chain_id();
+    let key = config.key_path.as_deref().map_or_else(|| Ok(SecretKey::generate()), read_key)?;
+    let directory = DataDirectory::open(&config.data_dir, chain_id)?;
+    let (network, listener) = Network::bind(qledger_network::Config {
+        chain_id,
+        key: key.clone(),
+        listen_address: config.network.listen_address,
+        // `Node::connect_validators` applies the overrides, because they may name a validator.
+        address_overrides: Default::default(),
+        seeds: config.network.seeds.clone(),
+        limits: config.network.limits.clone(),
+    })?;
+    let metrics = Arc::new(Metrics::new());
+    let (inbox, receivers) = Inbox::new();
+    let thread_count = config.threads.verification;
+    let node = Arc::new(Node {
+        verification: VerificationPool::start(chain_id, config.signature_library, thread_count, metrics.clone())?,
+        programs: Programs::load(&config)?,
+        peer_log: PeerLog::new(metrics.invalid_inputs.clone()),
+        config,
+        genesis,
+        chain_id,
+        key,
+        directory,
+        network,
+        inbox,
+        metrics,
+        interceptor,
+        runtime: tokio::runtime::Handle::current(),
+        validator_keys: RwLock::default(),
+        ledger: RwLock::default(),
+        sync_source: RwLock::default(),
+        status: RwLock::default(),
+        sync_progress: Mutex::default(),
+        failure: watch::Sender::new(None),
+    });
+    let driver_node = node.clone();
+    std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;
+    node.connect_validators(&node.genesis.build_membership());
+    let ingress = Ingress::new(node.clone(), SyncServer::start(&node)?);
+    node.network.start(listener, Arc::new(ingress), &node.runtime);
+    Ok(node)
+}

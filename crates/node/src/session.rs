@@ -1,0 +1,299 @@
+//! One replica, from its start to the next state sync or shutdown, and the execution of its effects.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use crossbeam_channel::Sender;
+use qledger_execution::{Worker, WorkerOptions};
+use qledger_network::Channel;
+use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, Report, Stage};
+use qledger_storage::{Ledger, RecordFile};
+use qledger_types::{
+    ChainTip, ChainVerifier, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed,
+    SigningRecord, encode,
+};
+use tokio::sync::Semaphore;
+
+use crate::batch_sender::BatchSender;
+use crate::chain_source::LedgerSource;
+use crate::logging::log_report;
+use crate::node::Node;
+
+/// A snapshot costs O(validators), so it is taken at most this often, except after a commit.
+const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// More than the ledger's commit queue, whose blocks cannot be read back yet.
+const RECENT_PROPOSAL_COUNT: usize = 32;
+const MAX_PROPOSAL_LOADS: usize = 2;
+
+pub struct Session {
+    node: Arc<Node>,
+    pub replica: Replica,
+    ledger: Arc<Ledger>,
+    local_events: Sender<Event>,
+    signing_record: RecordFile<SigningRecord>,
+    operations: RecordFile<Vec<Operation>>,
+    workers: BTreeMap<ExecutorId, Worker>,
+    batch_sender: BatchSender,
+    tip: Arc<ChainTip>,
+    recent_proposals: VecDeque<Signed<Proposal>>,
+    proposal_permits: Arc<Semaphore>,
+    /// The origin of the monotonic clock.
+    start_time: Instant,
+    last_status_time: Instant,
+    /// How long after `last_status_time` the next snapshot is due.
+    status_interval: Duration,
+    /// The latest proposal's height and arrival.
+    proposal_time: Option<(Height, Instant)>,
+    /// Commits that are not durable yet.
+    commit_times: VecDeque<(Height, Instant)>,
+}
+
+fn read_clocks(start_time: Instant) -> Now {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { monotonic_ms: start_time.elapsed().as_millis() as u64, unix_ms: unix_time.as_millis() as u64 }
+}
+
+fn encode_message(message: &Message) -> (Channel, Bytes) {
+    (if message.is_bulk() { Channel::Bulk } else { Channel::Control }, encode(message).into())
+}
+
+impl Session {
+    pub fn start(node: Arc<Node>, ledger: Arc<Ledger>, local_events: Sender<Event>) -> Result<Self> {
+        let (signing_record, stored_record) = node.directory.open_signing_record()?;
+        let (operations, stored_operations) = node.directory.open_operations()?;
+        let head = ledger.get_head();
+        let boot = Boot {
+            chain_id: node.chain_id,
+            key: node.key.clone(),
+            settings: node.config.replica.clone(),
+            verifier: Arc::new(ChainVerifier(node.chain_id)),
+            tip: ChainTip::clone(&head.tip),
+            tip_certificate: head.certified.as_ref().map(|certified| certified.certificate.clone()),
+            signing_record: stored_record,
+            batches: ledger.list_unfinalized_batches()?,
+            operations: stored_operations.unwrap_or_default(),
+            nonce: rand::random(),
+        };
+        tracing::info!(height = boot.tip.height, batch_count = boot.batches.len(), "starting the replica");
+        let start_time = Instant::now();
+        let (replica, effects) = Replica::new(boot, read_clocks(start_time));
+        let effects = node.interceptor.rewrite_initial_effects(effects);
+        let mut session = Self {
+            batch_sender: BatchSender::new(&node, ledger.clone()),
+            node,
+            replica,
+            ledger,
+            local_events,
+            signing_record,
+            operations,
+            workers: BTreeMap::new(),
+            tip: head.tip.clone(),
+            recent_proposals: VecDeque::new(),
+            proposal_permits: Arc::new(Semaphore::new(MAX_PROPOSAL_LOADS)),
+            start_time,
+            last_status_time: start_time,
+            status_interval: Duration::ZERO,
+            proposal_time: None,
+            commit_times: VecDeque::new(),
+        };
+        effects.into_iter().try_for_each(|effect| session.run_effect(effect))?;
+        Ok(session)
+    }
+
+    fn compute_time_to_tick(&self) -> Duration {
+        Duration::from_millis(self.replica.get_deadline_ms()).saturating_sub(self.start_time.elapsed())
+    }
+
+    /// How long the thread may sleep before [`Self::run_timers`] has work.
+    pub fn compute_idle_time(&self) -> Duration {
+        self.compute_time_to_tick().min(self.status_interval.saturating_sub(self.last_status_time.elapsed()))
+    }
+
+    pub fn run_timers(&mut self) -> Result<()> {
+        if self.compute_time_to_tick().is_zero() {
+            self.process_event(Event::Tick)?;
+        }
+        if self.last_status_time.elapsed() >= self.status_interval {
+            self.publish_status();
+        }
+        Ok(())
+    }
+
+    pub fn publish_status(&mut self) {
+        let mut status = self.replica.get_status(read_clocks(self.start_time));
+        status.intake_capacity = status.intake_capacity.saturating_sub(self.node.inbox.count_queued_intake() as u64);
+        (self.last_status_time, self.status_interval) = (Instant::now(), MAX_STATUS_INTERVAL);
+        *self.node.status.write() = Some((Arc::new(status), self.last_status_time));
+    }
+
+    pub fn process_event(&mut self, event: Event) -> Result<()> {
+        let start = Instant::now();
+        if let Event::Committed { height } = event {
+            while let Some((_, time)) = self.commit_times.pop_front_if(|(queued, _)| *queued <= height) {
+                self.node.metrics.record_step("commit", time.elapsed());
+            }
+        }
+        let is_intake = matches!(event, Event::Intake(_));
+        let effects = self.node.interceptor.step_replica(&mut self.replica, read_clocks(self.start_time), event);
+        effects.into_iter().try_for_each(|effect| self.run_effect(effect))?;
+        self.status_interval = self.status_interval.min(MIN_STATUS_INTERVAL);
+        self.node.metrics.record_step(if is_intake { "intake" } else { "replica" }, start.elapsed());
+        Ok(())
+    }
+
+    fn run_effect(&mut self, effect: Effect) -> Result<()> {
+        match effect {
+            Effect::Persist(record) => {
+                let start = Instant::now();
+                self.signing_record.write(&record).context("signing stopped: cannot sync the signing record")?;
+                self.node.metrics.record_step("signing_record", start.elapsed());
+            }
+            Effect::StoreOperations(operations) => {
+                self.operations.write(&operations).context("signing stopped: cannot sync the pending operations")?;
+            }
+            Effect::Send { peer, message } => {
+                let (channel, bytes) = encode_message(&message);
+                self.node.network.send(&peer, channel, bytes);
+            }
+            Effect::Broadcast(message) => {
+                let (channel, bytes) = encode_message(&message);
+                self.node.network.broadcast(channel, bytes);
+            }
+            Effect::StoreBatch { batch, ordinal } => self.ledger.store_batch(batch, ordinal),
+            Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
+            Effect::SendBatches { peer, batches } => self.batch_sender.send_batches(peer, batches),
+            Effect::DropBatches { batches, resubmit } => self.drop_batches(&batches, resubmit)?,
+            Effect::StartExecutor { executor, name } => self.start_executor(executor, name),
+            Effect::StopExecutor(executor) => drop(self.workers.remove(&executor)),
+            Effect::Execute { executor, request, with_outputs } => {
+                if let Some(worker) = self.workers.get(&executor) {
+                    worker.request_execution(request, with_outputs);
+                }
+            }
+            Effect::Commit { finalized, tip } => self.commit_block(finalized, tip)?,
+            Effect::FetchBlock { peer, height } => self.fetch_block(peer, height),
+            Effect::LoadProposal(received) => self.load_proposal(received),
+            Effect::SetMembership(membership) => self.node.connect_validators(&membership),
+            Effect::Report(report) => self.record_report(&report),
+        }
+        Ok(())
+    }
+
+    /// The returned function drops its event if this session has ended.
+    fn build_event_sender(&self) -> impl Fn(Event) + Send + use<> {
+        let sender = self.local_events.clone();
+        move |event| drop(sender.send(event))
+    }
+
+    /// Reads the disk on the replica thread, which keeps the order of effects. Only a forked lane resubmits.
+    fn drop_batches(&self, hashes: &[Hash], resubmit: bool) -> Result<()> {
+        if resubmit {
+            let send_event = self.build_event_sender();
+            for hash in hashes {
+                match self.ledger.load_batch(hash)? {
+                    Some(batch) => send_event(Event::Intake(batch.get_transactions().into())),
+                    None => tracing::warn!(%hash, "cannot resubmit a missing batch; its senders must retry"),
+                }
+            }
+        }
+        self.ledger.drop_batches(hashes);
+        Ok(())
+    }
+
+    fn start_executor(&mut self, executor: ExecutorId, name: String) {
+        let program = self.node.programs.get_program(&name);
+        tracing::info!(implementation = name, program = %program.path.display(), "starting an executor");
+        // The replica sends no `StopExecutor` for an executor that failed.
+        self.workers.retain(|_, worker| worker.is_running());
+        let (metrics, label) = (self.node.metrics.clone(), name.clone());
+        let options = WorkerOptions {
+            executor,
+            name,
+            registered_names: self.tip.registry.membership.implementations.clone(),
+            program,
+            chain_id: self.node.chain_id,
+            thread_count: self.node.config.threads.executor,
+            finalized_height: self.tip.height,
+            source: Arc::new(LedgerSource(self.ledger.clone())),
+            send_event: Box::new(self.build_event_sender()),
+            record_duration: Box::new(move |step, duration| metrics.record_executor_step(&label, step, duration)),
+        };
+        match Worker::start(options) {
+            Ok(worker) => drop(self.workers.insert(executor, worker)),
+            Err(error) => {
+                let reason = format!("cannot start the executor's thread: {error}");
+                self.build_event_sender()(Event::ExecutorFailed { executor, reason });
+            }
+        }
+    }
+
+    fn commit_block(&mut self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
+        let (height, receipt_count) = (tip.height, finalized.outputs.get_receipts().len());
+        tracing::debug!(height, round = finalized.certificate.round, receipt_count, "finalized a block");
+        self.commit_times.push_back((height, Instant::now()));
+        self.ledger.commit(finalized.clone(), tip.clone()).with_context(|| format!("cannot store block {height}"))?;
+        self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
+        self.recent_proposals.truncate(RECENT_PROPOSAL_COUNT - 1);
+        finalized.proposal.iter().for_each(|proposal| self.recent_proposals.push_front(proposal.clone()));
+        self.node.metrics.finalized_transactions.inc_by(receipt_count as u64);
+        (self.tip, self.status_interval) = (tip, Duration::ZERO);
+        Ok(())
+    }
+
+    fn fetch_block(&self, peer: PublicKey, height: Height) {
+        let (node, send_event) = (self.node.clone(), self.build_event_sender());
+        self.node.runtime.spawn(async move {
+            let finalized = qledger_sync::fetch_block(&*node, peer, height).await;
+            send_event(Event::BlockFetched { peer, height, finalized });
+        });
+    }
+
+    fn load_proposal(&self, received: Signed<Proposal>) {
+        let send_event = self.build_event_sender();
+        if let Some(stored) = self.recent_proposals.iter().find(|stored| stored.height == received.height) {
+            return send_event(Event::ProposalLoaded { stored: stored.clone(), received });
+        }
+        // Any peer can cause this read, so the excess is dropped. Other nodes receive the same proposal.
+        let Ok(permit) = self.proposal_permits.clone().try_acquire_owned() else { return };
+        let ledger = self.ledger.clone();
+        self.node.runtime.spawn_blocking(move || {
+            let _permit = permit;
+            match ledger.get_block_summary(received.height).map(|summary| summary?.proposal) {
+                Ok(Some(stored)) => send_event(Event::ProposalLoaded { stored, received }),
+                Ok(None) => {}
+                Err(error) => tracing::warn!(height = received.height, %error, "cannot load a stored proposal"),
+            }
+        });
+    }
+
+    fn record_report(&mut self, report: &Report) {
+        log_report(&self.node, report);
+        match *report {
+            Report::Stage { height, stage: Stage::ProposalReceived } => {
+                self.proposal_time = Some((height, Instant::now()));
+            }
+            Report::Stage { height, stage } => {
+                if let Some((_, time)) = self.proposal_time.filter(|(proposed, _)| *proposed == height) {
+                    self.node.metrics.record_stage(stage, time.elapsed());
+                }
+            }
+            Report::RoundFailed { is_disputed, .. } => {
+                let cause = if is_disputed { "dispute" } else { "other" };
+                self.node.metrics.failed_rounds.get_or_create(&[("cause", cause)]).inc();
+            }
+            Report::EvidenceFound(_) => _ = self.node.metrics.evidence_found.inc(),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        *self.node.status.write() = None;
+        std::mem::take(&mut self.workers).into_values().for_each(Worker::join_thread);
+    }
+}

@@ -1,0 +1,134 @@
+//! Gauges computed at each scrape, so that none can be stale.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use qledger_quorum::{Voter, compute_live_margin, evaluate_quorum};
+use qledger_replica::{NodeState, ReplicaStatus};
+use qledger_types::Membership;
+
+use crate::metrics::{register_metric, render_registry};
+use crate::node::Node;
+
+type FloatGauge = Gauge<f64, AtomicU64>;
+
+struct Scrape(Registry);
+
+impl Scrape {
+    /// Returns a function that sets the gauge with the given label values.
+    fn add_family<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        labels: [&'static str; N],
+    ) -> impl Fn([&str; N], f64) + use<N> {
+        let family: Family<Vec<(&str, String)>, FloatGauge> = register_metric(&mut self.0, name, help);
+        move |values, value| {
+            family.get_or_create(&labels.into_iter().zip(values.map(String::from)).collect()).set(value);
+        }
+    }
+
+    fn add_gauge(&mut self, name: &str, help: &str, value: f64) {
+        register_metric::<FloatGauge>(&mut self.0, name, help).set(value);
+    }
+
+    fn add_counter(&mut self, name: &str, help: &str, value: u64) {
+        register_metric::<Counter>(&mut self.0, name, help).inc_by(value);
+    }
+}
+
+fn format_variant(variant: impl std::fmt::Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}
+
+pub fn render_status(node: &Node) -> String {
+    let (mut scrape, status) = (Scrape(Registry::with_prefix("qledger")), node.get_status());
+    let current_state = status.as_ref().map_or(NodeState::Syncing, |status| status.state);
+    let set_state = scrape.add_family("state", "1 for the node's current state", ["state"]);
+    for state in [NodeState::Syncing, NodeState::Live, NodeState::Halted, NodeState::Diverged] {
+        set_state([&format_variant(state)], (state == current_state).into());
+    }
+    if let Some(status) = &status {
+        add_replica_gauges(&mut scrape, status);
+        add_stake_gauges(&mut scrape, status);
+    }
+    if let Some(ledger) = node.get_ledger() {
+        let storage = ledger.get_statistics();
+        scrape.add_gauge("height", "The last durable height", ledger.get_height() as f64);
+        scrape.add_gauge("checkpoint_height", "The latest checkpoint's height", storage.checkpoint_height as f64);
+        scrape.add_gauge("unindexed_heights", "Heights not indexed yet", storage.unindexed_height_count as f64);
+        scrape.add_gauge("missing_blocks", "Retained heights without a block", storage.missing_block_count as f64);
+        scrape.add_gauge("incomplete_blocks", "Blocks with missing batches", storage.incomplete_block_count as f64);
+        scrape.add_counter("damaged_records", "Stored records that failed a checksum", storage.damaged_record_count);
+    }
+    let (control_length, bulk_length) = node.inbox.get_queue_lengths();
+    let set_queue = scrape.add_family("queue_length", "Queued messages or transactions", ["queue"]);
+    for (queue, length) in [
+        ("control_messages", control_length),
+        ("bulk_messages", bulk_length),
+        ("intake_transactions", node.inbox.count_queued_intake()),
+        ("verification_transactions", node.verification.count_queued_transactions()),
+    ] {
+        set_queue([queue], length as f64);
+    }
+    let network = node.network.get_statistics();
+    scrape.add_counter("network_sent_bytes", "Bytes sent to peers", network.sent_bytes);
+    scrape.add_counter("network_received_bytes", "Bytes received from peers", network.received_bytes);
+    scrape.add_counter("network_dropped_messages", "Messages that could not be sent", network.dropped_messages);
+    scrape.add_counter("network_connections", "Connections established", network.established_connections);
+    scrape.add_counter("network_failed_handshakes", "Handshakes that failed", network.failed_handshakes);
+    render_registry(&scrape.0)
+}
+
+fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
+    let dispute_height = status.disputes.iter().map(|summary| summary.height).max().unwrap_or(0);
+    let is_disputed = status.disputed_block.is_some();
+    scrape.add_gauge("network_height", "The height that a third of the stake claims", status.network_height as f64);
+    scrape.add_gauge("round", "The round at the height being decided", status.round.into());
+    scrape.add_gauge("finality_age_seconds", "Time since the last block", status.finality_age_ms as f64 / 1e3);
+    scrape.add_gauge("backlog_transactions", "Unfinalized transactions in all lanes", status.backlog_count as f64);
+    scrape.add_gauge("intake_capacity", "Transactions that this node still accepts", status.intake_capacity as f64);
+    scrape.add_gauge("abstaining", "1 while the validator must not sign", status.is_abstaining.into());
+    scrape.add_gauge("disputed", "1 while the height being decided is disputed", is_disputed.into());
+    scrape.add_gauge("last_dispute_height", "The latest finalized height with a dispute", dispute_height as f64);
+    let set_executor = scrape.add_family("executor", "1 for each local executor", ["implementation", "role", "state"]);
+    for executor in &status.executors {
+        let Some(name) = status.membership.implementations.get(usize::from(executor.implementation)) else { continue };
+        let role = if executor.is_primary { "primary" } else { "cross_check" };
+        set_executor([name, role, &format_variant(executor.state)], 1.0);
+    }
+}
+
+fn add_stake_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
+    // Swaps count from when they are seen in votes, as in the quorum rule.
+    let mut membership = Membership::clone(&status.membership);
+    for declaration in &status.declarations {
+        if let Some(validator) = membership.validators.get_mut(usize::from(declaration.validator)) {
+            validator.entry.implementation = declaration.implementation;
+        }
+    }
+    let diverged_ids: BTreeSet<_> = status.diverged_validators.iter().copied().collect();
+    let reachable_ids: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
+    let available_ids = &reachable_ids - &diverged_ids;
+    let evaluate = |ids: &BTreeSet<_>| evaluate_quorum(&membership, ids.iter().copied().map(Voter::assume_best_case));
+    let (available, diverged) = (evaluate(&available_ids), evaluate(&diverged_ids));
+    let last_votes = status.previous_votes.as_ref().and_then(|summary| summary.results.first());
+    let set_stake = scrape.add_family("stake_ratio", "Share of all stake", ["implementation", "kind"]);
+    let total_stake = available.total_stake as f64;
+    for (index, name) in membership.implementations.iter().enumerate() {
+        for (kind, stake) in [
+            ("registered", available.implementations[index].registered_stake),
+            ("available", available.implementations[index].voted_stake),
+            ("diverged", diverged.implementations[index].voted_stake),
+            ("voted", last_votes.and_then(|support| support.stake_by_implementation.get(index)).copied().unwrap_or(0)),
+        ] {
+            set_stake([name, kind], stake as f64 / total_stake);
+        }
+    }
+    let margin = compute_live_margin(&membership, available_ids) as f64 / total_stake;
+    scrape.add_gauge("quorum_margin_ratio", "Share of stake whose further loss halts finality", margin);
+}

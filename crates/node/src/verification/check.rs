@@ -1,0 +1,75 @@
+//! Verifies one group, and bisects it if it fails.
+
+use qledger_types::{ChainVerifier, Hash, MAX_BATCH_TRANSACTIONS, Message, SignatureLibrary, Transaction};
+
+use super::{Verdict, Work};
+
+/// Splitting eight ways instead of two bounds the cost of a job in which every signature is invalid.
+const SPLIT_FACTOR: usize = 8;
+
+pub(super) struct Checker {
+    pub chain_id: Hash,
+    pub library: SignatureLibrary,
+}
+
+impl Checker {
+    pub fn check_group(&self, group: &[&Work]) -> Vec<Verdict> {
+        let mut verdicts = vec![Verdict::Valid; group.len()];
+        let mut well_formed = Vec::with_capacity(group.len());
+        for (index, work) in group.iter().enumerate() {
+            match self.check_form(work) {
+                Ok(()) => well_formed.push(index),
+                Err(reason) => verdicts[index] = Verdict::InvalidMessage(reason),
+            }
+        }
+        let is_valid = |indexes: &[usize]| {
+            self.library.verify_transactions(&self.chain_id, indexes.iter().flat_map(|&i| group[i].get_transactions()))
+        };
+        for position in find_invalid(&well_formed, &is_valid) {
+            let index = well_formed[position];
+            verdicts[index] = match group[index] {
+                Work::Message { .. } => Verdict::InvalidMessage("a transaction's signature is invalid".into()),
+                work @ Work::Intake { .. } => {
+                    let is_valid = |part: &[Transaction]| self.library.verify_transactions(&self.chain_id, part);
+                    Verdict::InvalidIntake(split_invalid(work.get_transactions(), &is_valid))
+                }
+            };
+        }
+        verdicts
+    }
+
+    /// Everything except the transactions' signatures. The API checks the form of intake itself.
+    fn check_form(&self, work: &Work) -> Result<(), String> {
+        let Work::Message { message, .. } = work else { return Ok(()) };
+        if let Message::Batch(batch) = message {
+            let header = batch.get_header();
+            if !header.is_signed_by(&header.signer, &ChainVerifier(self.chain_id)) {
+                return Err(format!("batch {} of lane {} has an invalid signature", header.sequence, header.lane));
+            }
+        }
+        let transactions = work.get_transactions();
+        if transactions.len() > MAX_BATCH_TRANSACTIONS {
+            return Err(format!(
+                "{} transactions in a message, expected at most {MAX_BATCH_TRANSACTIONS}",
+                transactions.len()
+            ));
+        }
+        let check = |transaction: &Transaction| transaction.body.parse_action().map(drop);
+        transactions.iter().try_for_each(check).map_err(|error| error.to_string())
+    }
+}
+
+/// Returns the ascending indexes of the invalid items.
+fn find_invalid<T>(items: &[T], is_valid: &impl Fn(&[T]) -> bool) -> Vec<usize> {
+    if is_valid(items) { Vec::new() } else { split_invalid(items, is_valid) }
+}
+
+/// Like [`find_invalid`], for items that are known to include an invalid one.
+fn split_invalid<T>(items: &[T], is_valid: &impl Fn(&[T]) -> bool) -> Vec<usize> {
+    if items.len() <= 1 {
+        return (0..items.len()).collect();
+    }
+    let part_length = items.len().div_ceil(SPLIT_FACTOR);
+    let search_part = |(start, part)| find_invalid(part, is_valid).into_iter().map(move |index| start + index);
+    (0..).step_by(part_length).zip(items.chunks(part_length)).flat_map(search_part).collect()
+}

@@ -1,0 +1,155 @@
+//! The signature verification pool. It joins lane batches, forwards and API intake into groups, because the cost
+//! per signature falls with the group's size. No job waits for a timer: groups grow only while a thread is busy.
+
+mod check;
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use qledger_types::{Hash, Message, PublicKey, Records, SignatureLibrary, Transaction};
+use tokio::sync::oneshot;
+
+use self::check::Checker;
+use self::queue::{GROUP_TRANSACTIONS, Queue};
+use crate::metrics::Metrics;
+
+/// Receives the verified message, or why it is invalid. It runs under the pool's lock, so it must not block.
+type MessageCallback = Box<dyn FnOnce(Result<Message, String>) + Send>;
+
+#[expect(clippy::large_enum_variant, reason = "a job covers many transactions")]
+enum Work {
+    Message { message: Message, callback: MessageCallback },
+    Intake { transactions: Arc<Records<Transaction>>, range: Range<usize>, reply: oneshot::Sender<Vec<usize>> },
+}
+
+impl Work {
+    fn get_transactions(&self) -> &[Transaction] {
+        match self {
+            Self::Message { message: Message::Batch(batch), .. } => batch.get_transactions(),
+            Self::Message { message: Message::Forward(transactions), .. } => transactions,
+            Self::Message { .. } => &[],
+            Self::Intake { transactions, range, .. } => &transactions[range.clone()],
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Verdict {
+    Valid,
+    InvalidMessage(String),
+    /// Indexes within the job.
+    InvalidIntake(Vec<usize>),
+}
+
+struct Shared {
+    queue: Mutex<Queue>,
+    wakeup: Condvar,
+    checker: Checker,
+    metrics: Arc<Metrics>,
+}
+
+pub struct VerificationPool {
+    shared: Arc<Shared>,
+}
+
+impl VerificationPool {
+    pub fn start(
+        chain_id: Hash,
+        library: SignatureLibrary,
+        thread_count: usize,
+        metrics: Arc<Metrics>,
+    ) -> std::io::Result<Self> {
+        let checker = Checker { chain_id, library };
+        let pool = Self { shared: Shared { queue: Mutex::default(), wakeup: Condvar::new(), checker, metrics }.into() };
+        for _ in 0..thread_count {
+            let shared = pool.shared.clone();
+            std::thread::Builder::new().name("verification".into()).spawn(move || run_worker(&shared))?;
+        }
+        Ok(pool)
+    }
+
+    /// Whether `peer` recently sent an invalid transaction. Its bulk messages are then dropped; its votes are not.
+    pub fn is_penalized(&self, peer: &PublicKey) -> bool {
+        self.shared.queue.lock().is_penalized(Some(*peer))
+    }
+
+    /// Checks a `Batch` or `Forward`. One peer's callbacks run in order. `callback` is dropped uncalled if the same
+    /// batch is already queued or the peer is penalized. The caller bounds the number of queued messages.
+    pub fn verify_message(
+        &self,
+        peer: PublicKey,
+        message: Message,
+        callback: impl FnOnce(Result<Message, String>) + Send + 'static,
+    ) {
+        self.push_work(Some(peer), Work::Message { message, callback: Box::new(callback) });
+    }
+
+    /// Returns the ascending indexes of the invalid signatures. The work starts before the first poll.
+    pub fn verify_intake(&self, transactions: Arc<Records<Transaction>>) -> impl Future<Output = Vec<usize>> + use<> {
+        let push_part = |start: usize| {
+            let range = start..transactions.len().min(start + GROUP_TRANSACTIONS);
+            let (reply, receiver) = oneshot::channel();
+            self.push_work(None, Work::Intake { transactions: transactions.clone(), range: range.clone(), reply });
+            (range, receiver)
+        };
+        let parts: Vec<_> = (0..transactions.len()).step_by(GROUP_TRANSACTIONS).map(push_part).collect();
+        async move {
+            let mut invalid_indexes = Vec::new();
+            for (range, receiver) in parts {
+                match receiver.await {
+                    Ok(indexes) => invalid_indexes.extend(indexes.iter().map(|index| range.start + index)),
+                    // The pool stopped, and nothing unverified may be admitted.
+                    Err(_) => invalid_indexes.extend(range),
+                }
+            }
+            invalid_indexes
+        }
+    }
+
+    pub fn count_queued_transactions(&self) -> usize {
+        self.shared.queue.lock().waiting_count
+    }
+
+    fn push_work(&self, source: Option<PublicKey>, work: Work) {
+        let mut queue = self.shared.queue.lock();
+        queue.push_work(source, work);
+        if queue.can_start_group() {
+            self.shared.wakeup.notify_one();
+        }
+    }
+}
+
+impl Drop for VerificationPool {
+    fn drop(&mut self) {
+        self.shared.queue.lock().is_closed = true;
+        self.shared.wakeup.notify_all();
+    }
+}
+
+fn run_worker(shared: &Shared) {
+    let mut queue = shared.queue.lock();
+    while !queue.is_closed {
+        let Some(group) = queue.take_group() else {
+            shared.wakeup.wait(&mut queue);
+            continue;
+        };
+        if queue.can_start_group() {
+            shared.wakeup.notify_one();
+        }
+        let verdicts = parking_lot::MutexGuard::unlocked(&mut queue, || {
+            let start = Instant::now();
+            let verdicts = shared.checker.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
+            let oldest = group.jobs.iter().map(|job| job.arrival_time).min().unwrap_or(start);
+            shared.metrics.record_step("verification_queue", start - oldest);
+            shared.metrics.record_step("verification", start.elapsed());
+            shared.metrics.verified_signatures.inc_by(group.transaction_count as u64);
+            verdicts
+        });
+        queue.finish_group(group, verdicts);
+    }
+}

@@ -1,0 +1,171 @@
+//! The pool's scheduling: fair between sources, in order within one, and without duplicate batches.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use qledger_types::{Hash, Message, PublicKey, Signature};
+
+use super::{Verdict, Work};
+
+/// The cost per signature stops falling at about this size.
+pub(super) const GROUP_TRANSACTIONS: usize = 4096;
+/// Only one thread at a time verifies a smaller group, so that small jobs accumulate meanwhile.
+const MIN_PARALLEL_TRANSACTIONS: usize = 1024;
+/// Each of the two generations of remembered batches.
+const VERIFIED_GENERATION_SIZE: usize = 4096;
+/// After an invalid job, a peer's jobs are dropped for this long, and the API's are kept out of peers' groups.
+const PENALTY_DURATION: Duration = Duration::from_secs(30);
+
+/// A peer, or `None` for the API.
+type Source = Option<PublicKey>;
+/// The hash does not cover the signature, and a copy with a forged signature must not displace the real batch.
+type BatchKey = (Hash, Signature);
+
+pub(super) struct Job {
+    pub work: Work,
+    pub arrival_time: Instant,
+    source: Source,
+    sequence: u64,
+    key: Option<BatchKey>,
+}
+
+pub(super) struct Group {
+    pub jobs: Vec<Job>,
+    pub transaction_count: usize,
+    is_small: bool,
+}
+
+#[derive(Default)]
+struct SourceQueue {
+    waiting: VecDeque<Job>,
+    next_sequence: u64,
+    next_delivery: u64,
+    /// Jobs that finished before an earlier one. A cancelled job has no verdict.
+    finished: BTreeMap<u64, (Work, Option<Verdict>)>,
+    penalty_end: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    sources: HashMap<Source, SourceQueue>,
+    /// The sources with waiting jobs, in round-robin order.
+    rotation: VecDeque<Source>,
+    queued_batches: HashSet<BatchKey>,
+    /// The current generation, then the previous one.
+    verified_batches: [HashSet<BatchKey>; 2],
+    is_small_group_running: bool,
+    pub waiting_count: usize,
+    pub is_closed: bool,
+}
+
+impl Queue {
+    pub fn is_penalized(&self, source: Source) -> bool {
+        self.sources.get(&source).and_then(|queue| queue.penalty_end).is_some_and(|end| Instant::now() < end)
+    }
+
+    pub fn push_work(&mut self, source: Source, work: Work) {
+        let key = match &work {
+            Work::Message { message: Message::Batch(batch), .. } => {
+                Some((batch.compute_hash(), batch.get_header().signature))
+            }
+            _ => None,
+        };
+        if (source.is_some() && self.is_penalized(source)) || key.is_some_and(|key| !self.queued_batches.insert(key)) {
+            return;
+        }
+        let queue = self.sources.entry(source).or_default();
+        let job = Job { work, arrival_time: Instant::now(), source, sequence: queue.next_sequence, key };
+        queue.next_sequence += 1;
+        if key.is_some_and(|key| self.verified_batches.iter().any(|generation| generation.contains(&key))) {
+            return self.finish_job(job, Some(Verdict::Valid));
+        }
+        if queue.waiting.is_empty() {
+            self.rotation.push_back(source);
+        }
+        self.waiting_count += job.work.get_transactions().len();
+        queue.waiting.push_back(job);
+    }
+
+    pub fn can_start_group(&self) -> bool {
+        !self.rotation.is_empty() && (!self.is_small_group_running || self.waiting_count >= MIN_PARALLEL_TRANSACTIONS)
+    }
+
+    pub fn take_group(&mut self) -> Option<Group> {
+        if !self.can_start_group() {
+            return None;
+        }
+        let is_small = self.waiting_count < MIN_PARALLEL_TRANSACTIONS;
+        self.is_small_group_running |= is_small;
+        // Otherwise a client could make every group fail, and double the cost of peers' batches.
+        let is_api_isolated = self.is_penalized(None);
+        let mut group = Group { jobs: Vec::new(), transaction_count: 0, is_small };
+        while group.transaction_count < GROUP_TRANSACTIONS {
+            let is_api_group = group.jobs.first().filter(|_| is_api_isolated).map(|job| job.source.is_none());
+            let may_join = |source: &Source| is_api_group.is_none_or(|is_api| is_api == source.is_none());
+            let position = self.rotation.iter().position(may_join);
+            let Some(source) = position.and_then(|position| self.rotation.remove(position)) else { break };
+            let waiting = &mut self.sources.get_mut(&source).expect("a rotating source has a queue").waiting;
+            let job = waiting.pop_front().expect("a rotating source has a job");
+            if !waiting.is_empty() {
+                self.rotation.push_back(source);
+            }
+            group.transaction_count += job.work.get_transactions().len();
+            group.jobs.push(job);
+        }
+        self.waiting_count -= group.transaction_count;
+        Some(group)
+    }
+
+    pub fn finish_group(&mut self, group: Group, verdicts: Vec<Verdict>) {
+        self.is_small_group_running &= !group.is_small;
+        for (job, verdict) in group.jobs.into_iter().zip(verdicts) {
+            if verdict != Verdict::Valid {
+                self.penalize_source(job.source);
+            } else if let Some(key) = job.key {
+                if self.verified_batches[0].len() == VERIFIED_GENERATION_SIZE {
+                    self.verified_batches[1] = std::mem::take(&mut self.verified_batches[0]);
+                }
+                self.verified_batches[0].insert(key);
+            }
+            self.finish_job(job, Some(verdict));
+        }
+    }
+
+    fn penalize_source(&mut self, source: Source) {
+        let queue = self.sources.entry(source).or_default();
+        queue.penalty_end = Some(Instant::now() + PENALTY_DURATION);
+        if source.is_some() {
+            self.rotation.retain(|other| *other != source);
+            for job in std::mem::take(&mut queue.waiting) {
+                self.waiting_count -= job.work.get_transactions().len();
+                self.finish_job(job, None);
+            }
+        }
+    }
+
+    fn finish_job(&mut self, job: Job, verdict: Option<Verdict>) {
+        if let Some(key) = &job.key {
+            self.queued_batches.remove(key);
+        }
+        if job.source.is_none() {
+            return deliver_verdict(job.work, verdict);
+        }
+        let queue = self.sources.entry(job.source).or_default();
+        queue.finished.insert(job.sequence, (job.work, verdict));
+        while let Some((work, verdict)) = queue.finished.remove(&queue.next_delivery) {
+            queue.next_delivery += 1;
+            deliver_verdict(work, verdict);
+        }
+    }
+}
+
+fn deliver_verdict(work: Work, verdict: Option<Verdict>) {
+    match (work, verdict) {
+        (Work::Message { message, callback }, Some(Verdict::Valid)) => callback(Ok(message)),
+        (Work::Message { callback, .. }, Some(Verdict::InvalidMessage(reason))) => callback(Err(reason)),
+        // Sending fails only if the client has disconnected.
+        (Work::Intake { reply, .. }, Some(Verdict::Valid)) => drop(reply.send(Vec::new())),
+        (Work::Intake { reply, .. }, Some(Verdict::InvalidIntake(indexes))) => drop(reply.send(indexes)),
+        _ => {}
+    }
+}

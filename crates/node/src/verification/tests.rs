@@ -1,0 +1,125 @@
+use std::sync::mpsc;
+
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{Action, Batch, LaneTip, Reference, TransactionBody, encode};
+
+use super::*;
+
+const CHAIN_ID: Hash = Hash([7; 32]);
+const CHECKER: Checker = Checker { chain_id: CHAIN_ID, library: SignatureLibrary::Commonware };
+
+fn build_transaction(amount: u64) -> Transaction {
+    let (key, action) = (derive_validator_key(0), Action::Transfer { to: 1, amount });
+    TransactionBody::new(0, key.get_public_key(), action, Reference::ZERO, 10).sign(&CHAIN_ID, &key)
+}
+
+fn build_forgery() -> Transaction {
+    Transaction { signature: build_transaction(2).signature, ..build_transaction(1) }
+}
+
+fn build_batch(sequence: u64, transactions: &[Transaction]) -> Message {
+    let parent = LaneTip { sequence: sequence - 1, hash: Hash::ZERO };
+    Message::Batch(Batch::seal(&CHAIN_ID, &derive_validator_key(0), 0, parent, transactions.into()).into())
+}
+
+/// A queue without threads, which records each delivery as `(peer, label, is_valid)`.
+struct Fixture {
+    queue: Queue,
+    sender: mpsc::Sender<(u8, u64, bool)>,
+    receiver: mpsc::Receiver<(u8, u64, bool)>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self { queue: Queue::default(), sender, receiver }
+    }
+
+    fn push_message(&mut self, peer: u8, label: u64, message: Message) {
+        let sender = self.sender.clone();
+        let callback = Box::new(move |verdict: Result<_, _>| sender.send((peer, label, verdict.is_ok())).unwrap());
+        self.queue.push_work(Some(PublicKey([peer; 32])), Work::Message { message, callback });
+    }
+
+    fn run_group(&mut self) {
+        let group = self.queue.take_group().unwrap();
+        let verdicts = CHECKER.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
+        self.queue.finish_group(group, verdicts);
+    }
+
+    fn take_deliveries(&self) -> Vec<(u8, u64, bool)> {
+        self.receiver.try_iter().collect()
+    }
+}
+
+#[tokio::test]
+async fn intake_reports_exactly_the_invalid_indexes() {
+    let pool = VerificationPool::start(CHAIN_ID, CHECKER.library, 2, Metrics::new().into()).unwrap();
+    let mut transactions: Vec<_> = (1..=20).map(build_transaction).collect();
+    for index in [0, 7, 19] {
+        transactions[index] = build_forgery();
+    }
+    assert_eq!(pool.verify_intake(Arc::new(transactions[..].into())).await, [0, 7, 19]);
+    assert_eq!(pool.verify_intake(Arc::new(transactions[1..7].into())).await, [0; 0]);
+}
+
+#[test]
+fn invalid_batch_penalizes_only_its_sender() {
+    let mut fixture = Fixture::new();
+    fixture.push_message(1, 1, build_batch(1, &[build_transaction(1), build_forgery()]));
+    fixture.push_message(2, 2, build_batch(2, &[build_transaction(1)]));
+    fixture.run_group();
+    fixture.push_message(1, 3, build_batch(3, &[build_transaction(1)]));
+    fixture.push_message(2, 4, Message::Forward([build_transaction(1)][..].into()));
+    fixture.run_group();
+    assert_eq!(fixture.take_deliveries(), [(1, 1, false), (2, 2, true), (2, 4, true)]);
+}
+
+#[test]
+fn malformed_transaction_is_refused_despite_a_valid_signature() {
+    let body = TransactionBody { kind: 9, ..build_transaction(1).body };
+    let mut fixture = Fixture::new();
+    fixture.push_message(1, 1, build_batch(1, &[body.sign(&CHAIN_ID, &derive_validator_key(0))]));
+    fixture.run_group();
+    assert_eq!(fixture.take_deliveries(), [(1, 1, false)]);
+}
+
+#[test]
+fn batch_is_verified_once_and_a_forged_copy_does_not_displace_it() {
+    let batch = build_batch(1, &[build_transaction(1)]);
+    let Message::Batch(sealed) = &batch else { unreachable!() };
+    let mut forged_bytes = encode(&batch);
+    forged_bytes[1 + encode(&sealed.get_header().content).len()] ^= 1;
+    let mut fixture = Fixture::new();
+    fixture.push_message(1, 1, borsh::from_slice(&forged_bytes).unwrap());
+    fixture.push_message(2, 2, batch.clone());
+    fixture.push_message(3, 3, batch.clone());
+    fixture.run_group();
+    fixture.push_message(4, 4, batch);
+    assert!(fixture.queue.take_group().is_none());
+    assert_eq!(fixture.take_deliveries(), [(1, 1, false), (2, 2, true), (4, 4, true)]);
+}
+
+#[test]
+fn sources_alternate_and_each_is_delivered_in_order() {
+    let transactions = vec![build_transaction(1); GROUP_TRANSACTIONS];
+    let mut fixture = Fixture::new();
+    for (peer, sequence) in [(1, 1), (1, 2), (1, 3), (2, 4)] {
+        fixture.push_message(peer, sequence, build_batch(sequence, &transactions));
+    }
+    let groups: Vec<_> = (0..3).map(|_| fixture.queue.take_group().unwrap()).collect();
+    groups.into_iter().rev().for_each(|group| fixture.queue.finish_group(group, vec![Verdict::Valid]));
+    assert_eq!(fixture.take_deliveries(), [(2, 4, true), (1, 1, true), (1, 2, true)]);
+}
+
+#[test]
+fn small_jobs_accumulate_while_a_small_group_runs() {
+    let mut fixture = Fixture::new();
+    fixture.push_message(1, 1, build_batch(1, &[build_transaction(1)]));
+    let first = fixture.queue.take_group().unwrap();
+    fixture.push_message(1, 2, build_batch(2, &[build_transaction(1)]));
+    fixture.push_message(2, 3, build_batch(3, &[build_transaction(1)]));
+    assert!(fixture.queue.take_group().is_none());
+    fixture.queue.finish_group(first, vec![Verdict::Valid]);
+    assert_eq!(fixture.queue.take_group().unwrap().transaction_count, 2);
+}
