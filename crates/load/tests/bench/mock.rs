@@ -129,7 +129,7 @@ impl Network {
             state_root,
             receipts_root: result.receipts_root,
             write_set_digest: result.write_set_digest,
-            receipt_count: receipts.len() as u64,
+            receipt_count: Some(receipts.len() as u64),
             header: Some(header),
             body: None,
             certificate: Some(build_certificate(&chain_id, &membership, height, Value { block_hash: hash, result })),
