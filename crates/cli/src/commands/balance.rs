@@ -1,0 +1,37 @@
+//! `qledger balance`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use qledger_schema::AccountView;
+use qledger_types::AccountId;
+
+use crate::connection::{NetworkArguments, run_async};
+use crate::output::{print_json, print_line};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The account id
+    account: AccountId,
+    /// How long to try, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    timeout: u32,
+    /// Print the account and its proof as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    let account = run_async(async { Ok(client.get_account(arguments.account).await?) })?;
+    if arguments.json {
+        print_json(&account)?;
+    } else {
+        let AccountView { id, balance, entry_count, height, .. } = account;
+        print_line!("account {id}: balance {balance}, entry count {entry_count}, verified at height {height}");
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,145 @@
+//! `qledger status`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use qledger_client::{ClientError, ConnectionOptions, RawClient};
+use qledger_schema::{HaltCause, HaltReport, NodeState, Status, VoteReport};
+use serde_json::json;
+
+use crate::connection::{NetworkArguments, run_async};
+use crate::output::{format_share, format_variant, print_json, print_line};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_LISTED_OPERATORS: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print each node's status and the halt report as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let options =
+        ConnectionOptions { request_timeout: REQUEST_TIMEOUT, ..arguments.network.build_connection_options()? };
+    let nodes: Vec<_> =
+        arguments.network.list_urls()?.iter().map(|url| RawClient::new(url, &options)).collect::<Result<_, _>>()?;
+    run_async(async {
+        let requests: Vec<_> =
+            nodes.iter().cloned().map(|node| tokio::spawn(async move { node.get_status().await })).collect();
+        let mut statuses = Vec::new();
+        for request in requests {
+            statuses.push(request.await?);
+        }
+        let answers = nodes.iter().zip(&statuses).filter_map(|(node, status)| Some((node, status.as_ref().ok()?)));
+        let best = answers.max_by_key(|(_, status)| {
+            (status.state != NodeState::Syncing, status.height, status.connected_validator_count)
+        });
+        let halt = match best {
+            Some((node, _)) => node.get_halt().await.ok(),
+            None => None,
+        };
+        if arguments.json {
+            let entries = nodes.iter().zip(&statuses).map(|(node, status)| match status {
+                Ok(status) => json!({"url": node.get_url(), "status": status}),
+                Err(error) => json!({"url": node.get_url(), "error": error.to_string()}),
+            });
+            print_json(&json!({"nodes": entries.collect::<Vec<_>>(), "halt": halt}))?;
+        } else {
+            print_nodes(&nodes, &statuses);
+            halt.iter().for_each(print_halt_report);
+        }
+        if best.is_none() {
+            bail!("none of the {} nodes answered", nodes.len());
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+fn print_nodes(nodes: &[RawClient], statuses: &[Result<Status, ClientError>]) {
+    let width = nodes.iter().map(|node| node.get_url().len()).max().unwrap_or(0);
+    print_line!("{:width$}  validator  executor  state       height  state root  peers   backlog", "node");
+    for (node, status) in nodes.iter().zip(statuses) {
+        let url = node.get_url();
+        let status = match status {
+            Ok(status) => status,
+            Err(error) => {
+                print_line!("{url:width$}  no answer: {error}");
+                continue;
+            }
+        };
+        print_line!(
+            "{url:width$}  {:<9}  {:<8}  {:<8}  {:>8}  {:.10}  {:>5}  {:>8}",
+            status.validator.map_or("observer".into(), |id| id.to_string()),
+            status.implementation.as_deref().unwrap_or("-"),
+            format_variant(&status.state),
+            status.height,
+            status.state_root,
+            status.connected_validator_count,
+            status.backlog_count,
+        );
+        if status.is_abstaining {
+            print_line!("  abstains, because its signing record is missing or old");
+        }
+        if let Some(sync) = &status.sync {
+            let (completed, total) = (sync.completed_chunk_count, sync.total_chunk_count);
+            print_line!("  sync to height {}: {}, {completed} of {total} chunks", sync.target_height, sync.phase);
+        }
+        for executor in &status.executors {
+            let (name, state) = (&executor.implementation, format_variant(&executor.state));
+            executor.last_failure.iter().for_each(|failure| print_line!("  executor {name} ({state}): {failure}"));
+        }
+    }
+}
+
+fn print_halt_report(report: &HaltReport) {
+    let age_s = report.finality_age_ms as f64 / 1000.0;
+    if report.is_halted {
+        let cause = match report.cause {
+            Some(HaltCause::Dispute) => "executors disagree about the next block",
+            Some(HaltCause::MissingVotes) | None => "too few validators vote",
+        };
+        print_line!("\nHALTED after block {} for {age_s:.0} s: {cause}.", report.height);
+        print_line!("Nothing is being confirmed. {} transactions are pending.", report.backlog_count);
+        print_line!("\nPrevotes for block {}, now in round {}:", report.votes.height, report.round);
+        print_votes(&report.votes, report.total_stake);
+        print_line!("\nTo restore finality:");
+        report.remedies.iter().for_each(|remedy| print_line!("  - {remedy}"));
+    } else if report.height > 0 && report.state != NodeState::Syncing {
+        print_line!("\nBlock {} was finalized {age_s:.1} s ago.", report.height);
+    }
+    if !report.declarations.is_empty() {
+        print_line!("\n{} swaps are declared in votes, and not yet recorded on chain.", report.declarations.len());
+    }
+    if let Some(dispute) = report.disputes.iter().max_by_key(|dispute| dispute.height) {
+        let count = report.disputes.len();
+        print_line!("\nValidators disagreed about {count} finalized blocks. The latest is block {}:", dispute.height);
+        print_votes(dispute, report.total_stake);
+    }
+}
+
+fn print_votes(votes: &VoteReport, total_stake: u64) {
+    for support in &votes.results {
+        let result = support.result.map_or("no result (executor failed)".into(), |result| {
+            let (state, receipts, writes) = (result.state_root, result.receipts_root, result.write_set_digest);
+            format!("state root {state:.12}, receipts {receipts:.8}, write set {writes:.8}")
+        });
+        let shares: Vec<_> = (support.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0))
+            .map(|(name, stake)| format!("{name} {}", format_share(*stake, total_stake)))
+            .collect();
+        print_line!("  {:>6}  block {:.8}: {result}", format_share(support.stake, total_stake), support.block_hash);
+        print_line!("          from {}", shares.join(", "));
+        support.shortfalls.iter().for_each(|shortfall| print_line!("          {shortfall}"));
+    }
+    for missing in votes.missing_operators.iter().take(MAX_LISTED_OPERATORS) {
+        let share = format_share(missing.stake, total_stake);
+        print_line!("  {share:>6}  no vote from {} (validators {:?})", missing.operator, missing.validators);
+    }
+    if let Some(omitted_count @ 1..) = votes.missing_operators.len().checked_sub(MAX_LISTED_OPERATORS) {
+        print_line!("          and from {omitted_count} more operators, which --json lists");
+    }
+}

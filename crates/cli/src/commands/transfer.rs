@@ -1,0 +1,154 @@
+//! `qledger transfer`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use qledger_client::{Client, DEFAULT_LIFETIME, TransactionOutcome};
+use qledger_devnet::NETWORK_NAME;
+use qledger_node::key_file::read_key;
+use qledger_schema::{Amount, ReceiptView, TransactionRequest, TransactionState};
+use qledger_types::{AccountId, Action, PublicKey, Reference, Transaction, TransactionBody};
+
+use crate::connection::{NetworkArguments, run_async};
+use crate::files::write_json;
+use crate::output::{convert_to_exit_code, print_json, print_line, print_progress};
+
+/// The exit status when the transfer may still settle. A definite failure is 1, and a usage error 2.
+const UNKNOWN_OUTCOME_STATUS: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The sender's account id
+    #[arg(long, value_name = "ACCOUNT", required_unless_present = "resend")]
+    from: Option<AccountId>,
+    /// The recipient's account id
+    #[arg(long, value_name = "ACCOUNT", required_unless_present = "resend")]
+    to: Option<AccountId>,
+    /// A whole number of the smallest currency unit
+    #[arg(long, required_unless_present = "resend")]
+    amount: Option<Amount>,
+    /// The sender's key file. A devnet's accounts need none
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Send the signed transfer of an earlier attempt again. It cannot settle twice
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "key"])]
+    resend: Option<PathBuf>,
+    /// Save the receipt with its proof, for offline verification
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// How long to wait for the result, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout: u32,
+    /// Print the receipt as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    run_async(async {
+        let start = Instant::now();
+        let (transaction, path) = match &arguments.resend {
+            Some(path) => (load_transaction(&client, path)?, path.clone()),
+            None => {
+                let parties = arguments.from.zip(arguments.to).zip(arguments.amount);
+                let ((from, to), Amount(amount)) = parties.context("--from, --to and --amount are required")?;
+                let action = Action::Transfer { to, amount };
+                let transaction = sign_action(&client, from, arguments.key.as_deref(), action).await?;
+                (transaction, store_transaction(&client, &transaction)?)
+            }
+        };
+        let outcome = client.submit_transaction(&transaction).await;
+        if arguments.resend.is_none() && !matches!(outcome, TransactionOutcome::Unknown { .. }) {
+            // A leftover file is harmless, and must not hide the result.
+            let _ = std::fs::remove_file(&path);
+        }
+        let receipt = match outcome {
+            TransactionOutcome::Executed(receipt) => receipt,
+            TransactionOutcome::Expired => bail!("the transfer expired, and will never settle"),
+            TransactionOutcome::Refused(detail) => bail!("the transfer was refused: {detail}"),
+            TransactionOutcome::Unknown { reason } => {
+                print_progress!("outcome unknown: {reason}");
+                print_progress!(
+                    "The transfer may still settle. Do not sign a new one; use --resend {}",
+                    path.display()
+                );
+                return Ok(UNKNOWN_OUTCOME_STATUS.into());
+            }
+        };
+        if arguments.json {
+            print_json(&receipt)?;
+        } else {
+            print_receipt(&receipt, start.elapsed());
+        }
+        if let Some(path) = &arguments.receipt
+            && let Err(error) = save_proof(&client, &receipt, path).await
+        {
+            // The exit status describes the transfer: a failure here would invite a second payment.
+            print_progress!("warning: the receipt was not saved: {error:#}");
+        }
+        Ok(convert_to_exit_code(receipt.status == TransactionState::Settled))
+    })
+}
+
+/// Signs with the key file, or on a devnet without one, with the account's test key.
+pub async fn sign_action(
+    client: &Client,
+    from: AccountId,
+    key_path: Option<&Path>,
+    action: Action,
+) -> Result<Transaction> {
+    if let Some(path) = key_path {
+        return Ok(client.sign_transaction(from, &read_key(path)?, action).await?);
+    }
+    let network_name = &client.get_genesis().network_name;
+    ensure!(network_name == NETWORK_NAME, "--key FILE is required, because network {network_name:?} is no devnet");
+    let expiry_height = client.get_latest_header().await?.height + DEFAULT_LIFETIME;
+    let body = TransactionBody::new(from, PublicKey::ZERO, action, Reference(rand::random()), expiry_height);
+    Ok(qledger_load::keys::sign_body(&client.get_chain_id(), body))
+}
+
+/// Keeps the signed bytes until the outcome is known, so that an interrupted transfer can be sent again.
+fn store_transaction(client: &Client, transaction: &Transaction) -> Result<PathBuf> {
+    let id = transaction.body.compute_id(&client.get_chain_id());
+    let file = tempfile::Builder::new().prefix(&format!("qledger-transfer-{id}-")).suffix(".json").tempfile()?;
+    serde_json::to_writer(&file, &TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
+    let (file, path) = file.keep()?;
+    file.sync_all()?;
+    Ok(path)
+}
+
+fn load_transaction(client: &Client, path: &Path) -> Result<Transaction> {
+    let request: TransactionRequest = crate::files::read_json(path)?;
+    let (actual, expected) = (request.chain_id, client.get_chain_id());
+    ensure!(actual == expected, "{} is signed for chain {actual}, expected {expected}", path.display());
+    Ok(request.to_transaction()?)
+}
+
+async fn save_proof(client: &Client, receipt: &ReceiptView, path: &Path) -> Result<()> {
+    write_json(path, &client.get_receipt_proof(&receipt.id).await?.context("no node serves its proof")?)
+}
+
+pub fn print_receipt(receipt: &ReceiptView, elapsed: Duration) {
+    let ReceiptView { id, height, index, from, amount, .. } = receipt;
+    let outcome = receipt.reason.as_ref().map_or("settled".into(), |reason| format!("rejected ({reason})"));
+    print_line!("{outcome} in block {height} at index {index}, after {:.2} s", elapsed.as_secs_f64());
+    print_line!("  id      {id}");
+    print_line!("  amount  {amount}");
+    for (label, account, balance) in
+        [("from", Some(*from), receipt.from_balance), ("to", receipt.to, receipt.to_balance)]
+    {
+        match account {
+            Some(account) if receipt.reason.is_none() => {
+                print_line!("  {label:<7} account {account}, balance {balance}")
+            }
+            Some(account) => print_line!("  {label:<7} account {account}"),
+            None => {}
+        }
+    }
+    print_line!("  The receipt is verified against the certificate of block {height}.");
+}

@@ -1,0 +1,23 @@
+//! JSON files named on the command line.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use qledger_types::Genesis;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn read_genesis(path: &Path) -> Result<Genesis> {
+    qledger_node::Config::new(path.into(), Default::default()).load_genesis()
+}

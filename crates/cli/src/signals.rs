@@ -1,0 +1,26 @@
+//! SIGINT and SIGTERM for commands that clean up before they exit.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+pub struct Interrupts {
+    is_pending: Arc<AtomicBool>,
+}
+
+impl Interrupts {
+    pub fn install_handlers() -> Result<Self> {
+        let is_pending = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, is_pending.clone())?;
+        }
+        Ok(Self { is_pending })
+    }
+
+    /// Returns whether a signal arrived since the last call.
+    pub fn take_pending(&self) -> bool {
+        self.is_pending.swap(false, Ordering::Relaxed)
+    }
+}
