@@ -43,7 +43,7 @@ pub(crate) struct VerifiedChain {
 /// Verifies one epoch's headers without borrowing the chain, so that no lock is held during signature checks.
 pub(crate) struct EpochVerifier {
     verifier: ChainVerifier,
-    membership: Arc<Membership>,
+    pub membership: Arc<Membership>,
     first_height: Height,
     last_height: Height,
 }
@@ -72,6 +72,12 @@ impl VerifiedChain {
             transitions: Vec::new(),
             headers: BTreeMap::new(),
         })
+    }
+
+    pub fn from_transitions(genesis: &Genesis, transitions: &[MembershipTransition]) -> Result<Self, ProofError> {
+        let mut chain = Self::new(genesis)?;
+        transitions.iter().try_for_each(|transition| chain.append_transition(transition))?;
+        Ok(chain)
     }
 
     pub fn get_latest_epoch(&self) -> u64 {

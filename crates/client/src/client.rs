@@ -6,16 +6,18 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qledger_schema::{AccountView, BlockView, StatementEntry, StatementPage};
+use qledger_schema::{AccountView, BlockView, EvidenceEntry, HaltReport, StatementEntry, StatementPage};
 use qledger_types::merkle::{GROUP_SIZE, commit_records};
-use qledger_types::{AccountId, CertifiedHeader, Genesis, Hash, HashTag, Height, Membership, Receipt, TransactionId};
+use qledger_types::{
+    AccountId, CertifiedHeader, ChainVerifier, Genesis, Hash, HashTag, Height, Membership, Receipt, TransactionId,
+};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::chain::VerifiedChain;
 pub use crate::chain::VerifiedHeader;
 use crate::proof::{verify_account, verify_receipt};
-use crate::{ClientError, ConnectionOptions, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof};
+use crate::{ClientError, ConnectionOptions, EvidenceProof, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof};
 
 /// The pause after every node has been tried once.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -192,6 +194,30 @@ impl Client {
             Ok(Arc::clone(self.chain.lock().get_latest_membership()))
         };
         self.node_set.run_with_failover(attempt).await
+    }
+
+    /// One node's evidence, each with the unverified height that recorded it, and the membership that names the
+    /// offenders. A node can omit evidence, but cannot invent any.
+    pub async fn list_evidence(&self) -> Result<(Arc<Membership>, Vec<(EvidenceProof, Option<Height>)>), ClientError> {
+        let attempt = |node: RawClient| async move {
+            let entries = node.get_evidence().await?.evidence;
+            let membership = self.get_membership().await?;
+            let (version, chain_id) = (RECEIPT_PROOF_VERSION, self.chain_id);
+            let mut proofs = Vec::new();
+            for EvidenceEntry { evidence, recorded_height, .. } in entries {
+                qledger_registry::verify_evidence(&membership, &ChainVerifier(chain_id), &evidence)
+                    .map_err(|error| node.reject_response(error))?;
+                let transitions = self.chain.lock().list_transitions(membership.epoch);
+                proofs.push((EvidenceProof { version, chain_id, evidence, transitions }, recorded_height));
+            }
+            Ok((membership, proofs))
+        };
+        self.node_set.run_with_failover(attempt).await
+    }
+
+    /// One node's view of the current votes. It cannot be verified.
+    pub async fn get_halt_report(&self) -> Result<HaltReport, ClientError> {
+        self.node_set.run_with_failover(|node| async move { node.get_halt().await }).await
     }
 
     pub async fn get_account(&self, id: AccountId) -> Result<AccountView, ClientError> {

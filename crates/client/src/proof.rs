@@ -1,11 +1,14 @@
-//! Verification of receipts and accounts against a certified result, and the receipt proof that verifies offline.
+//! Verification of receipts and accounts against a certified result, and the proofs that verify offline.
+
+use std::sync::Arc;
 
 use qledger_quorum::VerificationError;
-use qledger_registry::MembershipError;
+use qledger_registry::{MembershipError, OperationError, verify_evidence};
 use qledger_schema::{AccountView, MerkleProof, ReceiptView};
 use qledger_types::merkle::compute_state_root;
 use qledger_types::{
-    Account, AccountId, CertifiedHeader, Genesis, Hash, HashTag, Height, MembershipTransition, Receipt,
+    Account, AccountId, CertifiedHeader, ChainVerifier, Evidence, Genesis, Hash, HashTag, Height, Membership,
+    MembershipTransition, Receipt,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +31,8 @@ pub enum ProofError {
     OutsideEpoch { height: Height, epoch: u64 },
     #[error(transparent)]
     Certificate(#[from] VerificationError),
+    #[error(transparent)]
+    Evidence(#[from] OperationError),
     #[error("the receipt is not the one at index {index} under the receipts_root of height {height}")]
     Receipt { height: Height, index: u32 },
     #[error("account {id} does not match the state_root of height {height}")]
@@ -50,18 +55,51 @@ pub struct ReceiptProof {
 impl ReceiptProof {
     /// Returns the receipt, every field of which is then proved.
     pub fn verify(&self, genesis: &Genesis) -> Result<ReceiptView, ProofError> {
-        if self.version != RECEIPT_PROOF_VERSION {
-            return Err(ProofError::Version(self.version));
-        }
-        let chain_id = genesis.compute_chain_id();
-        if self.chain_id != chain_id {
-            return Err(ProofError::WrongChain { actual: self.chain_id, expected: chain_id });
-        }
-        let mut chain = VerifiedChain::new(genesis)?;
-        self.transitions.iter().try_for_each(|transition| chain.append_transition(transition))?;
+        check_envelope(self.version, self.chain_id, genesis)?;
+        let chain = VerifiedChain::from_transitions(genesis, &self.transitions)?;
         let header = chain.build_verifier(self.certified.header.membership_epoch)?.verify_header(&self.certified)?;
         verify_receipt(&header, &self.receipt, &self.proof)?;
         Ok(self.receipt.clone())
+    }
+}
+
+/// Proves an equivocation to anyone who has the genesis.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EvidenceProof {
+    pub version: u16,
+    pub chain_id: Hash,
+    pub evidence: Evidence,
+    /// From genesis to an epoch whose membership holds the offender's key.
+    pub transitions: Vec<MembershipTransition>,
+}
+
+impl EvidenceProof {
+    /// Returns the membership that names the offender.
+    pub fn verify(&self, genesis: &Genesis) -> Result<Arc<Membership>, ProofError> {
+        check_envelope(self.version, self.chain_id, genesis)?;
+        let chain = VerifiedChain::from_transitions(genesis, &self.transitions)?;
+        verify_evidence(chain.get_latest_membership(), &ChainVerifier(self.chain_id), &self.evidence)?;
+        Ok(Arc::clone(chain.get_latest_membership()))
+    }
+}
+
+/// The membership of `epoch`, verified from genesis.
+pub fn derive_membership(
+    genesis: &Genesis,
+    transitions: &[MembershipTransition],
+    epoch: u64,
+) -> Result<Arc<Membership>, ProofError> {
+    Ok(VerifiedChain::from_transitions(genesis, transitions)?.build_verifier(epoch)?.membership)
+}
+
+fn check_envelope(version: u16, chain_id: Hash, genesis: &Genesis) -> Result<(), ProofError> {
+    if version != RECEIPT_PROOF_VERSION {
+        return Err(ProofError::Version(version));
+    }
+    match genesis.compute_chain_id() {
+        expected if expected == chain_id => Ok(()),
+        expected => Err(ProofError::WrongChain { actual: chain_id, expected }),
     }
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use qledger_quorum::can_form_quorum;
-use qledger_types::{Genesis, MAX_IMPLEMENTATIONS, MAX_TOTAL_STAKE, MAX_VALIDATORS, Membership, PROTOCOL_VERSION};
+use qledger_types::{
+    Genesis, MAX_IMPLEMENTATIONS, MAX_TOTAL_STAKE, MAX_VALIDATORS, Membership, PROTOCOL_VERSION, ValidatorEntry,
+};
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 255;
@@ -32,17 +34,22 @@ pub fn check_genesis(genesis: &Genesis) -> Result<(), MembershipError> {
     check_membership(&genesis.build_membership())
 }
 
+/// Checks the fields that do not depend on other validators.
+pub fn check_entry(entry: &ValidatorEntry) -> Result<(), MembershipError> {
+    check_text("name", &entry.name, MAX_NAME_BYTES)?;
+    check_text("operator", &entry.operator, MAX_NAME_BYTES)?;
+    check_text("address", &entry.address, MAX_ADDRESS_BYTES)?;
+    let has_port = entry.address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    require(has_port, || format!("address {:?} is not host:port", entry.address))
+}
+
 pub fn check_membership(membership: &Membership) -> Result<(), MembershipError> {
     check_parameters(membership)?;
     check_implementations(&membership.implementations)?;
     require(membership.validators.len() <= MAX_VALIDATORS, || format!("there are over {MAX_VALIDATORS} validators"))?;
     let mut keys = BTreeSet::new();
     for validator in &membership.validators {
-        check_text("name", &validator.name, MAX_NAME_BYTES)?;
-        check_text("operator", &validator.operator, MAX_NAME_BYTES)?;
-        check_text("address", &validator.address, MAX_ADDRESS_BYTES)?;
-        let has_port = validator.address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        require(has_port, || format!("address {:?} is not host:port", validator.address))?;
+        check_entry(validator)?;
         require(usize::from(validator.implementation) < membership.implementations.len(), || {
             format!("validator {:?} names the unknown implementation {}", validator.name, validator.implementation)
         })?;

@@ -80,7 +80,7 @@ impl Checkpoint {
     }
 
     /// The part of `ids` that existed at this height.
-    pub(crate) fn get_accounts(&self, ids: Range<usize>) -> &[Account] {
+    pub fn get_accounts(&self, ids: Range<usize>) -> &[Account] {
         let bytes = &self.map[self.manifest.layout.locate_accounts()];
         let accounts = <[Account]>::ref_from_bytes(bytes).expect("the range holds whole accounts");
         accounts.get(ids.start..ids.end.min(accounts.len())).unwrap_or_default()

@@ -112,7 +112,7 @@ pub enum Domain {
     Rotation,
     Change,
     Rejoin,
-    /// Signed before the chain id exists, with [`Hash::ZERO`] in its place.
+    /// Signed before the chain id exists, with a hash of the network and implementation names instead.
     GenesisEntry,
 }
 
