@@ -147,6 +147,10 @@ impl CheckpointStore {
         self.catalog.lock().served.clone()
     }
 
+    pub fn get_newest_height(&self) -> Height {
+        self.catalog.lock().served.first().map_or(0, |served| served.head.tip.height)
+    }
+
     /// The height of the older kept checkpoint. A restart or a joiner may need every block after it.
     pub fn get_fallback_height(&self) -> Height {
         self.list_heights().get(KEPT_CHECKPOINT_COUNT - 1).copied().unwrap_or(0)

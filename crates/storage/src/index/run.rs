@@ -82,7 +82,7 @@ impl Run {
 
     /// `next_posting` is called `posting_count` times. The file is deleted on an error.
     fn write_file(mut self, monitor: &Monitor, mut next_posting: impl FnMut() -> Result<Posting>) -> Result<Self> {
-        // An obsolete run of the same name must not share this inode.
+        // A reader may still have a damaged run of the same name open.
         remove_file(&self.path)?;
         self.mark_obsolete();
         let file = File::create(&self.path).map_write_error(&self.path)?;

@@ -81,8 +81,8 @@ pub struct Committer {
     shared: Arc<Shared>,
     schedule: Schedule,
     is_checkpoint_overdue: bool,
-    /// The thread that writes a checkpoint, and its cancellation flag.
-    checkpoint_writer: Option<(JoinHandle<()>, Arc<AtomicBool>)>,
+    /// The thread that writes a checkpoint, its cancellation flag, and the checkpoint's height.
+    checkpoint_writer: Option<(JoinHandle<()>, Arc<AtomicBool>, u64)>,
 }
 
 impl Committer {
@@ -147,10 +147,13 @@ impl Committer {
     }
 
     fn start_checkpoint(&mut self, Published { head, state }: Published) -> Result<()> {
-        if self.checkpoint_writer.as_ref().is_some_and(|(handle, _)| !handle.is_finished()) {
-            tracing::info!(height = head.tip.height, "skipping a checkpoint: the previous one is still being written");
+        let (height, written_height) = (head.tip.height, self.shared.stores.checkpoints.get_newest_height());
+        if self.checkpoint_writer.as_ref().is_some_and(|(_, _, started_height)| *started_height > written_height) {
+            tracing::info!(height, "skipping a checkpoint: the previous one is still being written");
             return Ok(());
         }
+        // Only joins: the previous writer has published its checkpoint.
+        self.cancel_checkpoint();
         let (job, shared, is_cancelled) = (state.begin_checkpoint()?, Arc::clone(&self.shared), Arc::default());
         let cancellation_flag: Arc<AtomicBool> = Arc::clone(&is_cancelled);
         let handle = self.shared.stores.monitor.spawn_thread("ledger-checkpoint", move || {
@@ -164,12 +167,12 @@ impl Committer {
             shared.trigger_maintenance();
             Ok(())
         })?;
-        self.checkpoint_writer = Some((handle, is_cancelled));
+        self.checkpoint_writer = Some((handle, is_cancelled, height));
         Ok(())
     }
 
     fn cancel_checkpoint(&mut self) {
-        if let Some((handle, is_cancelled)) = self.checkpoint_writer.take() {
+        if let Some((handle, is_cancelled, _)) = self.checkpoint_writer.take() {
             is_cancelled.store(true, Ordering::Relaxed);
             _ = handle.join();
         }

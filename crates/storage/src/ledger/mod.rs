@@ -327,7 +327,7 @@ impl Ledger {
         let readable_heights = self.shared.list_readable_heights(self.get_height());
         StorageStatistics {
             oldest_height: self.get_oldest_height(),
-            checkpoint_height: self.list_checkpoints().first().map_or(0, |served| served.head.tip.height),
+            checkpoint_height: stores.checkpoints.get_newest_height(),
             unindexed_height_count: count_heights(&stores.index.subtract_indexed(readable_heights)),
             missing_block_count: self.list_history_gaps().iter().map(|gap| gap.end() - gap.start() + 1).sum(),
             incomplete_block_count: count_heights(&self.list_incomplete_heights()),

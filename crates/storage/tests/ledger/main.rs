@@ -1,0 +1,9 @@
+//! Tests through the public interface. None starts a process, because a fork would briefly inherit the others' locks.
+
+mod batches;
+mod history;
+mod lookup;
+mod records;
+mod recovery;
+#[path = "../support/mod.rs"]
+mod support;

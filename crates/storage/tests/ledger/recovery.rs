@@ -1,0 +1,143 @@
+//! Restarts, checkpoints and damaged blocks.
+
+use std::fs;
+use std::sync::Arc;
+
+use qledger_storage::{Ledger, LedgerOptions, RecordedEvidence, StorageError, StorageEvent};
+use qledger_types::{HashTag, Operation, encode};
+
+use crate::support::*;
+
+#[test]
+fn a_restart_restores_the_head_blocks_transitions_and_evidence() {
+    let (mut chain, node) = (Chain::new(70), Node::new());
+    let evidence = chain.build_evidence(1);
+    chain.append_block(700, 10, vec![Operation::Evidence(evidence.clone())]);
+    chain.append_block(0, 10, Vec::new());
+    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=72);
+    for is_log_damaged in [false, true] {
+        if is_log_damaged {
+            flip_bit(&node.build_path("membership.log"), 100);
+            truncate_file(&node.build_path("membership.log"), 1);
+        }
+        let ledger = node.open_ledger(&chain);
+        assert_eq!(ledger.get_head().tip, chain.tip);
+        for height in 1..=72 {
+            let expected = &chain.get_block(height).finalized;
+            assert_eq!(ledger.get_block(height).unwrap().as_ref(), Some(expected));
+            assert_eq!(ledger.read_encoded_block(height).unwrap(), Some(encode(expected)));
+            assert_eq!(ledger.get_block_summary(height).unwrap(), Some((&**expected).into()));
+        }
+        assert!([0, 73, u64::MAX].iter().all(|height| ledger.get_block(*height).unwrap().is_none()));
+        assert_eq!(ledger.list_evidence(), [RecordedEvidence { height: 71, evidence: evidence.clone() }]);
+        assert_eq!(ledger.list_transitions(0, 9).unwrap()[0].membership, *chain.tip.registry.membership);
+        assert_eq!(ledger.list_transitions(u64::MAX, 9).unwrap(), []);
+        let proof = ledger.prove_receipt(71, 699).unwrap().unwrap();
+        let receipts_root = chain.get_block(71).tip.result.receipts_root;
+        assert_eq!(proof.open(HashTag::Receipts, 699), Some((chain.get_receipts(71)[699], receipts_root)));
+        assert_eq!(ledger.read_receipts(71, 650..9999).unwrap().unwrap(), chain.get_receipts(71)[650..]);
+        assert_eq!(ledger.read_receipts(71, 9000..9999).unwrap().unwrap(), []);
+    }
+}
+
+#[test]
+fn a_torn_tail_or_a_flipped_bit_anywhere_leaves_a_correct_prefix() {
+    let (chain, node) = (Chain::new(3), Node::new());
+    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=3);
+    let path = node.build_path("blocks/000000000001.open");
+    let original = fs::read(&path).unwrap();
+    let mut recovered_heights = std::collections::BTreeSet::new();
+    for (case, offset) in (0..original.len()).step_by(67).enumerate() {
+        fs::write(&path, if case % 2 == 0 { &original[..offset] } else { &original }).unwrap();
+        if case % 2 == 1 {
+            flip_bit(&path, offset);
+        }
+        let ledger = node.open_ledger(&chain);
+        recovered_heights.insert(ledger.get_height());
+        if ledger.get_height() < 3 {
+            node.commit_blocks(&ledger, &chain, ledger.get_height() + 1..=3);
+        }
+        drop(ledger);
+        let ledger = node.open_ledger(&chain);
+        assert_eq!(
+            (&ledger.get_head().tip, ledger.list_missing_batches(9).unwrap()),
+            (&chain.tip, vec![]),
+            "offset {offset}"
+        );
+        (1..=3).for_each(|height| {
+            assert_eq!(ledger.get_block(height).unwrap().unwrap(), chain.get_block(height).finalized)
+        });
+    }
+    assert_eq!(Vec::from_iter(recovered_heights), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_damaged_checkpoint_falls_back_to_the_previous_one() {
+    let (chain, mut node) = (Chain::new(50), Node::new());
+    node.settings.checkpoint_interval = 1;
+    let ledger = node.open_ledger(&chain);
+    node.commit_through_checkpoint(&ledger, &chain, 16);
+    let imported = ledger.get_state().export_write_set().checkpoint;
+    [32, 48].into_iter().for_each(|height| node.commit_through_checkpoint(&ledger, &chain, height));
+    node.commit_blocks(&ledger, &chain, 49..=49);
+    let path = imported.get_path().to_owned();
+    assert!(path.ends_with("000000000016.state") && path.exists(), "a checkpoint in use is kept");
+    drop(imported);
+    node.commit_blocks(&ledger, &chain, 50..=50);
+    wait_until("the unused checkpoint is deleted", || !path.exists());
+    drop(ledger);
+
+    let open_without_genesis =
+        || Ledger::open(LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) }).unwrap();
+    flip_bit(&node.build_path("checkpoints/000000000048.state"), 4100);
+    let ledger = open_without_genesis().unwrap();
+    assert_eq!((&ledger.get_head().tip, ledger.get_statistics().checkpoint_height), (&chain.tip, 32));
+    drop(ledger);
+    flip_bit(&node.build_path("checkpoints/000000000032.head"), 30);
+    assert!(open_without_genesis().is_none(), "the node needs a state sync");
+    assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
+}
+
+#[test]
+fn load_brings_the_checkpoint_forward() {
+    let (mut chain, mut node) = (Chain::new(2), Node::new());
+    node.settings.checkpoint_interval = 2;
+    chain.append_block(50_000, 0, Vec::new());
+    chain.append_block(0, 0, Vec::new());
+    let ledger = node.open_ledger(&chain);
+    node.commit_through_checkpoint(&ledger, &chain, 4);
+    assert_eq!(ledger.list_checkpoints().iter().map(|served| served.head.tip.height).collect::<Vec<_>>(), [4, 0]);
+}
+
+#[test]
+fn an_account_read_matches_its_head_during_commits() {
+    let (chain, node) = (Chain::new(100), Node::new());
+    let ledger = node.open_ledger(&chain);
+    let reader_ledger = Arc::clone(&ledger);
+    let reader = std::thread::spawn(move || {
+        loop {
+            let (read, head) = reader_ledger.read_account(0, true).unwrap();
+            assert_eq!((read.summary.height, read.summary.state_root), (head.tip.height, head.tip.result.state_root));
+            assert!(reader_ledger.get_height() >= head.tip.height);
+            if head.tip.height == 100 {
+                return read.account;
+            }
+        }
+    });
+    node.commit_blocks(&ledger, &chain, 1..=100);
+    assert_eq!(reader.join().unwrap(), Some(chain.state.accounts[0]));
+}
+
+#[test]
+fn refuses_a_wrong_genesis_file_and_a_block_out_of_order() {
+    let (chain, node) = (Chain::new(2), Node::new());
+    let (ledger, block) = (node.open_ledger(&chain), chain.get_block(2));
+    ledger.commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
+    node.wait_for_event(StorageEvent::Failed(StorageError::InvalidInput(
+        "block 2 does not extend the stored height 0".into(),
+    )));
+    drop(ledger);
+    flip_bit(&node.root.path().join("genesis.state"), 4100);
+    let error = Ledger::open(node.build_options(&chain)).err().unwrap();
+    assert!(error.to_string().contains("does not hold the genesis state root"), "{error}");
+}
