@@ -42,7 +42,7 @@ Measured with `cargo run --release -p qledger-state --example benchmark` on a 32
 jobs shared; equal runs differed by up to 40%. The caches are evicted before each apply, and one thread reads with proofs
 throughout. Zipf has exponent 1.1.
 
-Median time of an apply with 40M accounts. A range covers the medians of three to six runs.
+Median time of an apply with 40M accounts. A range covers the medians of three runs.
 
 | Transfers per block | Threads | Apply | Per transfer |
 |---|---|---|---|
@@ -63,7 +63,7 @@ Growth, one run each, with 4 threads after 64 Zipf blocks of 15,000:
 | 400M | 5.3 s | 18.2 ms | 10.2 µs | 162 ns | 3,963 MiB |
 
 Opening was measured with the file in the page cache. The first apply after an open or a freeze allocates the overlay's
-index, 2 bytes per account: the slowest apply took 31 ms with 40M accounts and 400 ms with 400M.
+index, 2 bytes per account. That probably explains the slowest apply, which took 31 ms with 40M accounts and 400 ms with 400M.
 
 A checkpoint of 40M accounts, beside uniform blocks of 15,000 on 4 threads (one run), took 11 s after a freeze of 0.5 ms:
 

@@ -295,7 +295,7 @@ impl Machine {
             return Ok(());
         };
         heights.retain(|height| *height >= self.get_min_height() && !peer.withdrawn_heights.contains(height));
-        peer.offered_heights = heights;
+        (peer.offered_heights, peer.is_refreshing_offers) = (heights, false);
         Ok(())
     }
 
@@ -403,7 +403,8 @@ impl Machine {
 
     /// Whether the checkpoint has no source, and none is likely to return. A node that is cut off keeps waiting.
     fn is_abandoned(&self, now_ms: u64, height: Height) -> bool {
-        let may_return = |peer: &Peer| peer.offered_heights.contains(&height) && peer.fault.is_none();
+        let may_return =
+            |peer: &Peer| (peer.is_refreshing_offers || peer.offered_heights.contains(&height)) && peer.fault.is_none();
         let has_waited = now_ms - self.last_source_ms >= self.settings.request_timeout_ms;
         self.count_sources(now_ms, height) == 0 && (has_waited || !self.peers.values().any(may_return))
     }

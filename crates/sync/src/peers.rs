@@ -23,6 +23,8 @@ pub(crate) struct Peer {
     pub offered_heights: BTreeSet<Height>,
     /// Heights that it offered and then did not have.
     pub withdrawn_heights: BTreeSet<Height>,
+    /// Whether its offers were discarded after a withdrawal, and new ones have not arrived.
+    pub is_refreshing_offers: bool,
     /// Verified chunks since its last fault. It may have one more request than that in flight.
     pub delivered_count: usize,
     pub fault: Option<String>,
@@ -58,9 +60,11 @@ impl Peer {
     pub fn record_download_failure(&mut self, now_ms: u64, settings: &SyncSettings, height: Height, failure: &Failure) {
         match failure {
             Failure::Absent => {
-                self.offered_heights.remove(&height);
-                self.withdrawn_heights.insert(height);
-                self.next_query_ms = now_ms;
+                // Its other offers are as old, and a newer checkpoint will be served for longer.
+                if self.withdrawn_heights.insert(height) {
+                    self.offered_heights.clear();
+                    (self.is_refreshing_offers, self.next_query_ms) = (true, now_ms);
+                }
             }
             Failure::Unavailable(_) => {
                 self.backoff_until_ms = now_ms + BACKOFF_MS;

@@ -181,6 +181,10 @@ async fn download_survives_the_rotation_of_its_checkpoint() {
         let transport = MockTransport::new([Arc::new(refuse_while_overloaded) as Responder]);
         let mut sync = RunningSync::start(&transport, chain.build_sync_options(None));
         wait_until(|| sync.get_progress().verified_chunk_count == 2).await;
+        // The joiner's last offers then end at height 12, and it must not choose from those.
+        chain.advance_ledger(&ledger, 12, true).await;
+        transport.requests.lock().clear();
+        wait_until(|| transport.requests.lock().iter().any(|request| matches!(request, Request::Offers { .. }))).await;
         chain.advance_ledger(&ledger, 16, true).await;
         assert!(ledger.list_checkpoints().iter().all(|served| served.head.tip.height > 4));
         if has_restarted {
