@@ -175,7 +175,7 @@ impl World {
                 Some(Message::RecoveryAnswer(Box::new(RecoveryAnswer {
                     nonce: answer.nonce,
                     finalized_height: select_item(&mut self.rng, &[0, answer.finalized_height, 1 << 40]),
-                    round: select_item(&mut self.rng, &[0, answer.round + 3]),
+                    round: select_item(&mut self.rng, &[0, answer.round.saturating_add(3), 1000, Round::MAX]),
                     has_record: true,
                     is_abstaining: self.rng.bool(),
                     valid: None,

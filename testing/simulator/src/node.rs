@@ -229,7 +229,12 @@ impl World {
             }
             Input::Message { peer, connection, message } => {
                 let exposed = self.find_exposed_proposal(node, connection.node, &message);
-                self.step_node(node, Event::Message { peer, message: Rc::unwrap_or_clone(message) })?;
+                let mut message = Rc::unwrap_or_clone(message);
+                // Votes forged under its key would make a Byzantine replica abstain or jump to a flooded round.
+                if let (Message::RecoveryAnswer(answer), true) = (&mut message, self.nodes[node].is_byzantine) {
+                    answer.latest_vote = None;
+                }
+                self.step_node(node, Event::Message { peer, message })?;
                 return exposed.map_or(Ok(()), |proposal| self.check_exposure(node, &proposal));
             }
             Input::Disconnected { peer, .. } => {

@@ -32,8 +32,11 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn has_pending_operations(&self) -> bool {
-        !self.declarations.is_empty() || self.change.is_some() || !self.rotations.is_empty()
+    /// A swap is recorded only after a vote, which a validator that swapped to `faulty` may never cast.
+    pub fn has_pending_operations(&self, faulty: Option<ImplementationId>) -> bool {
+        self.declarations.values().any(|declaration| Some(declaration.implementation) != faulty)
+            || self.change.is_some()
+            || !self.rotations.is_empty()
     }
 
     fn get_declared(&self, validator: ValidatorId) -> Option<ImplementationId> {

@@ -43,7 +43,9 @@ impl World {
         if let Some(proposal) = self.vote_checker.find_unrecorded_offense(self.checker.get_membership()) {
             return Some(format!("P5: the evidence against {proposal:?} is not recorded"));
         }
-        self.operator.has_pending_operations().then(|| "a swap, rotation or change is not recorded".into())
+        self.operator
+            .has_pending_operations(self.get_faulty_implementation())
+            .then(|| "a swap, rotation or change is not recorded".into())
     }
 
     fn find_unmet_node_condition(&self, node: NodeIndex, healed_height: Height) -> Option<String> {
