@@ -58,8 +58,8 @@ pub(crate) struct Executors {
     last_generation: u64,
     /// The voting gate: a primary executor of this process has reproduced a certified root.
     has_passed_gate: bool,
-    /// A round stalled on Q3, so at least one cross-check runs whatever the plan says.
-    is_cross_check_demanded: bool,
+    /// Rounds stalled on Q3, so at least this many cross-checks run whatever the plan says.
+    demanded_count: usize,
     /// The running set already matches the membership, the declaration and the demand.
     is_planned: bool,
 }
@@ -274,7 +274,15 @@ impl Replica {
         if evaluation.list_failed_clauses() == ["Q3"]
             && !qledger_quorum::is_at_least_one_third(own.independent_stake, evaluation.total_stake)
         {
-            self.executors.is_cross_check_demanded = true;
+            // No certificate can contradict a faulty cross-check while the chain waits for a correct one.
+            let is_suspect = |slot: &&Slot| {
+                let result = slot.find_execution(&value.block_hash).map(|execution| execution.result);
+                Some(slot.id.implementation) != self.executors.primary
+                    && slot.state != ExecutorState::Contradicted
+                    && (slot.failure_count > 0 || result.is_some_and(|result| result != value.result))
+            };
+            let suspect_count = self.executors.slots.values().filter(is_suspect).count();
+            self.executors.demanded_count = self.executors.demanded_count.max(suspect_count + 1);
             self.executors.request_plan();
         }
     }
@@ -306,7 +314,7 @@ impl Replica {
 
         let plan = plan_cross_checks(&membership, validator);
         let warm_count = if self.settings.warm_cross_checks { plan.warm_count } else { 0 };
-        let expected_count = warm_count.max(self.executors.is_cross_check_demanded.into());
+        let expected_count = warm_count.max(self.executors.demanded_count);
         let is_cross_check =
             |slot: &&Slot| Some(slot.id.implementation) != primary && slot.state != ExecutorState::Contradicted;
         let missing_count = expected_count.saturating_sub(self.executors.slots.values().filter(is_cross_check).count());

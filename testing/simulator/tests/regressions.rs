@@ -1,0 +1,25 @@
+//! One family of scenarios per bug that the simulation found (`journal/simulation.md`). Each fails without its fix.
+
+use qledger_simulator::{BugKind, ExecutorBug, Scenario, run_scenario, run_seeds};
+use qledger_types::testing::DEFAULT_STAKES;
+
+/// Runs `seed_count` seeds of the default network after `configure_scenario` has added its faults.
+fn assert_no_violation(seed_count: u64, configure_scenario: impl Fn(&mut Scenario) + Sync) {
+    let summary = run_seeds(0..seed_count, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        configure_scenario(&mut scenario);
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+}
+
+#[test]
+fn faulty_cross_check_does_not_block_independence() {
+    for kind in [BugKind::WrongStateRoot, BugKind::Crash, BugKind::Hang] {
+        assert_no_violation(4, |scenario| {
+            scenario.settings.warm_cross_checks = false;
+            scenario.bug = Some(ExecutorBug { implementation: 3, kind, start_ms: 0 });
+            scenario.has_permanent_faults = true;
+        });
+    }
+}
