@@ -30,7 +30,7 @@ pub enum Ancestry {
 pub struct Lane {
     finalized: LaneTip,
     batches: BTreeMap<LaneTip, BatchEntry>,
-    /// The preferred branch, from the finalized tip's child on. The branch that grew last is preferred.
+    /// The preferred branch, from the finalized tip's child on. It is the one that grew or was announced last.
     chain: VecDeque<Hash>,
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
@@ -117,7 +117,12 @@ impl Lane {
         }
         self.transaction_count += u64::from(entry.transaction_count);
         self.batches.insert(batch, entry);
-        if self.trace_ancestry(batch) == Ancestry::Complete {
+        self.prefer_branch(batch);
+    }
+
+    /// Makes the branch through `batch` the preferred one, if all of it is held.
+    pub(crate) fn prefer_branch(&mut self, batch: LaneTip) {
+        if !self.is_on_chain(&batch) && self.trace_ancestry(batch) == Ancestry::Complete {
             let branch: Vec<Hash> = (self.walk_back(batch).take_while(|(ancestor, _)| !self.is_on_chain(ancestor)))
                 .map(|(ancestor, _)| ancestor.hash)
                 .collect();

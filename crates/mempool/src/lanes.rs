@@ -106,6 +106,14 @@ impl Lanes {
         })
     }
 
+    /// Follows the branch that the owner of `lane` announced. Holders receive a fork's branches in different orders,
+    /// and no batch is finalized unless a supermajority prefers the same one.
+    pub fn prefer_branch(&mut self, lane: ValidatorId, head: LaneTip) {
+        if let Some(lane) = self.lanes.get_mut(usize::from(lane)) {
+            lane.prefer_branch(head);
+        }
+    }
+
     /// `cut` must have passed the registry's checks.
     pub fn resolve_cut(&self, cut: &[LaneCut]) -> Result<ResolvedCut, CutError> {
         let mut missing = Vec::new();

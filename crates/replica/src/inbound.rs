@@ -111,6 +111,7 @@ impl Replica {
             state.is_diverged = status.is_diverged;
         }
         if let Some(lane) = self.peers.get_validator_id(&peer) {
+            self.lanes.prefer_branch(lane, status.lane_head);
             self.note_lane_head(lane, status.lane_head);
         }
     }
