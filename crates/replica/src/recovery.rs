@@ -13,6 +13,8 @@ const QUERY_INTERVAL_MS: u64 = 500;
 const CLAIM_GRACE_MS: u64 = 1000;
 /// A validator can have signed this far beyond the height that its peers have finalized.
 const UNSEEN_HEIGHT_COUNT: u64 = 2;
+/// How many rounds a claim that no honest validator need share can close after a restart.
+const MAX_UNPROVEN_ROUND_COUNT: Round = 4;
 
 pub(crate) struct Recovery {
     nonce: u64,
@@ -225,9 +227,14 @@ impl Replica {
         let (height, membership) = (self.get_height(), self.get_membership());
         let at_this_height = self.list_responders().filter(|(_, answer)| answer.finalized_height == self.tip.height);
         let rounds = at_this_height.map(|(id, answer)| (answer.round, self.sum_stake([id])));
-        let peer_round = find_highest_of_one_third(rounds, self.sum_stake(self.validator), membership.sum_stake());
-        let own_round = self.find_latest_own_slot().filter(|slot| slot.0 == height).map(|(_, round)| round);
-        let closed_round = peer_round.unwrap_or(0).saturating_add(1).max(own_round.unwrap_or(0));
+        let find_round = |own_stake| find_highest_of_one_third(rounds.clone(), own_stake, membership.sum_stake());
+        let own_round = self.find_latest_own_slot().filter(|slot| slot.0 == height).map_or(0, |(_, round)| round);
+        // With the own stake counted, a third need not include an honest peer. An unbounded claim could then close
+        // every round of this height.
+        let proven_round = find_round(0).unwrap_or(0).max(own_round).max(self.machine.get_round());
+        let claimed_round = find_round(self.sum_stake(self.validator)).unwrap_or(0);
+        let peer_round = claimed_round.min(proven_round.saturating_add(MAX_UNPROVEN_ROUND_COUNT));
+        let closed_round = peer_round.saturating_add(1).max(own_round);
 
         let answers = std::mem::take(&mut self.recovery.answers);
         let mut valid_blocks: Vec<_> =

@@ -172,10 +172,13 @@ impl World {
             }
             Message::RecoveryAnswer(answer) if self.adversary.has_behavior(Behavior::Lie) => {
                 self.coverage.increment_count(Counter::FalseRecoveryAnswer);
+                // A third of the stake can move every node to any round, and S3 promises no liveness.
+                let max_round = self.scenario.byzantine_implementation.map_or(Round::MAX, |_| answer.round + 3);
                 Some(Message::RecoveryAnswer(Box::new(RecoveryAnswer {
                     nonce: answer.nonce,
                     finalized_height: select_item(&mut self.rng, &[0, answer.finalized_height, 1 << 40]),
-                    round: select_item(&mut self.rng, &[0, answer.round.saturating_add(3), 1000, Round::MAX]),
+                    round: select_item(&mut self.rng, &[0, answer.round.saturating_add(3), 1000, Round::MAX])
+                        .min(max_round),
                     has_record: true,
                     is_abstaining: self.rng.bool(),
                     valid: None,

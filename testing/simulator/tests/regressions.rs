@@ -1,6 +1,6 @@
 //! One family of scenarios per bug that the simulation found (`journal/simulation.md`). Each fails without its fix.
 
-use qledger_simulator::{BugKind, ExecutorBug, Fault, Scenario, run_scenario, run_seeds};
+use qledger_simulator::{Behavior, BugKind, ExecutorBug, Fault, Scenario, run_scenario, run_seeds};
 use qledger_types::testing::DEFAULT_STAKES;
 
 /// Runs `seed_count` seeds of the default network after `configure_scenario` has added its faults.
@@ -29,5 +29,14 @@ fn lane_forked_by_a_crash_finalizes() {
     assert_no_violation(400, |scenario| {
         scenario.faults = vec![Fault::Crash, Fault::OneWayPartition, Fault::Delay];
         scenario.mean_fault_gap_ms = 200;
+    });
+}
+
+#[test]
+fn false_round_in_a_recovery_answer_does_not_halt_the_chain() {
+    assert_no_violation(40, |scenario| {
+        scenario.byzantine = [3].into();
+        scenario.behaviors = vec![Behavior::Lie];
+        scenario.faults = vec![Fault::Crash];
     });
 }
