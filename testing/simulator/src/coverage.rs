@@ -16,7 +16,7 @@ define_counters! {
     Steps, FinalizedBlocks, FinalizedTransactions, SeedsWith4To7Validators, SeedsWith8To31Validators,
     SeedsWith32To319Validators, SeedsWith320Validators,
     // Network, process and disk faults.
-    Delay, Loss, PhaseLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, SlowDisk, Crash,
+    Delay, Loss, PhaseLoss, ConsensusLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, SlowDisk, Crash,
     CrashBetweenEffects, TotalPowerLoss, UnsyncedRecordLost, UnsyncedBatchLost, UnsyncedBlockLost, DiskRollback,
     EmptyDisk, SigningRecordLoss,
     // Executor faults and operator actions.

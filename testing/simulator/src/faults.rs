@@ -40,6 +40,10 @@ impl World {
         let end_ms = self.now_ms + duration_ms;
         match fault {
             Fault::Delay | Fault::Loss | Fault::PhaseLoss => self.degrade_links(fault, &nodes, end_ms),
+            Fault::ConsensusLoss => {
+                let receivers: Vec<NodeIndex> = (0..self.nodes.len()).collect();
+                self.degrade_links(fault, &receivers, self.scenario.heal_ms);
+            }
             Fault::Partition | Fault::OneWayPartition => self.partition_network(fault, nodes, end_ms),
             Fault::Crash => self.crash_nodes(nodes, Counter::Crash),
             Fault::TotalPowerLoss => {
@@ -84,6 +88,7 @@ impl World {
         let (impairment, counter) = match fault {
             Fault::Delay => (Impairment::Delay(select_item(&mut self.rng, &[200, 1000, 3000])), Counter::Delay),
             Fault::Loss => (Impairment::Loss(self.rng.u8(5..70)), Counter::Loss),
+            Fault::ConsensusLoss => (Impairment::ConsensusLoss(self.rng.u8(10..50)), Counter::ConsensusLoss),
             _ => (Impairment::PhaseLoss(select_item(&mut self.rng, &phases)), Counter::PhaseLoss),
         };
         self.coverage.increment_count(counter);

@@ -28,6 +28,8 @@ pub enum Impairment {
     Loss(u8),
     /// The votes of this phase are dropped, or the proposals if it is `None`.
     PhaseLoss(Option<Phase>),
+    /// This percentage of the proposals and prevotes is dropped, and every `Message::Valid`.
+    ConsensusLoss(u8),
     /// Every message is dropped, and no connection can be made.
     Drop,
     /// Every message is delivered only after the impairment ends, and no connection can be made.
@@ -137,6 +139,12 @@ impl World {
             Some((Impairment::PhaseLoss(phase), _)) => match message {
                 Some(Message::Vote { vote, .. }) if phase == Some(vote.phase) => return None,
                 Some(Message::Proposal { .. }) if phase.is_none() => return None,
+                _ => 0,
+            },
+            Some((Impairment::ConsensusLoss(percent), _)) => match message {
+                Some(Message::Valid(_)) => return None,
+                Some(Message::Vote { vote, .. }) if vote.phase == Phase::Precommit => 0,
+                Some(Message::Vote { .. } | Message::Proposal { .. }) if self.rng.u8(..100) < percent => return None,
                 _ => 0,
             },
             Some((Impairment::Drop, _)) => return None,

@@ -17,6 +17,8 @@ pub enum Fault {
     Loss,
     /// Some nodes receive no proposals, no prevotes or no precommits, which splits locks.
     PhaseLoss,
+    /// Until the heal time, all links lose proposals, votes and valid blocks, so that locks conflict.
+    ConsensusLoss,
     Disconnect,
     Partition,
     OneWayPartition,
@@ -37,10 +39,11 @@ pub enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    const ALL: [Self; 19] = [
+    const ALL: [Self; 20] = [
         Self::Delay, Self::Loss, Self::PhaseLoss, Self::Disconnect, Self::Partition, Self::OneWayPartition, Self::Pause,
         Self::ClockSkew, Self::SlowDisk, Self::Crash, Self::CrashBetweenEffects, Self::TotalPowerLoss, Self::DiskLoss,
         Self::ExecutorKill, Self::Swap, Self::Patch, Self::Rejoin, Self::MembershipChange, Self::KeyRotation,
+        Self::ConsensusLoss,
     ];
 }
 
@@ -154,7 +157,8 @@ impl Scenario {
         scenario.max_latency_ms = select_item(rng, &[2, 20, 80]);
         scenario.max_sync_ms = select_item(rng, &[2, 10, 50]);
         scenario.max_execution_ms = select_item(rng, &[2, 20, 150]);
-        scenario.heal_ms = rng.u64(3000..if is_large { 6000 } else { 14_000 });
+        let max_heal_ms = if is_large { 6000 } else { select_item(rng, &[10_000, 10_000, 15_000, 40_000]) };
+        scenario.heal_ms = rng.u64(3000..max_heal_ms);
         scenario.mean_fault_gap_ms = select_item(rng, &[300, 700, 1500]);
         // Few fault kinds per seed reach deeper states than all at once, which mostly halts the chain.
         let fault_percent = select_item(rng, &[15, 30, 60]);
