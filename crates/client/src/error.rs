@@ -34,6 +34,14 @@ impl ClientError {
         }
     }
 
+    /// How long the node asked the client to wait. Zero if it did not.
+    pub fn get_retry_after(&self) -> Duration {
+        match self {
+            Self::Api { detail, .. } => Duration::from_millis(detail.retry_after_ms.unwrap_or(0)),
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Whether the same request may succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
         !matches!(self, Self::Config(_) | Self::NoReceipt) && self.get_code().is_none_or(ErrorCode::is_retryable)

@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use qledger_schema::{ErrorCode, ErrorDetail, Outcome, ReceiptView, Refusal, TransactionState};
+use qledger_schema::{ErrorDetail, Outcome, ReceiptView, Refusal, TransactionState};
 use qledger_types::{
     AccountId, Action, Height, MAX_LIFETIME, Reference, SecretKey, SignatureLibrary, Transaction, TransactionBody,
     TransactionId,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::{RETRY_DELAY, ReceiptClaim};
 use crate::{Client, ClientError, RawClient};
@@ -19,6 +19,8 @@ use crate::{Client, ClientError, RawClient};
 pub const DEFAULT_LIFETIME: u64 = 600;
 /// How long one node may keep a transaction pending before the next node gets it too.
 const ATTEMPT_WAIT: Duration = Duration::from_secs(4);
+/// The cap on a node's `retry_after_ms`, so that one node cannot keep the client from the others.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CHUNK_SIZE: usize = 8192;
 const MAX_CONCURRENT_CHUNKS: usize = 8;
 
@@ -109,6 +111,7 @@ impl Client {
         let deadline = Instant::now() + timeout;
         let first_index = node_set.preferred_index.load(Ordering::Relaxed);
         let mut last_error = String::from("no terminal result yet");
+        let mut retry_delay = RETRY_DELAY;
         for attempt_count in 1.. {
             let node_index = (first_index + attempt_count - 1) % node_count;
             let is_last_node = attempt_count % node_count == 0;
@@ -125,11 +128,14 @@ impl Client {
             }
             match result {
                 Ok(Ok(())) => {}
-                Ok(Err(error)) => last_error = error.to_string(),
+                Ok(Err(error)) => {
+                    retry_delay = retry_delay.max(error.get_retry_after().min(MAX_RETRY_DELAY));
+                    last_error = error.to_string();
+                }
                 Err(_) => break,
             }
             if is_last_node {
-                sleep(RETRY_DELAY).await;
+                sleep_until(deadline.min(Instant::now() + std::mem::replace(&mut retry_delay, RETRY_DELAY))).await;
             }
             if Instant::now() >= deadline {
                 break;
@@ -173,12 +179,14 @@ impl Client {
                 Outcome::Expired => drop(tracker.expiry_nodes.insert(node_index)),
                 Outcome::Refused(refusal) => {
                     let message = refusal.to_string();
-                    let detail = ErrorDetail { code: refusal.get_error_code(), message, retry_after_ms: None };
+                    let retry_after_ms =
+                        (refusal == Refusal::BacklogFull).then_some(MAX_RETRY_DELAY.as_millis() as u64);
+                    let detail = ErrorDetail { code: refusal.get_error_code(), message, retry_after_ms };
                     if self.is_provably_invalid(tracker, refusal) {
                         tracker.outcome = Some(TransactionOutcome::Refused(detail));
                         continue;
                     }
-                    if !matches!(detail.code, ErrorCode::BacklogFull) {
+                    if refusal != Refusal::BacklogFull {
                         tracker.record_refusal(node_index, refusal_count, &detail);
                     }
                     result = Err(ClientError::Api { url: node.get_url().into(), detail });

@@ -46,6 +46,8 @@ pub struct TestNode {
     pub ledger: Arc<Ledger>,
     pub intake: Mutex<Vec<Transaction>>,
     pub is_intake_open: AtomicBool,
+    /// The benchmark turns it off, to time the API alone.
+    pub verifies_signatures: AtomicBool,
     pub failure: Mutex<Option<String>>,
     status: Mutex<Arc<ReplicaStatus>>,
     model: Mutex<(ModelState, HashSet<TransactionId>)>,
@@ -73,7 +75,8 @@ impl NodeHandle for TestNode {
 
     fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
         let is_valid = |list: &[Transaction]| SignatureLibrary::default().verify_transactions(&self.chain_id, list);
-        let indexes = if is_valid(&transactions) { 0..0 } else { 0..transactions.len() };
+        let is_skipped = !self.verifies_signatures.load(Ordering::SeqCst);
+        let indexes = if is_skipped || is_valid(&transactions) { 0..0 } else { 0..transactions.len() };
         Box::pin(std::future::ready(indexes.filter(|index| !is_valid(&transactions[*index..=*index])).collect()))
     }
 
@@ -140,6 +143,7 @@ impl TestNode {
             ledger: Ledger::open(options).unwrap().unwrap(),
             intake: Mutex::default(),
             is_intake_open: true.into(),
+            verifies_signatures: true.into(),
             failure: Mutex::default(),
             status: Mutex::new(Arc::new(status)),
             model: Mutex::new((model, HashSet::new())),

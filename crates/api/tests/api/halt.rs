@@ -35,7 +35,11 @@ async fn dispute_shows_both_results_and_picks_neither() {
     let [majority, minority] = &report.votes.results[..] else { panic!("{report:?}") };
     assert_eq!(majority.failed_clauses, ["Q1", "Q2", "Q3"]);
     assert_eq!((minority.stake, minority.stake_by_implementation["sharded"]), (38, 20));
-    assert_eq!(minority.shortfalls, ["Q1: its voters hold 38 of 100 stake, and need 67"]);
+    let expected = [
+        "Q1: its voters hold 38 of 100 stake, and need 67",
+        "Q3: 18 stake computed it with an implementation other than sharded, and 34 must",
+    ];
+    assert_eq!(minority.shortfalls, expected);
     assert!(report.remedies[0].starts_with("If the result of flat (state root aaaa"), "{:?}", report.remedies);
     assert!(report.remedies[1].starts_with("If the result of paged, sharded, tree"), "{:?}", report.remedies);
 
