@@ -226,7 +226,7 @@ impl Replica {
     fn resume_signing(&mut self) {
         let (height, membership) = (self.get_height(), self.get_membership());
         let at_this_height = self.list_responders().filter(|(_, answer)| answer.finalized_height == self.tip.height);
-        let rounds = at_this_height.map(|(id, answer)| (answer.round, self.sum_stake([id])));
+        let rounds: Vec<_> = at_this_height.map(|(id, answer)| (answer.round, self.sum_stake([id]))).collect();
         let find_round = |own_stake| find_highest_of_one_third(rounds.clone(), own_stake, membership.sum_stake());
         let own_round = self.find_latest_own_slot().filter(|slot| slot.0 == height).map_or(0, |(_, round)| round);
         // With the own stake counted, a third need not include an honest peer. An unbounded claim could then close
