@@ -5,6 +5,7 @@ mod connection;
 mod files;
 mod output;
 mod signals;
+mod table;
 
 use std::process::ExitCode;
 

@@ -87,7 +87,7 @@ struct NetworkSettings {
     overrides: Vec<toml::Table>,
 }
 
-fn parse_assignment<T: std::str::FromStr<Err: std::fmt::Display>>(text: &str) -> Result<(String, T), String> {
+pub fn parse_assignment<T: std::str::FromStr<Err: std::fmt::Display>>(text: &str) -> Result<(String, T), String> {
     let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
     Ok((name.into(), value.parse().map_err(|error| format!("{value:?}: {error}"))?))
 }

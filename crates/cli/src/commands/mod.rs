@@ -1,13 +1,25 @@
 //! One module per command.
 
+mod account;
+mod audit;
 mod balance;
 mod bench;
 mod devnet;
+mod dispute;
+mod evidence;
 mod executor;
+mod genesis;
+mod key;
+mod membership;
 mod node;
+mod pay;
+mod quorum;
+mod receipt;
+mod statement;
 mod status;
 mod swap;
 mod transfer;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -19,14 +31,44 @@ pub enum Command {
     Devnet(devnet::Arguments),
     /// Send a transfer and wait for its verified receipt
     Transfer(transfer::Arguments),
+    /// Pay every row of a CSV file; running it again pays nobody twice
+    Pay(pay::Arguments),
     /// Show an account's verified balance
     Balance(balance::Arguments),
+    /// Print an account's verified entries as CSV
+    Statement(statement::Arguments),
+    /// Look up a transaction, and save its proof
+    Receipt(receipt::Arguments),
+    /// Open an account or rotate its key
+    #[command(subcommand)]
+    Account(account::Command),
+    /// Create a key file, or show its public key
+    #[command(subcommand)]
+    Key(key::Command),
     /// Show the state of each node, and explain a halt
     Status(status::Arguments),
     /// Send open-loop load to a test network, and check every receipt
     Bench(bench::Arguments),
     /// Replace the executor of running validators
     Swap(swap::Arguments),
+    /// Save a disputed block, and find where the executors differ
+    Dispute(dispute::Arguments),
+    /// Build and check a network's genesis
+    #[command(subcommand)]
+    Genesis(genesis::Command),
+    /// List and change the validators
+    #[command(subcommand)]
+    Membership(membership::Command),
+    /// Analyze the quorum rule for a validator set
+    #[command(subcommand)]
+    Quorum(quorum::Command),
+    /// List the proofs of equivocation
+    #[command(subcommand)]
+    Evidence(evidence::Command),
+    /// Verify a receipt or evidence offline, against genesis
+    Verify(verify::Arguments),
+    /// Re-execute an archive, and check every certificate, signature and root
+    Audit(audit::Arguments),
     /// Run a validator or an observer
     #[command(subcommand)]
     Node(node::Command),
@@ -39,10 +81,22 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
+        Command::Pay(arguments) => pay::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
+        Command::Statement(arguments) => statement::run_command(arguments),
+        Command::Receipt(arguments) => receipt::run_command(arguments),
+        Command::Account(command) => account::run_command(command),
+        Command::Key(command) => key::run_command(command),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Bench(arguments) => bench::run_command(arguments),
         Command::Swap(arguments) => swap::run_command(arguments),
+        Command::Dispute(arguments) => dispute::run_command(arguments),
+        Command::Genesis(command) => genesis::run_command(command),
+        Command::Membership(command) => membership::run_command(command),
+        Command::Quorum(command) => quorum::run_command(command),
+        Command::Evidence(command) => evidence::run_command(command),
+        Command::Verify(arguments) => verify::run_command(arguments),
+        Command::Audit(arguments) => audit::run_command(arguments),
         Command::Node(command) => node::run_command(command),
         Command::Executor(command) => executor::run_command(command),
     }

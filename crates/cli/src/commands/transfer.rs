@@ -16,7 +16,7 @@ use crate::files::write_json;
 use crate::output::{convert_to_exit_code, print_json, print_line, print_progress};
 
 /// The exit status when the transfer may still settle. A definite failure is 1, and a usage error 2.
-const UNKNOWN_OUTCOME_STATUS: u8 = 3;
+pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -62,23 +62,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 (transaction, store_transaction(&client, &transaction)?)
             }
         };
-        let outcome = client.submit_transaction(&transaction).await;
-        if arguments.resend.is_none() && !matches!(outcome, TransactionOutcome::Unknown { .. }) {
-            // A leftover file is harmless, and must not hide the result.
-            let _ = std::fs::remove_file(&path);
-        }
-        let receipt = match outcome {
-            TransactionOutcome::Executed(receipt) => receipt,
-            TransactionOutcome::Expired => bail!("the transfer expired, and will never settle"),
-            TransactionOutcome::Refused(detail) => bail!("the transfer was refused: {detail}"),
-            TransactionOutcome::Unknown { reason } => {
-                print_progress!("outcome unknown: {reason}");
-                print_progress!(
-                    "The transfer may still settle. Do not sign a new one; use --resend {}",
-                    path.display()
-                );
-                return Ok(UNKNOWN_OUTCOME_STATUS.into());
-            }
+        let Some(receipt) = submit_stored(&client, &transaction, &path, arguments.resend.is_none()).await? else {
+            return Ok(UNKNOWN_OUTCOME_STATUS.into());
         };
         if arguments.json {
             print_json(&receipt)?;
@@ -93,6 +78,31 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         }
         Ok(convert_to_exit_code(receipt.status == TransactionState::Settled))
     })
+}
+
+/// Submits the transaction that is stored at `path`. Returns `None`, and keeps the file, if the outcome is unknown.
+pub async fn submit_stored(
+    client: &Client,
+    transaction: &Transaction,
+    path: &Path,
+    is_temporary: bool,
+) -> Result<Option<ReceiptView>> {
+    let outcome = client.submit_transaction(transaction).await;
+    if is_temporary && !matches!(outcome, TransactionOutcome::Unknown { .. }) {
+        // A leftover file is harmless, and must not hide the result.
+        let _ = std::fs::remove_file(path);
+    }
+    match outcome {
+        TransactionOutcome::Executed(receipt) => Ok(Some(receipt)),
+        TransactionOutcome::Expired => bail!("the transaction expired, and will never settle"),
+        TransactionOutcome::Refused(detail) => bail!("the transaction was refused: {detail}"),
+        TransactionOutcome::Unknown { reason } => {
+            print_progress!("outcome unknown: {}", reason.trim_start_matches("outcome unknown: "));
+            let name = path.display();
+            print_progress!("It may still settle. Do not sign a new one; use `qledger transfer --resend {name}`");
+            Ok(None)
+        }
+    }
 }
 
 /// Signs with the key file, or on a devnet without one, with the account's test key.
@@ -113,7 +123,7 @@ pub async fn sign_action(
 }
 
 /// Keeps the signed bytes until the outcome is known, so that an interrupted transfer can be sent again.
-fn store_transaction(client: &Client, transaction: &Transaction) -> Result<PathBuf> {
+pub fn store_transaction(client: &Client, transaction: &Transaction) -> Result<PathBuf> {
     let id = transaction.body.compute_id(&client.get_chain_id());
     let file = tempfile::Builder::new().prefix(&format!("qledger-transfer-{id}-")).suffix(".json").tempfile()?;
     serde_json::to_writer(&file, &TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
@@ -129,7 +139,7 @@ fn load_transaction(client: &Client, path: &Path) -> Result<Transaction> {
     Ok(request.to_transaction()?)
 }
 
-async fn save_proof(client: &Client, receipt: &ReceiptView, path: &Path) -> Result<()> {
+pub async fn save_proof(client: &Client, receipt: &ReceiptView, path: &Path) -> Result<()> {
     write_json(path, &client.get_receipt_proof(&receipt.id).await?.context("no node serves its proof")?)
 }
 

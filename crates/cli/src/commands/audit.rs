@@ -1,0 +1,208 @@
+//! `qledger audit`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use qledger_execution::{ExecutorProcess, Program};
+use qledger_quorum::verify_finality;
+use qledger_registry::{build_tip, check_block};
+use qledger_storage::Archive;
+use qledger_types::{
+    AccountChange, Batch, Block, ChainTip, ChainVerifier, FinalizedBlock, Height, LaneTip, Registry, SignatureLibrary,
+};
+use rayon::prelude::*;
+
+use super::executor::resolve_program;
+use super::genesis::accounts::{read_opening_balances, sum_balances};
+use super::genesis::locate_checkpoint;
+use crate::files::read_genesis;
+use crate::output::{print_line, print_progress};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_EXECUTOR_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The data directory of a node that keeps all history. It is only read, and the node may be running
+    data_dir: PathBuf,
+    /// The genesis document, which is all that is trusted
+    #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
+    genesis: PathBuf,
+    /// The state at height 0 [default: genesis.checkpoint beside the genesis]
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    /// The built-in executor that re-executes the blocks
+    #[arg(long, value_name = "NAME", default_value = "flat", value_parser = ["flat", "sharded", "paged", "tree"])]
+    executor: String,
+    /// Any other executor program, instead of a built-in one
+    #[arg(long, value_name = "PATH", conflicts_with = "executor")]
+    program: Option<PathBuf>,
+    /// The last height to audit. It is an error if the archive ends earlier [default: the last one stored]
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<Height>,
+}
+
+struct Audit {
+    verifier: ChainVerifier,
+    executor: ExecutorProcess,
+    tip: ChainTip,
+    /// Kept apart from the executor, so that the supply check does not depend on it.
+    balances: Vec<u64>,
+    signature_count: usize,
+    settled_count: usize,
+    rejected_count: usize,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let genesis = read_genesis(&arguments.genesis)?;
+    let chain_id = genesis.compute_chain_id();
+    let archive = Archive::open(&arguments.data_dir, chain_id)?;
+    let stored_height = archive.list_stored_heights().last().map(|heights| *heights.end());
+    let last_height = arguments.to_height.or(stored_height).context("the archive holds no block")?;
+    let checkpoint_path = arguments.checkpoint.unwrap_or_else(|| locate_checkpoint(&arguments.genesis));
+    let balances = read_opening_balances(&genesis, &checkpoint_path)?;
+    let program = match &arguments.program {
+        Some(path) => resolve_program(path, Vec::new())?,
+        None => Program::from_binary(std::env::current_exe()?, &arguments.executor),
+    };
+    let thread_count = rayon::current_num_threads().min(MAX_EXECUTOR_THREADS);
+    let mut executor = ExecutorProcess::start(&program, &chain_id, thread_count)?;
+    let root = executor.import_checkpoint(&std::path::absolute(checkpoint_path)?)?;
+    ensure!(root == genesis.state_root, "the executor imports state root {root}, expected {}", genesis.state_root);
+
+    let (verifier, tip) = (ChainVerifier(chain_id), genesis.build_tip());
+    let mut audit =
+        Audit { verifier, executor, tip, balances, signature_count: 0, settled_count: 0, rejected_count: 0 };
+    let mut next_report = Instant::now() + PROGRESS_INTERVAL;
+    for height in 1..=last_height {
+        audit.check_height(&archive, height).with_context(|| format!("the audit FAILED at height {height}"))?;
+        if Instant::now() >= next_report {
+            next_report = Instant::now() + PROGRESS_INTERVAL;
+            print_progress!("height {height} of {last_height}");
+        }
+    }
+    let Audit { tip, balances, signature_count, settled_count, rejected_count, executor, .. } = audit;
+    print_line!("The audit passed: heights 1 to {last_height}, re-executed with {}", executor.get_name());
+    print_line!("  certificates  {last_height}, over {} membership changes", tip.registry.membership.epoch);
+    print_line!("  transactions  {signature_count} signatures; {settled_count} settled, {rejected_count} rejected");
+    print_line!("  supply        {} in {} accounts, equal at every height", sum_balances(&balances), balances.len());
+    print_line!("  block hash    {}\n  state root    {}", tip.block_hash, tip.result.state_root);
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Audit {
+    fn check_height(&mut self, archive: &Archive, height: Height) -> Result<()> {
+        let FinalizedBlock { block, certificate, outputs: stored_outputs, .. } =
+            archive.read_block(height)?.context("the block is damaged, pruned or not fetched yet")?;
+        verify_finality(&self.tip.registry.membership, &self.verifier, &block.header, &certificate)?;
+        let next_registry = check_block(&self.tip, &self.verifier, &block)?;
+        let batches = archive.read_block_batches(height)?.context("a batch is damaged or not fetched yet")?;
+        check_batch_chains(&self.tip.registry, &block, &batches)?;
+        batches.par_iter().try_for_each(|batch| check_signatures(&self.verifier, batch))?;
+
+        let transactions: Vec<_> = batches.iter().map(|batch| batch.get_transactions()).collect();
+        let (result, _) = self.executor.execute_block(height, block.header.time_ms, &transactions, false)?;
+        let certified = certificate.value.result;
+        ensure!(result == certified, "the executor gives {result:?}, but the certificate has {certified:?}");
+        ensure!(stored_outputs.matches_result(&certified), "the stored receipts or changes are not the certified ones");
+        self.executor.commit_block()?;
+        apply_changes(&mut self.balances, stored_outputs.get_changes())?;
+
+        let settled_count = stored_outputs.get_receipts().iter().filter(|receipt| receipt.is_settled()).count();
+        self.settled_count += settled_count;
+        self.rejected_count += stored_outputs.get_receipts().len() - settled_count;
+        self.signature_count += transactions.iter().map(|batch| batch.len()).sum::<usize>();
+        self.tip = build_tip(&block.header, certified, next_registry);
+        Ok(())
+    }
+}
+
+/// Checks that `batches` are exactly the hash chains from each lane's finalized tip to its tip in the block.
+fn check_batch_chains(registry: &Registry, block: &Block, batches: &[Arc<Batch>]) -> Result<()> {
+    let mut batches = batches.iter();
+    for cut in &block.body.cut {
+        let (lane, mut tip) = (cut.lane, registry.progress.lane_tips[usize::from(cut.lane)]);
+        let owner = &registry.membership.validators[usize::from(lane)];
+        while tip.sequence < cut.tip.sequence {
+            let (header, sequence) = (batches.next().context("a batch is missing")?.get_header(), tip.sequence + 1);
+            let is_linked = (header.lane, header.sequence, header.parent) == (lane, sequence, tip.hash);
+            ensure!(is_linked, "batch {sequence} of lane {lane} does not extend its parent");
+            let is_owned = header.signer == owner.key || owner.former_keys.contains(&header.signer);
+            ensure!(is_owned, "batch {sequence} of lane {lane} names the foreign signer {}", header.signer);
+            tip = LaneTip { sequence, hash: header.compute_hash() };
+        }
+        ensure!(tip == cut.tip, "the batches of lane {lane} do not lead to the block's tip");
+    }
+    ensure!(batches.next().is_none(), "the archive lists a batch that the block does not include");
+    Ok(())
+}
+
+/// Uses the signature library that nodes do not use by default, so that a defect in theirs is found.
+fn check_signatures(verifier: &ChainVerifier, batch: &Batch) -> Result<()> {
+    let header = batch.get_header();
+    let (lane, sequence) = (header.lane, header.sequence);
+    ensure!(header.is_signed_by(&header.signer, verifier), "batch {sequence} of lane {lane} has an invalid signature");
+    let are_valid = SignatureLibrary::Zebra.verify_transactions(&verifier.0, batch.get_transactions());
+    ensure!(are_valid, "a transaction in batch {sequence} of lane {lane} has an invalid signature");
+    Ok(())
+}
+
+fn apply_changes(balances: &mut Vec<u64>, changes: &[AccountChange]) -> Result<()> {
+    let mut difference = 0_i128;
+    for change in changes {
+        let (id, balance) = (change.id.get() as usize, change.account.balance.get());
+        if id == balances.len() {
+            balances.push(0);
+        }
+        let Some(stored) = balances.get_mut(id) else { bail!("the changed account {id} does not exist") };
+        difference += i128::from(balance) - i128::from(std::mem::replace(stored, balance));
+    }
+    ensure!(difference == 0, "the total supply changes by {difference}");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
+    use qledger_types::{Account, Action, Body, Hash, LaneCut, PublicKey, Reference, TransactionBody};
+
+    use super::*;
+
+    #[test]
+    fn minted_unit_fails_the_supply_check() {
+        let build_changes = |balances: [(u32, u64); 2]| {
+            balances.map(|(id, balance)| AccountChange {
+                id: id.into(),
+                account: Account { key: PublicKey::ZERO, balance: balance.into(), entry_count: 1.into() },
+            })
+        };
+        let mut balances = vec![10, 10];
+        apply_changes(&mut balances, &build_changes([(0, 7), (2, 3)])).unwrap();
+        let error = apply_changes(&mut balances, &build_changes([(1, 9), (2, 5)])).unwrap_err();
+        assert_eq!(error.to_string(), "the total supply changes by 1");
+    }
+
+    #[test]
+    fn substituted_batch_and_forged_transaction_are_detected() {
+        let tip = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 2).build_tip();
+        let (verifier, key) = (ChainVerifier(tip.block_hash), derive_validator_key(1));
+        let action = Action::Transfer { to: 1, amount: 5 };
+        let valid = TransactionBody::new(0, key.get_public_key(), action, Reference::ZERO, 9).sign(&verifier.0, &key);
+        let mut forged = valid;
+        forged.body.amount = 6.into();
+        let [valid, forged] = [valid, forged]
+            .map(|transaction| Arc::new(Batch::seal(&verifier.0, &key, 1, LaneTip::EMPTY, [transaction][..].into())));
+        let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 1, hash: valid.compute_hash() } }];
+        let body = Body { cut, operations: Vec::new() };
+        let block = Block { header: qledger_registry::build_header(&tip, &verifier, 0, 1, &body).unwrap().0, body };
+
+        assert!(check_signatures(&verifier, &valid).is_ok() && check_signatures(&verifier, &forged).is_err());
+        check_batch_chains(&tip.registry, &block, std::slice::from_ref(&valid)).unwrap();
+        for batches in [vec![], vec![forged], vec![valid.clone(), valid]] {
+            assert!(check_batch_chains(&tip.registry, &block, &batches).is_err());
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The file that carries a change or a rotation between operators.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use qledger_types::{ChangeAction, Hash, Operation, ValidatorEntry};
+use serde::{Deserialize, Serialize};
+
+use crate::commands::quorum::format_policy;
+use crate::files::{read_json, write_json};
+
+const OPERATION_FILE_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OperationFile {
+    version: u32,
+    chain_id: Hash,
+    operation: Operation,
+}
+
+pub fn write_operation(path: &Path, chain_id: Hash, operation: Operation) -> Result<()> {
+    write_json(path, &OperationFile { version: OPERATION_FILE_VERSION, chain_id, operation })
+}
+
+pub fn read_operation(path: &Path, expected_chain_id: Hash) -> Result<Operation> {
+    let (OperationFile { version, chain_id, operation }, name) = (read_json(path)?, path.display());
+    ensure!(version == OPERATION_FILE_VERSION, "{name} has version {version}, expected {OPERATION_FILE_VERSION}");
+    ensure!(chain_id == expected_chain_id, "{name} is for chain {chain_id}, expected {expected_chain_id}");
+    Ok(operation)
+}
+
+/// Shows every signed field. Texts are quoted, because they come from another operator.
+pub fn describe_action(action: &ChangeAction, implementations: &[String]) -> String {
+    match action {
+        ChangeAction::AddValidator(ValidatorEntry {
+            name,
+            operator,
+            operator_key,
+            key,
+            address,
+            stake,
+            implementation,
+        }) => {
+            let implementation_name =
+                implementations.get(usize::from(*implementation)).map_or("added later", String::as_str);
+            format!(
+                "add validator {name:?} at {address:?} with stake {stake}, running implementation {implementation} \
+                 ({implementation_name})\n  validator key {key}\n  operator {operator:?}, key {operator_key}"
+            )
+        }
+        ChangeAction::RemoveValidator(id) => format!("remove validator {id}"),
+        ChangeAction::SetStake { validator, stake } => format!("set the stake of validator {validator} to {stake}"),
+        ChangeAction::Unjail(id) => format!("unjail validator {id}"),
+        ChangeAction::SetParameters(parameters) => {
+            format!(
+                "set the parameters: a block every {} ms; {}",
+                parameters.block_interval_ms,
+                format_policy(parameters)
+            )
+        }
+        ChangeAction::AddImplementation(name) => format!("add implementation {name:?}"),
+    }
+}

@@ -1,0 +1,228 @@
+//! `qledger membership`.
+
+mod file;
+mod submit;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use qledger_node::key_file::read_key;
+use qledger_registry::{apply_operation, preview_change};
+use qledger_types::{
+    Approval, ApprovedChange, ChainVerifier, Change, ChangeAction, Genesis, Membership, Operation, PublicKey, Rotation,
+    Signable, ValidatorId,
+};
+
+use self::file::{describe_action, read_operation, write_operation};
+use super::genesis::check_distinct;
+use super::genesis::entry::read_entry;
+use super::key::parse_public_key;
+use super::quorum::{PolicyArguments, format_policy, print_analysis};
+use crate::connection::{NetworkArguments, run_async};
+use crate::files::read_genesis;
+use crate::output::{format_share, print_json, print_line};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the validators, verified from genesis
+    List {
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Write a change for the operators to approve, and show its effect on the quorum rule
+    #[command(subcommand)]
+    Propose(Proposal),
+    /// Add an operator's signature to a change, offline
+    Approve {
+        file: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        operator_key: PathBuf,
+        #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
+        genesis: PathBuf,
+    },
+    /// Sign a new key or address for your own validator. It needs no approvals
+    Rotate(RotateArguments),
+    /// Send a rotation, or a change approved by over 2/3 of the stake, and wait until it is in effect
+    Submit(submit::Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Destination {
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Proposal {
+    /// Add the validator of a file from `genesis entry`
+    Add {
+        entry: PathBuf,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Remove a validator
+    Remove {
+        validator: ValidatorId,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Set a validator's stake
+    Stake {
+        validator: ValidatorId,
+        stake: u64,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Let a jailed validator propose again
+    Unjail {
+        validator: ValidatorId,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Set the block interval or the quorum policy. Omitted options keep their values
+    Parameters {
+        #[arg(long, value_name = "MS")]
+        block_interval_ms: Option<u32>,
+        #[command(flatten)]
+        policy: PolicyArguments,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Register another implementation, to which validators can then swap
+    Implementation {
+        name: String,
+        #[command(flatten)]
+        destination: Destination,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("replacement").required(true).multiple(true).args(["validator_key", "address"]))]
+pub struct RotateArguments {
+    validator: ValidatorId,
+    /// The new public key in hexadecimal, or its key file
+    #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+    validator_key: Option<PublicKey>,
+    /// The new mesh address
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    #[arg(long, value_name = "FILE")]
+    operator_key: PathBuf,
+    #[command(flatten)]
+    destination: Destination,
+}
+
+pub fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::List { json: true, network } => print_json(&fetch_membership(&network)?.1)?,
+        Command::List { json: false, network } => print_membership(&fetch_membership(&network)?.1),
+        Command::Propose(proposal) => propose_change(&proposal)?,
+        Command::Approve { file, operator_key, genesis } => approve_change(&file, &operator_key, &genesis)?,
+        Command::Rotate(arguments) => sign_rotation(arguments)?,
+        Command::Submit(arguments) => return submit::submit_operation(&arguments),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn fetch_membership(network: &NetworkArguments) -> Result<(Genesis, Arc<Membership>)> {
+    let client = network.build_client(TIMEOUT)?;
+    run_async(async { Ok((client.get_genesis().clone(), client.get_membership().await?)) })
+}
+
+fn print_membership(membership: &Membership) {
+    let (parameters, total_stake) = (&membership.parameters, membership.sum_stake());
+    let (epoch, interval_ms) = (membership.epoch, parameters.block_interval_ms);
+    print_line!("Epoch {epoch}; a block every {interval_ms} ms; {}.\n", format_policy(parameters));
+    print_line!("  id  name              operator          executor       stake   share  address");
+    for (id, validator) in membership.list_active() {
+        print_line!(
+            "{id:>4}  {:<16}  {:<16}  {:<8}  {:>10}  {:>6}  {}{}",
+            validator.name,
+            validator.operator,
+            membership.implementations[usize::from(validator.implementation)],
+            validator.stake,
+            format_share(validator.stake, total_stake),
+            validator.address,
+            if validator.is_jailed() { "  JAILED" } else { "" }
+        );
+    }
+}
+
+fn propose_change(proposal: &Proposal) -> Result<()> {
+    let (Proposal::Add { destination, .. }
+    | Proposal::Remove { destination, .. }
+    | Proposal::Stake { destination, .. }
+    | Proposal::Unjail { destination, .. }
+    | Proposal::Parameters { destination, .. }
+    | Proposal::Implementation { destination, .. }) = proposal;
+    let (genesis, membership) = fetch_membership(&destination.network)?;
+    let action = match proposal {
+        Proposal::Add { entry, .. } => {
+            let entry = read_entry(entry, &genesis.network_name, &membership.implementations)?;
+            membership.list_active().try_for_each(|(_, validator)| check_distinct([&validator.entry, &entry]))?;
+            ChangeAction::AddValidator(entry)
+        }
+        Proposal::Remove { validator, .. } => ChangeAction::RemoveValidator(*validator),
+        Proposal::Stake { validator, stake, .. } => ChangeAction::SetStake { validator: *validator, stake: *stake },
+        Proposal::Unjail { validator, .. } => ChangeAction::Unjail(*validator),
+        Proposal::Parameters { block_interval_ms, policy, .. } => {
+            ChangeAction::SetParameters(policy.override_parameters(membership.parameters, *block_interval_ms))
+        }
+        Proposal::Implementation { name, .. } => ChangeAction::AddImplementation(name.clone()),
+    };
+    let changed = preview_change(&membership, 0, &action)?;
+    let change = Change { sequence: membership.change_count + 1, action };
+    print_line!(
+        "Change {}: {}\n\nAfter it:",
+        change.sequence,
+        describe_action(&change.action, &membership.implementations)
+    );
+    print_analysis(&changed);
+    let operation = Operation::Change(ApprovedChange { change, approvals: Vec::new() });
+    write_operation(&destination.output, genesis.compute_chain_id(), operation)?;
+    print_line!("\nWrote {}. Operators with over 2/3 of the stake must approve it.", destination.output.display());
+    Ok(())
+}
+
+fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<()> {
+    let (genesis, key) = (read_genesis(genesis_path)?, read_key(key_path)?);
+    let (chain_id, operator_key) = (genesis.compute_chain_id(), key.get_public_key());
+    let Operation::Change(mut approved) = read_operation(path, chain_id)? else {
+        bail!("{} holds no change from `membership propose`", path.display());
+    };
+    approved.approvals.retain(|approval| approval.operator_key != operator_key);
+    approved
+        .approvals
+        .push(Approval { operator_key, signature: approved.change.clone().sign(&chain_id, &key).signature });
+    let Change { sequence, action } = &approved.change;
+    let (description, approval_count) = (describe_action(action, &genesis.implementations), approved.approvals.len());
+    let message = format!("Approved change {sequence}: {description}\nApprovals in the file: {approval_count}");
+    write_operation(path, chain_id, Operation::Change(approved))?;
+    print_line!("{message}");
+    Ok(())
+}
+
+fn sign_rotation(arguments: RotateArguments) -> Result<()> {
+    let RotateArguments { validator, validator_key, address, operator_key, destination } = arguments;
+    let (genesis, membership) = fetch_membership(&destination.network)?;
+    let current = membership.get_active(validator).with_context(|| format!("validator {validator} is not active"))?;
+    let (key, address) = (validator_key.unwrap_or(current.key), address.unwrap_or_else(|| current.address.clone()));
+    let description = format!("validator {validator} gets key {key} and address {address}");
+    let (chain_id, rotation) =
+        (genesis.compute_chain_id(), Rotation { validator, sequence: current.rotation_count + 1, key, address });
+    let operation = Operation::Rotation(rotation.sign(&chain_id, &read_key(&operator_key)?));
+    apply_operation(&mut Membership::clone(&membership), &ChainVerifier(chain_id), 0, &operation)?;
+    write_operation(&destination.output, chain_id, operation)?;
+    print_line!("Wrote {}. Once it is submitted, {description}.", destination.output.display());
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! Merges approvals, gives an operation to a node, and waits until a block records it.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use qledger_node::Config;
+use qledger_node::admin::AdminClient;
+use qledger_types::{ChangeAction, Hash, Membership, Operation};
+
+use super::file::read_operation;
+use crate::commands::transfer::UNKNOWN_OUTCOME_STATUS;
+use crate::output::{print_line, print_progress};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A rotation, or copies of one change, whose approvals are merged
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// The configuration of a node that runs on this machine
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// How long to wait for a block to record it, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout: u32,
+}
+
+pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
+    let admin = AdminClient::new(Config::load(&arguments.config)?.data_dir);
+    let mut status = admin.get_status()?;
+    let operation = merge_files(&arguments.files, status.chain_id)?;
+    if !is_sequence_used(&status.membership, &operation) {
+        admin.submit_operation(operation.clone())?;
+    }
+    let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
+    while !is_sequence_used(&status.membership, &operation) {
+        if Instant::now() >= deadline {
+            print_progress!(
+                "outcome unknown: no block has recorded it yet. It stays pending; submitting again is safe"
+            );
+            return Ok(UNKNOWN_OUTCOME_STATUS.into());
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        status = admin.get_status()?;
+    }
+    if !is_in_effect(&status.membership, &operation) {
+        bail!("it is not in effect, and its sequence number is used; see `qledger membership list`, and start again");
+    }
+    print_line!("In effect at height {}, membership epoch {}", status.height, status.membership.epoch);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn merge_files(paths: &[PathBuf], chain_id: Hash) -> Result<Operation> {
+    let mut merged = read_operation(&paths[0], chain_id)?;
+    for path in &paths[1..] {
+        match (&mut merged, read_operation(path, chain_id)?) {
+            (Operation::Change(first), Operation::Change(other)) if first.change == other.change => {
+                first.approvals.extend(other.approvals);
+            }
+            _ => bail!("{} and {} do not hold the same change", paths[0].display(), path.display()),
+        }
+    }
+    match &mut merged {
+        Operation::Change(approved) => {
+            approved.approvals.sort_by_key(|approval| approval.operator_key);
+            approved.approvals.dedup();
+        }
+        Operation::Rotation(_) => {}
+        _ => bail!("{} holds neither a change nor a rotation", paths[0].display()),
+    }
+    Ok(merged)
+}
+
+fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {
+    match operation {
+        Operation::Change(approved) => membership.change_count >= approved.change.sequence,
+        Operation::Rotation(rotation) => {
+            membership.get_active(rotation.validator).is_some_and(|member| member.rotation_count >= rotation.sequence)
+        }
+        Operation::Evidence(_) | Operation::Declaration(_) => false,
+    }
+}
+
+/// Tells this operation from a competing one with the same sequence number.
+fn is_in_effect(membership: &Membership, operation: &Operation) -> bool {
+    match operation {
+        Operation::Change(approved) => match &approved.change.action {
+            ChangeAction::AddValidator(entry) => membership.validators.iter().any(|member| member.entry == *entry),
+            ChangeAction::RemoveValidator(id) => membership.get_active(*id).is_none(),
+            ChangeAction::SetStake { validator, stake } => {
+                membership.get_active(*validator).is_some_and(|member| member.stake == *stake)
+            }
+            ChangeAction::Unjail(id) => membership.get_active(*id).is_some_and(|member| !member.is_jailed()),
+            ChangeAction::SetParameters(parameters) => membership.parameters == *parameters,
+            ChangeAction::AddImplementation(name) => membership.implementations.contains(name),
+        },
+        Operation::Rotation(rotation) => (membership.get_active(rotation.validator))
+            .is_some_and(|member| member.key == rotation.key && member.address == rotation.address),
+        Operation::Evidence(_) | Operation::Declaration(_) => false,
+    }
+}

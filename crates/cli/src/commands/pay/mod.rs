@@ -1,0 +1,156 @@
+//! `qledger pay`. `journal/payment-files.md` explains the design.
+
+mod input;
+mod journal;
+mod matching;
+mod report;
+mod sender;
+mod signer;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qledger_client::{Client, DEFAULT_LIFETIME};
+use qledger_types::{AccountId, MAX_LIFETIME};
+
+use self::input::{PaymentRow, read_payments};
+use self::journal::{Journal, Resolution};
+use self::matching::{JOURNAL_SUFFIX, check_sibling_journals, match_attempts};
+use self::report::{Status, write_results};
+use self::sender::Sender;
+use self::signer::Signer;
+use super::transfer::UNKNOWN_OUTCOME_STATUS;
+use crate::connection::NetworkArguments;
+use crate::output::{convert_to_exit_code, format_variant, print_line, print_progress};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A CSV file with the columns from, to, amount and, optionally, reference
+    file: PathBuf,
+    /// The sender of every row, for a file without a from column
+    #[arg(long, value_name = "ACCOUNT")]
+    from: Option<AccountId>,
+    /// A sender's key file; repeatable. A devnet's accounts need none
+    #[arg(long = "key", value_name = "FILE")]
+    key_paths: Vec<PathBuf>,
+    /// Where each row's result is written [default: FILE.result.csv]
+    #[arg(long, value_name = "FILE")]
+    result: Option<PathBuf>,
+    /// Where signed transactions are stored. It is what prevents a second payment [default: FILE.pay-journal]
+    #[arg(long, value_name = "FILE")]
+    journal: Option<PathBuf>,
+    /// Start a journal although another one in its directory holds equal payments
+    #[arg(long)]
+    new_batch: bool,
+    /// Sign new transactions for rows that were rejected, such as for insufficient funds
+    #[arg(long)]
+    retry_rejected: bool,
+    /// Check the file and print its totals, without a network
+    #[arg(long)]
+    dry_run: bool,
+    /// Heights from signing to expiry. A row with an unknown outcome can settle for that long
+    #[arg(long, value_name = "HEIGHTS", default_value_t = DEFAULT_LIFETIME)]
+    #[arg(value_parser = clap::value_parser!(u64).range(10..MAX_LIFETIME))]
+    lifetime: u64,
+    /// How long to wait for each result, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout: u32,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let rows = read_payments(&arguments.file, arguments.from);
+    let rows = rows.with_context(|| format!("cannot use {}, so nothing was sent", arguments.file.display()))?;
+    print_totals(&rows);
+    if arguments.dry_run {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let input_path = arguments.file.canonicalize()?;
+    let journal_path = resolve_path(arguments.journal.as_deref(), &input_path, JOURNAL_SUFFIX)?;
+    let result_path = resolve_path(arguments.result.as_deref(), &input_path, ".result.csv")?;
+    let distinct_paths = BTreeSet::from([&input_path, &journal_path, &result_path]);
+    ensure!(distinct_paths.len() == 3, "the payment file, --journal and --result must be three different files");
+    ensure!(
+        journal_path.exists() || !result_path.exists(),
+        "{} exists, but its journal {} does not. Nothing was sent. Restore the journal, or, to pay every row as new, \
+         remove the result file",
+        result_path.display(),
+        journal_path.display()
+    );
+    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    if !arguments.new_batch && !journal_path.exists() {
+        check_sibling_journals(&journal_path, client.get_chain_id(), &rows)?;
+    }
+    let journal = Journal::open(&journal_path, client.get_chain_id());
+    let journal = journal.with_context(|| format!("cannot use journal {}", journal_path.display()))?;
+    let matches = match_attempts(&rows, journal.get_attempts())?;
+    let signed_count = matches.iter().flatten().count();
+    if signed_count > 0 {
+        print_line!("{signed_count} of them were signed in an earlier run, and are not paid again");
+    }
+
+    let sender = Sender::new(client.clone(), rows, journal);
+    tokio::runtime::Runtime::new()?.block_on(send_payments(&arguments, &client, &sender, matches))?;
+
+    let journal = sender.journal.lock();
+    let matches = match_attempts(&sender.rows, journal.get_attempts())?;
+    let counts = write_results(&result_path, &sender.rows, &matches, &journal)
+        .with_context(|| format!("cannot write {}; a rerun writes it and pays nobody twice", result_path.display()))?;
+    let summary: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
+    print_line!("{}; see {}", summary.join(", "), result_path.display());
+    if counts.keys().any(|status| !matches!(status, Status::Settled | Status::Rejected)) {
+        sender.stop_reason.get().iter().for_each(|reason| print_progress!("{reason}"));
+        print_progress!("Run the same command again to finish. It pays nobody twice.");
+        return Ok(UNKNOWN_OUTCOME_STATUS.into());
+    }
+    Ok(convert_to_exit_code(!counts.contains_key(&Status::Rejected)))
+}
+
+fn print_totals(rows: &[PaymentRow]) {
+    let total_amount: u128 = rows.iter().map(|row| u128::from(row.payment.amount)).sum();
+    let count_distinct = |select: fn(&PaymentRow) -> AccountId| rows.iter().map(select).collect::<BTreeSet<_>>().len();
+    let (sender_count, recipient_count) =
+        (count_distinct(|row| row.payment.from), count_distinct(|row| row.payment.to));
+    print_line!(
+        "{} payments, total amount {total_amount}, senders {sender_count}, recipients {recipient_count}",
+        rows.len()
+    );
+}
+
+/// Resolves symbolic links, so that two names of one file compare equal.
+fn resolve_path(requested: Option<&Path>, input_path: &Path, suffix: &str) -> Result<PathBuf> {
+    let mut default_path = input_path.as_os_str().to_owned();
+    default_path.push(suffix);
+    let path = std::path::absolute(requested.unwrap_or(default_path.as_ref()))?;
+    let (directory, name) = path.parent().zip(path.file_name()).context("a path does not name a file")?;
+    let resolved = path.canonicalize().or_else(|_| directory.canonicalize().map(|directory| directory.join(name)));
+    resolved.with_context(|| format!("cannot use directory {}", directory.display()))
+}
+
+async fn send_payments(
+    arguments: &Arguments,
+    client: &Client,
+    sender: &Arc<Sender>,
+    matches: Vec<Option<usize>>,
+) -> Result<()> {
+    sender.resend_unresolved().await?;
+    let work: Vec<_> = {
+        let journal = sender.journal.lock();
+        let is_replaceable = |index: usize| match journal.get_attempts()[index].resolution {
+            Some(Resolution::Expired) => true,
+            Some(Resolution::Rejected { .. }) => arguments.retry_rejected,
+            Some(Resolution::Settled { .. }) | None => false,
+        };
+        matches.into_iter().enumerate().filter(|(_, attempt_index)| attempt_index.is_none_or(is_replaceable)).collect()
+    };
+    if sender.stop_reason.get().is_some() {
+        return Ok(());
+    }
+    let senders = work.iter().map(|(row_index, _)| sender.rows[*row_index].payment.from).collect();
+    sender.send_rows(Signer::load(client, &arguments.key_paths, senders).await?, arguments.lifetime, &work).await
+}

@@ -1,0 +1,173 @@
+//! `qledger quorum`.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qledger_quorum::{Analysis, analyze_membership, compute_live_margin, list_implementation_stakes};
+use qledger_registry::check_membership;
+use qledger_schema::HaltReport;
+use qledger_types::{
+    Fraction, MAX_IMPLEMENTATIONS, Membership, Parameters, PublicKey, Validator, ValidatorEntry, ValidatorId,
+};
+
+use super::devnet::parse_assignment;
+use crate::connection::{NetworkArguments, run_async};
+use crate::output::{format_share, print_json, print_line};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// Stake units per share of `--stake`, so that rounding does not show in the percentages.
+const UNITS_PER_SHARE: u64 = 10_000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the stake needed for a wrong root, a fork and a halt
+    ///
+    /// The validators come from --stake, else from a running network (--devnet or --node), else from --genesis.
+    Analyze(Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A stake split, such as flat=62,sharded=20,paged=11,tree=7
+    #[arg(long, value_name = "NAME=SHARE", value_delimiter = ',', value_parser = parse_assignment::<u32>)]
+    stake: Vec<(String, u32)>,
+    /// Compute the live margin without these validators, operators or implementations, by name
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    without: Vec<String>,
+    /// Print the figures as JSON, in stake units
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    policy: PolicyArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+pub struct PolicyArguments {
+    /// How many implementations must agree (Q2)
+    #[arg(long, value_name = "N")]
+    min_implementations: Option<u8>,
+    /// The share of its own stake with which an implementation agrees (Q2), such as 2/3
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    implementation_quorum: Option<Fraction>,
+}
+
+impl PolicyArguments {
+    pub fn override_parameters(&self, parameters: Parameters, block_interval_ms: Option<u32>) -> Parameters {
+        Parameters {
+            block_interval_ms: block_interval_ms.unwrap_or(parameters.block_interval_ms),
+            min_implementations: self.min_implementations.unwrap_or(parameters.min_implementations),
+            implementation_quorum: self.implementation_quorum.unwrap_or(parameters.implementation_quorum),
+        }
+    }
+}
+
+fn parse_fraction(text: &str) -> Result<Fraction> {
+    let (numerator, denominator) = text.split_once('/').context("expected NUMERATOR/DENOMINATOR, such as 2/3")?;
+    Ok(Fraction { numerator: numerator.parse()?, denominator: denominator.parse()? })
+}
+
+pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
+    let (mut membership, voters) = load_validators(&arguments)?;
+    membership.parameters = arguments.policy.override_parameters(membership.parameters, None);
+    check_membership(&membership)?;
+    let mut live = voters.unwrap_or_else(|| membership.list_active().map(|(id, _)| id).collect());
+    for name in &arguments.without {
+        let has_name = |(_, validator): &(_, &Validator)| {
+            let implementation = &membership.implementations[usize::from(validator.implementation)];
+            [&validator.name, &validator.operator, implementation].contains(&name)
+        };
+        let selected: Vec<_> = membership.list_active().filter(has_name).map(|(id, _)| id).collect();
+        ensure!(!selected.is_empty(), "--without names {name:?}, which is no validator, operator or implementation");
+        live.retain(|id| !selected.contains(id));
+    }
+    let live_stake = live.iter().filter_map(|id| membership.get_active(*id)).map(|validator| validator.stake).sum();
+    let live_margin = compute_live_margin(&membership, live);
+    if arguments.json {
+        print_json(&serde_json::json!({
+            "implementations": membership.implementations,
+            "stakes": list_implementation_stakes(&membership),
+            "parameters": membership.parameters,
+            "analysis": analyze_membership(&membership),
+            "live_stake": live_stake,
+            "live_margin": live_margin,
+        }))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    print_analysis(&membership);
+    let [live_share, margin_share] = [live_stake, live_margin].map(|stake| format_share(stake, membership.sum_stake()));
+    match live_margin {
+        0 => print_line!("live margin  none: {live_share} of the stake is live, which is no quorum"),
+        _ => print_line!("live margin  {margin_share}: the same, among the {live_share} of the stake that is live"),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Also returns the validators that vote, if the network is running.
+fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<BTreeSet<ValidatorId>>)> {
+    let network = &arguments.network;
+    if !arguments.stake.is_empty() {
+        return Ok((build_split(&arguments.stake)?, None));
+    }
+    if network.devnet.is_none() && network.urls.is_empty() {
+        ensure!(network.genesis.is_some(), "name the validators with --stake, --genesis, --node or --devnet");
+        return Ok((network.load_genesis()?.build_membership(), None));
+    }
+    let client = network.build_client(TIMEOUT)?;
+    run_async(async {
+        let membership = Membership::clone(&*client.get_membership().await?);
+        Ok((membership, Some(list_voters(client.get_halt_report().await?))))
+    })
+}
+
+/// The validators behind the leading result of the last block, or during a halt, of the undecided one.
+fn list_voters(report: HaltReport) -> BTreeSet<ValidatorId> {
+    let summaries = report.previous_votes.filter(|_| !report.is_halted).into_iter().chain([report.votes]);
+    let leading = summaries.filter_map(|votes| votes.results.into_iter().find(|support| support.result.is_some()));
+    leading.flat_map(|support| support.validators).collect()
+}
+
+/// One validator per implementation.
+fn build_split(shares: &[(String, u32)]) -> Result<Membership> {
+    ensure!(
+        shares.len() <= MAX_IMPLEMENTATIONS,
+        "--stake has {} shares, expected at most {MAX_IMPLEMENTATIONS}",
+        shares.len()
+    );
+    let validators = (0..).zip(shares).map(|(implementation, (name, share))| {
+        let (key, stake) = (PublicKey([implementation; 32]), u64::from(*share) * UNITS_PER_SHARE);
+        let (name, operator, address) = (name.clone(), name.clone(), "localhost:0".into());
+        Validator::new(ValidatorEntry { name, operator, operator_key: key, key, address, stake, implementation })
+    });
+    Ok(Membership {
+        epoch: 0,
+        change_count: 0,
+        parameters: Parameters::default(),
+        implementations: shares.iter().map(|(name, _)| name.clone()).collect(),
+        validators: validators.collect(),
+    })
+}
+
+pub fn format_policy(parameters: &Parameters) -> String {
+    let Fraction { numerator, denominator } = parameters.implementation_quorum;
+    let count = parameters.min_implementations;
+    format!("{count} implementations must agree, each with {numerator}/{denominator} of its stake")
+}
+
+pub fn print_analysis(membership: &Membership) {
+    let Analysis { total_stake, fault_costs, halt_stake } = analyze_membership(membership);
+    print_line!("{}.\n\nif faulty    stake  wrong root    fork", format_policy(&membership.parameters));
+    for ((name, stake), cost) in
+        membership.implementations.iter().zip(list_implementation_stakes(membership)).zip(fault_costs)
+    {
+        let [share, wrong_root, fork] =
+            [stake, cost.wrong_root_stake, cost.fork_stake].map(|stake| format_share(stake, total_stake));
+        print_line!("{name:<10}  {share:>6}  {wrong_root:>10}  {fork:>6}");
+    }
+    print_line!("\nwrong root   the least Byzantine stake that finalizes that executor's wrong result");
+    print_line!("fork         the least further Byzantine stake that forks if its validators all double-sign");
+    print_line!("halt         {}: the least stake whose silence stops finality", format_share(halt_stake, total_stake));
+}

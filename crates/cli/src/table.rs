@@ -1,0 +1,228 @@
+//! Reads the CSV files that people save from spreadsheets, one row at a time.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// With `\n`, the `\r` of CRLF is trimmed from the last field. The parser's own CRLF mode miscounts lines.
+const TERMINATORS: [u8; 2] = *b"\n\r";
+const MAX_TITLE_ROWS: usize = 20;
+const MAX_REPORTED_ERRORS: usize = 10;
+
+pub struct Table {
+    reader: Reader<Box<dyn Read>>,
+    /// In lower case.
+    column_names: Vec<String>,
+}
+
+pub struct Row<'a> {
+    /// Counted from 1.
+    pub line: u64,
+    record: &'a ByteRecord,
+    column_names: &'a [String],
+}
+
+impl Table {
+    /// Finds the delimiter with which the first row that is no title names all of `required_columns`.
+    pub fn open(path: &Path, required_columns: &[&str]) -> Result<Self> {
+        let mut widest_header = Vec::new();
+        for (terminator, delimiter) in TERMINATORS.iter().flat_map(|byte| DELIMITERS.map(|other| (*byte, other))) {
+            let table = Self::read_header(path, terminator, delimiter)?;
+            let names = &table.column_names;
+            if names.iter().any(|name| name.contains(['\r', '\n'])) {
+                continue;
+            }
+            if required_columns.iter().all(|name| table.has_column(name)) {
+                let is_repeated = |(index, name): &(usize, &String)| !name.is_empty() && names[..*index].contains(name);
+                if let Some((_, name)) = names.iter().enumerate().find(is_repeated) {
+                    bail!("the header names column {name:?} twice");
+                }
+                return Ok(table);
+            }
+            if names.len() > widest_header.len() {
+                widest_header = table.column_names;
+            }
+        }
+        let (actual, expected) = (truncate_text(&widest_header.join(", ")), required_columns.join(", "));
+        bail!("the header has the columns [{actual}], expected at least [{expected}]")
+    }
+
+    fn read_header(path: &Path, terminator: u8, delimiter: u8) -> Result<Self> {
+        let decoder = encoding_rs_io::DecodeReaderBytesBuilder::new().strip_bom(true).build(File::open(path)?);
+        let mut reader = ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .delimiter(delimiter)
+            .terminator(Terminator::Any(terminator))
+            .from_reader(Box::new(decoder.chain(&b"\n"[..])) as Box<dyn Read>);
+        let mut column_names = Vec::new();
+        for record in reader.byte_records().take(MAX_TITLE_ROWS + 1) {
+            let names: Vec<_> = record?.iter().map(|field| decode_field(field).to_lowercase()).collect();
+            let is_title = names.iter().filter(|name| !name.is_empty()).count() < 2;
+            if !is_title {
+                column_names = names;
+                break;
+            }
+        }
+        Ok(Self { reader, column_names })
+    }
+
+    pub fn has_column(&self, name: &str) -> bool {
+        self.column_names.iter().any(|candidate| candidate == name)
+    }
+
+    pub fn list_other_columns(&self, known_columns: &[&str]) -> Vec<&str> {
+        let names = self.column_names.iter().map(String::as_str);
+        names.filter(|name| !name.is_empty() && !known_columns.contains(name)).collect()
+    }
+
+    /// Calls `visit` for each row that is not empty. The error lists the first rows that failed, by line.
+    pub fn visit_rows(mut self, mut visit: impl FnMut(&Row) -> Result<()>) -> Result<()> {
+        let (mut record, mut errors) = (ByteRecord::new(), Vec::new());
+        while errors.len() < MAX_REPORTED_ERRORS && self.reader.read_byte_record(&mut record)? {
+            if record.iter().all(|field| decode_field(field).is_empty()) {
+                continue;
+            }
+            // The parser counts only `\n`, so a file with `\r` terminators is numbered by record.
+            let position = self.reader.position();
+            let newline_count = record.as_slice().iter().filter(|byte| **byte == b'\n').count() as u64;
+            let line = (position.line() - newline_count).saturating_sub(1).max(position.record());
+            let row = Row { line, record: &record, column_names: &self.column_names };
+            if let Err(error) = row.check_shape().and_then(|()| visit(&row)) {
+                errors.push(format!("\n  line {line}: {error:#}"));
+            }
+        }
+        ensure!(errors.is_empty(), "invalid rows (at most {MAX_REPORTED_ERRORS} are listed):{}", errors.concat());
+        Ok(())
+    }
+}
+
+fn decode_field(field: &[u8]) -> Cow<'_, str> {
+    match String::from_utf8_lossy(field) {
+        Cow::Borrowed(text) => text.trim().into(),
+        Cow::Owned(text) => text.trim().to_owned().into(),
+    }
+}
+
+fn truncate_text(text: &str) -> String {
+    text.chars().take(120).collect()
+}
+
+impl Row<'_> {
+    /// An unquoted `1,000` adds a field, and an unclosed quote absorbs the following rows.
+    fn check_shape(&self) -> Result<()> {
+        let has_line_break = |field: &[u8]| field.trim_ascii().iter().any(|byte| b"\r\n".contains(byte));
+        ensure!(!self.record.iter().any(has_line_break), "a field holds a line break; remove it, or close the quote");
+        let (actual, expected) = (self.record.len(), self.column_names.len());
+        ensure!(actual == expected, "the row has {actual} fields, expected {expected} as in the header");
+        let mut fields = self.record.iter().map(decode_field).zip(self.column_names);
+        match fields.find(|(field, name)| name.is_empty() && !field.is_empty()) {
+            Some((field, _)) => bail!("{:?} is in a column without a name", truncate_text(&field)),
+            None => Ok(()),
+        }
+    }
+
+    /// Empty if there is no such column.
+    pub fn get_text(&self, column: &str) -> Cow<'_, str> {
+        let index = self.column_names.iter().position(|name| name == column);
+        index.and_then(|index| self.record.get(index)).map(decode_field).unwrap_or_default()
+    }
+
+    /// Accepts only digits: `1.000` and `1,000` are each one or one thousand, depending on the locale.
+    pub fn parse_integer<T: TryFrom<u64>>(&self, column: &str) -> Result<T> {
+        let text = self.get_text(column);
+        ensure!(!text.is_empty(), "{column} is empty");
+        ensure!(
+            text.bytes().all(|byte| byte.is_ascii_digit()),
+            "{column} is {:?}, expected a whole number in digits only, without a sign, separator, decimals or exponent \
+             (amounts count the smallest currency unit)",
+            truncate_text(&text)
+        );
+        let value = text.parse::<u64>().ok().and_then(|value| value.try_into().ok());
+        value.ok_or_else(|| anyhow!("{column} {} is too large", truncate_text(&text)))
+    }
+
+    pub fn parse_value<T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>>(
+        &self,
+        column: &str,
+    ) -> Result<T> {
+        let text = self.get_text(column);
+        text.parse().with_context(|| format!("{column} is {:?}", truncate_text(&text)))
+    }
+}
+
+/// Keeps a spreadsheet from evaluating `text`, also one that splits the line at another delimiter.
+pub fn escape_formulas(text: &str) -> String {
+    let (mut escaped, mut is_cell_start) = (String::with_capacity(text.len()), true);
+    for character in text.chars() {
+        if is_cell_start && "=+-@".contains(character) {
+            escaped.push('\'');
+        }
+        escaped.push(character);
+        let is_padding = character.is_whitespace() || character == '"';
+        is_cell_start =
+            u8::try_from(character).is_ok_and(|byte| DELIMITERS.contains(&byte)) || is_cell_start && is_padding;
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns `(line, to, amount)` for each row.
+    fn read_rows(content: &[u8]) -> Result<Vec<(u64, u32, u64)>> {
+        let (file, mut rows) = (tempfile::NamedTempFile::new()?, Vec::new());
+        std::fs::write(&file, content)?;
+        Table::open(file.path(), &["to", "amount"])?.visit_rows(|row| {
+            rows.push((row.line, row.parse_integer("to")?, row.parse_integer("amount")?));
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+
+    #[test]
+    fn spreadsheet_dialects_give_the_same_rows() {
+        let utf16: Vec<u8> =
+            "\u{feff}to\tamount\r\n1\t20\r\n3\t40\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for content in [
+            &b"to,amount\n1,20\n3,40"[..],
+            b"\xef\xbb\xbfto,amount\r\n1,20\r\n3,40\r\n",
+            b"to,amount,name\r1,20,a\r3,40,b\r",
+            b"Amount; TO ;Name\n20;1;M\xfcller, A\n\"40\";\"3\";\"a;b\"\r\n;;\n",
+            &utf16,
+        ] {
+            assert_eq!(read_rows(content).unwrap(), [(2, 1, 20), (3, 3, 40)], "{}", content.escape_ascii());
+        }
+        assert_eq!(read_rows(b"Payroll,\n\nto,amount\n\n,\n1,20\n").unwrap(), [(6, 1, 20)]);
+    }
+
+    #[test]
+    fn ambiguous_rows_are_refused_by_line() {
+        for (content, expected) in [
+            ("to;amount\n1;1.000", "line 2: amount is \"1.000\""),
+            ("to;amount\r\n\r\n1;1,000", "line 3: amount is \"1,000\""),
+            ("to,amount\n1,1,000", "line 2: the row has 3 fields"),
+            ("to,amount,\n1,1,000", "\"000\" is in a column without a name"),
+            ("to,amount\n1,1E+15", "\"1E+15\""),
+            ("to,amount\n4294967296,1", "to 4294967296 is too large"),
+            ("to,amount,name\n1,2,\"a\n3,4,b\n", "line 2: a field holds a line break"),
+            ("to,amount,Amount\n1,2,3", "\"amount\" twice"),
+            ("payee;amount\n1;2", "[payee, amount], expected at least [to, amount]"),
+        ] {
+            let message = format!("{:#}", read_rows(content.as_bytes()).unwrap_err());
+            assert!(message.contains(expected), "{content:?}: {message}");
+        }
+    }
+
+    #[test]
+    fn formulas_are_escaped_after_any_delimiter() {
+        assert_eq!(escape_formulas("=1+1; \"@a"), "'=1+1; \"'@a");
+        assert_eq!(escape_formulas("INV-7"), "INV-7");
+    }
+}
