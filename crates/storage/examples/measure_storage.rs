@@ -55,7 +55,7 @@ fn measure_history(node: &Node, chain: &Chain, receipt_count: u64) {
     measure_lookup("unexpired hit", &ledger, list_hits(height - 1), true);
     measure_lookup("expired miss", &ledger, list_misses(height), false);
     measure_lookup("expired hit", &ledger, list_hits(1), true);
-    for account in [0, 1] {
+    for account in [0, 2] {
         let (start, mut entry_count) = (Instant::now(), 0);
         while let page_length @ 1.. =
             ledger.read_statement(account, entry_count + 1, MAX_STATEMENT_PAGE).unwrap().entries.len()

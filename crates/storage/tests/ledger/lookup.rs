@@ -39,7 +39,7 @@ fn check_lookups(ledger: &Ledger, chain: &Chain) -> Result<(), StorageError> {
     cases.extend([height + 1, u64::MAX].map(|expiry| (build_id(expiry, 1), Outcome::Unexpired)));
     let (ids, expected): (Vec<_>, Vec<_>) = cases.into_iter().unzip();
     assert_eq!(ledger.find_outcomes(&ids)?, (height, expected));
-    for account in [0, 1, ACCOUNT_COUNT - 1, ACCOUNT_COUNT, u32::MAX] {
+    for account in [0, 1, 2, ACCOUNT_COUNT - 1, ACCOUNT_COUNT, u32::MAX] {
         let is_entry = |LocatedReceipt { receipt, .. }: &LocatedReceipt| {
             receipt.is_settled() && (receipt.from == account || receipt.to == account)
         };
