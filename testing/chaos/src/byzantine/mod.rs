@@ -1,0 +1,64 @@
+//! Byzantine nodes: the production node, with an interceptor that rewrites what its replica sends and receives.
+
+mod collusion;
+mod equivocation;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+pub use collusion::Collusion;
+pub use equivocation::{Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
+use qledger_node::key_file::read_key;
+use qledger_node::{Config, Interceptor};
+use qledger_types::{Genesis, Hash, ImplementationSet, SecretKey, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+use crate::harness::build_unpatched_program;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Behavior {
+    Collusion(Collusion),
+    Equivocation(Equivocation),
+}
+
+/// What a Byzantine validator signs with, outside the signing guard.
+struct Identity {
+    genesis: Genesis,
+    chain_id: Hash,
+    validator: ValidatorId,
+    key: SecretKey,
+}
+
+impl Identity {
+    fn load(config: &Config) -> Result<Self> {
+        let genesis = config.load_genesis()?;
+        let key = read_key(config.key_path.as_deref().context("key_path is not set")?)?;
+        let validator = genesis.build_membership().find_by_key(&key.get_public_key());
+        let validator = validator.context("the node's key is not in genesis")?;
+        Ok(Self { chain_id: genesis.compute_chain_id(), genesis, validator, key })
+    }
+
+    /// The false claim that every implementation computed a result.
+    fn build_full_attested_set(&self) -> ImplementationSet {
+        (0..).take(self.genesis.implementations.len()).collect()
+    }
+}
+
+pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
+    let mut config = Config::load(config_path)?;
+    // The default program is the current binary, which contains no executor.
+    for name in config.load_genesis()?.implementations {
+        let program = build_unpatched_program(&name)?;
+        config.executors.entry(name).or_insert(program);
+    }
+    let node_directory = config_path.parent().context("the configuration has no directory")?;
+    let interceptor: Arc<dyn Interceptor> = match behavior {
+        Behavior::Collusion(plan) => Arc::new(collusion::Colluder::new(plan, Identity::load(&config)?)?),
+        Behavior::Equivocation(plan) => {
+            Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)
+        }
+    };
+    qledger_node::run_with(config, interceptor)
+}

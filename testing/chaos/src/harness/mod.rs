@@ -1,0 +1,225 @@
+//! What every scenario shares: the network, its clients, their history and the judge.
+//!
+//! A scenario is synchronous. The clients run in the background from [`Harness::start_network`] on.
+
+mod executors;
+mod history;
+mod judge;
+mod load;
+mod observer;
+mod plan;
+mod timeline;
+mod waiting;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+pub use executors::*;
+pub use history::*;
+pub use judge::Summary;
+pub use load::Load;
+use parking_lot::Mutex;
+pub use plan::*;
+use qledger_bugs::RESERVED_ACCOUNT_COUNT;
+use qledger_client::{ConnectionOptions, RawClient};
+use qledger_devnet::{Devnet, LaunchOptions, NetworkOptions};
+use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
+pub use timeline::*;
+use tokio::runtime::Runtime;
+pub use waiting::find_highest_height;
+
+use crate::byzantine::Behavior;
+use crate::options::Options;
+
+const MAX_CLIENT_THREAD_COUNT: usize = 4;
+/// Blocks under load before a scenario goes on.
+const WARM_UP_BLOCK_COUNT: u64 = 2;
+
+pub struct Harness {
+    pub options: Options,
+    /// Runs the clients; scenarios make their own requests with `block_on`. Dropped before the nodes stop.
+    pub runtime: Runtime,
+    pub devnet: Devnet,
+    pub history: Arc<Mutex<History>>,
+    pub load: Arc<Load>,
+    pub timeline: Timeline,
+    pub rate: u64,
+    /// Figures for the report, by name.
+    pub measurements: BTreeMap<&'static str, serde_json::Value>,
+    /// While false, a node that exits by itself fails every wait.
+    pub is_exit_expected: bool,
+    /// By validator id.
+    groups: Vec<Group>,
+}
+
+/// The path of another binary of this workspace, beside the current one.
+pub fn find_binary(name: &str) -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name(name);
+    ensure!(path.is_file(), "{} does not exist; run `cargo build --release`", path.display());
+    Ok(path)
+}
+
+impl Harness {
+    /// Generates the network without starting it, so that a scenario can configure its nodes first.
+    pub fn create(directory: &Path, plan: NetworkPlan, options: &Options) -> Result<Self> {
+        let timeline = Timeline::new(options.json);
+        let validators = plan.assign_validators(options.validators)?;
+        let network = NetworkOptions {
+            stakes: Some(validators.iter().map(|(group, stake)| (group.implementation.into(), *stake)).collect()),
+            account_count: options.accounts,
+            parameters: plan.parameters,
+            checkpoint_path: options.checkpoint.clone(),
+            ..NetworkOptions::default()
+        };
+        let launch = LaunchOptions { cpus: options.node_cpus.clone(), ..LaunchOptions::new(find_binary("qledger")?) };
+        let devnet = Devnet::create(directory, &network, launch)?;
+        let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_CLIENT_THREAD_COUNT);
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+        let rate = options.rate.unwrap_or(plan.default_rate);
+        let traffic = Traffic::new(TrafficOptions {
+            shape: Shape::Zipf,
+            rate,
+            seconds: None,
+            seed: options.seed,
+            account_count: options.accounts - RESERVED_ACCOUNT_COUNT,
+            node_count: validators.len(),
+        })?;
+        let history = Arc::new(Mutex::new(History::default()));
+        let chain_id = devnet.get_genesis().compute_chain_id();
+        let harness = Self {
+            options: options.clone(),
+            load: Load::start(chain_id, Arc::clone(&history), runtime.handle().clone(), traffic, rate),
+            runtime,
+            devnet,
+            history,
+            timeline,
+            rate,
+            measurements: BTreeMap::new(),
+            is_exit_expected: false,
+            groups: validators.iter().map(|(group, _)| *group).collect(),
+        };
+        (0..validators.len()).try_for_each(|node_index| harness.observe_node(node_index))?;
+        harness.runtime.spawn(observer::read_accounts(Arc::clone(&harness.history)));
+        Ok(harness)
+    }
+
+    fn observe_node(&self, node_index: usize) -> Result<()> {
+        let client = RawClient::new(&self.devnet.get_layout().get_api_url(node_index)?, &ConnectionOptions::default())?;
+        self.history.lock().nodes.push(NodeRecord::new(client));
+        self.runtime.spawn(observer::poll_status(Arc::clone(&self.history), node_index));
+        Ok(())
+    }
+
+    /// [`Devnet::add_node`], and clients use and judge the node once it is started.
+    pub fn add_node(&mut self) -> Result<usize> {
+        let node_index = self.devnet.add_node()?;
+        self.observe_node(node_index)?;
+        Ok(node_index)
+    }
+
+    pub fn log(&self, message: impl Into<String>) {
+        self.timeline.log(message.into());
+    }
+
+    pub fn record_measurement(&mut self, name: &'static str, value: impl Into<serde_json::Value>) {
+        self.measurements.insert(name, value.into());
+    }
+
+    /// The validators of genesis in the groups with this label.
+    pub fn list_group(&self, label: &str) -> Vec<usize> {
+        (0..self.groups.len()).filter(|node_index| self.groups[*node_index].label == label).collect()
+    }
+
+    /// The share of all stake in genesis, in percent.
+    pub fn compute_stake_percent(&self, node_indexes: impl IntoIterator<Item = usize>) -> f64 {
+        let validators = &self.devnet.get_genesis().validators;
+        let stake: u64 = node_indexes.into_iter().map(|node_index| validators[node_index].stake).sum();
+        100.0 * stake as f64 / validators.iter().map(|validator| validator.stake).sum::<u64>() as f64
+    }
+
+    pub fn get_client(&self, node_index: usize) -> RawClient {
+        self.history.lock().nodes[node_index].client.clone()
+    }
+
+    /// The client of the honest node with the highest height.
+    pub fn select_client(&self) -> Result<RawClient> {
+        let history = self.history.lock();
+        let serving = history.nodes.iter().filter_map(|node| Some((node.get_serving_status()?.height, node)));
+        Ok(serving.max_by_key(|(height, _)| *height).context("no honest node answers")?.1.client.clone())
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.history.lock().get_height()
+    }
+
+    /// From its next start the node follows `behavior`, or is the production binary again if that is `None`.
+    pub fn set_behavior(&mut self, node_index: usize, behavior: Option<&Behavior>) -> Result<()> {
+        let mut command = match behavior {
+            Some(behavior) => {
+                let program = std::env::current_exe()?.display().to_string();
+                vec![program, "byzantine-node".into(), "--behavior".into(), serde_json::to_string(behavior)?]
+            }
+            None => vec![find_binary("qledger")?.display().to_string(), "node".into(), "run".into()],
+        };
+        command.extend(["--config".into(), self.devnet.get_layout().get_config_path(node_index).display().to_string()]);
+        let mut history = self.history.lock();
+        history.nodes[node_index].is_byzantine = behavior.is_some();
+        history.former_byzantine_nodes.extend(behavior.map(|_| node_index));
+        self.devnet.set_command(node_index, command)
+    }
+
+    /// Starts every node and the load, and returns once transfers settle.
+    pub fn start_network(&mut self) -> Result<()> {
+        let genesis = self.devnet.get_genesis();
+        let describe_share = |name: &String| {
+            let percent = self.compute_stake_percent(self.devnet.list_nodes_of(name));
+            (percent > 0.0).then(|| format!("{name} {percent:.0}%"))
+        };
+        let shares = Vec::from_iter(genesis.implementations.iter().filter_map(describe_share)).join(", ");
+        self.log(format!("starting {} validators ({shares}), {} accounts", self.groups.len(), genesis.account_count));
+        self.devnet.start_all()?;
+        self.devnet.wait_until_ready(self.scale_timeout(60))?;
+        self.load.set_rate(self.rate);
+        self.wait_until_converged()?;
+        self.wait_for_blocks(WARM_UP_BLOCK_COUNT)?;
+        self.wait_until("the first transfers settle", self.scale_timeout(30), |harness| {
+            Ok(harness.history.lock().submissions.iter().find_map(|submission| submission.resolved_at))
+        })?;
+        self.log(format!("height {}: settling {} transfers/s", self.get_height(), self.rate));
+        Ok(())
+    }
+
+    /// Stops the load, and waits until every transaction has a result and every running honest node has its block.
+    pub fn settle_load(&mut self) -> Result<()> {
+        self.load.set_rate(0);
+        self.load.set_resending_admitted(true);
+        let unresolved_count = self.history.lock().unresolved_count;
+        if unresolved_count > 0 {
+            let timeout = self.scale_timeout(60) + Duration::from_micros(100 * unresolved_count);
+            self.wait_until("every transaction has a result", timeout, |harness| {
+                Ok((harness.history.lock().unresolved_count == 0).then_some(()))
+            })?;
+            self.log(format!("load stopped: all {} transactions have a result", self.history.lock().sent_count));
+        }
+        self.wait_until_converged()
+    }
+
+    /// Stops the load and judges everything so far. Violations are added to the history.
+    pub fn judge(&self) -> Result<Summary> {
+        self.load.set_rate(0);
+        let checkpoint_path = self.devnet.get_layout().load_config(0)?.genesis_checkpoint_path;
+        let checkpoint_path = checkpoint_path.context("node 0 has no genesis_checkpoint_path")?;
+        let (genesis, unpatched) = (self.devnet.get_genesis(), build_unpatched_program("flat")?);
+        let judge = judge::Judge::new(&self.runtime, &self.history, genesis, &unpatched, &checkpoint_path)?;
+        let summary = judge.judge_history()?;
+        let Summary { height, judged_node_count, settled, rejected, account_read_count, .. } = summary;
+        self.log(format!(
+            "judged {height} blocks on {judged_node_count} nodes: {settled} settled, {rejected} rejected, \
+             {account_read_count} reads"
+        ));
+        Ok(summary)
+    }
+}

@@ -1,0 +1,7 @@
+//! Fault scenarios on real node processes under load, judged from what clients sent and received (`docs/chaos.md`).
+
+pub mod byzantine;
+pub mod harness;
+pub mod options;
+pub mod runner;
+pub mod scenarios;

@@ -1,0 +1,62 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use qledger_chaos::options::Options;
+use qledger_chaos::scenarios::SCENARIOS;
+use qledger_chaos::{byzantine, runner};
+
+/// Runs fault scenarios on real qledger processes under load, and judges from what clients sent and received.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// List the scenarios, one per line
+    List {
+        /// Also list each scenario's cases
+        #[arg(long)]
+        cases: bool,
+    },
+    /// Run a scenario. Exits with 0 if it passed, 1 if a promise was broken, and 3 after any other failure
+    Run {
+        name: String,
+        #[command(flatten)]
+        options: Options,
+    },
+    #[command(hide = true)]
+    ByzantineNode {
+        #[arg(long)]
+        config: PathBuf,
+        /// JSON
+        #[arg(long)]
+        behavior: String,
+    },
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::List { cases } => {
+            for scenario in SCENARIOS {
+                println!("{:<22}{}", scenario.name, scenario.description);
+                if cases {
+                    (scenario.list_cases)().iter().for_each(|case| println!("    --case {case}"));
+                }
+            }
+        }
+        Command::Run { name, options } => {
+            let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name);
+            let scenario =
+                scenario.with_context(|| format!("no scenario is named {name:?}; see `qledger-chaos list`"))?;
+            return runner::run_scenario(scenario, &options);
+        }
+        Command::ByzantineNode { config, behavior } => byzantine::run_node(&config, serde_json::from_str(&behavior)?)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(runner::FAILURE_STATUS)
+    })
+}

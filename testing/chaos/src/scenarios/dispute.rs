@@ -1,0 +1,129 @@
+//! The steps that every halt on a disputed block shares: observe it, resume finality and time the recovery.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use qledger_bugs::{Bug, Symptom};
+use qledger_schema::{HaltCause, HaltReport, ResultReport};
+use qledger_types::Height;
+
+use crate::harness::{Harness, find_highest_height};
+
+/// Blocks after the backlog is normal again, within which the last transactions of the halt settle.
+const DRAIN_MARGIN_BLOCK_COUNT: u64 = 3;
+
+pub struct Halt {
+    /// The last finalized height.
+    pub height: Height,
+    pub started_at: Instant,
+}
+
+pub fn find_bug(name: &str) -> Result<Bug> {
+    qledger_bugs::find_bug(name).with_context(|| format!("no seeded bug is named {name:?}"))
+}
+
+pub fn list_voters(result: &ResultReport) -> BTreeSet<usize> {
+    result.validators.iter().copied().map(usize::from).collect()
+}
+
+pub fn log_results(harness: &Harness, report: &HaltReport) {
+    const MAX_LINE_COUNT: usize = 4;
+    for result in report.votes.results.iter().take(MAX_LINE_COUNT) {
+        let compute_percent = |stake: u64| 100.0 * stake as f64 / report.total_stake as f64;
+        let shares = result.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0);
+        let shares: Vec<_> = shares.map(|(name, stake)| format!("{name} {:.0}%", compute_percent(*stake))).collect();
+        let subject = result.result.map_or("no result".into(), |result| {
+            let (root, receipts, changes) = (result.state_root, result.receipts_root, result.write_set_digest);
+            format!("root {root:.8}, receipts {receipts:.4}, writes {changes:.4}")
+        });
+        let (percent, clauses) = (compute_percent(result.stake), result.failed_clauses.join(", "));
+        harness.log(format!("  {subject}: {percent:.0}% ({}), fails {clauses}", shares.join(", ")));
+    }
+}
+
+/// Triggers `bug`, and waits for a halt in which exactly the validators in `faulty` show its symptom.
+pub fn halt_on_bug(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result<Halt> {
+    let trigger_submission = harness.trigger_bug(bug)?;
+    harness.wait_for_halt(trigger_submission)?;
+    let faulty = BTreeSet::from_iter(faulty.iter().copied());
+    let correct = BTreeSet::from_iter((0..harness.devnet.count_nodes()).filter(|index| !faulty.contains(index)));
+    let condition = format!("the faulty validators show {:?} and the others agree", bug.symptom);
+    let report = harness.wait_until(&condition, harness.scale_timeout(30), |harness| {
+        let report = harness.fetch_halt_report()?;
+        let is_shown = report.votes.missing_operators.is_empty() && shows_symptom(&report, &correct, bug.symptom);
+        Ok(is_shown.then_some(report))
+    })?;
+    ensure!(report.cause == Some(HaltCause::Dispute), "the halt's cause is {:?}, expected a dispute", report.cause);
+    ensure!(!report.remedies.is_empty(), "the halt report names no remedy");
+    harness.log(format!("HALTED at height {}; the votes for height {}:", report.height, report.votes.height));
+    log_results(harness, &report);
+    let started_at = harness.history.lock().find_observation_time(report.height).context("no block was observed")?;
+    Ok(Halt { height: report.height, started_at })
+}
+
+fn shows_symptom(report: &HaltReport, correct: &BTreeSet<usize>, symptom: Symptom) -> bool {
+    let (agreeing, others): (Vec<_>, Vec<_>) =
+        report.votes.results.iter().partition(|result| list_voters(result) == *correct);
+    let [&ResultReport { block_hash, result: Some(expected), .. }] = agreeing[..] else { return false };
+    let matches_symptom = |other: &&ResultReport| {
+        let actual = match other.result {
+            None => Symptom::NoResult,
+            Some(result) if result.state_root == expected.state_root => Symptom::WrongOutputs,
+            Some(_) => Symptom::WrongStateRoot,
+        };
+        other.block_hash == block_hash && actual == symptom
+    };
+    !others.is_empty() && others.iter().all(matches_symptom)
+}
+
+impl Halt {
+    /// Fails if a block is finalized within `duration`.
+    pub fn hold(&self, harness: &mut Harness, duration: Duration) -> Result<()> {
+        harness.wait_while_checking(duration, |harness| harness.check_halted_at(self.height))
+    }
+
+    /// Calls `repair`, waits for the backlog to drain, settles the load and records the recovery times.
+    ///
+    /// With `is_backlog_kept`, clients must not have sent admitted transactions again, and every one must settle.
+    pub fn resume(
+        self,
+        harness: &mut Harness,
+        is_backlog_kept: bool,
+        repair: impl FnOnce(&mut Harness) -> Result<()>,
+    ) -> Result<()> {
+        harness.check_halted_at(self.height)?;
+        let (backlog_count, repaired_at) = (harness.history.lock().get_backlog_count(), Instant::now());
+        harness.log(format!("{backlog_count} transactions are pending, and none was confirmed during the halt"));
+        repair(harness)?;
+        harness.wait_for_height(self.height + 1)?;
+        let resumed_at = harness.history.lock().find_observation_time(self.height + 1).context("no next block")?;
+        let resume_time = resumed_at - repaired_at;
+        harness.log(format!("RESUMED: height {} is finalized after {resume_time:.2?}", self.height + 1));
+
+        let timeout = harness.scale_timeout(30) + Duration::from_micros(50 * backlog_count);
+        harness
+            .wait_until("the backlog drains", timeout, |harness| Ok(harness.load.is_backlog_normal().then_some(())))?;
+        harness.wait_for_blocks(DRAIN_MARGIN_BLOCK_COUNT)?;
+        let resend_height = harness.get_height();
+        harness.settle_load()?;
+
+        let history = harness.history.lock();
+        let submissions = history.submissions.iter().filter(|submission| submission.created_at < resumed_at);
+        let drained_height = submissions.filter_map(|submission| find_highest_height(&submission.outcomes)).max();
+        let drained_height = drained_height.context("no transaction was executed")?;
+        let drain_time = history.find_observation_time(drained_height).context("no last block")? - resumed_at;
+        drop(history);
+        ensure!(
+            !is_backlog_kept || drained_height <= resend_height,
+            "a transaction of the halt settled at height {drained_height}, after it was sent again at {resend_height}"
+        );
+        harness
+            .log(format!("the backlog had settled at height {drained_height}, {drain_time:.2?} after the first block"));
+        harness.record_measurement("halt_ms", (resumed_at - self.started_at).as_millis() as u64);
+        harness.record_measurement("backlog_count", backlog_count);
+        harness.record_measurement("swap_to_finality_ms", resume_time.as_millis() as u64);
+        harness.record_measurement("backlog_drain_ms", drain_time.as_millis() as u64);
+        Ok(())
+    }
+}

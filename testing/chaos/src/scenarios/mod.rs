@@ -1,0 +1,39 @@
+//! The registry: one file per scenario.
+
+mod dispute;
+mod equivocation;
+mod long_halt;
+mod majority_collusion;
+mod majority_divergence;
+mod majority_double_sign;
+mod minority_divergence;
+mod split_equivocation;
+
+use anyhow::Result;
+
+use crate::harness::{Harness, NetworkPlan};
+use crate::options::Options;
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub description: &'static str,
+    /// The first is the default. A scenario may also accept, and must then validate, other cases with a colon.
+    pub list_cases: fn() -> Vec<String>,
+    pub plan_network: fn(case: &str, &Options) -> Result<NetworkPlan>,
+    /// Configures and starts the network, causes the fault, asserts that it happened, and leaves finality running.
+    /// The runner then settles the load and judges the history.
+    pub run: fn(&mut Harness, case: &str) -> Result<()>,
+}
+
+pub const SCENARIOS: &[Scenario] = &[
+    majority_divergence::SCENARIO,
+    majority_collusion::SCENARIO,
+    minority_divergence::SCENARIO,
+    split_equivocation::SCENARIO,
+    majority_double_sign::SCENARIO,
+    long_halt::SCENARIO,
+];
+
+fn build_cases(names: &[&str]) -> Vec<String> {
+    names.iter().map(ToString::to_string).collect()
+}

@@ -1,0 +1,70 @@
+//! A proposer sends one block to the majority implementation and another to the rest.
+
+use anyhow::{Context, Result, ensure};
+use qledger_types::Operation;
+
+use super::equivocation::{Attack, run_attack};
+use super::{Scenario, build_cases};
+use crate::byzantine::Timing;
+use crate::harness::{Harness, NetworkPlan};
+
+pub const SCENARIO: Scenario = Scenario {
+    name: "split-equivocation",
+    description: "a proposer sends two blocks; there is no fork, and the proof is on chain within 5 blocks",
+    list_cases: || build_cases(&["split", "late-reveal", "omitted-evidence"]),
+    // With the Byzantine votes, one side sees 62% of the stake for its block and the other 66%.
+    plan_network: |_, _| {
+        Ok(NetworkPlan::new(&[
+            ("byzantine", "flat", 28),
+            ("first-side", "flat", 34),
+            ("second-side", "sharded", 20),
+            ("second-side", "paged", 11),
+            ("second-side", "tree", 7),
+        ]))
+    },
+    run,
+};
+
+const MAX_EVIDENCE_DELAY_BLOCKS: u64 = 5;
+
+fn run(harness: &mut Harness, case: &str) -> Result<()> {
+    let (timing, omits_evidence) = match case {
+        "split" => (Timing::Simultaneous, false),
+        "late-reveal" => (Timing::AfterFinality, false),
+        _ => (Timing::BeforeByzantineProposal, true),
+    };
+    let attack = run_attack(harness, timing, omits_evidence)?;
+    if timing == Timing::Simultaneous {
+        attack.wait_for_double_votes(harness)?;
+    }
+    let evidence_height = attack.wait_for_evidence(harness)?;
+    ensure!(
+        evidence_height <= attack.reveal_height + MAX_EVIDENCE_DELAY_BLOCKS,
+        "the evidence of height {} was recorded at height {evidence_height}",
+        attack.reveal_height
+    );
+    if timing == Timing::Simultaneous {
+        check_split(harness, &attack)?;
+    }
+    if omits_evidence {
+        check_omission(harness, &attack)?;
+    }
+    harness.wait_for_blocks(harness.options.get_fault_duration(5, 2).as_secs())
+}
+
+fn check_split(harness: &Harness, attack: &Attack) -> Result<()> {
+    let block = harness.runtime.block_on(harness.select_client()?.get_block(attack.height))?;
+    let round = block.certificate.context("the block has no certificate")?.round;
+    ensure!(round > 0, "height {} was finalized in round 0, although neither side had a quorum", attack.height);
+    harness.log(format!("neither side had a quorum; round {round} finalized block {:.8}", block.hash));
+    Ok(())
+}
+
+fn check_omission(harness: &Harness, attack: &Attack) -> Result<()> {
+    let block = harness.runtime.block_on(harness.select_client()?.get_block(attack.reveal_height))?;
+    let (header, body) = block.header.zip(block.body).context("the block has no header")?;
+    let has_evidence = body.operations.iter().any(|operation| matches!(operation, Operation::Evidence(_)));
+    ensure!(header.round == 0 && !has_evidence, "no Byzantine proposer omitted the evidence at {}", header.height);
+    harness.log(format!("the Byzantine proposer of height {} omitted the evidence", header.height));
+    Ok(())
+}
