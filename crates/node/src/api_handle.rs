@@ -34,7 +34,6 @@ impl NodeHandle for Node {
             target_height: progress.height.unwrap_or(0),
             completed_chunk_count: progress.verified_chunk_count,
             total_chunk_count: progress.chunk_count,
-            received_bytes: 0,
             rejected_peers: progress.faults.iter().map(|fault| format!("{}: {}", fault.peer, fault.reason)).collect(),
         })
     }

@@ -15,7 +15,6 @@ pub struct SyncProgress {
     pub target_height: Height,
     pub completed_chunk_count: u64,
     pub total_chunk_count: u64,
-    pub received_bytes: u64,
     /// The peers that lied or stalled, each with the reason.
     pub rejected_peers: Vec<String>,
 }

@@ -117,3 +117,20 @@ fn use_socket_path<T>(data_dir: &Path, action: impl FnOnce(&Path) -> io::Result<
     let directory = File::open(data_dir)?;
     action(Path::new(&format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd())))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::{UnixListener, UnixStream};
+
+    use super::*;
+
+    #[test]
+    fn socket_works_in_a_directory_beyond_the_path_limit() {
+        let root = tempfile::tempdir().unwrap();
+        let data_dir = root.path().join("x".repeat(200));
+        std::fs::create_dir(&data_dir).unwrap();
+        let _listener = use_socket_path(&data_dir, |path| UnixListener::bind(path)).unwrap();
+        assert!(data_dir.join(SOCKET_NAME).exists());
+        use_socket_path(&data_dir, |path| UnixStream::connect(path)).unwrap();
+    }
+}
