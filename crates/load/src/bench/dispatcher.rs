@@ -26,6 +26,9 @@ const MAX_IMMEDIATE_REQUESTS_PER_NODE: usize = 8;
 const HALT_INTERVAL_COUNT: u32 = 4;
 /// Larger groups during a halt keep the number of tracked submissions small.
 const HALT_GROUP_INTERVAL_US: u64 = 100_000;
+/// Limits overdue resends to this fraction of each block, so that they cannot multiply an overload.
+const RESEND_BUDGET_DIVISOR: usize = 10;
+const MIN_RESEND_BUDGET: usize = 16_384;
 const MAX_BACKOFF_EXPONENT: u16 = 3;
 
 pub enum Event {
@@ -385,12 +388,12 @@ impl Dispatcher {
         let is_draining = self.backlog_count > 2 * MAX_BLOCK_TRANSACTIONS as u64
             || block.receipt_count > MAX_BLOCK_TRANSACTIONS * 7 / 8;
         if !is_draining && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
-            self.reroute_overdue(previous_block_us);
+            self.reroute_overdue(previous_block_us, MIN_RESEND_BUDGET.max(block.receipt_count / RESEND_BUDGET_DIVISOR));
         }
     }
 
     /// Reroutes submissions that a whole block has passed over. The timeout doubles with each attempt.
-    fn reroute_overdue(&mut self, previous_block_us: u64) {
+    fn reroute_overdue(&mut self, previous_block_us: u64, mut row_budget: usize) {
         let timeout_us = self.run.options.stall_timeout.max(self.run.get_block_interval()).as_micros() as u64;
         let old = self.submissions.values().take_while(|submission| submission.sent_us < previous_block_us);
         let overdue = old.filter(|submission| {
@@ -398,6 +401,11 @@ impl Dispatcher {
             self.now_us - submission.sent_us > (timeout_us * 3 / 2) << exponent
         });
         for submission in Vec::from_iter(overdue.cloned()) {
+            if row_budget == 0 {
+                break;
+            }
+            let unresolved_count = submission.rows.iter().filter(|row| !self.resolve_from_blocks(**row)).count();
+            row_budget = row_budget.saturating_sub(unresolved_count);
             self.submissions.remove(&submission.id);
             self.reroute_rows(&submission.rows, submission.node_index);
         }
