@@ -178,7 +178,8 @@ fn print_report(report: &Report) {
     }
     print_line!("blocks      {}, interval {}", report.blocks, format_latency(&report.block_interval));
     print_line!(
-        "requests    {requests}, {failed_requests} failed; {resent} rows resent, {} resolved from blocks; at most {:.0} ms late",
+        "requests    {requests}, {failed_requests} failed; {resent} rows resent, {} resolved from blocks; \
+         at most {:.0} ms late",
         report.resolved_from_blocks,
         report.max_lateness_ms
     );
@@ -188,7 +189,8 @@ fn print_report(report: &Report) {
     }
     for usage in &report.validators {
         print_line!(
-            "pid {:<7} {:.1} us of CPU per transfer ({:.1} s, node {:.1} s); peak MiB: node {} ({} with files), executor {}",
+            "pid {:<7} {:.1} us of CPU per transfer ({:.1} s, node {:.1} s); \
+             peak MiB: node {} ({} with files), executor {}",
             usage.pid,
             usage.cpu_us_per_transfer.unwrap_or(f64::NAN),
             usage.cpu_seconds,
