@@ -19,6 +19,10 @@ use crate::{Checked, Counter};
 /// Rotated keys are derived from ids that no validator has.
 const ROTATED_KEY_STRIDE: ValidatorId = 512;
 
+fn derive_rotated_key(validator: ValidatorId, rotation_count: u64) -> SecretKey {
+    derive_validator_key(validator + ROTATED_KEY_STRIDE * rotation_count as ValidatorId)
+}
+
 #[derive(Default)]
 pub struct Operator {
     /// Each validator's latest swap, until it is recorded.
@@ -26,8 +30,8 @@ pub struct Operator {
     declaration_count: u64,
     /// The one change in flight, and the membership that it leads to.
     change: Option<(Operation, Membership)>,
-    /// With the new key, which the node gets once the rotation is recorded.
-    rotations: BTreeMap<ValidatorId, (Operation, SecretKey)>,
+    /// With their sequence numbers.
+    rotations: BTreeMap<ValidatorId, (Operation, u64)>,
     has_started_repair: bool,
 }
 
@@ -119,10 +123,10 @@ impl World {
             return;
         }
         let sequence = member.rotation_count + 1;
-        let key = derive_validator_key(validator + ROTATED_KEY_STRIDE * sequence as ValidatorId);
+        let key = derive_rotated_key(validator, sequence);
         let rotation = Rotation { validator, sequence, key: key.get_public_key(), address: member.address.clone() };
         let operation = Operation::Rotation(rotation.sign(&self.chain_id, &derive_operator_key(validator)));
-        self.operator.rotations.insert(validator, (operation, key));
+        self.operator.rotations.insert(validator, (operation, sequence));
     }
 
     pub fn propose_change(&mut self, node: NodeIndex) {
@@ -161,6 +165,7 @@ impl World {
     /// Repeats every operation until it is recorded, and after the heal time repairs what blocks a quorum.
     pub fn run_operators(&mut self) -> Checked {
         self.retire_recorded_operations();
+        self.install_keys();
         if self.is_healed() {
             self.repair_network();
         }
@@ -192,13 +197,22 @@ impl World {
             membership.get_active(*id).is_some_and(|member| member.declaration_sequence < declaration.sequence)
         });
         self.operator.rotations.retain(|id, _| membership.get_active(*id).is_some());
-        let recorded = (self.operator.rotations)
-            .extract_if(.., |id, (_, key)| membership.validators[usize::from(*id)].key == key.get_public_key());
-        for (validator, (_, key)) in recorded.collect::<Vec<_>>() {
-            let downtime_ms = self.draw_duration_ms();
-            self.crash_node(validator.into(), downtime_ms);
-            let node = &mut self.nodes[usize::from(validator)];
-            (node.public_key, node.key) = (key.get_public_key(), key);
+        self.operator
+            .rotations
+            .retain(|id, (_, sequence)| membership.validators[usize::from(*id)].rotation_count < *sequence);
+    }
+
+    /// Restarts nodes with the keys of the latest membership that an honest node shows to clients.
+    fn install_keys(&mut self) {
+        let honest_heights = self.nodes.iter().filter(|node| !node.is_byzantine).map(|node| node.disk.synced_height);
+        let membership = self.checker.get_tip_at(honest_heights.max().unwrap_or(0)).registry.membership.clone();
+        for (validator, member) in membership.list_active() {
+            if self.nodes[usize::from(validator)].public_key != member.key {
+                let downtime_ms = self.draw_duration_ms();
+                self.crash_node(validator.into(), downtime_ms);
+                let node = &mut self.nodes[usize::from(validator)];
+                (node.public_key, node.key) = (member.key, derive_rotated_key(validator, member.rotation_count));
+            }
         }
     }
 
