@@ -95,7 +95,8 @@ impl World {
         self.coverage.increment_count(Counter::FutureRoundFlood);
         let finalized_height = self.checker.get_tip().height + select_item(&mut self.rng, &[0, 0, 1, 1 << 40]);
         let first_round = select_item(&mut self.rng, &[1, 1000, Round::MAX - FLOOD_VOTE_COUNT + 1]);
-        let status = PeerStatus { finalized_height, round: first_round, lane_head: LaneTip::EMPTY, is_diverged: false };
+        let lane_head = LaneTip { sequence: select_item(&mut self.rng, &[0, 1000, u64::MAX]), hash: Hash::ZERO };
+        let status = PeerStatus { finalized_height, round: first_round, lane_head, is_diverged: false };
         let mut messages = vec![Rc::new(Message::Status(status))];
         for round in first_round..=first_round + (FLOOD_VOTE_COUNT - 1) {
             let (height, validator) = (finalized_height + 1, self.nodes[node].validator);
@@ -176,7 +177,7 @@ impl World {
                 let max_round = self.scenario.byzantine_implementation.map_or(Round::MAX, |_| answer.round + 3);
                 Some(Message::RecoveryAnswer(Box::new(RecoveryAnswer {
                     nonce: answer.nonce,
-                    finalized_height: select_item(&mut self.rng, &[0, answer.finalized_height, 1 << 40]),
+                    finalized_height: select_item(&mut self.rng, &[0, answer.finalized_height, u64::MAX]),
                     round: select_item(&mut self.rng, &[0, answer.round.saturating_add(3), 1000, Round::MAX])
                         .min(max_round),
                     has_record: true,

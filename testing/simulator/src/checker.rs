@@ -10,7 +10,7 @@ use qledger_types::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::node::NodeIndex;
-use crate::quorum_oracle::{Support, Supporters, is_quorum};
+use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
 use crate::world::World;
 use crate::{Checked, Counter, require};
 
@@ -184,11 +184,11 @@ impl World {
     /// A node answers clients from here on. Only the last finalized block can be unknown to a supermajority, and
     /// clients cover that one with `min_height`.
     pub fn check_caught_up(&mut self, node: NodeIndex, height: Height) -> Checked {
-        let process = self.nodes[node].get_process();
-        process.is_caught_up = true;
-        let chain_height = process.boot_chain_height;
+        // The promise needs under a third of the stake to be Byzantine. S3 covers only agreement.
+        let is_promised = is_under_one_third(self.checker.get_membership(), |id| self.scenario.byzantine.contains(&id));
+        let chain_height = self.nodes[node].get_process().boot_chain_height;
         require!(
-            height + 1 >= chain_height,
+            height + 1 >= chain_height || !is_promised,
             "P3: node {node} answers clients at height {height}, but {chain_height} was final before it booted"
         );
         Ok(())

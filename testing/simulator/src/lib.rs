@@ -67,7 +67,9 @@ pub struct Summary {
 /// Runs `run_seed` for every seed on the current rayon pool, and sums the outcomes.
 pub fn run_seeds(seeds: Range<u64>, run_seed: impl Fn(u64) -> Outcome + Sync) -> Summary {
     let summary = parking_lot::Mutex::new(Summary::default());
-    seeds.par_bridge().for_each(|seed| {
+    // A full-size seed takes minutes, so those start first.
+    let full_size_seeds = seeds.clone().filter(|seed| scenario::is_full_size_seed(*seed));
+    full_size_seeds.chain(seeds.filter(|seed| !scenario::is_full_size_seed(*seed))).par_bridge().for_each(|seed| {
         let outcome = run_seed(seed);
         let mut summary = summary.lock();
         summary.coverage.merge_counts(&outcome.coverage);

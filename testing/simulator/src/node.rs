@@ -51,7 +51,6 @@ pub struct Process {
     pub executors: BTreeMap<ExecutorId, Executor>,
     /// The length of the batch log after each ordinal. Index 0 is its length at boot.
     pub batch_counts: Vec<usize>,
-    pub is_caught_up: bool,
     /// The chain's height at boot.
     pub boot_chain_height: Height,
     /// The proposal that this process named in each of its prevotes.
@@ -171,7 +170,6 @@ impl World {
             validator_keys: FxHashSet::default(),
             executors: BTreeMap::new(),
             batch_counts: vec![disk.get_batch_count()],
-            is_caught_up: false,
             boot_chain_height: self.checker.get_tip().height,
             named_proposals: FxHashMap::default(),
             crash_countdown: None,

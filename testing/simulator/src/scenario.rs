@@ -100,6 +100,7 @@ pub struct Scenario {
     pub heal_ms: u64,
     pub mean_fault_gap_ms: u64,
     pub faults: Vec<Fault>,
+    /// May include the spare node, which follows the validators of `stakes` and joins by a membership change.
     pub byzantine: BTreeSet<ValidatorId>,
     pub behaviors: Vec<Behavior>,
     /// `byzantine` includes all of this implementation, so the one-third bound gives way to S3's.
@@ -107,6 +108,10 @@ pub struct Scenario {
     pub bug: Option<ExecutorBug>,
     /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum.
     pub has_permanent_faults: bool,
+}
+
+pub fn is_full_size_seed(seed: u64) -> bool {
+    seed % FULL_SIZE_PERIOD == FULL_SIZE_REMAINDER
 }
 
 pub fn select_item<T: Copy>(rng: &mut Rng, items: &[T]) -> T {
@@ -139,7 +144,7 @@ impl Scenario {
     pub fn generate(seed: u64, validator_count: Option<usize>) -> Self {
         let rng = &mut Rng::with_seed(seed).fork();
         let seeded_count = match rng.u32(..2000) {
-            _ if seed % FULL_SIZE_PERIOD == FULL_SIZE_REMAINDER => 320,
+            _ if is_full_size_seed(seed) => 320,
             0 => rng.usize(32..=100),
             1..20 => rng.usize(13..32),
             20..240 => rng.usize(8..=12),
@@ -174,6 +179,9 @@ impl Scenario {
                 kind: select_item(rng, &[WrongStateRoot, WrongReceipts, NondeterministicRoot, Crash, Hang, BadImport]),
                 start_ms: rng.u64(..scenario.heal_ms).saturating_sub(1000),
             });
+        }
+        if !scenario.byzantine.is_empty() && scenario.faults.contains(&Fault::MembershipChange) && rng.bool() {
+            scenario.byzantine.insert(validator_count as ValidatorId);
         }
         scenario
     }
