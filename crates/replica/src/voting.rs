@@ -136,6 +136,10 @@ impl Replica {
         let Some(block) = self.ballot.get_block_to_repropose().cloned().or_else(|| self.build_block(proposer)) else {
             return false;
         };
+        // Its votes have come from a later round, which this node is about to join.
+        if block.header.round > round {
+            return false;
+        }
         let block_hash = block.header.compute_hash();
         let guarded = self.guard.sign_proposal(Proposal { height, round, proposer, block_hash });
         let proposal = self.release(guarded);
