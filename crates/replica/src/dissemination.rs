@@ -262,7 +262,7 @@ impl Replica {
         let connected: Vec<PublicKey> = self.peers.list_validators().map(|(key, _, _)| key).collect();
         let preferred = previous_peer.or(likely_holder).filter(|peer| connected.contains(peer));
         if let Some(peer) = preferred.or_else(|| self.peers.pick(&connected)) {
-            fetch.request = Some((peer, tip.sequence + 1 - count, tip.sequence));
+            fetch.request = Some((peer, tip.sequence - count + 1, tip.sequence));
             self.outbox.send(peer, Message::BatchRequest(BatchRequest { lane: id, tip, batch_count: count as u32 }));
         }
         // A gap that nobody can fill must not cost much for ever.

@@ -48,3 +48,11 @@ fn proposer_does_not_repropose_a_block_of_a_later_round() {
     scenario.byzantine = [1, 3].into();
     assert_eq!(run_scenario(&scenario, false).violation, None);
 }
+
+#[test]
+fn largest_lane_sequence_does_not_panic() {
+    assert_no_violation(10, |scenario| {
+        scenario.byzantine = [3].into();
+        scenario.behaviors = vec![Behavior::Flood];
+    });
+}
