@@ -217,7 +217,9 @@ impl Replica {
         };
         let tally = ballot.get_tally(vote.round, vote.phase);
         if !tally.map_or(is_current, |tally| tally.is_informative(&vote)) {
-            if tally.is_some_and(|tally| tally.get_vote(sender).is_none()) {
+            // The sender may have joined after the previous height.
+            let is_member = ballot.get_membership().get_active(sender).is_some();
+            if is_member && tally.is_some_and(|tally| tally.get_vote(sender).is_none()) {
                 ballot.note_prevote(&vote);
             }
             return Ok(());

@@ -56,3 +56,13 @@ fn largest_lane_sequence_does_not_panic() {
         scenario.behaviors = vec![Behavior::Flood];
     });
 }
+
+#[test]
+fn prevote_from_before_its_sender_joined_does_not_panic() {
+    assert_no_violation(200, |scenario| {
+        scenario.byzantine = [4].into();
+        scenario.behaviors = vec![Behavior::Collude];
+        scenario.faults = vec![Fault::MembershipChange, Fault::Delay];
+        scenario.mean_fault_gap_ms = 300;
+    });
+}
