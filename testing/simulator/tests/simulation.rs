@@ -1,6 +1,6 @@
 //! The seeded subset of the simulation that runs with every test suite.
 
-use qledger_simulator::{Counter, Scenario, run_scenario};
+use qledger_simulator::{Behavior, Counter, Scenario, run_scenario, run_seeds};
 use qledger_types::testing::DEFAULT_STAKES;
 
 #[test]
@@ -9,4 +9,35 @@ fn fault_free_network_finalizes_transfers() {
     assert_eq!(outcome.violation, None);
     assert!(outcome.coverage.get_count(Counter::FinalizedBlocks) >= 10, "{:?}", outcome.coverage);
     assert!(outcome.coverage.get_count(Counter::FinalizedTransactions) >= 50, "{:?}", outcome.coverage);
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let run_seed = |seed| run_scenario(&Scenario::generate(seed, None), false);
+    for seed in 0..20 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+    assert_ne!(run_seed(0).event_digest, run_seed(1).event_digest);
+}
+
+#[test]
+fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
+    let summary = run_seeds(0..600, |seed| run_scenario(&Scenario::generate(seed, None), false));
+    assert_eq!(summary.violations, []);
+    let too_rare =
+        [Counter::SeedsWith32To319Validators, Counter::SeedsWith320Validators, Counter::DoubleSignAfterDiskLoss];
+    for counter in Counter::ALL.iter().filter(|counter| !too_rare.contains(counter)) {
+        assert!(summary.coverage.get_count(*counter) > 0, "no seed reached {counter:?}");
+    }
+}
+
+#[test]
+fn checker_reports_a_fork_beyond_the_fault_budget() {
+    let summary = run_seeds(0..20, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, (0..8).map(|id| (id / 2, 10)).collect());
+        scenario.byzantine = (0..6).collect();
+        scenario.behaviors = vec![Behavior::Twins, Behavior::Collude];
+        run_scenario(&scenario, false)
+    });
+    assert!(summary.violations.iter().any(|(_, violation)| violation.contains("a fork")), "{:?}", summary.violations);
 }
