@@ -1,0 +1,210 @@
+"""Runs `qledger bench` against a fresh, pinned devnet for each case. See docs/performance.md."""
+
+import argparse
+import csv
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+STARTUP_TIMEOUT_SECONDS = 180
+POLL_INTERVAL_SECONDS = 0.2
+SHAPES = "zipf uniform few-senders few-receivers moving-hot-set bursts retries one-entry two-entries".split()
+SUITES = {
+    "latency": ["rate=15000,seconds=60,reads=45000"],
+    "load": [f"rate={rate}" for rate in (15_000, 100_000, 200_000, 300_000, 400_000, 500_000)],
+    "shapes": [f"rate=300000,shape={shape}" for shape in SHAPES],
+}
+TIMING_PATTERN = re.compile(r"^qledger_(stage|step|executor)_seconds_(sum|count)\{(.*)\} (\S+)$", re.MULTILINE)
+IMPORT_PATTERN = re.compile(r'^qledger_executor\{.*state="importing".*\} 1', re.MULTILINE)
+
+
+@dataclass(frozen=True)
+class Case:
+    rate: int = 15_000
+    seconds: int = 20
+    shape: str = "zipf"
+    reads: int = 0
+    validators: int = 4
+    accounts: int = 40_000_000
+    settings: tuple[str, ...] = field(default=())
+
+
+def parse_case(text: str) -> Case:
+    """Parses `KEY=VALUE,...`. A key that contains a dot is a node setting, such as `replica.seal_interval_ms`."""
+    fields: dict[str, Any] = {}
+    settings = []
+    for assignment in text.split(","):
+        key, _, value = assignment.partition("=")
+        if "." in key:
+            settings.append(assignment)
+        else:
+            fields[key] = value if key == "shape" else int(value)
+    return replace(Case(settings=tuple(settings)), **fields)
+
+
+def fetch_metrics(node: dict[str, Any]) -> str:
+    with urllib.request.urlopen(f"{node['api'].rstrip('/')}/metrics", timeout=10) as response:
+        return str(response.read().decode())
+
+
+@contextmanager
+def start_devnet(options: argparse.Namespace, case: Case, directory: Path) -> Iterator[list[dict[str, Any]]]:
+    """Yields the manifest's nodes once every executor has imported the genesis state."""
+    command = ["taskset", "-c", options.validator_cores, options.binary, "devnet", "--dir", str(directory)]
+    command += ["--validators", str(case.validators), "--accounts", str(case.accounts)]
+    command += ["--checkpoint", str(options.work_directory / f"genesis-{case.accounts}.checkpoint")]
+    command += [f"--set={setting}" for setting in case.settings]
+    manifest_path, deadline = directory / "devnet.json", time.monotonic() + STARTUP_TIMEOUT_SECONDS
+    with tempfile.TemporaryFile("w+") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            nodes: list[dict[str, Any]] = []
+            while not nodes or any(IMPORT_PATTERN.search(fetch_metrics(node)) for node in nodes):
+                if process.poll() is not None or time.monotonic() > deadline:
+                    log.seek(0)
+                    raise RuntimeError(f"the devnet exited or exceeded {STARTUP_TIMEOUT_SECONDS} s: {log.read()}")
+                time.sleep(POLL_INTERVAL_SECONDS)
+                nodes = json.loads(manifest_path.read_text())["nodes"] if manifest_path.exists() else []
+            yield nodes
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+def read_timings(nodes: list[dict[str, Any]]) -> Counter[tuple[str, str]]:
+    """Returns each histogram's sum and count over all nodes, keyed by `(name, "sum" or "count")`."""
+    totals: Counter[tuple[str, str]] = Counter()
+    for node in nodes:
+        for _, kind, labels, value in TIMING_PATTERN.findall(fetch_metrics(node)):
+            name = ".".join(re.findall(r'"(.*?)"', labels))
+            totals[name, kind] += round(float(value) * 1e6)
+    return totals
+
+
+def read_cpu_ticks(pid: int) -> Counter[tuple[str, str]]:
+    """Returns user and system clock ticks by thread name for a node, and by implementation for its executors."""
+    ticks: Counter[tuple[str, str]] = Counter()
+
+    def add_ticks(name: str, directory: Path, sign: int = 1) -> None:
+        fields = (directory / "stat").read_text().rpartition(")")[2].split()
+        ticks[name, "user"] += sign * int(fields[11])
+        ticks[name, "system"] += sign * int(fields[12])
+
+    add_ticks("exited", Path(f"/proc/{pid}"))
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        try:
+            add_ticks((task / "comm").read_text().strip().rstrip("-0123456789"), task)
+            add_ticks("exited", task, -1)
+            for child in (task / "children").read_text().split():
+                add_ticks(Path(f"/proc/{child}/cmdline").read_text().split("\0")[-2], Path(f"/proc/{child}"))
+        except (FileNotFoundError, ProcessLookupError):
+            continue  # The thread exited during the iteration.
+    return ticks
+
+
+def run_case(options: argparse.Namespace, case: Case) -> dict[str, Any]:
+    directory = Path(tempfile.mkdtemp(prefix="devnet-", dir=options.work_directory))
+    command = ["taskset", "-c", options.load_cores, options.binary, "bench", "--devnet", str(directory), "--json"]
+    command += ["--rate", str(case.rate), "--seconds", str(case.seconds), "--shape", case.shape]
+    command += ["--read-rate", str(case.reads), "--drain-timeout", "20"]
+    try:
+        with start_devnet(options, case, directory) as nodes:
+            timings_before = read_timings(nodes)
+            ticks_before = sum((read_cpu_ticks(node["pid"]) for node in nodes), Counter[tuple[str, str]]())
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            if not result.stdout:
+                raise RuntimeError(f"qledger bench exited with status {result.returncode}: {result.stderr}")
+            ticks = sum((read_cpu_ticks(node["pid"]) for node in nodes), Counter[tuple[str, str]]()) - ticks_before
+            timings = read_timings(nodes) - timings_before
+    finally:
+        shutil.rmtree(directory)
+    report = json.loads(result.stdout)
+    microseconds_per_tick = 1e6 / os.sysconf("SC_CLK_TCK") / report["sent"] / len(nodes)
+    return {
+        "case": vars(case),
+        "passed": result.returncode == 0,
+        "report": report,
+        "mean_ms": {
+            name: round(1000 * timings[name, "sum"] / count, 1)
+            for (name, kind), count in sorted(timings.items())
+            if kind == "count"
+        },
+        "cpu_us": {
+            name: [round(ticks[name, kind] * microseconds_per_tick, 2) for kind in ("user", "system")]
+            for name in sorted({name for name, _ in ticks})
+        },
+    }
+
+
+def summarize_result(result: dict[str, Any]) -> dict[str, Any]:
+    """Returns one CSV row. A latency of `inf` means that the percentile includes transfers without a receipt."""
+    report, validators = result["report"], result["report"]["validators"]
+
+    def format_latency(value: float | None) -> str:
+        return "inf" if value is None else f"{value:.0f}"
+
+    return {
+        **result["case"],
+        "settings": " ".join(result["case"]["settings"]),
+        "seed": report["seed"],
+        "passed": int(result["passed"]),
+        **{key: format_latency(report[key]) for key in ("p50_ms", "p99_ms", "max_ms", "max_lateness_ms")},
+        "read_p99_ms": format_latency(report["reads"]["p99_ms"]) if report["reads"] else "",
+        "resent": report["resent"],
+        "cpu_us": round(sum(usage["cpu_us_per_transfer"] or 0 for usage in validators) / len(validators), 1),
+        "max_cpu_us": round(max(usage["cpu_us_per_transfer"] or 0 for usage in validators), 1),
+        "node_mib": max(usage["node_peak_anonymous_mib"] for usage in validators),
+        "executor_mib": max(usage["executor_peak_resident_mib"] for usage in validators),
+    }
+
+
+def print_timings(result: dict[str, Any]) -> None:
+    print("# mean ms:", *(f"{name}={value:g}" for name, value in result["mean_ms"].items() if value >= 0.5))
+    usage = result["cpu_us"].items()
+    print("# CPU us, user+system:", *(f"{name}={user}+{system}" for name, (user, system) in usage), flush=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", help=f"a suite ({', '.join(SUITES)}), or KEY=VALUE,... of {Case()}")
+    parser.add_argument("--binary", default="target/release/qledger")
+    parser.add_argument("--validator-cores", default="0-15")
+    parser.add_argument("--load-cores", default="16-31")
+    parser.add_argument("--work-directory", type=Path, default=Path("target/benchmarks"), help="caches genesis states")
+    parser.add_argument("--output", type=Path, help="append each full result to this file as a line of JSON")
+    parser.add_argument("--quiet", action="store_true", help="print only CSV rows, without header or stage timings")
+    options = parser.parse_args()
+    try:
+        cases = [parse_case(text) for name in options.cases for text in SUITES.get(name, [name])]
+    except (TypeError, ValueError) as error:
+        parser.error(f"invalid case: {error}")
+    options.work_directory.mkdir(parents=True, exist_ok=True)
+    writer, failure_count = csv.writer(sys.stdout, lineterminator="\n"), 0
+    for index, case in enumerate(cases):
+        result = run_case(options, case)
+        row = summarize_result(result)
+        if index == 0 and not options.quiet:
+            writer.writerow(row)
+        writer.writerow(row.values())
+        if not options.quiet:
+            print_timings(result)
+        if options.output:
+            with options.output.open("a") as output:
+                print(json.dumps(result), file=output)
+        failure_count += not result["passed"]
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
