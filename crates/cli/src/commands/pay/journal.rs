@@ -111,7 +111,10 @@ impl Journal {
         let (length, checksum) = <(u32, u32)>::deserialize_reader(reader)?;
         let mut payload = Vec::new();
         reader.take(length.into()).read_to_end(&mut payload)?;
-        ensure!(crc32fast::hash(&payload) == checksum, "the checksum differs");
+        ensure!(
+            payload.len() == length as usize && crc32fast::hash(&payload) == checksum,
+            "the frame fails its checksum"
+        );
         self.apply_entry(borsh::from_slice(&payload)?)?;
         Ok(FRAME_PREFIX_BYTES + u64::from(length))
     }

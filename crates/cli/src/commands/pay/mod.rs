@@ -89,7 +89,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let journal = Journal::open(&journal_path, client.get_chain_id());
     let journal = journal.with_context(|| format!("cannot use journal {}", journal_path.display()))?;
     let matches = match_attempts(&rows, journal.get_attempts())?;
-    let signed_count = matches.iter().flatten().count();
+    let signed_count =
+        matches.iter().flatten().filter(|index| journal.get_attempts()[**index].may_have_settled()).count();
     if signed_count > 0 {
         print_line!("{signed_count} of them were signed in an earlier run, and are not paid again");
     }
