@@ -22,6 +22,7 @@ use crate::files::read_genesis;
 use crate::output::{print_line, print_progress};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_EXECUTOR_THREADS: usize = 8;
 
 #[derive(clap::Args)]
@@ -43,6 +44,9 @@ pub struct Arguments {
     /// The last height to audit. It is an error if the archive ends earlier [default: the last one stored]
     #[arg(long, value_name = "HEIGHT")]
     to_height: Option<Height>,
+    /// How long to wait for a running node to fetch a missing block or batch, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 15)]
+    wait: u32,
 }
 
 struct Audit {
@@ -59,7 +63,8 @@ struct Audit {
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let genesis = read_genesis(&arguments.genesis)?;
     let chain_id = genesis.compute_chain_id();
-    let archive = Archive::open(&arguments.data_dir, chain_id)?;
+    let open_archive = || Archive::open(&arguments.data_dir, chain_id);
+    let mut archive = open_archive()?;
     let stored_height = archive.list_stored_heights().last().map(|heights| *heights.end());
     let last_height = arguments.to_height.or(stored_height).context("the archive holds no block")?;
     let checkpoint_path = arguments.checkpoint.unwrap_or_else(|| locate_checkpoint(&arguments.genesis));
@@ -78,7 +83,16 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Audit { verifier, executor, tip, balances, signature_count: 0, settled_count: 0, rejected_count: 0 };
     let mut next_report = Instant::now() + PROGRESS_INTERVAL;
     for height in 1..=last_height {
-        audit.check_height(&archive, height).with_context(|| format!("the audit FAILED at height {height}"))?;
+        let deadline = Instant::now() + Duration::from_secs(arguments.wait.into());
+        let mut check_height = || loop {
+            if let Some((finalized, batches)) = archive.read_block(height)?.zip(archive.read_block_batches(height)?) {
+                return audit.check_block(finalized, &batches);
+            }
+            ensure!(Instant::now() < deadline, "the block or one of its batches is damaged, pruned or not fetched yet");
+            std::thread::sleep(POLL_INTERVAL);
+            archive = open_archive()?;
+        };
+        check_height().with_context(|| format!("the audit FAILED at height {height}"))?;
         if Instant::now() >= next_report {
             next_report = Instant::now() + PROGRESS_INTERVAL;
             print_progress!("height {height} of {last_height}");
@@ -94,17 +108,16 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
 }
 
 impl Audit {
-    fn check_height(&mut self, archive: &Archive, height: Height) -> Result<()> {
-        let FinalizedBlock { block, certificate, outputs: stored_outputs, .. } =
-            archive.read_block(height)?.context("the block is damaged, pruned or not fetched yet")?;
+    fn check_block(&mut self, finalized: FinalizedBlock, batches: &[Arc<Batch>]) -> Result<()> {
+        let FinalizedBlock { block, certificate, outputs: stored_outputs, .. } = finalized;
         verify_finality(&self.tip.registry.membership, &self.verifier, &block.header, &certificate)?;
         let next_registry = check_block(&self.tip, &self.verifier, &block)?;
-        let batches = archive.read_block_batches(height)?.context("a batch is damaged or not fetched yet")?;
-        check_batch_chains(&self.tip.registry, &block, &batches)?;
+        check_batch_chains(&self.tip.registry, &block, batches)?;
         batches.par_iter().try_for_each(|batch| check_signatures(&self.verifier, batch))?;
 
         let transactions: Vec<_> = batches.iter().map(|batch| batch.get_transactions()).collect();
-        let (result, _) = self.executor.execute_block(height, block.header.time_ms, &transactions, false)?;
+        let (result, _) =
+            self.executor.execute_block(block.header.height, block.header.time_ms, &transactions, false)?;
         let certified = certificate.value.result;
         ensure!(result == certified, "the executor gives {result:?}, but the certificate has {certified:?}");
         ensure!(stored_outputs.matches_result(&certified), "the stored receipts or changes are not the certified ones");

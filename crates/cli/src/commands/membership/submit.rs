@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
+use qledger_schema::NodeState;
 use qledger_types::{ChangeAction, Hash, Membership, Operation};
 
 use super::file::read_operation;
@@ -32,10 +33,16 @@ pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
     let admin = AdminClient::new(Config::load(&arguments.config)?.data_dir);
     let mut status = admin.get_status()?;
     let operation = merge_files(&arguments.files, status.chain_id)?;
+    let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
+    // A node that is catching up would judge the operation by an old membership.
+    while status.state == NodeState::Syncing {
+        ensure!(Instant::now() < deadline, "the node is still syncing, so nothing was submitted");
+        std::thread::sleep(POLL_INTERVAL);
+        status = admin.get_status()?;
+    }
     if !is_sequence_used(&status.membership, &operation) {
         admin.submit_operation(operation.clone())?;
     }
-    let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
     while !is_sequence_used(&status.membership, &operation) {
         if Instant::now() >= deadline {
             print_progress!(
