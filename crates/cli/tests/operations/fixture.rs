@@ -1,0 +1,79 @@
+use std::path::PathBuf;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use qledger_devnet::{Devnet, LaunchOptions, NetworkOptions};
+use qledger_types::Parameters;
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_qledger");
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A working directory whose `devnet` subdirectory is the default network of every command.
+pub struct Workspace(tempfile::TempDir);
+
+impl Workspace {
+    pub fn create() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn start_devnet(&self) -> Devnet {
+        let parameters = Parameters { block_interval_ms: 100, ..Parameters::default() };
+        let options = NetworkOptions { account_count: 100, parameters, cores_per_node: Some(1), ..Default::default() };
+        let mut devnet = Devnet::create(&self.get_path("devnet"), &options, LaunchOptions::new(PROGRAM)).unwrap();
+        devnet.start_all().unwrap();
+        devnet.wait_until_ready(TIMEOUT).unwrap();
+        devnet
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, content: &str) {
+        std::fs::write(self.get_path(name), content).unwrap();
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    pub fn build_command(&self, command_line: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&self.0).args(command_line.split_whitespace());
+        command.env("QLEDGER_DEVNET", "devnet").env("QLEDGER_GENESIS", "devnet/genesis.json");
+        command
+    }
+
+    /// Returns standard output.
+    #[track_caller]
+    pub fn run_command(&self, command_line: &str) -> String {
+        let output = self.build_command(command_line).output().unwrap();
+        assert!(output.status.success(), "{command_line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn run_for_json(&self, command_line: &str) -> Value {
+        serde_json::from_str(&self.run_command(&format!("{command_line} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_failure(&self, command_line: &str, expected_code: i32, expected_text: &str) {
+        let Output { status, stdout, stderr } = self.build_command(command_line).output().unwrap();
+        let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+        assert!(
+            status.code() == Some(expected_code) && text.contains(expected_text),
+            "{command_line}: {status}: {text}"
+        );
+    }
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}

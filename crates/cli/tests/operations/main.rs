@@ -1,0 +1,6 @@
+//! The member, operator and auditor commands, on real processes.
+
+mod fixture;
+mod genesis;
+mod membership;
+mod pay;

@@ -1,0 +1,46 @@
+# Paying a file exactly once
+
+## Problem
+
+A member reruns `qledger pay` after a crash, often after opening the file in a spreadsheet, which changes the bytes, the
+delimiter, the row order and sometimes the values (`007` becomes `7`). The ledger removes duplicates only of the same
+signed bytes, and only the client knows which bytes belong to which row.
+
+## Options
+
+Only the last was built; the others were rejected by counterexample, without measurement.
+
+| Identity of a row | Fails when |
+|---|---|
+| The file's hash and the line number | A re-save changes the hash, so every row is paid again. |
+| The line number | Sorting or inserting rows pairs them with the wrong transactions. |
+| A required unique reference | Many files have none, and a spreadsheet can rewrite one into an unseen value. |
+| A transaction derived from the row, without a journal | Its id includes the expiry height, which differs between runs. |
+| **The parsed values, matched as a multiset against a journal** | An edited row looks new. So a journaled payment that may have settled must still be in the file, or nothing is sent. |
+
+"Save as" defeats any journal that is found by the file's name. A new journal is therefore compared with the others in its
+directory. The cost is that a recurring payroll without distinct references needs `--new-batch`.
+
+The on-chain reference is random, not the file's. Two equal rows that are signed for one expiry height would otherwise be one
+transaction, reported as settled twice.
+
+## The journal's tail
+
+Dropping a last frame that fails its checksum is the usual recovery, and is wrong here: that frame may have been synced, sent
+and damaged later. The header holds a committed length instead, at the cost of a second sync per 8,192 rows. The test that
+flips each byte found one gap in the first version: a damaged length of the last frame went unnoticed.
+
+## Measured
+
+One run each, on a 4-validator devnet with 1M accounts and one-second blocks. The 32-core machine was shared, at a load average
+of 20 to 27. The file has 1M rows from one sender, with an ordinary Ed25519 key.
+
+| Step | Wall time | Client CPU |
+|---|---|---|
+| `pay --dry-run` | 0.6 s | 0.6 s |
+| `pay`, until every receipt is verified | 11.5 s | 31.6 s |
+| `pay` again, with nothing to send | 5.6 s | 5.5 s |
+| `statement` of that sender | 5.7 s | 2.9 s |
+| `audit` with `paged` | 2.4 s | 9.8 s |
+
+The journal takes 228 bytes per row.
