@@ -1,0 +1,115 @@
+"""Runs the `sh` blocks of the guides against `target/release/qledger`, and checks the `text` block after each.
+
+In a `text` block, each line must occur in the output, in order, and `...` matches any characters of one line.
+`console` blocks need root or a real network, and are not run.
+"""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY_DIRECTORY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
+FAULTY_EXECUTOR = Path(__file__).resolve().with_name("faulty_executor.py")
+BLOCK_PATTERN = re.compile(r"^```sh\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", re.MULTILINE | re.DOTALL)
+BLOCK_SEPARATOR = "--- end of block ---"
+TIMEOUT_SECONDS = 180
+
+START_DEVNET = """
+qledger devnet --dir devnet --accounts 100 --block-interval-ms 200 {options} > devnet.log 2>&1 &
+until [ -f devnet/devnet.json ]; do sleep 0.2; done
+export QLEDGER_DEVNET=devnet
+CONFIG=devnet/nodes/{node_index}/node.toml OPERATOR_KEY=devnet/operators/{node_index}.key
+"""
+SEND_DURING_HALT = """
+qledger transfer --from 5 --to 6 --amount 666 --timeout 3 && exit 1
+test $? = 3
+"""
+EXPECT_ONE_SETTLEMENT = """
+qledger transfer --resend qledger-transfer-*.json
+qledger balance 6 | grep 'balance 1000000666,'
+"""
+LOSE_NODE_AND_DISK = """
+python3 -c 'import json; print(*(node["pid"] for node in json.load(open("devnet/devnet.json"))["nodes"][2:]))' > pids
+kill -9 $(cat pids)
+until [ "$(grep -c exited devnet.log)" = 2 ]; do sleep 0.2; done
+rm -r devnet/nodes/2/data
+qledger node run --config "$CONFIG" > node.log 2>&1 &
+sleep 2
+"""
+
+
+def read_guide(name: str) -> str:
+    return (REPOSITORY / "docs" / name).read_text()
+
+
+def read_runbook_section(title: str) -> str:
+    return read_guide("halt-runbook.md").split(f"\n## {title}\n")[1].split("\n## ")[0]
+
+
+def run_script(script: str, directory: Path) -> str:
+    """Returns the standard output, after stopping every process that `script` started."""
+    assert (BINARY_DIRECTORY / "qledger").exists(), "run `cargo build --release` first"
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("QLEDGER_")}
+    environment |= {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}", "TMPDIR": str(directory)}
+    # Concurrent test runs get distinct loopback addresses.
+    script = script.replace("127.0.1.", f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.")
+    script = "set -euxo pipefail\ntrap 'kill $(jobs -p) || true; wait' EXIT\n" + script
+    output_path = directory / "script.out"
+    with output_path.open("w") as output:
+        process = subprocess.Popen(
+            ["bash", "-c", script], cwd=directory, env=environment, stdout=output, start_new_session=True
+        )
+    try:
+        exit_status = process.wait(TIMEOUT_SECONDS)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+    assert exit_status == 0, output_path.read_text()
+    return output_path.read_text()
+
+
+def check_blocks(markdown: str, directory: Path, setup: str = "", final_check: str = "") -> None:
+    blocks: list[tuple[str, str]] = BLOCK_PATTERN.findall(markdown)
+    assert blocks, "the text has no sh block"
+    commands = "".join(f"{command}echo '{BLOCK_SEPARATOR}'\n" for command, _ in blocks)
+    outputs = run_script(setup + commands + final_check, directory).split(BLOCK_SEPARATOR)
+    for (command, expected), output in zip(blocks, outputs[:-1], strict=True):
+        lines = iter(output.splitlines())
+        for expected_line in expected.splitlines():
+            pattern = ".*".join(map(re.escape, expected_line.split("...")))
+            assert any(re.fullmatch(pattern, line) for line in lines), f"{command}lacks {expected_line!r}:\n{output}"
+
+
+@pytest.mark.parametrize("name", ["member-guide.md", "operator-guide.md", "auditor-guide.md"])
+def test_guide(name: str, tmp_path: Path) -> None:
+    check_blocks(read_guide(name), tmp_path)
+
+
+def test_runbook_ends_a_dispute(tmp_path: Path) -> None:
+    setup = START_DEVNET.format(options=f"--executor 'flat={FAULTY_EXECUTOR}'", node_index=0) + SEND_DURING_HALT
+    markdown = read_runbook_section("Find the cause") + read_runbook_section("Executors disagree")
+    check_blocks(markdown, tmp_path, setup, EXPECT_ONE_SETTLEMENT)
+
+
+def test_runbook_rejoins_after_a_lost_disk(tmp_path: Path) -> None:
+    setup = START_DEVNET.format(options="", node_index=2) + LOSE_NODE_AND_DISK + SEND_DURING_HALT
+    check_blocks(read_runbook_section("Validators are missing"), tmp_path, setup, EXPECT_ONE_SETTLEMENT)
+
+
+def test_alert_rules_name_exported_metrics(tmp_path: Path) -> None:
+    fetch_metrics = """
+python3 -c 'import http.client, json
+url = json.load(open("devnet/devnet.json"))["nodes"][0]["api"]
+connection = http.client.HTTPConnection(url.removeprefix("http://"))
+connection.request("GET", "/metrics")
+print(connection.getresponse().read().decode())'
+"""
+    metrics = run_script(START_DEVNET.format(options="", node_index=0) + fetch_metrics, tmp_path)
+    used_names = set(re.findall(r"qledger_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
+    assert used_names and used_names <= set(re.findall(r"^qledger_\w+", metrics, re.MULTILINE))
