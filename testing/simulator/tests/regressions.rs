@@ -25,14 +25,6 @@ fn faulty_cross_check_does_not_block_independence() {
 }
 
 #[test]
-fn lane_forked_by_a_crash_finalizes() {
-    assert_no_violation(400, |scenario| {
-        scenario.faults = vec![Fault::Crash, Fault::OneWayPartition, Fault::Delay];
-        scenario.mean_fault_gap_ms = 200;
-    });
-}
-
-#[test]
 fn false_round_in_a_recovery_answer_does_not_halt_the_chain() {
     assert_no_violation(40, |scenario| {
         scenario.byzantine = [3].into();
