@@ -88,6 +88,7 @@ pub struct ExecutionRequest {
 }
 
 #[derive(Debug, Clone)]
+#[expect(clippy::large_enum_variant, reason = "most events are messages, so a box would add an allocation to each")]
 pub enum Event {
     /// The time from [`crate::Replica::get_deadline_ms`] has come. A spurious tick is harmless.
     Tick,

@@ -52,7 +52,8 @@ impl Replica {
             Some(known) => self.compare_proposals(&known, proposal),
             None if height < self.get_height() => {
                 // Late prevotes of the previous height repeat their proposal; one look-up is enough for all of them.
-                if self.previous_ballot.as_ref().is_none_or(|previous| previous.get_height() != height) {
+                let is_previous = self.previous_ballot.as_ref().is_some_and(|previous| previous.get_height() == height);
+                if !is_previous {
                     self.outbox.push(Effect::LoadProposal(proposal.clone()));
                 }
             }
