@@ -4,10 +4,12 @@ use parking_lot::Mutex;
 use qledger_types::{ChainVerifier, Domain, Hash, PublicKey, Signature, SignatureVerifier};
 use rustc_hash::FxHashMap;
 
+type SignedPayload = (PublicKey, Domain, Vec<u8>);
+
 pub struct MemoizingVerifier {
     verifier: ChainVerifier,
     /// What each valid signature signs.
-    verified: Mutex<FxHashMap<Signature, (PublicKey, Domain, Vec<u8>)>>,
+    verified: Mutex<FxHashMap<Signature, SignedPayload>>,
 }
 
 impl MemoizingVerifier {
