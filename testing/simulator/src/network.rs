@@ -5,7 +5,7 @@ use std::rc::Rc;
 use qledger_replica::Event;
 use qledger_types::{Height, Message, Phase, PublicKey};
 
-use crate::node::{Input, NodeIndex};
+use crate::node::{Input, Node, NodeIndex};
 use crate::world::{Task, World};
 use crate::{Checked, Counter};
 
@@ -84,7 +84,17 @@ impl World {
         first.validator != second.validator
             && (first.side == second.side || !(first.is_twin || second.is_twin))
             && (first_process.validator_keys.contains(&second.public_key)
-                || second_process.validator_keys.contains(&first.public_key))
+                || second_process.validator_keys.contains(&first.public_key)
+                || self.is_seed_of(first, second)
+                || self.is_seed_of(second, first))
+    }
+
+    /// An observer is configured with one validator's address, since every key that it knows may have been rotated.
+    fn is_seed_of(&self, seed: &Node, observer: &Node) -> bool {
+        let membership = self.checker.get_membership();
+        let mut honest_ids =
+            membership.list_active().map(|(id, _)| id).filter(|id| !self.scenario.byzantine.contains(id));
+        membership.get_active(observer.validator).is_none() && honest_ids.next() == Some(seed.validator)
     }
 
     fn schedule_connection(&mut self, first: NodeIndex, second: NodeIndex) {
