@@ -8,7 +8,7 @@ pub struct Options {
     /// Print one JSON report per case on standard output, and the timeline on standard error
     #[arg(long)]
     pub json: bool,
-    /// Use the shortest durations and a low rate, as CI does
+    /// Use the shortest durations, as CI does
     #[arg(long)]
     pub short: bool,
     /// A case from `qledger-chaos list`, or `all` [default: the first]

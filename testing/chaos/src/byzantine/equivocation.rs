@@ -51,8 +51,19 @@ pub struct Equivocation {
 /// What an attacker has sent, so that the scenario can assert that the fault happened.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EquivocationRecord {
-    Proposals { height: Height, block_hashes: [Hash; 2], reveal_height: Height },
-    Votes { block_hash: Hash },
+    Proposals {
+        height: Height,
+        block_hashes: [Hash; 2],
+        reveal_height: Height,
+    },
+    Votes {
+        block_hash: Hash,
+    },
+    /// Received by the proposer, for the attacked slot.
+    HonestPrevote {
+        validator: ValidatorId,
+        block_hash: Hash,
+    },
 }
 
 pub fn read_records(node_directory: &Path) -> Result<Vec<EquivocationRecord>> {
@@ -133,6 +144,10 @@ impl Attacker {
                 {
                     let key = (vote.height, self.plan.second_side.contains(&vote.validator));
                     self.honest_prevotes.entry(key).or_insert_with(|| (value, proposal.clone()));
+                    if self.second_proposal.is_some() && Some(vote.height) == self.get_attacked_height() {
+                        let (validator, block_hash) = (vote.validator, value.block_hash);
+                        self.write_record(&EquivocationRecord::HonestPrevote { validator, block_hash });
+                    }
                 }
                 proposal.take_if(|_| self.plan.omits_evidence);
                 event

@@ -78,7 +78,7 @@ impl Harness {
         let devnet = Devnet::create(directory, &network, launch)?;
         let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_CLIENT_THREAD_COUNT);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-        let rate = options.rate.unwrap_or(plan.default_rate);
+        let rate = options.rate.unwrap_or(plan.get_default_rate(validators.len()));
         let traffic = Traffic::new(TrafficOptions {
             shape: Shape::Zipf,
             rate,

@@ -5,6 +5,8 @@ use qledger_devnet::{DEFAULT_SHARES, split_stake};
 use qledger_types::Parameters;
 
 const DEFAULT_RATE: u64 = 1000;
+/// Every validator verifies every signature, so on one machine the default rate falls as their number grows.
+const MAX_DEFAULT_VERIFICATIONS_PER_SECOND: u64 = 64_000;
 
 /// Validators of one implementation that a scenario treats alike. Several groups may share a label.
 #[derive(Debug, Clone, Copy)]
@@ -20,7 +22,7 @@ pub struct NetworkPlan {
     pub groups: Vec<Group>,
     /// Used without `--validators`, if it exceeds the number of groups.
     pub default_validator_count: usize,
-    /// Used without `--rate`.
+    /// Used without `--rate`, and reduced for many validators.
     pub default_rate: u64,
     pub parameters: Parameters,
 }
@@ -35,6 +37,10 @@ impl NetworkPlan {
             default_rate: DEFAULT_RATE,
             parameters: Parameters::default(),
         }
+    }
+
+    pub(super) fn get_default_rate(&self, validator_count: usize) -> u64 {
+        self.default_rate.min(MAX_DEFAULT_VERIFICATIONS_PER_SECOND / validator_count as u64)
     }
 
     /// Each validator's group and stake, by id.

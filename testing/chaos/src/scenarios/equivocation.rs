@@ -86,11 +86,27 @@ impl Attack {
                 Ok(Some(()))
             },
         )?;
-        let second_side = harness.compute_stake_percent(harness.list_group("second-side"));
         let byzantine = harness.compute_stake_percent(harness.list_group("byzantine"));
-        let (first, second) = (100.0 - second_side, second_side + byzantine);
-        harness.log(format!("they voted for both: one side sees {first:.0}% for its block, the other {second:.0}%"));
+        let first = byzantine + self.wait_for_side(harness, "first-side", self.block_hashes[0])?;
+        let second = byzantine + self.wait_for_side(harness, "second-side", self.block_hashes[1])?;
+        harness.log(format!(
+            "they voted for both: the first block has prevotes of {first:.0}%, the second of {second:.0}%"
+        ));
         Ok(())
+    }
+
+    /// Waits until two thirds of the group `label` have prevoted `block_hash`, and returns their stake in percent.
+    fn wait_for_side(&self, harness: &mut Harness, label: &str, block_hash: Hash) -> Result<f64> {
+        let side = harness.list_group(label);
+        let expected_percent = harness.compute_stake_percent(side.iter().copied()) * 2.0 / 3.0;
+        harness.wait_until(&format!("the {label} prevotes its block"), harness.scale_timeout(30), |harness| {
+            let records = list_records(harness, self.proposer.into())?;
+            let voters = side.iter().copied().filter(|&node_index| {
+                records
+                    .contains(&EquivocationRecord::HonestPrevote { validator: node_index as ValidatorId, block_hash })
+            });
+            Ok(Some(harness.compute_stake_percent(voters)).filter(|percent| *percent >= expected_percent))
+        })
     }
 
     /// Returns the height that recorded the double proposal, after verifying the evidence from genesis alone.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use qledger_replica::NodeState;
+use qledger_types::Transaction;
 
 use super::dispute::{Halt, find_bug, halt_on_bug};
 use super::{Scenario, build_cases};
@@ -48,6 +49,18 @@ fn sample_memory(harness: &mut Harness, halt: &Halt, duration: Duration) -> Resu
     }
 }
 
+/// Shrinks the bounded caches, if needed, so that they are full after `transfer_count` transfers. Growth after that
+/// is then unbounded growth, also in a short run. A 30-minute halt at 15,000/s keeps the defaults.
+fn limit_caches(harness: &Harness, transfer_count: u64) -> Result<()> {
+    (0..harness.devnet.count_nodes()).try_for_each(|node_index| {
+        harness.devnet.get_layout().edit_config(node_index, |config| {
+            let (storage, limits) = (&mut config.storage, &mut config.api.limits);
+            storage.batch_cache_bytes = storage.batch_cache_bytes.min(transfer_count * size_of::<Transaction>() as u64);
+            limits.max_recent_admissions = u64::from(limits.max_recent_admissions).min(transfer_count) as u32;
+        })
+    })
+}
+
 fn restart_node(harness: &mut Harness, halt: &Halt, implementation: &str) -> Result<()> {
     let candidates = harness.devnet.list_nodes_of(implementation);
     let node_index = candidates[harness.options.seed as usize % candidates.len()];
@@ -69,10 +82,11 @@ fn restart_node(harness: &mut Harness, halt: &Halt, implementation: &str) -> Res
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (bug, faulty) = (find_bug("self-transfer-mint")?, harness.devnet.list_nodes_of("flat"));
     harness.install_bug(&bug)?;
+    let duration = harness.options.get_fault_duration(1800, 20);
+    limit_caches(harness, harness.rate * duration.as_secs() / 4)?;
     harness.start_network()?;
     let halt = halt_on_bug(harness, &bug, &faulty)?;
     harness.load.set_resending_admitted(false);
-    let duration = harness.options.get_fault_duration(1800, 20);
     let get_remaining = |quarter: u32| (duration * quarter / 4).saturating_sub(halt.started_at.elapsed());
 
     let first_peak_bytes = sample_memory(harness, &halt, get_remaining(1))?;

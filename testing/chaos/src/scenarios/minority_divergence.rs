@@ -1,5 +1,7 @@
 //! One of the smaller implementations computes a wrong result.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use qledger_bugs::{Bug, list_execution_bugs};
 use qledger_replica::NodeState;
@@ -48,7 +50,7 @@ fn expect_finality(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result
         Vec::from_iter(harness.list_running_honest_nodes().into_iter().filter(|index| !faulty.contains(index)));
     harness.wait_for_statuses("they are live and name the diverged validators", &others, |status| {
         let diverged = status.diverged_validators.iter().copied().map(usize::from);
-        status.state == NodeState::Live && std::collections::BTreeSet::from_iter(diverged).iter().eq(faulty)
+        status.state == NodeState::Live && BTreeSet::from_iter(diverged).iter().eq(faulty)
     })?;
     let first_read_index = harness.history.lock().account_reads.len();
     let block_count = harness.options.get_fault_duration(10, 4).as_secs();
