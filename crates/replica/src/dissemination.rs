@@ -11,8 +11,10 @@ use qledger_types::{
 
 use crate::{Effect, Replica};
 
-/// Fewer, larger batches keep a long halt's headers small in memory.
-const HALTED_SEAL_INTERVAL_MS: u64 = 250;
+/// A proposal counts as imminent from this long before the block is due: enough for a forward, a batch and a report.
+const SEAL_LEAD_MS: u64 = 240;
+/// The seal interval at other times. It also keeps a long halt's batch headers few.
+const RELAXED_SEAL_INTERVAL_MS: u64 = 250;
 /// Tips are reported from this long before the block is due.
 const REPORT_LEAD_MS: u64 = 300;
 /// A missing batch is usually on its way, or being verified.
@@ -167,14 +169,21 @@ impl Replica {
         }
     }
 
-    /// Every seal costs one message per validator, so the interval grows with their number.
-    fn get_seal_interval_ms(&self) -> u64 {
-        let default_ms = (self.get_membership().validators.len() as u64 / 3).clamp(10, 100);
+    /// Every seal costs one message per validator, and only the last one before a proposal affects latency. So the
+    /// lane seals often only while a proposal is imminent, and less often the more validators there are.
+    fn get_seal_interval_ms(&mut self) -> u64 {
+        let default_ms = (self.get_membership().validators.len() as u64 / 5).clamp(10, 60);
         let interval_ms = self.settings.seal_interval_ms.unwrap_or(default_ms);
-        if self.is_halted() { interval_ms.max(HALTED_SEAL_INTERVAL_MS) } else { interval_ms }
+        let is_imminent = self.ballot.get_proposal(self.machine.get_round()).is_none()
+            && !self.is_halted()
+            && self.outbox.poll_timer(self.machine.get_due_ms().saturating_sub(SEAL_LEAD_MS));
+        if is_imminent { interval_ms } else { interval_ms.max(RELAXED_SEAL_INTERVAL_MS) }
     }
 
     fn seal_intake(&mut self, lane: ValidatorId) {
+        if self.dissemination.intake.get_count() == 0 {
+            return;
+        }
         let interval_ms = self.get_seal_interval_ms();
         if !self.dissemination.intake.get_seal_time_ms(interval_ms).is_some_and(|time| self.outbox.poll_timer(time)) {
             return;

@@ -20,7 +20,7 @@ pub struct Settings {
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
     pub backlog_limit: u64,
-    /// How long intake waits for more before it is sealed. By default it grows with the validator count.
+    /// How long intake waits for more while a proposal is imminent. By default it grows with the validator count.
     pub seal_interval_ms: Option<u64>,
     /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
     pub lane_bytes_per_second: u64,
