@@ -1,0 +1,41 @@
+"""A client for qledger that verifies every answer against the genesis."""
+
+from .chain import VerifiedHeader
+from .client import Client
+from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError
+from .keys import SecretKey
+from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled
+from .records import Account, Receipt, StatementEntry
+from .schema import Genesis, read_genesis
+from .stream import BlockEnd, Cursor
+from .transactions import Action, OpenAccount, RotateKey, Transaction, Transfer, sign_transaction
+
+__all__ = [
+    "Account",
+    "Action",
+    "ApiError",
+    "BlockEnd",
+    "Client",
+    "Cursor",
+    "Expired",
+    "Genesis",
+    "OpenAccount",
+    "Outcome",
+    "OutcomeUnknown",
+    "QledgerError",
+    "Receipt",
+    "Refused",
+    "Rejected",
+    "RotateKey",
+    "SecretKey",
+    "Settled",
+    "StatementEntry",
+    "Transaction",
+    "Transfer",
+    "TransportError",
+    "UnavailableError",
+    "VerificationError",
+    "VerifiedHeader",
+    "read_genesis",
+    "sign_transaction",
+]

@@ -1,0 +1,46 @@
+"""The results of a submission or a transaction look-up."""
+
+from dataclasses import dataclass
+
+from .records import Receipt
+
+
+@dataclass(frozen=True, slots=True)
+class Settled:
+    """Executed and proved."""
+
+    receipt: Receipt
+
+
+@dataclass(frozen=True, slots=True)
+class Rejected:
+    """Executed without effect, and proved. `receipt.reason` names the rule."""
+
+    receipt: Receipt
+
+
+@dataclass(frozen=True, slots=True)
+class Expired:
+    """Never executed, and can no longer execute. Signing a replacement is safe."""
+
+
+@dataclass(frozen=True, slots=True)
+class Refused:
+    """Nodes report that they did not admit it during this call. This is not proved: a copy may still execute."""
+
+    code: str
+    message: str
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeUnknown:
+    """It may have settled, or may settle later. Send the same bytes again; do not sign a replacement."""
+
+    reason: str
+
+
+Outcome = Settled | Rejected | Expired | Refused | OutcomeUnknown
+
+
+def convert_receipt(receipt: Receipt) -> Settled | Rejected:
+    return Settled(receipt) if receipt.reason is None else Rejected(receipt)

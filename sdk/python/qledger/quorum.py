@@ -1,0 +1,83 @@
+"""The quorum rule and certificate verification (Q1 to Q3 and C1 to C3 of spec/consensus.md)."""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+from .errors import VerificationError
+from .keys import build_message, verify_signature
+from .schema import Certificate, Endorsement, Membership
+
+
+def get_implementation(membership: Membership, endorsement: Endorsement) -> int:
+    if endorsement.declaration is not None:
+        return endorsement.declaration.content.implementation
+    return membership.validators[endorsement.validator].entry.implementation
+
+
+def list_failed_clauses(membership: Membership, endorsements: Sequence[Endorsement]) -> list[str]:
+    """Apply Q1 to Q3 to valid endorsements of distinct validators."""
+    count = len(membership.implementations)
+    registered, voted, independent = [0] * count, [0] * count, [0] * count
+    for validator in membership.validators:
+        registered[validator.entry.implementation] += validator.entry.stake
+    total = sum(registered)
+    for endorsement in endorsements:
+        entry = membership.validators[endorsement.validator].entry
+        implementation = get_implementation(membership, endorsement)
+        registered[entry.implementation] -= entry.stake
+        registered[implementation] += entry.stake
+        voted[implementation] += entry.stake
+        for excluded in range(count):
+            if endorsement.attested & ~(1 << excluded):
+                independent[excluded] += entry.stake
+    share = membership.parameters.implementation_quorum
+    agreeing_count = sum(
+        stake * share.denominator >= registered_stake * share.numerator and 50 * stake >= total
+        for stake, registered_stake in zip(voted, registered, strict=True)
+    )
+    clauses = {
+        "Q1": 3 * sum(voted) > 2 * total,
+        "Q2": agreeing_count >= membership.parameters.min_implementations,
+        "Q3": all(3 * stake >= total for stake in independent),
+    }
+    return [name for name, holds in clauses.items() if not holds]
+
+
+def find_vote_defect(
+    chain_id: bytes, membership: Membership, certificate: Certificate, endorsement: Endorsement
+) -> str | None:
+    """Return the condition of C2 that `endorsement` violates, or None."""
+
+    def is_signed(key: str, label: bytes, payload: bytes, signature: str) -> bool:
+        return verify_signature(bytes.fromhex(key), build_message(label, chain_id, payload), bytes.fromhex(signature))
+
+    validators = membership.validators
+    if endorsement.validator >= len(validators) or validators[endorsement.validator].entry.stake == 0:
+        return "is not active"
+    validator = validators[endorsement.validator]
+    if endorsement.attested >> len(membership.implementations):
+        return "attests an unregistered implementation"
+    # With the previous check, this also refuses a declaration of an unregistered implementation.
+    if not endorsement.attested >> get_implementation(membership, endorsement) & 1:
+        return "does not attest its own implementation"
+    if (signed := endorsement.declaration) is not None:
+        declaration = signed.content
+        if declaration.validator != endorsement.validator or declaration.sequence <= validator.declaration_sequence:
+            return "has a stale declaration, or that of another validator"
+        operator_key = validator.entry.operator_key
+        if not is_signed(operator_key, b"qledger-declaration", declaration.encode_borsh(), signed.signature):
+            return "has a declaration that its operator did not sign"
+    if not is_signed(validator.entry.key, b"qledger-vote", certificate.encode_vote(endorsement), endorsement.signature):
+        return "has an invalid signature"
+    return None
+
+
+def verify_certificate(chain_id: bytes, membership: Membership, certificate: Certificate) -> None:
+    subject = f"the certificate of height {certificate.height}"
+    if any(left.validator >= right.validator for left, right in pairwise(certificate.endorsements)):
+        raise VerificationError(f"{subject} is not in strictly ascending validator order")
+    for endorsement in certificate.endorsements:
+        if defect := find_vote_defect(chain_id, membership, certificate, endorsement):
+            raise VerificationError(f"in {subject}, validator {endorsement.validator} {defect}")
+    if failed_clauses := list_failed_clauses(membership, certificate.endorsements):
+        raise VerificationError(f"{subject} fails {' and '.join(failed_clauses)}")

@@ -1,0 +1,334 @@
+"""The API's JSON types, and the Borsh encoding of those that are hashed or signed (spec/formats.md).
+
+Decoding checks types and ranges only. No value here is verified.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from .commitments import compute_hash
+from .errors import VerificationError
+
+PROTOCOL_VERSION = 1
+
+U8 = Annotated[int, Meta(ge=0, lt=1 << 8)]
+U16 = Annotated[int, Meta(ge=0, lt=1 << 16)]
+U32 = Annotated[int, Meta(ge=0, lt=1 << 32)]
+U63 = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+# msgspec cannot express a bound above 2^63 - 1, so encode_integer checks it.
+U64 = Annotated[int, Meta(ge=0)]
+Hex32 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")]
+Hex64 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{128}\Z")]
+Hex = Annotated[str, Meta(pattern=r"\A(?:[0-9a-fA-F]{2})*\Z", max_length=4096)]
+
+T = TypeVar("T")
+
+
+def decode_json(data: bytes, schema: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=schema)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"invalid {schema.__name__}: {error}") from error
+
+
+def encode_integer(value: int, byte_count: int) -> bytes:
+    if value >> (8 * byte_count):
+        raise VerificationError(f"integer {value} does not fit {byte_count} bytes")
+    return value.to_bytes(byte_count, "little")
+
+
+def encode_list(items: Iterable[bytes]) -> bytes:
+    encoded = list(items)
+    return encode_integer(len(encoded), 4) + b"".join(encoded)
+
+
+def encode_string(text: str) -> bytes:
+    return encode_integer(len(text.encode()), 4) + text.encode()
+
+
+class Fraction(Struct):
+    numerator: U32 = 2
+    denominator: U32 = 3
+
+
+class Parameters(Struct):
+    block_interval_ms: U32 = 1000
+    min_implementations: U8 = 3
+    implementation_quorum: Fraction = msgspec.field(default_factory=Fraction)
+
+    def encode_borsh(self) -> bytes:
+        return b"".join(
+            [
+                encode_integer(self.block_interval_ms, 4),
+                encode_integer(self.min_implementations, 1),
+                encode_integer(self.implementation_quorum.numerator, 4),
+                encode_integer(self.implementation_quorum.denominator, 4),
+            ]
+        )
+
+
+class ValidatorEntry(Struct):
+    name: str
+    operator: str
+    operator_key: Hex32
+    key: Hex32
+    address: str
+    stake: U64
+    implementation: U8
+
+    def encode_borsh(self) -> bytes:
+        return b"".join(
+            [
+                encode_string(self.name),
+                encode_string(self.operator),
+                bytes.fromhex(self.operator_key + self.key),
+                encode_string(self.address),
+                encode_integer(self.stake, 8),
+                encode_integer(self.implementation, 1),
+            ]
+        )
+
+
+class Validator(Struct):
+    entry: ValidatorEntry
+    declaration_sequence: U64 = 0
+    former_keys: list[Hex32] = []
+    rotation_count: U64 = 0
+    has_double_proposal: bool = False
+    has_double_vote: bool = False
+    pardoned_height: U64 = 0
+
+    def encode_borsh(self) -> bytes:
+        return b"".join(
+            [
+                self.entry.encode_borsh(),
+                encode_integer(self.declaration_sequence, 8),
+                encode_list(map(bytes.fromhex, self.former_keys)),
+                encode_integer(self.rotation_count, 8),
+                bytes([self.has_double_proposal, self.has_double_vote]),
+                encode_integer(self.pardoned_height, 8),
+            ]
+        )
+
+
+class Membership(Struct):
+    epoch: U63
+    change_count: U64
+    parameters: Parameters
+    implementations: list[str]
+    validators: list[Validator]
+
+    def compute_hash(self) -> bytes:
+        return compute_hash(
+            0x13,
+            b"".join(
+                [
+                    encode_integer(self.epoch, 8),
+                    encode_integer(self.change_count, 8),
+                    self.parameters.encode_borsh(),
+                    encode_list(map(encode_string, self.implementations)),
+                    encode_list(validator.encode_borsh() for validator in self.validators),
+                ]
+            ),
+        )
+
+
+class Genesis(Struct):
+    version: U16
+    network_name: str
+    time_ms: U64
+    state_root: Hex32
+    account_count: U64
+    parameters: Parameters
+    implementations: list[str]
+    validators: list[ValidatorEntry]
+
+    def compute_chain_id(self) -> bytes:
+        return compute_hash(
+            0x10,
+            b"".join(
+                [
+                    encode_integer(self.version, 2),
+                    encode_string(self.network_name),
+                    encode_integer(self.time_ms, 8),
+                    bytes.fromhex(self.state_root),
+                    encode_integer(self.account_count, 8),
+                    self.parameters.encode_borsh(),
+                    encode_list(map(encode_string, self.implementations)),
+                    encode_list(entry.encode_borsh() for entry in self.validators),
+                ]
+            ),
+        )
+
+    def build_membership(self) -> Membership:
+        return Membership(0, 0, self.parameters, self.implementations, [Validator(entry) for entry in self.validators])
+
+
+def read_genesis(path: str | Path) -> Genesis:
+    """Read a genesis.json. Every verification depends on it, so get it from a trusted source."""
+    try:
+        return decode_json(Path(path).read_bytes(), Genesis)
+    except VerificationError as error:
+        raise ValueError(f"{path}: {error}") from error
+
+
+class Result(Struct):
+    state_root: Hex32
+    receipts_root: Hex32
+    write_set_digest: Hex32
+
+    def encode_borsh(self) -> bytes:
+        return bytes.fromhex(self.state_root + self.receipts_root + self.write_set_digest)
+
+
+class Header(Struct):
+    version: U16
+    height: U63
+    round: U32
+    time_ms: U64
+    parent_hash: Hex32
+    parent_result: Result
+    body_hash: Hex32
+    membership_epoch: U63
+    next_membership_hash: Hex32
+    next_progress_hash: Hex32
+
+    def compute_hash(self) -> bytes:
+        return compute_hash(
+            0x11,
+            b"".join(
+                [
+                    encode_integer(self.version, 2),
+                    encode_integer(self.height, 8),
+                    encode_integer(self.round, 4),
+                    encode_integer(self.time_ms, 8),
+                    bytes.fromhex(self.parent_hash),
+                    self.parent_result.encode_borsh(),
+                    bytes.fromhex(self.body_hash),
+                    encode_integer(self.membership_epoch, 8),
+                    bytes.fromhex(self.next_membership_hash + self.next_progress_hash),
+                ]
+            ),
+        )
+
+
+class Declaration(Struct):
+    validator: U16
+    implementation: U8
+    sequence: U64
+
+    def encode_borsh(self) -> bytes:
+        return encode_integer(self.validator, 2) + bytes([self.implementation]) + encode_integer(self.sequence, 8)
+
+
+class SignedDeclaration(Struct):
+    content: Declaration
+    signature: Hex64
+
+
+class Endorsement(Struct):
+    validator: U16
+    attested: U8
+    declaration: SignedDeclaration | None
+    signature: Hex64
+
+
+class Value(Struct):
+    block_hash: Hex32
+    result: Result
+
+
+class Certificate(Struct):
+    height: U63
+    round: U32
+    phase: Literal["prevote", "precommit"]
+    value: Value
+    endorsements: list[Endorsement]
+
+    def encode_vote(self, endorsement: Endorsement) -> bytes:
+        """Encode the Vote that `endorsement` signs. Variant 2 of Choice is a value."""
+        signed = endorsement.declaration
+        return b"".join(
+            [
+                encode_integer(self.height, 8),
+                encode_integer(self.round, 4),
+                bytes([self.phase == "precommit", 2]),
+                bytes.fromhex(self.value.block_hash),
+                self.value.result.encode_borsh(),
+                encode_integer(endorsement.validator, 2),
+                bytes([endorsement.attested, signed is not None]),
+                signed.content.encode_borsh() + bytes.fromhex(signed.signature) if signed else b"",
+            ]
+        )
+
+
+class CertifiedHeader(Struct):
+    header: Header
+    certificate: Certificate
+
+
+class Transition(Struct):
+    certified: CertifiedHeader
+    membership: Membership
+
+
+class TransitionPage(Struct):
+    transitions: list[Transition]
+
+
+class BlockView(Struct):
+    header: Header | None
+    certificate: Certificate | None
+
+
+class MerkleProof(Struct):
+    record_count: U63
+    group: Hex
+    siblings: list[Hex32]
+
+
+class AccountProof(Struct):
+    accounts: MerkleProof
+    window_root: Hex32
+
+
+class AccountView(Struct):
+    height: U63
+    proof: AccountProof
+
+
+class ReceiptPosition(Struct):
+    """The part of a receipt, statement entry or stream event that is needed to fetch its proved bytes."""
+
+    id: Hex32
+    height: U63
+    index: U32
+
+
+class TransactionStatus(Struct):
+    status: str
+    height: U63
+    receipt: ReceiptPosition | None
+    proof: MerkleProof | None = None
+
+
+class StatementPage(Struct):
+    entries: list[ReceiptPosition]
+
+
+class StreamProgress(Struct):
+    height: U63
+
+
+class ErrorDetail(Struct):
+    code: str
+    message: str
+    retry_after_ms: U63 = 0
+
+
+class ErrorResponse(Struct):
+    error: ErrorDetail

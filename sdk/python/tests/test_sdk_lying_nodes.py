@@ -1,0 +1,202 @@
+"""The client against mock nodes that lie, stall or are stale."""
+
+import threading
+from collections.abc import Iterator
+from itertools import islice
+from typing import Any
+
+import pytest
+from mock_network import INITIAL_BALANCE, ZERO, Handler, MockChain, MockNode, Request, encode_account
+
+from qledger import (
+    BlockEnd,
+    Client,
+    Cursor,
+    Expired,
+    OutcomeUnknown,
+    Receipt,
+    Refused,
+    Settled,
+    UnavailableError,
+    schema,
+)
+from qledger.submission import EXPIRED, REFUSED, SETTLED
+
+SHORT_TIMEOUT_S = 1.0
+
+
+class Network:
+    def __init__(self) -> None:
+        self.chain = MockChain()
+        self.honest_handler: Handler = self.chain.handle_request
+        self.nodes: list[MockNode] = []
+        self.clients: list[Client] = []
+
+    def create_client(self, *handlers: Handler, **options: Any) -> Client:
+        nodes = [MockNode(handler) for handler in handlers]
+        self.nodes += nodes
+        self.clients.append(Client(self.chain.genesis, [node.url for node in nodes], **options))
+        return self.clients[-1]
+
+    def override_path(self, path: str, response: object) -> Handler:
+        return lambda request: response if request.path == path else self.honest_handler(request)
+
+    def override_result(self, state: int, reason: int = 0, index: int = 0, height: int = 0) -> Handler:
+        return self.override_path("transactions/batch", self.chain.encode_results([(state, reason, index, height)]))
+
+
+@pytest.fixture
+def network() -> Iterator[Network]:
+    network = Network()
+    yield network
+    for client in network.clients:
+        client.close()
+    for node in network.nodes:
+        node.close()
+
+
+@pytest.mark.parametrize(
+    "response",
+    [
+        schema.AccountView(1, schema.AccountProof(schema.MerkleProof(1, encode_account(5).hex(), []), ZERO)),
+        b"<html>",
+        b'{"height": -1}',
+        b"\xff",
+        None,
+    ],
+)
+def test_invalid_account_response_causes_failover(network: Network, response: object) -> None:
+    network.chain.append_block()
+    client = network.create_client(network.override_path("accounts/0", response), network.honest_handler)
+    assert client.get_account(0).balance == INITIAL_BALANCE
+    assert all(node.requests for node in network.nodes)
+
+
+def test_client_never_moves_backward(network: Network) -> None:
+    stale_chain = MockChain()
+    stale_chain.append_block()
+    network.chain.append_block()
+    network.chain.append_block([network.chain.sign_transfer()])
+    chains = [network.chain]
+    client = network.create_client(lambda request: chains[-1].handle_request(request), timeout_s=SHORT_TIMEOUT_S)
+    assert client.get_account(0).height == 2
+    chains.append(stale_chain)
+    with pytest.raises(UnavailableError, match="below min_height 2"):
+        client.get_account(0)
+    with pytest.raises(UnavailableError, match="below min_height 2"):
+        client.get_latest_header()
+
+
+def test_unproved_height_does_not_raise_min_height(network: Network) -> None:
+    network.chain.append_block()
+    view = schema.AccountView(10**9, schema.AccountProof(schema.MerkleProof(1, encode_account(0).hex(), []), ZERO))
+    client = network.create_client(network.override_path("accounts/0", view), network.honest_handler)
+    assert client.get_account(0).height == client.verified_height == 1
+
+
+def test_withheld_transition_causes_failover(network: Network) -> None:
+    network.chain.rotate_keys()
+    network.chain.append_block()
+    liar = network.override_path("membership/transitions", schema.TransitionPage([]))
+    assert network.create_client(liar, network.honest_handler).get_latest_header().height == 2
+
+
+def test_timeout_is_outcome_unknown_and_resends_are_identical(network: Network) -> None:
+    network.chain.append_block()
+    transaction = network.chain.sign_transfer()
+    client = network.create_client(network.honest_handler, network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
+    assert isinstance(client.submit_transaction(transaction), OutcomeUnknown)
+    for node in network.nodes:
+        assert {request.body[56:] for request in node.requests} == {transaction.data}
+
+
+def test_stalled_node_causes_failover(network: Network) -> None:
+    transaction, release = network.chain.sign_transfer(), threading.Event()
+    network.chain.append_block([transaction])
+    client = network.create_client(lambda _: release.wait(), network.honest_handler, request_timeout_s=0.5)
+    assert isinstance(client.submit_transaction(transaction), Settled)
+    release.set()
+
+
+def test_receipt_of_another_transaction_is_refused(network: Network) -> None:
+    other, transaction = network.chain.sign_transfer(1), network.chain.sign_transfer(2)
+    network.chain.append_block([other])
+
+    def handle_request(request: Request) -> object:
+        path = request.path.replace(transaction.id.hex(), other.id.hex())
+        return network.override_result(SETTLED, height=1)(Request(path, request.query, request.body))
+
+    outcome = network.create_client(handle_request, timeout_s=SHORT_TIMEOUT_S).submit_transaction(transaction)
+    assert isinstance(outcome, OutcomeUnknown) and "is not that of" in outcome.reason
+
+
+def test_altered_receipt_is_refused(network: Network) -> None:
+    transaction = network.chain.sign_transfer()
+    network.chain.append_block([transaction])
+    network.chain.receipts[1][0] = network.chain.receipts[1][0][:-1] + b"\x01"
+    client = network.create_client(network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
+    outcome = client.submit_transaction(transaction)
+    assert isinstance(outcome, OutcomeUnknown) and "receipts_root" in outcome.reason
+    with pytest.raises(UnavailableError, match="receipts_root"):
+        next(client.stream_receipts(cursor=Cursor(1)))
+
+
+@pytest.mark.parametrize(("liar_count", "confirmation_count"), [(1, 2), (2, None)])
+def test_false_expiry_is_disproved_from_blocks(
+    network: Network, liar_count: int, confirmation_count: int | None
+) -> None:
+    transaction = network.chain.sign_transfer(expiry_height=2)
+    network.chain.append_block([transaction])
+    network.chain.append_block()
+    liars = [network.override_result(EXPIRED)] * liar_count
+    client = network.create_client(*liars, expiry_confirmation_count=confirmation_count)
+    assert isinstance(client.submit_transaction(transaction), Settled)
+
+
+def test_repeated_url_counts_once(network: Network) -> None:
+    transaction = network.chain.sign_transfer(expiry_height=1)
+    network.chain.append_block([transaction])
+    network.create_client(network.override_result(EXPIRED))
+    with Client(network.chain.genesis, [network.nodes[0].url, network.nodes[0].url + "/"]) as client:
+        assert isinstance(client.submit_transaction(transaction), Settled)
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_expiry_requires_a_certified_expiry_height(network: Network, node_count: int) -> None:
+    network.chain.append_block()
+    client = network.create_client(*[network.override_result(EXPIRED)] * node_count, timeout_s=SHORT_TIMEOUT_S)
+    assert isinstance(client.submit_transaction(network.chain.sign_transfer(expiry_height=2)), OutcomeUnknown)
+    assert client.submit_transaction(network.chain.sign_transfer(expiry_height=1)) == Expired()
+
+
+def test_refusal_requires_confirmation(network: Network) -> None:
+    network.chain.append_block()
+    transaction, refuser = network.chain.sign_transfer(), network.override_result(REFUSED, reason=2)
+    client = network.create_client(refuser, network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
+    assert isinstance(client.submit_transaction(transaction), OutcomeUnknown)
+    assert isinstance(network.create_client(refuser, refuser).submit_transaction(transaction), Refused)
+
+
+@pytest.mark.parametrize("indexes", [[], [0, 2], [1, 0, 2], [0, 0, 1]])
+def test_incomplete_statement_causes_failover(network: Network, indexes: list[int]) -> None:
+    network.chain.append_block([network.chain.sign_transfer(number) for number in range(3)])
+    page = schema.StatementPage([network.chain.list_positions()[index] for index in indexes])
+    client = network.create_client(network.override_path("accounts/0/statement", page), network.honest_handler)
+    assert [entry.entry for entry in client.iterate_statement(0)] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("defect", ["truncation", "repetition", "omission", "skipped block"])
+def test_stream_loses_and_repeats_nothing(network: Network, defect: str) -> None:
+    for first in (0, 2):
+        network.chain.append_block([network.chain.sign_transfer(number) for number in (first, first + 1)])
+    positions = network.chain.list_positions()
+    response = {
+        "truncation": network.chain.encode_stream(positions)[:-60],
+        "repetition": network.chain.encode_stream([*positions, positions[-1]]),
+        "omission": network.chain.encode_stream(positions[1:]),
+        "skipped block": network.chain.encode_stream(positions, first_height=2),
+    }[defect]
+    client = network.create_client(network.override_path("stream", response), network.honest_handler)
+    events = islice(client.stream_receipts([0], Cursor(1), verify_completeness=defect == "omission"), 6)
+    actual = [event.sender_entry_count if isinstance(event, Receipt) else event for event in events]
+    assert actual == [1, 2, BlockEnd(1), 3, 4, BlockEnd(2)]
