@@ -16,6 +16,7 @@ mod recent;
 mod routes;
 mod server;
 mod waiting;
+mod web;
 
 pub use config::*;
 pub use node::*;

@@ -20,8 +20,10 @@ pub async fn guard_request(State(context): State<Arc<Context>>, request: Request
 }
 
 async fn run_request(context: &Context, mut request: Request, next: Next) -> ApiResult<Response> {
-    // A load balancer's probe holds no token.
-    if let Some(members) = context.members.as_ref().filter(|_| !request.uri().path().starts_with("/health/")) {
+    // Neither a load balancer's probe nor a browser that loads the page holds a token.
+    let path = request.uri().path();
+    let is_public = path.starts_with("/health/") || crate::web::is_page_file(path);
+    if let Some(members) = context.members.as_ref().filter(|_| !is_public) {
         let member = members.authenticate_request(request.headers())?;
         request.extensions_mut().insert(member);
     }

@@ -43,6 +43,9 @@ pub struct Status {
     pub round: Round,
     /// Milliseconds since this node last finalized a block, or started.
     pub finality_age_ms: u64,
+    /// Milliseconds from `block_time_ms` until this node finalized that block, or started, on this node's clock. Null
+    /// while a later block is being stored.
+    pub finality_latency_ms: Option<u64>,
     pub membership_epoch: u64,
     /// Null for an observer.
     pub validator: Option<ValidatorId>,

@@ -92,6 +92,7 @@ pub fn build_router(context: &Arc<Context>) -> Router {
     let (router, document) = collect_routes();
     let document = Arc::new(document);
     router
+        .merge(crate::web::build_router())
         .route("/v1/openapi.json", get(move || async move { Json(document) }))
         .fallback(|uri: Uri| async move {
             ApiError::new(

@@ -1,6 +1,7 @@
 //! The node's own state. These endpoints also answer while it syncs.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use axum::Json;
 use axum::extract::State;
@@ -64,6 +65,10 @@ pub async fn get_status(
         network_height: replica.map_or(sync_height, |status| status.network_height).max(tip.height),
         round: replica.map_or(0, |status| status.round),
         finality_age_ms: replica.map_or(0, |status| status.finality_age_ms),
+        finality_latency_ms: replica.filter(|status| status.finalized_height == tip.height).and_then(|status| {
+            let now_ms = u64::try_from(UNIX_EPOCH.elapsed().ok()?.as_millis()).ok()?;
+            Some(now_ms.saturating_sub(status.finality_age_ms).saturating_sub(tip.time_ms))
+        }),
         membership_epoch: tip.registry.membership.epoch,
         validator: replica.and_then(|status| status.validator),
         implementation: replica.and_then(|status| get_name(status.implementation?)),
