@@ -3,5 +3,7 @@
 pub mod byzantine;
 pub mod harness;
 pub mod options;
+pub mod random_faults;
+pub mod recorder;
 pub mod runner;
 pub mod scenarios;

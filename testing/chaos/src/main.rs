@@ -4,8 +4,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use qledger_chaos::options::Options;
+use qledger_chaos::recorder::command::{RecordOptions, record_history};
 use qledger_chaos::scenarios::SCENARIOS;
-use qledger_chaos::{byzantine, runner};
+use qledger_chaos::{byzantine, random_faults, runner};
 
 /// Runs fault scenarios on real qledger processes under load, and judges from what clients sent and received.
 #[derive(Parser)]
@@ -23,6 +24,8 @@ enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// Record the history of clients under load against a running network, for the checker in testing/history
+    Record(RecordOptions),
     #[command(hide = true)]
     ByzantineNode {
         #[arg(long)]
@@ -42,7 +45,10 @@ fn run_command(command: Command) -> Result<ExitCode> {
                     (scenario.list_cases)().iter().for_each(|case| println!("    --case {case}"));
                 }
             }
+            println!("{:<22}{}", random_faults::NAME, random_faults::DESCRIPTION);
         }
+        Command::Record(options) => record_history(options)?,
+        Command::Run { name, options } if name == random_faults::NAME => return random_faults::run_scenario(&options),
         Command::Run { name, options } => {
             let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name);
             let scenario =

@@ -32,6 +32,9 @@ pub struct Options {
     /// Create the network below this directory and keep it [default: a temporary one, kept only after a failure]
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// Where random-faults writes its history [default: beside the network]
+    #[arg(long, value_name = "DIR")]
+    pub history: Option<PathBuf>,
     /// A genesis checkpoint to reuse between runs; generated if it does not exist
     #[arg(long)]
     pub checkpoint: Option<PathBuf>,

@@ -11,10 +11,10 @@ use crate::harness::{Harness, Promise, Summary, TimelineEntry, Violation};
 use crate::options::Options;
 use crate::scenarios::Scenario;
 
-const BROKEN_PROMISE_STATUS: u8 = 1;
+pub const BROKEN_PROMISE_STATUS: u8 = 1;
 /// Status 2 is the argument parser's.
 pub const FAILURE_STATUS: u8 = 3;
-const REPORT_VERSION: u32 = 1;
+pub const REPORT_VERSION: u32 = 1;
 
 #[derive(Serialize)]
 struct Report {

@@ -1,0 +1,68 @@
+"""Runs every check, with the replay and the hashing in worker processes."""
+
+import multiprocessing
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import pairwise
+from typing import Any, TypeVar
+
+import numpy as np
+
+from .chain import Chain, build_chain
+from .documents import check_documents
+from .heights import check_heights, list_answers
+from .history import History
+from .replay import list_key_changes, replay_heights
+from .report import Report
+from .results import ResultChecker, compute_hash_prefixes
+
+TRANSACTIONS_PER_TASK = 1 << 18
+
+T = TypeVar("T")
+# Workers inherit this through fork, so the history is never pickled.
+_current_task: Callable[[range], Any]
+
+
+def run_current_task(argument: range) -> Any:
+    return _current_task(argument)
+
+
+def map_in_parallel(task: Callable[[range], T], arguments: Sequence[range], job_count: int) -> list[T]:
+    global _current_task
+    _current_task = task
+    with ProcessPoolExecutor(job_count, multiprocessing.get_context("fork")) as pool:
+        return list(pool.map(run_current_task, arguments))
+
+
+def split_heights(chain: Chain, range_count: int) -> list[range]:
+    """Split the heights from 1 into ranges with about equally many receipts."""
+    totals = np.cumsum([len(block.receipts) for block in chain.blocks])
+    boundaries = np.searchsorted(totals, totals[-1] * np.arange(1, range_count) // range_count) + 1
+    return [range(start, end) for start, end in pairwise(sorted({1, *boundaries.tolist(), len(chain.blocks)}))]
+
+
+def check_history(history: History, job_count: int) -> Report:
+    report = Report()
+    chain = build_chain(history, report)
+    answers = list_answers(history, chain, report)
+    check_heights(history, answers, report)
+    key_changes = list_key_changes(history, chain)
+    check_documents(history, chain, key_changes, answers, report)
+
+    account_reads = defaultdict(list)
+    for exchange, height in answers:
+        if exchange.split_path()[0] == "accounts":
+            account_reads[height].append(exchange)
+    replay = partial(replay_heights, history, chain, key_changes, account_reads)
+    for replay_report in map_in_parallel(replay, split_heights(chain, job_count), job_count):
+        report.merge_report(replay_report)
+
+    starts = range(0, len(history.transactions) + 1, TRANSACTIONS_PER_TASK)
+    index_ranges = [range(start, start + TRANSACTIONS_PER_TASK) for start in starts]
+    prefixes = map_in_parallel(partial(compute_hash_prefixes, history, chain.chain_id), index_ranges, job_count)
+    ResultChecker(history, chain, key_changes, np.concatenate(prefixes), report).check_answers(answers)
+    if report.summary["results_settled"] == 0:
+        report.add_violation("recovery", "no client got a settled result")
+    return report

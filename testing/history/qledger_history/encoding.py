@@ -1,0 +1,64 @@
+"""The Borsh encodings, hashes and signatures of spec/formats.md, computed from the API's JSON."""
+
+from hashlib import sha256
+from typing import Any
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+# `[T]` is a list, `T?` an option, and `hex` a hash, key or signature.
+STRUCTURES = {
+    "Genesis": "version:u16 network_name:string time_ms:u64 state_root:hex account_count:u64 parameters:Parameters"
+    " implementations:[string] validators:[ValidatorEntry]",
+    "Parameters": "block_interval_ms:u32 min_implementations:u8 implementation_quorum:Fraction",
+    "Fraction": "numerator:u32 denominator:u32",
+    "ValidatorEntry": "name:string operator:string operator_key:hex key:hex address:string stake:u64 implementation:u8",
+    "Validator": "entry:ValidatorEntry declaration_sequence:u64 former_keys:[hex] rotation_count:u64"
+    " has_double_proposal:u8 has_double_vote:u8 pardoned_height:u64",
+    "Membership": "epoch:u64 change_count:u64 parameters:Parameters implementations:[string] validators:[Validator]",
+    "Header": "version:u16 height:u64 round:u32 time_ms:u64 parent_hash:hex parent_result:Result body_hash:hex"
+    " membership_epoch:u64 next_membership_hash:hex next_progress_hash:hex",
+    "Result": "state_root:hex receipts_root:hex write_set_digest:hex",
+    "BodyWithoutOperations": "cut:[LaneCut] operation_count:u32",
+    "LaneCut": "lane:u16 tip:LaneTip",
+    "LaneTip": "sequence:u64 hash:hex",
+    "Value": "block_hash:hex result:Result",
+    "ValueVote": "height:u64 round:u32 phase:u8 choice:u8 value:Value validator:u16 attested:u8"
+    " declaration:SignedDeclaration?",
+    "SignedDeclaration": "content:Declaration signature:hex",
+    "Declaration": "validator:u16 implementation:u8 sequence:u64",
+}
+FIELDS = {name: [field.split(":") for field in fields.split()] for name, fields in STRUCTURES.items()}
+HASH_TAGS = {"Genesis": 0x10, "Header": 0x11, "BodyWithoutOperations": 0x12, "Membership": 0x13}
+
+
+def encode_value(type_name: str, value: Any) -> bytes:
+    if type_name in FIELDS:
+        return b"".join(encode_value(field_type, value[name]) for name, field_type in FIELDS[type_name])
+    if type_name.endswith("?"):
+        return b"\x00" if value is None else b"\x01" + encode_value(type_name[:-1], value)
+    if type_name.startswith("["):
+        return encode_value("u32", len(value)) + b"".join(encode_value(type_name[1:-1], item) for item in value)
+    if type_name == "string":
+        return encode_value("[u8]", value.encode())
+    if type_name == "hex":
+        return bytes.fromhex(value)
+    return int(value).to_bytes(int(type_name[1:]) // 8, "little")
+
+
+def hash_structure(type_name: str, value: Any) -> str:
+    return sha256(bytes([HASH_TAGS[type_name]]) + encode_value(type_name, value)).hexdigest()
+
+
+def verify_signature(key: bytes, signature: bytes, label: bytes, chain_id: bytes, encoded: bytes) -> bool:
+    """RFC 8032 verification, which agrees with ZIP-215 on every signature that is not crafted to differ."""
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, bytes([len(label) + 32]) + label + chain_id + encoded)
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+def verify_transaction(chain_id: bytes, signed: bytes) -> bool:
+    """E5."""
+    return verify_signature(signed[48:80], signed[112:], b"qledger-tx", chain_id, signed[:112])

@@ -1,0 +1,207 @@
+"""Checks every result that a client got for a transaction against the chain."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+
+from qledger_model.records import MAX_LIFETIME, Body, Status, compute_transaction_hash
+
+from .chain import Chain
+from .encoding import verify_transaction
+from .heights import Answer, get_min_height
+from .history import LIST_HEADER, TRANSACTION, Array, History, expand_ranges
+from .replay import KeyChanges, get_genesis_accounts
+from .report import Report
+
+# docs/api.md, binary lists.
+RESULT = np.dtype([("outcome", "u1"), ("reason", "u1"), ("padding", "<u2"), ("index", "<u4"), ("height", "<u8")])
+EXPIRY_VIEW = np.dtype({"names": ["expiry"], "formats": ["<u8"], "offsets": [16], "itemsize": TRANSACTION.itemsize})
+ANSWERS_PER_CHUNK = 4096
+# A node checks a submission at one height and may name a later one in its answer. Without `min_height`, the
+# checker assumes that it advanced at most this far in between.
+MAX_HEIGHTS_PER_REQUEST = 64
+
+Outcome = IntEnum("Outcome", ["PENDING", "SETTLED", "REJECTED", "EXPIRED", "UNKNOWN", "REFUSED"], start=0)
+Refusal = IntEnum(
+    "Refusal", ["MALFORMED", "INVALID_SIGNATURE", "EXPIRY_TOO_FAR", "UNKNOWN_SENDER", "WRONG_KEY", "BACKLOG_FULL"]
+)
+
+
+class Executions(NamedTuple):
+    """Parallel arrays. `height` is 0 for a transaction that never executed."""
+
+    height: Array
+    receipt_index: Array
+    status: Array
+
+    def select_rows(self, rows: Array) -> "Executions":
+        return Executions(*(column[rows] for column in self))
+
+
+class ReceiptIndex:
+    """Finds receipts by the first 8 bytes of the transaction hash. 30M receipts collide with probability 2e-5."""
+
+    def __init__(self, chain: Chain, report: Report) -> None:
+        counts = [len(block.receipts) for block in chain.blocks]
+        prefixes = np.concatenate([block.receipts["hash_prefix"] for block in chain.blocks])
+        statuses = np.concatenate([block.receipts["status"] for block in chain.blocks])
+        order = np.argsort(prefixes)
+        heights = np.repeat(np.arange(len(counts), dtype="u4"), counts)
+        indexes = np.concatenate([np.arange(count, dtype="u4") for count in counts])
+        self._prefixes = prefixes[order]
+        # The extra last row stands for a missing receipt.
+        columns = (heights, indexes, statuses)
+        self._rows = Executions(*(np.append(column[order], np.zeros(1, column.dtype)) for column in columns))
+        for row in np.flatnonzero(self._prefixes[1:] == self._prefixes[:-1]):
+            repeated = self._rows.select_rows(np.array([row, row + 1]))
+            report.add_violation("exactly_once", f"one transaction has two receipts: {repeated}")
+        for status, count in enumerate(np.bincount(statuses, minlength=len(Status))[: len(Status)].tolist()):
+            report.summary[f"receipts_{Status(status).name.lower()}"] += count
+
+    def find_executions(self, prefixes: Array) -> Executions:
+        order = np.argsort(prefixes)
+        first, end = (np.searchsorted(self._prefixes, prefixes[order], side) for side in ("left", "right"))
+        rows = np.empty(len(prefixes), np.int64)
+        rows[order] = np.where(first < end, first, len(self._prefixes))
+        return self._rows.select_rows(rows)
+
+
+def compute_hash_prefixes(history: History, chain_id: bytes, indexes: range) -> Array:
+    bodies = history.transactions["body"][indexes.start : indexes.stop].tolist()
+    return np.frombuffer(b"".join([compute_transaction_hash(chain_id, body)[:8] for body in bodies]), "<u8")
+
+
+class ResultChecker:
+    def __init__(
+        self, history: History, chain: Chain, key_changes: KeyChanges, prefixes: Array, report: Report
+    ) -> None:
+        """`prefixes` has the hash prefix of each of `history.transactions`."""
+        self._history, self._chain, self._key_changes, self._report = history, chain, key_changes, report
+        self._index = ReceiptIndex(chain, report)
+        self._executions = self._index.find_executions(prefixes)
+        self._expiries = history.transactions.view(EXPIRY_VIEW)["expiry"].copy()
+        self._is_resolved = np.zeros(len(prefixes), bool)
+
+    def check_answers(self, answers: list[Answer]) -> None:
+        batches = [answer for answer in answers if answer.exchange.split_path() == ["transactions", "batch"]]
+        for start in range(0, len(batches), ANSWERS_PER_CHUNK):
+            self._check_batches(batches[start : start + ANSWERS_PER_CHUNK])
+        paths = ((answer, answer.exchange.split_path()) for answer in answers)
+        self._check_lookups([answer for answer, path in paths if path[0] == "transactions" and path[-1] != "batch"])
+
+        is_sent = np.zeros_like(self._is_resolved)
+        for exchange in self._history.exchanges:
+            for first, count in exchange.sent or []:
+                is_sent[first : first + count] = True
+        for index in np.flatnonzero(is_sent & ~self._is_resolved):
+            self._report.add_violation("unresolved", f"transaction {index} got no terminal result")
+        self._report.summary["transactions_sent"] = int(is_sent.sum())
+
+    def _check_batches(self, answers: list[Answer]) -> None:
+        parsed = []
+        for answer in answers:
+            indexes, body = expand_ranges(answer.exchange.sent or []), answer.exchange.body
+            expected_header = LIST_HEADER.pack(b"QLRS", 1, 0, len(indexes), answer.height, self._chain.chain_id)
+            if body.startswith(expected_header) and len(body) == LIST_HEADER.size + len(indexes) * RESULT.itemsize:
+                parsed.append((answer, indexes, np.frombuffer(body, RESULT, offset=LIST_HEADER.size)))
+            else:
+                self._report.add_violation("response_format", f"{answer.exchange.describe()}: invalid result list")
+        if not parsed:
+            return
+        valid_answers, index_lists, result_lists = zip(*parsed, strict=True)
+        indexes, results = np.concatenate(index_lists), np.concatenate(result_lists)
+        answer_rows = np.repeat(np.arange(len(parsed)), [len(each) for each in index_lists])
+        executions = self._executions.select_rows(indexes)
+        self._check_results(list(valid_answers), answer_rows, results, executions, self._expiries[indexes])
+
+        is_refused = results["outcome"] == Outcome.REFUSED
+        for row in np.flatnonzero(is_refused):
+            self._check_refusal(valid_answers[answer_rows[row]], int(indexes[row]), int(results["reason"][row]))
+        is_terminal = np.isin(results["outcome"], [Outcome.SETTLED, Outcome.REJECTED, Outcome.EXPIRED])
+        self._is_resolved[indexes[is_terminal | is_refused & (results["reason"] != Refusal.BACKLOG_FULL)]] = True
+
+    def _check_lookups(self, answers: list[Answer]) -> None:
+        """JSON submissions and status queries."""
+        results, ids = np.zeros(len(answers), RESULT), []
+        for row, (exchange, _) in enumerate(answers):
+            view = exchange.parse_json()
+            outcome, receipt = Outcome[view["status"].upper()], view["receipt"] or {}
+            reason = Status[(receipt.get("reason") or "settled").upper()]
+            results[row] = (outcome, reason, 0, receipt.get("index", 0), receipt.get("height", 0))
+            expected_id = exchange.split_path()[-1]
+            for index, _ in exchange.sent or []:
+                transaction_hash = compute_transaction_hash(self._chain.chain_id, self._get_transaction(index)[:112])
+                expected_id = f"{self._expiries[index]:016x}{transaction_hash.hex()}"
+                self._is_resolved[index] |= outcome not in (Outcome.PENDING, Outcome.UNKNOWN)
+            if view["id"] != expected_id:
+                self._report.add_violation("receipt", f"{exchange.describe()}: id {view['id']}, expected {expected_id}")
+            ids.append(bytes.fromhex(expected_id)[:16])
+        parts = np.frombuffer(b"".join(ids), [("expiry", ">u8"), ("prefix", "<u8")])
+        executions = self._index.find_executions(parts["prefix"])
+        self._check_results(answers, np.arange(len(answers)), results, executions, parts["expiry"])
+
+    def _check_results(
+        self, answers: list[Answer], answer_rows: Array, results: Array, executions: Executions, expiries: Array
+    ) -> None:
+        node_heights = np.array([answer.height for answer in answers], "u8")[answer_rows]
+        outcomes, is_executed = results["outcome"], executions.height != 0
+        has_receipt = (outcomes == Outcome.SETTLED) | (outcomes == Outcome.REJECTED)
+        matches_chain = is_executed & (results["height"] == executions.height)
+        matches_chain &= (results["index"] == executions.receipt_index) & (results["reason"] == executions.status)
+        matches_chain &= (outcomes == Outcome.SETTLED) == (executions.status == Status.SETTLED)
+        is_decided = (is_executed & (executions.height <= node_heights)) | (expiries <= node_heights)
+        is_unknown = outcomes == Outcome.UNKNOWN
+        for row in np.flatnonzero(is_unknown):
+            is_unknown[row] = not self._history.may_lack_history(answers[answer_rows[row]].exchange)
+        violations = {
+            "receipt": has_receipt & ~matches_chain,
+            "finalized_read": has_receipt & (results["height"] > node_heights),
+            "expired": (outcomes == Outcome.EXPIRED) & (is_executed | (expiries > node_heights)),
+            "stale_result": (outcomes == Outcome.PENDING) & is_decided,
+            "unknown": is_unknown,
+            "response_format": outcomes > Outcome.REFUSED,
+        }
+        for check, is_violation in violations.items():
+            for row in np.flatnonzero(is_violation):
+                exchange, height = answers[answer_rows[row]]
+                self._report.add_violation(
+                    check,
+                    f"{exchange.describe()}: at node height {height}, (outcome, reason, 0, index, height) is "
+                    f"{results[row]}; expiry is {expiries[row]}, and the chain has (height, index, status) "
+                    f"{[int(column[row]) for column in executions]}",
+                )
+        for outcome in Outcome:
+            self._report.summary[f"results_{outcome.name.lower()}"] += int((outcomes == outcome).sum())
+
+    def _get_transaction(self, index: int) -> bytes:
+        return bytes(self._history.transactions[index].tobytes())
+
+    def _list_keys(self, account_id: int, first_height: int, last_height: int) -> list[bytes | None]:
+        """The account's keys in that range of heights. None means that it did not exist."""
+        accounts = get_genesis_accounts(self._history)
+        keys = [accounts["key"][account_id].tobytes() if account_id < len(accounts) else None]
+        for height, key in self._key_changes.get(account_id, []):
+            if height <= last_height:
+                keys = [key] if height <= first_height else [*keys, key]
+        return keys
+
+    def _check_refusal(self, answer: Answer, index: int, reason: int) -> None:
+        signed, executed_height = self._get_transaction(index), self._executions.height[index]
+        body = Body.decode(signed[:112])
+        first_height = max(get_min_height(answer.exchange), answer.height - MAX_HEIGHTS_PER_REQUEST)
+        keys = self._list_keys(body.sender, first_height, answer.height)
+        if reason == Refusal.INVALID_SIGNATURE:
+            is_justified = not verify_transaction(self._chain.chain_id, signed)
+        else:
+            conditions: dict[int, bool] = {
+                Refusal.MALFORMED: body.is_malformed(),
+                Refusal.EXPIRY_TOO_FAR: body.expiry_height > first_height + MAX_LIFETIME,
+                Refusal.UNKNOWN_SENDER: None in keys,
+                Refusal.WRONG_KEY: any(key not in (None, body.key) for key in keys),
+                Refusal.BACKLOG_FULL: True,
+            }
+            is_justified = conditions.get(reason, False) and not 0 < executed_height <= first_height
+        if not is_justified:
+            detail = f"refusal {reason} at height {answer.height} of {body}, executed at height {executed_height}"
+            self._report.add_violation("refusal", f"{answer.exchange.describe()}: {detail}")

@@ -1,0 +1,227 @@
+"""The checker accepts a history recorded from real nodes, and rejects each doctored copy of it."""
+
+import json
+import tarfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from qledger_history.checker import check_history
+from qledger_history.history import (
+    LIST_HEADER,
+    Event,
+    Exchange,
+    History,
+    HistoryError,
+    Json,
+    expand_ranges,
+    load_history,
+)
+from qledger_history.report import PROMISE_BY_CHECK
+from qledger_history.results import RESULT, Outcome, Refusal
+
+OTHER_HASH = "ab" * 32
+Doctor = Callable[[History], None]
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    with tarfile.open(Path(__file__).with_name("history.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return tmp_path
+
+
+def list_exchanges(history: History, pattern: str) -> Iterator[Exchange]:
+    """The successful exchanges whose path matches `pattern`, last first."""
+    for exchange in reversed(history.exchanges):
+        path = Path(*exchange.split_path())
+        if exchange.status == 200 and path.match(pattern) and len(path.parts) == len(Path(pattern).parts):
+            yield exchange
+
+
+def list_views(history: History, pattern: str) -> Iterator[tuple[Exchange, Json]]:
+    return ((each, each.parse_json()) for each in list_exchanges(history, pattern) if each.body.startswith(b"{"))
+
+
+def edit_json(pattern: str, edit: Callable[[Json], object], condition: Callable[[Json], object] = bool) -> Doctor:
+    """Edit the last response that satisfies `condition`."""
+
+    def doctor_history(history: History) -> None:
+        exchange, view = next(pair for pair in list_views(history, pattern) if condition(pair[1]))
+        edit(view)
+        exchange.body = json.dumps(view).encode()
+
+    return doctor_history
+
+
+def edit_block(edit: Callable[[Json], object]) -> Doctor:
+    """Edit the last block alike on every node."""
+
+    def doctor_history(history: History) -> None:
+        for exchange, view in list_views(history, "blocks/*"):
+            if view["height"] == history.final_height:
+                edit(view)
+                exchange.body = json.dumps(view).encode()
+
+    return doctor_history
+
+
+def edit_result(original_outcome: Outcome, **fields: int) -> Doctor:
+    """Edit the last binary result with `original_outcome` that node 0, which never loses its disk, gave."""
+
+    def doctor_history(history: History) -> None:
+        for exchange in list_exchanges(history, "transactions/batch"):
+            results = np.frombuffer(exchange.body, RESULT, offset=LIST_HEADER.size).copy()
+            rows = np.flatnonzero(results["outcome"] == original_outcome)
+            if exchange.node == 0 and len(rows):
+                for name, value in fields.items():
+                    results[name][rows[0]] = value
+                exchange.body = exchange.body[: LIST_HEADER.size] + results.tobytes()
+                return
+        raise AssertionError(f"the history has no result with outcome {original_outcome.name}")
+
+    return doctor_history
+
+
+def get_finalized_index(history: History) -> int:
+    """The index of a block's first transaction, whose signature the checker always verifies."""
+    ranges = next(each.transactions for each in list_exchanges(history, "blocks/*/transactions") if each.transactions)
+    return int(expand_ranges(ranges)[0])
+
+
+def flip_transaction_bit(offset: int) -> Doctor:
+    def doctor_history(history: History) -> None:
+        history.transactions.view("u1")[get_finalized_index(history) * history.transactions.itemsize + offset] ^= 1
+
+    return doctor_history
+
+
+def mint_in_receipt(history: History) -> None:
+    history.receipts["to_balance"][np.flatnonzero(history.receipts["status"] == 0)[0]] += 1
+
+
+def repeat_receipt(history: History) -> None:
+    history.receipts[-1] = history.receipts[0]
+
+
+def serve_other_receipts(history: History) -> None:
+    next(each for each in list_exchanges(history, "blocks/*/receipts") if each.receipts_offset).receipts_offset = 0
+
+
+def lose_block_everywhere(history: History) -> None:
+    history.exchanges = [each for each in history.exchanges if each.split_path()[:2] != ["blocks", "5"]]
+
+
+def lose_block_on_one_node(history: History) -> None:
+    exchange = next(each for each in list_exchanges(history, "blocks/5") if each.node == 0)
+    exchange.status, exchange.body = 410, b'{"error": {"code": "history_unavailable"}}'
+
+
+def ignore_min_height(history: History) -> None:
+    exchange, view = next(list_views(history, "accounts/*"))
+    exchange.target = f"/v1/accounts/{view['id']}?min_height={view['height'] + 1}"
+
+
+def replay_old_answer(history: History) -> None:
+    """Node 0 ends with a correct answer from the start of the run."""
+    *_, (oldest, view) = list_views(history, "accounts/*")
+    time_us = history.events[-1].time_us
+    history.exchanges.append(Exchange(0, f"/v1/accounts/{view['id']}", time_us, time_us + 1, 200, oldest.body))
+
+
+def drop_results(history: History) -> None:
+    index = get_finalized_index(history)
+    for exchange in history.exchanges:
+        if exchange.sent and index in expand_ranges(exchange.sent):
+            exchange.status = 0
+
+
+def return_internal_error(history: History) -> None:
+    exchange = next(list_exchanges(history, "accounts/*"))
+    exchange.status, exchange.body = 500, b'{"error": {"code": "internal"}}'
+
+
+def has_receipt(view: Json) -> bool:
+    return bool(view["receipt"])
+
+
+def has_proof(view: Json) -> bool:
+    return bool(view.get("proof"))
+
+
+def has_entries(view: Json) -> bool:
+    return len(view["entries"]) > 2
+
+
+DOCTORS: list[tuple[str, Doctor]] = [
+    ("agreement", edit_json("blocks/5", lambda view: view.update(hash=OTHER_HASH))),
+    ("agreement", edit_json("blocks/5", lambda view: view.update(state_root=OTHER_HASH))),
+    ("agreement", edit_json("status", lambda view: view.update(state_root=OTHER_HASH))),
+    ("agreement", serve_other_receipts),
+    ("certificate", edit_block(lambda view: view["certificate"].update(round=99))),
+    ("certificate", edit_block(lambda view: view["certificate"].update(phase="prevote"))),
+    ("certificate", edit_block(lambda view: view["certificate"]["endorsements"].__delitem__(slice(2, None)))),
+    ("certificate", edit_block(lambda view: view["certificate"]["endorsements"].reverse())),
+    ("chain_link", edit_block(lambda view: view["header"].update(parent_hash=OTHER_HASH))),
+    ("execution", edit_block(lambda view: view.update(state_root=OTHER_HASH))),
+    ("execution", edit_block(lambda view: view.update(write_set_digest=OTHER_HASH))),
+    ("execution", flip_transaction_bit(8)),
+    ("execution", mint_in_receipt),
+    ("durability", lose_block_everywhere),
+    ("durability", lose_block_on_one_node),
+    ("receipt", edit_result(Outcome.SETTLED, height=1)),
+    ("receipt", edit_result(Outcome.EXPIRED, outcome=Outcome.SETTLED)),
+    ("receipt", edit_result(Outcome.REJECTED, outcome=Outcome.SETTLED, reason=0)),
+    ("receipt", edit_json("transactions/*", lambda view: view["receipt"].update(amount="123456789012"), has_receipt)),
+    ("finalized_read", edit_json("accounts/*", lambda view: view.update(balance=str(int(view["balance"]) + 1)))),
+    ("finalized_read", edit_json("transactions/*", lambda view: view.update(height=0), has_receipt)),
+    ("min_height", ignore_min_height),
+    ("monotonic_node", replay_old_answer),
+    ("restart_freshness", replay_old_answer),
+    ("false_dispute", edit_json("status", lambda view: view.update(state="diverged"))),
+    ("recovery", lambda history: history.events.append(Event("unreachable", 1, 0))),
+    ("false_accusation", edit_json("evidence", lambda view: view["evidence"].append({"offender": 1}))),
+    ("false_accusation", edit_block(lambda view: view["body"]["operations"].append({"evidence": {}}))),
+    ("exactly_once", repeat_receipt),
+    ("expired", edit_result(Outcome.SETTLED, outcome=Outcome.EXPIRED)),
+    ("expired", edit_result(Outcome.PENDING, outcome=Outcome.EXPIRED)),
+    ("stale_result", edit_result(Outcome.SETTLED, outcome=Outcome.PENDING)),
+    ("stale_result", edit_result(Outcome.EXPIRED, outcome=Outcome.PENDING)),
+    ("unknown", edit_result(Outcome.SETTLED, outcome=Outcome.UNKNOWN)),
+    ("unresolved", drop_results),
+    ("signature", flip_transaction_bit(150)),
+    ("refusal", edit_result(Outcome.SETTLED, outcome=Outcome.REFUSED, reason=Refusal.INVALID_SIGNATURE)),
+    ("refusal", edit_result(Outcome.SETTLED, outcome=Outcome.REFUSED, reason=Refusal.UNKNOWN_SENDER)),
+    ("proof", edit_json("accounts/*", lambda view: view["proof"].update(window_root=OTHER_HASH), has_proof)),
+    ("proof", edit_json("transactions/*", lambda view: view["proof"]["siblings"].append(OTHER_HASH), has_proof)),
+    ("statement", edit_json("accounts/*/statement", lambda view: view["entries"].pop(1), has_entries)),
+    ("response_format", return_internal_error),
+]
+
+
+@pytest.mark.parametrize("job_count", [1, 3])
+def test_recorded_history_passes(directory: Path, job_count: int) -> None:
+    report = check_history(load_history(directory), job_count)
+    assert report.list_violations() == []
+    for name in ["results_settled", "results_rejected", "results_expired", "account_reads", "proofs", "skipped"]:
+        assert report.summary[name] > 0, name
+
+
+@pytest.mark.parametrize(("check", "doctor_history"), DOCTORS, ids=[check for check, _ in DOCTORS])
+def test_doctored_history_fails(directory: Path, check: str, doctor_history: Doctor) -> None:
+    history = load_history(directory)
+    doctor_history(history)
+    assert check in check_history(history, 2).violation_counts
+
+
+def test_every_check_has_a_doctored_history() -> None:
+    assert {check for check, _ in DOCTORS} == set(PROMISE_BY_CHECK)
+
+
+def test_truncated_log_is_unreadable(directory: Path) -> None:
+    log_path = directory / "log.gz"
+    log_path.write_bytes(log_path.read_bytes()[:-1000])
+    with pytest.raises(HistoryError):
+        load_history(directory)
