@@ -75,6 +75,9 @@ pub fn read_records(node_directory: &Path) -> Result<Vec<EquivocationRecord>> {
     Ok(complete_lines.map(serde_json::from_str).collect::<Result<_, _>>()?)
 }
 
+/// A prevoted value, and the proposal that the vote carried.
+type Prevote = (Value, Option<Signed<Proposal>>);
+
 pub(super) struct Equivocator(Mutex<Attacker>);
 
 struct Attacker {
@@ -88,7 +91,7 @@ struct Attacker {
     second_proposal: Option<(Hash, Message)>,
     is_revealed: bool,
     /// Honest prevotes of round 0 by height and side. They may arrive before this node knows the attacked height.
-    honest_prevotes: BTreeMap<(Height, bool), (Value, Option<Signed<Proposal>>)>,
+    honest_prevotes: BTreeMap<(Height, bool), Prevote>,
     answered_sides: BTreeSet<bool>,
 }
 
