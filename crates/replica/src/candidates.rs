@@ -36,6 +36,8 @@ impl Candidates {
 
     pub fn retain(&mut self, is_needed: impl Fn(&Hash) -> bool) {
         self.resolved.retain(|block_hash, _| is_needed(block_hash));
+        // A dropped block may be proposed again, with no new batch in between to prompt another attempt.
+        self.last_attempt = None;
     }
 
     fn get_resolved(&self, block_hash: &Hash) -> Option<&Resolved> {

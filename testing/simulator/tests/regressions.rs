@@ -58,3 +58,9 @@ fn prevote_from_before_its_sender_joined_does_not_panic() {
         scenario.mean_fault_gap_ms = 300;
     });
 }
+
+/// About one seed in 100,000 reaches this state, so the test pins one.
+#[test]
+fn forgotten_block_is_resolved_again() {
+    assert_eq!(run_scenario(&Scenario::generate(96_672, None), false).violation, None);
+}
