@@ -32,8 +32,8 @@ def run_command(devnet: Devnet, *arguments: str) -> None:
 
 
 @contextmanager
-def run_devnet(directory: Path, *arguments: str) -> Iterator[Devnet]:
-    command = [str(find_program("qledger")), "devnet", f"--dir={directory}", "--accounts=1000", *arguments]
+def run_devnet(directory: Path, *arguments: str, account_count: int = 1000) -> Iterator[Devnet]:
+    command = [str(find_program("qledger")), "devnet", f"--dir={directory}", f"--accounts={account_count}", *arguments]
     with subprocess.Popen(command) as process:
         try:
             wait_until(lambda: (directory / "devnet.json").exists() or process.poll() is not None)
