@@ -56,7 +56,7 @@ pub struct Limits {
     pub max_response_bytes: u32,
     /// Admitted ids that are remembered, at about 16 bytes each, to keep resends out of the lane.
     pub max_recent_admissions: u32,
-    /// Blocking threads for each kind of work: submissions, history reads and streams.
+    /// Blocking threads for each kind of work: submissions, history reads, statements and streams.
     pub worker_count: u32,
     /// The cap on `wait_ms`.
     pub max_wait_ms: u32,

@@ -33,9 +33,10 @@ pub struct Context {
     pub waiting_transactions: Budget,
     pub request_bytes: Budget,
     pub response_bytes: Budget,
-    // Separate, so that neither history downloads nor streams delay a submission.
+    // Separate, so that statements and streams delay neither a submission nor the reads that prove its receipt.
     pub submission_workers: Budget,
     pub history_workers: Budget,
+    pub statement_workers: Budget,
     pub stream_workers: Budget,
     pub intake_log: Mutex<IntakeLog>,
     pub id_indexes: BlockCache<IdIndex>,
@@ -60,6 +61,7 @@ impl Context {
             response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
             submission_workers: Budget::new("worker_count", limits.worker_count),
             history_workers: Budget::new("worker_count", limits.worker_count),
+            statement_workers: Budget::new("worker_count", limits.worker_count),
             stream_workers: Budget::new("worker_count", limits.worker_count),
             intake_log: Mutex::new(IntakeLog::new(limits.max_recent_admissions as usize)),
             id_indexes: BlockCache::default(),

@@ -120,7 +120,7 @@ pub async fn get_statement(
             StatementFormat::Csv => build_csv_response(&page),
         }
     };
-    context.history_workers.run_blocking(build_response).await
+    context.statement_workers.run_blocking(build_response).await
 }
 
 fn read_statement(ledger: &Ledger, account: &AccountView, after_entry: u64, limit: usize) -> ApiResult<StatementPage> {
