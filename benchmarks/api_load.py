@@ -19,8 +19,8 @@ from pathlib import Path
 from typing import Any
 
 import httpx
-from devnet_process import find_program, run_devnet
 
+from devnet_process import find_program, run_devnet
 from qledger import Settled, Transfer
 from qledger.devnet import Devnet
 
