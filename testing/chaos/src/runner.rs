@@ -64,7 +64,7 @@ pub fn run_scenario(scenario: &Scenario, options: &Options) -> Result<ExitCode> 
 
 fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report> {
     ensure!(
-        (scenario.list_cases)().iter().any(|known| known == case) || case.contains(':'),
+        (scenario.list_cases)().iter().any(|known| known == case || (known.contains(':') && case.contains(':'))),
         "{} has no case {case:?}; see `qledger-chaos list --cases`",
         scenario.name
     );

@@ -11,6 +11,7 @@ use qledger_execution::{ExecutorProcess, Program};
 use qledger_load::genesis_state::INITIAL_BALANCE;
 use qledger_quorum::verify_finality;
 use qledger_registry::{build_tip, check_block};
+use qledger_replica::NodeState;
 use qledger_schema::{AccountView, BlockView, ErrorCode, Outcome};
 use qledger_types::{
     AccountId, Block, ChainTip, ChainVerifier, ExecutionResult, Genesis, Hash, Height, Operation, Outputs, Receipt,
@@ -124,10 +125,11 @@ impl<'a> Judge<'a> {
     fn list_sources(&self) -> Vec<Source> {
         let clients: Vec<_> = {
             let history = self.history.lock();
-            history.list_serving_nodes().into_iter().map(|index| (index, history.nodes[index].client.clone())).collect()
+            let honest = history.nodes.iter().enumerate().filter(|(_, node)| !node.is_byzantine);
+            honest.map(|(node_index, node)| (node_index, node.client.clone())).collect()
         };
         let requests = clients.into_iter().map(async |(node_index, client)| {
-            let height = client.get_status().await.ok()?.height;
+            let height = client.get_status().await.ok().filter(|status| status.state != NodeState::Syncing)?.height;
             Some(Source { node_index, client, height })
         });
         self.run_requests(requests).into_iter().flatten().collect()

@@ -89,9 +89,8 @@ impl Attack {
         let byzantine = harness.compute_stake_percent(harness.list_group("byzantine"));
         let first = byzantine + self.wait_for_side(harness, "first-side", self.block_hashes[0])?;
         let second = byzantine + self.wait_for_side(harness, "second-side", self.block_hashes[1])?;
-        harness.log(format!(
-            "they voted for both: the first block has prevotes of {first:.0}%, the second of {second:.0}%"
-        ));
+        harness
+            .log(format!("they voted for both: the blocks have at least {first:.0}% and {second:.0}% of the prevotes"));
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use crate::options::Options;
 pub struct Scenario {
     pub name: &'static str,
     pub description: &'static str,
-    /// The first is the default. A scenario may also accept, and must then validate, other cases with a colon.
+    /// The first is the default. If cases have the form `A:B`, `plan_network` gets and must validate any such pair.
     pub list_cases: fn() -> Vec<String>,
     pub plan_network: fn(case: &str, &Options) -> Result<NetworkPlan>,
     /// Configures and starts the network, causes the fault, asserts that it happened, and leaves finality running.
