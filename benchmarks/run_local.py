@@ -15,7 +15,7 @@ import urllib.request
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -39,20 +39,20 @@ class Case:
     reads: int = 0
     validators: int = 4
     accounts: int = 40_000_000
-    settings: tuple[str, ...] = field(default=())
+    settings: tuple[str, ...] = ()
 
 
 def parse_case(text: str) -> Case:
-    """Parses `KEY=VALUE,...`. A key that contains a dot is a node setting, such as `replica.seal_interval_ms`."""
+    """Parses `KEY=VALUE,...`. Any key that `Case` lacks is a node setting, such as `replica.seal_interval_ms`."""
     fields: dict[str, Any] = {}
     settings = []
     for assignment in text.split(","):
         key, _, value = assignment.partition("=")
-        if "." in key:
+        if key not in vars(Case()):
             settings.append(assignment)
         else:
             fields[key] = value if key == "shape" else int(value)
-    return replace(Case(settings=tuple(settings)), **fields)
+    return Case(settings=tuple(settings), **fields)
 
 
 def fetch_metrics(node: dict[str, Any]) -> str:
@@ -187,7 +187,7 @@ def main() -> int:
     options = parser.parse_args()
     try:
         cases = [parse_case(text) for name in options.cases for text in SUITES.get(name, [name])]
-    except (TypeError, ValueError) as error:
+    except ValueError as error:
         parser.error(f"invalid case: {error}")
     options.work_directory.mkdir(parents=True, exist_ok=True)
     writer, failure_count = csv.writer(sys.stdout, lineterminator="\n"), 0

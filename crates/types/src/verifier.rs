@@ -13,8 +13,10 @@ use crate::{Domain, Hash, Transaction};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SignatureLibrary {
-    /// About four times as fast with AVX-512 IFMA, but marked alpha by its authors.
+    /// The faster library on this processor (`journal/performance.md`).
     #[default]
+    Auto,
+    /// About four times as fast with AVX-512 IFMA and slower without it. Marked alpha by its authors.
     Commonware,
     Zebra,
 }
@@ -27,9 +29,17 @@ impl SignatureLibrary {
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> bool {
         match self {
+            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, transactions),
             Self::Commonware => verify_with_commonware(chain_id, transactions),
-            Self::Zebra => verify_with_zebra(chain_id, transactions),
+            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, transactions),
         }
+    }
+}
+
+fn has_avx512_ifma() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => { is_x86_feature_detected!("avx512ifma") }
+        _ => { false }
     }
 }
 

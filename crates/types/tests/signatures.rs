@@ -18,7 +18,7 @@ fn verify_everywhere(candidate: Transaction) -> bool {
     let expected = ChainVerifier(CHAIN_ID).verify(&body.key, Domain::Transaction, body.as_bytes(), &signature);
     static VALID: std::sync::LazyLock<Vec<Transaction>> =
         std::sync::LazyLock::new(|| (0..40).map(sign_transfer).collect());
-    for library in [SignatureLibrary::Commonware, SignatureLibrary::Zebra] {
+    for library in [SignatureLibrary::Auto, SignatureLibrary::Commonware, SignatureLibrary::Zebra] {
         for valid_count in [0, 7, 40] {
             let batch = VALID[..valid_count].iter().chain([&candidate]);
             assert_eq!(library.verify_transactions(&CHAIN_ID, batch), expected, "{library:?}, {candidate:?}");
