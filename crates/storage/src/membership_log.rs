@@ -100,6 +100,10 @@ impl MembershipLog {
         (1..=last_epoch).find(|epoch| !contents.transitions.contains_key(epoch))
     }
 
+    pub fn has_evidence(&self, height: Height) -> bool {
+        self.contents.lock().evidence.contains_key(&height)
+    }
+
     pub fn list_evidence(&self, last_height: Height) -> Vec<RecordedEvidence> {
         let contents = self.contents.lock();
         let records = contents.evidence.range(..=last_height);

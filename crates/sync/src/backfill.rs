@@ -1,20 +1,23 @@
-//! Fetches the finalized batches and blocks that the ledger lacks (Y9).
+//! Fetches the finalized batches, blocks, membership transitions and evidence that the ledger lacks (Y9, Y10).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use qledger_quorum::verify_transition;
 use qledger_storage::{Ledger, MissingBatches, StorageError};
-use qledger_types::{Batch, FinalizedBlock, Genesis, Hash, Height, Membership, PublicKey, SignatureVerifier};
+use qledger_types::{
+    Batch, FinalizedBlock, Genesis, Hash, Height, Membership, MembershipTransition, PublicKey, SignatureVerifier,
+};
 use tokio::time::Instant;
 
 use crate::Transport;
 use crate::protocol::{Failure, Request, decode_payload};
 use crate::transport::{HISTORY_TIMEOUT_MS, request_block, request_payload, run_blocking};
-use crate::trust::verify_block;
+use crate::trust::{check_transition_count, verify_block};
 
 /// Few, so that a backfill takes little from consensus on either side.
 const MAX_REQUESTS: usize = 4;
@@ -32,12 +35,20 @@ struct PeerRotation {
     suspended_until: BTreeMap<PublicKey, Instant>,
 }
 
+#[derive(Default)]
+struct EvidenceScan {
+    /// The transitions up to this epoch have been examined.
+    epoch: u64,
+    missing_heights: BTreeSet<Height>,
+}
+
 struct Backfill<T> {
     transport: Arc<T>,
     ledger: Arc<Ledger>,
     genesis: Arc<Genesis>,
     verifier: Arc<dyn SignatureVerifier>,
     rotation: Mutex<PeerRotation>,
+    evidence_scan: Mutex<EvidenceScan>,
 }
 
 /// Runs until it is dropped. It always fetches missing batches, and the blocks missing between stored ones. With
@@ -49,7 +60,8 @@ pub async fn run_backfill<T: Transport>(
     verifier: Arc<dyn SignatureVerifier>,
     is_archive: bool,
 ) {
-    let backfill = Arc::new(Backfill { transport, ledger, genesis, verifier, rotation: Mutex::default() });
+    let (rotation, evidence_scan) = Default::default();
+    let backfill = Arc::new(Backfill { transport, ledger, genesis, verifier, rotation, evidence_scan });
     let mut idle_interval = MIN_IDLE_INTERVAL;
     loop {
         let result = backfill.run_pass(is_archive).await;
@@ -75,9 +87,61 @@ impl<T: Transport> Backfill<T> {
             ledger.list_missing_batches(MAX_LANE_RANGES_PER_PASS).map(|ranges| (gaps, ranges))
         };
         let (gaps, ranges) = run_blocking(list_missing).await?;
-        let mut stored_count = self.fill_batches(ranges).await?;
+        // Blocks are verified under their epoch's membership, so transitions come first.
+        let mut stored_count = self.fill_transitions().await?;
+        stored_count += self.fill_evidence().await? + self.fill_batches(ranges).await?;
         for gap in gaps.into_iter().rev() {
             stored_count += self.fill_gap(gap).await?;
+        }
+        Ok(stored_count)
+    }
+
+    async fn fill_transitions(self: &Arc<Self>) -> Result<usize, StorageError> {
+        let backfill = Arc::clone(self);
+        let load_previous = move || match backfill.ledger.find_missing_transition() {
+            Some(epoch) => backfill.load_membership(epoch - 1),
+            None => Ok(None),
+        };
+        let Some(previous) = run_blocking(load_previous).await?.map(Arc::new) else { return Ok(0) };
+        let fetch = |peer| self.fetch_transitions(peer, Arc::clone(&previous));
+        let Some(transitions) = self.try_peers(fetch).await else { return Ok(0) };
+        let ledger = Arc::clone(&self.ledger);
+        run_blocking(move || ledger.insert_transitions(&transitions)).await.map(|()| 1)
+    }
+
+    /// Evidence marks its offender in the next membership, so the transitions tell which blocks hold any.
+    fn list_missing_evidence(&self) -> Result<Vec<Height>, StorageError> {
+        let mut scan = self.evidence_scan.lock();
+        while scan.epoch < self.ledger.get_head().tip.registry.membership.epoch
+            && let Some(previous) = self.load_membership(scan.epoch)?
+            && let Some(transition) = self.ledger.list_transitions(scan.epoch, 1)?.pop()
+        {
+            let has_new_offence =
+                previous.validators.iter().zip(&transition.membership.validators).any(|(old, new)| {
+                    (new.has_double_proposal && !old.has_double_proposal)
+                        || (new.has_double_vote && !old.has_double_vote)
+                });
+            scan.missing_heights.extend(has_new_offence.then_some(transition.certified.header.height));
+            scan.epoch += 1;
+        }
+        scan.missing_heights.retain(|height| !self.ledger.has_evidence(*height));
+        Ok(scan.missing_heights.iter().copied().collect())
+    }
+
+    async fn fill_evidence(self: &Arc<Self>) -> Result<usize, StorageError> {
+        let (backfill, mut stored_count) = (Arc::clone(self), 0);
+        for height in run_blocking(move || backfill.list_missing_evidence()).await? {
+            let ledger = Arc::clone(&self.ledger);
+            let block = match run_blocking(move || ledger.get_block_summary(height)).await? {
+                Some(summary) => Some(summary.block),
+                None => self.try_peers(|peer| self.fetch_block(peer, height)).await.map(|finalized| finalized.block),
+            };
+            if let Some(block) = block {
+                let ledger = Arc::clone(&self.ledger);
+                run_blocking(move || ledger.insert_evidence(&block)).await?;
+                self.evidence_scan.lock().missing_heights.remove(&height);
+                stored_count += 1;
+            }
         }
         Ok(stored_count)
     }
@@ -140,6 +204,28 @@ impl<T: Transport> Backfill<T> {
         peers.rotate_left(start);
         peers.truncate(MAX_ATTEMPTS);
         peers
+    }
+
+    /// The verified transitions that follow `previous`, up to the ledger's epoch.
+    async fn fetch_transitions(
+        &self,
+        peer: PublicKey,
+        previous: Arc<Membership>,
+    ) -> Result<Vec<MembershipTransition>, Failure> {
+        let request = Request::Transitions { after_epoch: previous.epoch };
+        let payload = request_payload(&*self.transport, peer, request, HISTORY_TIMEOUT_MS).await?;
+        let (verifier, last_epoch) = (Arc::clone(&self.verifier), self.ledger.get_head().tip.registry.membership.epoch);
+        run_blocking(move || {
+            let mut transitions: Vec<MembershipTransition> = decode_payload(&payload)?;
+            check_transition_count(&transitions)?;
+            transitions.truncate((last_epoch - previous.epoch) as usize);
+            transitions.iter().try_fold(&*previous, |membership, transition| {
+                verify_transition(membership, &*verifier, transition).map_err(Failure::from_invalid)?;
+                Ok(&transition.membership)
+            })?;
+            Ok(transitions)
+        })
+        .await
     }
 
     async fn fetch_batches(

@@ -39,10 +39,7 @@ impl TrustedChain {
 
     /// `transitions` answers a request for those after `after_epoch`. Ones that are already known are skipped.
     pub fn extend_epochs(&mut self, after_epoch: u64, transitions: Vec<MembershipTransition>) -> Result<(), Failure> {
-        if !(1..=MAX_TRANSITIONS).contains(&transitions.len()) {
-            let count = transitions.len();
-            return Err(Failure::Invalid(format!("it holds {count} transitions, expected 1 to {MAX_TRANSITIONS}")));
-        }
+        check_transition_count(&transitions)?;
         let known_count = self.get_latest_membership().epoch - after_epoch;
         for transition in transitions.into_iter().skip(known_count as usize) {
             verify_transition(self.get_latest_membership(), &*self.verifier, &transition)
@@ -105,6 +102,14 @@ impl TrustedChain {
         };
         self.epoch_ends.iter().zip(&self.memberships[1..]).take(last_epoch as usize).map(build_transition).collect()
     }
+}
+
+pub(crate) fn check_transition_count(transitions: &[MembershipTransition]) -> Result<(), Failure> {
+    if !(1..=MAX_TRANSITIONS).contains(&transitions.len()) {
+        let count = transitions.len();
+        return Err(Failure::Invalid(format!("it holds {count} transitions, expected 1 to {MAX_TRANSITIONS}")));
+    }
+    Ok(())
 }
 
 /// `membership` is that of the epoch which the header names, if that epoch exists.

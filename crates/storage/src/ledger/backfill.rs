@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use qledger_types::{Batch, FinalizedBlock, Hash, Height, MembershipTransition};
+use qledger_types::{Batch, Block, FinalizedBlock, Hash, Height, MembershipTransition};
 use rangemap::RangeSet;
 
 use super::Ledger;
@@ -64,6 +64,17 @@ impl Ledger {
     pub fn insert_transitions(&self, transitions: &[MembershipTransition]) -> Result<()> {
         let stores = &self.shared.stores;
         stores.monitor.escalate_write_error(stores.memberships.append_transitions(transitions))
+    }
+
+    /// Whether the evidence of the block at `height` is stored.
+    pub fn has_evidence(&self, height: Height) -> bool {
+        self.shared.stores.memberships.has_evidence(height)
+    }
+
+    /// Stores the evidence of a block that the caller has verified as finalized.
+    pub fn insert_evidence(&self, block: &Block) -> Result<()> {
+        let stores = &self.shared.stores;
+        stores.monitor.escalate_write_error(stores.memberships.append_evidence(block))
     }
 
     pub(super) fn list_incomplete_heights(&self) -> RangeSet<Height> {

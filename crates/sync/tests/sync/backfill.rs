@@ -1,8 +1,9 @@
 use std::sync::Arc;
 
+use qledger_storage::Ledger;
 use qledger_sync::protocol::Request;
 use qledger_sync::{Server, run_backfill};
-use qledger_types::{Batch, FinalizedBlock, encode};
+use qledger_types::{Batch, FinalizedBlock, MembershipTransition, encode};
 
 use crate::fixture::*;
 
@@ -13,6 +14,11 @@ fn build_signature_forger(server: &Arc<Server>) -> Responder {
             let mut finalized: FinalizedBlock = borsh::from_slice(&payload).unwrap();
             finalized.certificate.endorsements[0].signature.0[0] ^= 1;
             return Some(encode(&finalized));
+        }
+        if let Request::Transitions { .. } = request {
+            let mut transitions: Vec<MembershipTransition> = borsh::from_slice(&payload).unwrap();
+            transitions[0].certified.certificate.endorsements[0].signature.0[0] ^= 1;
+            return Some(encode(&transitions));
         }
         let batches: Vec<Batch> = borsh::from_slice(&payload).unwrap();
         payload[4 + encode(&batches[0].get_header().content).len()] ^= 1;
@@ -69,4 +75,44 @@ async fn archive_fetches_the_history_before_its_state_sync_despite_liars() {
         assert_eq!(ledger.get_block(height).unwrap().as_ref(), Some(&entry.finalized));
         assert_eq!(ledger.read_block_batches(height).unwrap().as_ref(), Some(&entry.batches));
     }
+}
+
+#[tokio::test]
+async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_liar() {
+    let chain = TestChain::new(9);
+    let source = chain.open_ledger(9).await;
+    let server = Arc::new(Server::new(Arc::clone(&source)));
+    let options = chain.build_ledger_options();
+    let ledger = Ledger::open(options.clone()).unwrap().unwrap();
+    chain.advance_ledger(&ledger, 8, true).await;
+    drop(ledger);
+    let path = options.directory.get_path().join("membership.log");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
+    std::fs::write(&path, bytes).unwrap();
+    let ledger = Ledger::open(options).unwrap().unwrap();
+    assert_eq!((ledger.find_missing_transition(), ledger.list_evidence()), (Some(1), Vec::new()));
+
+    // The rotation asks peer 1 first.
+    let transport = MockTransport::new([build_honest_responder(&server), build_signature_forger(&server)]);
+    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, verifier, false));
+    wait_until(|| ledger.find_missing_transition().is_none() && ledger.has_evidence(EVIDENCE_HEIGHT)).await;
+    task.abort();
+    assert_eq!(ledger.list_transitions(0, 9).unwrap(), source.list_transitions(0, 3).unwrap());
+    assert_eq!(ledger.list_evidence(), source.list_evidence());
+}
+
+#[tokio::test]
+async fn evidence_before_a_state_sync_is_fetched() {
+    let chain = TestChain::new(9);
+    let transport = MockTransport::new([build_honest_responder(&chain.open_server(9).await)]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let ledger = chain.install_synced(synced, 8);
+    assert_eq!(ledger.list_evidence(), []);
+    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, verifier, false));
+    wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
+    task.abort();
+    assert_eq!(ledger.list_history_gaps(), [1..=8]);
 }

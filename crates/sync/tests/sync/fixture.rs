@@ -16,12 +16,15 @@ use qledger_types::testing::{
     DEFAULT_STAKES, build_certificate, build_genesis, derive_operator_key, derive_validator_key,
 };
 use qledger_types::{
-    AccountChange, Action, Batch, Block, Body, ChainTip, ChainVerifier, Declaration, FinalizedBlock, Genesis, Height,
-    LaneCut, LaneTip, Membership, Operation, Outputs, PublicKey, Reference, Signable, TransactionBody, Value,
+    AccountChange, Action, Batch, Block, Body, ChainTip, ChainVerifier, Declaration, Evidence, FinalizedBlock, Genesis,
+    Hash, Height, LaneCut, LaneTip, Membership, Operation, Outputs, Proposal, PublicKey, Reference, Signable,
+    TransactionBody, Value,
 };
 use tempfile::TempDir;
 
 pub const CHECKPOINT_INTERVAL: Height = 4;
+/// The one block that holds evidence.
+pub const EVIDENCE_HEIGHT: Height = 3;
 /// Three account chunks.
 pub const ACCOUNT_COUNT: u64 = 66_000;
 /// Enough that a ledger writes a checkpoint in every interval.
@@ -150,6 +153,14 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
     if height.is_multiple_of(3) || height.is_multiple_of(8) {
         let declaration = Declaration { validator: 0, implementation: 0, sequence: height };
         body.operations.push(Operation::Declaration(declaration.sign(chain_id, &derive_operator_key(0))));
+    }
+    if height == EVIDENCE_HEIGHT {
+        let sign_proposal = |byte| {
+            let proposal = Proposal { height: 1, round: 0, proposer: 1, block_hash: Hash([byte; 32]) };
+            Box::new(proposal.sign(chain_id, &key))
+        };
+        let evidence = Evidence::DoubleProposal { first: sign_proposal(1), second: sign_proposal(2) };
+        body.operations.push(Operation::Evidence(evidence));
     }
     let build_change = |id: u32| AccountChange { id: id.into(), account: build_account(seed + height) };
     let receipts =
