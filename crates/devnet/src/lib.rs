@@ -27,5 +27,6 @@ pub use hosts::generate_network_for_hosts;
 pub use layout::*;
 pub use manifest::*;
 pub use ports::*;
+pub use process::select_cpus;
 pub use stake::*;
 pub use supervisor::*;

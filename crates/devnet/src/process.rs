@@ -44,6 +44,17 @@ fn check_return_code(code: libc::c_int) -> io::Result<()> {
     if code == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
+/// The last `count` CPUs of the calling thread's affinity, or all of them if it has fewer.
+pub fn select_cpus(count: usize) -> Result<Vec<usize>> {
+    // SAFETY: all zeros is an empty `cpu_set_t`, the size passed is its own, and every index is within it.
+    unsafe {
+        let mut set: libc::cpu_set_t = std::mem::zeroed();
+        check_return_code(libc::sched_getaffinity(0, size_of_val(&set), &mut set))
+            .context("cannot read the CPU set")?;
+        Ok((0..libc::CPU_SETSIZE as usize).rev().filter(|cpu| libc::CPU_ISSET(*cpu, &set)).take(count).collect())
+    }
+}
+
 fn pin_thread(cpus: &[usize]) -> Result<()> {
     ensure!(cpus.iter().all(|cpu| *cpu < libc::CPU_SETSIZE as usize), "a CPU index in {cpus:?} is out of range");
     // SAFETY: all zeros is an empty `cpu_set_t`, every index is within it, and the size passed is its own.

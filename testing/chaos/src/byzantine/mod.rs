@@ -2,8 +2,10 @@
 
 mod collusion;
 mod equivocation;
+mod flood;
+mod sync_lie;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -13,6 +15,7 @@ use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
 use qledger_types::{Genesis, Hash, ImplementationSet, SecretKey, ValidatorId};
 use serde::{Deserialize, Serialize};
+pub use sync_lie::{SYNC_LIE_MESSAGE, SyncLie};
 
 use crate::harness::build_unpatched_program;
 
@@ -21,6 +24,11 @@ use crate::harness::build_unpatched_program;
 pub enum Behavior {
     Collusion(Collusion),
     Equivocation(Equivocation),
+    /// Floods its peers while the file at `signal_path` exists.
+    Flood {
+        signal_path: PathBuf,
+    },
+    SyncLie(SyncLie),
 }
 
 /// What a Byzantine validator signs with, outside the signing guard.
@@ -56,6 +64,8 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
     let node_directory = config_path.parent().context("the configuration has no directory")?;
     let interceptor: Arc<dyn Interceptor> = match behavior {
         Behavior::Collusion(plan) => Arc::new(collusion::Colluder::new(plan, Identity::load(&config)?)?),
+        Behavior::Flood { signal_path } => Arc::new(flood::Flooder::new(signal_path, Identity::load(&config)?)),
+        Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)
         }

@@ -74,7 +74,11 @@ impl Harness {
             checkpoint_path: options.checkpoint.clone(),
             ..NetworkOptions::default()
         };
-        let launch = LaunchOptions { cpus: options.node_cpus.clone(), ..LaunchOptions::new(find_binary("qledger")?) };
+        let default_cpus = plan.default_cpu_count.map(qledger_devnet::select_cpus).transpose()?;
+        let launch = LaunchOptions {
+            cpus: options.node_cpus.clone().or(default_cpus),
+            ..LaunchOptions::new(find_binary("qledger")?)
+        };
         let devnet = Devnet::create(directory, &network, launch)?;
         let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_CLIENT_THREAD_COUNT);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;

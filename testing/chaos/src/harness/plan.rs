@@ -24,6 +24,8 @@ pub struct NetworkPlan {
     pub default_validator_count: usize,
     /// Used without `--rate`, and reduced for many validators.
     pub default_rate: u64,
+    /// Without `--node-cpus`, all nodes share this many CPUs.
+    pub default_cpu_count: Option<usize>,
     pub parameters: Parameters,
 }
 
@@ -35,6 +37,7 @@ impl NetworkPlan {
             groups: groups.iter().map(build_group).collect(),
             default_validator_count: 0,
             default_rate: DEFAULT_RATE,
+            default_cpu_count: None,
             parameters: Parameters::default(),
         }
     }

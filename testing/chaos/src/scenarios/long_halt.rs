@@ -26,7 +26,7 @@ const MAX_GROWTH_BYTES: u64 = 64 * MIB;
 const MAX_GROWTH_BYTES_PER_TRANSFER: u64 = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-fn read_anonymous_bytes(harness: &Harness, node_index: usize) -> Result<u64> {
+pub fn read_anonymous_bytes(harness: &Harness, node_index: usize) -> Result<u64> {
     let pid = harness.devnet.get_pid(node_index).with_context(|| format!("node {node_index} is not running"))?;
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).context("no RssAnon in /proc")?;

@@ -1,13 +1,22 @@
 //! The registry: one file per scenario.
 
+mod crash_all;
+mod dead_proposer;
 mod dispute;
 mod equivocation;
+mod full_disk;
 mod long_halt;
+mod lost_implementation;
+mod lying_sync;
 mod majority_collusion;
 mod majority_divergence;
 mod majority_double_sign;
 mod minority_divergence;
+mod outage;
+mod overload;
+mod retention;
 mod split_equivocation;
+mod stale_disk;
 
 use anyhow::Result;
 
@@ -32,6 +41,14 @@ pub const SCENARIOS: &[Scenario] = &[
     split_equivocation::SCENARIO,
     majority_double_sign::SCENARIO,
     long_halt::SCENARIO,
+    lost_implementation::SCENARIO,
+    dead_proposer::SCENARIO,
+    crash_all::SCENARIO,
+    stale_disk::SCENARIO,
+    lying_sync::SCENARIO,
+    full_disk::SCENARIO,
+    retention::SCENARIO,
+    overload::SCENARIO,
 ];
 
 fn build_cases(names: &[&str]) -> Vec<String> {
