@@ -43,10 +43,7 @@ pub async fn admit_transactions(
         // The request body is kept until admission ends, so that it counts against `max_request_bytes`.
         move || Ok((screen_transactions(&context, &ledger, transactions.as_ref())?, transactions))
     };
-    let ((mut lookup, candidates, key_height), _body) = context.submission_workers.run_blocking(work).await?;
-    if key_height > lookup.height {
-        recheck_wrong_keys(context, ledger, &mut lookup, key_height).await?;
-    }
+    let ((mut lookup, candidates), _body) = context.submission_workers.run_blocking(work).await?;
     if !candidates.indexes.is_empty() {
         for index in context.node.verify_signatures(Arc::clone(&candidates.transactions)).await {
             lookup.verdicts[candidates.indexes[index]] = Err(Refusal::InvalidSignature);
@@ -57,16 +54,20 @@ pub async fn admit_transactions(
     Ok(lookup)
 }
 
-/// Also returns the height at which the keys were read.
 fn screen_transactions(
     context: &Context,
     ledger: &Ledger,
     transactions: &[Transaction],
-) -> ApiResult<(Lookup, Candidates, Height)> {
+) -> ApiResult<(Lookup, Candidates)> {
     let ids = transactions.iter().map(|transaction| transaction.body.compute_id(&context.chain_id)).collect();
-    let mut lookup = Lookup::read_ledger(ledger, ids)?;
     let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
     let (key_height, keys) = ledger.read_keys(&senders);
+    // A block may execute a transaction and then rotate its key. A resend must get its receipt, not `wrong_key`, so
+    // the outcomes are read after the keys, and at no lower height if a key differs.
+    if transactions.iter().zip(&keys).any(|(transaction, key)| key.is_some_and(|key| key != transaction.body.key)) {
+        ledger.wait_until_published(key_height)?;
+    }
+    let mut lookup = Lookup::read_ledger(ledger, ids)?;
 
     let mut indexes = Vec::with_capacity(transactions.len());
     let mut log = context.intake_log.lock();
@@ -98,36 +99,12 @@ fn screen_transactions(
     } else {
         indexes.iter().map(|index| transactions[*index]).collect()
     };
-    Ok((lookup, Candidates { indexes, transactions: Arc::new(selected) }, key_height))
+    Ok((lookup, Candidates { indexes, transactions: Arc::new(selected) }))
 }
 
 /// An unexpired transaction may be `Unknown` on a node that lacks history. It is admitted: a second copy is skipped.
 fn may_execute(verdict: &Verdict, expiry_height: Height, height: Height) -> bool {
     matches!(verdict, Ok(Outcome::Unexpired | Outcome::Unknown)) && expiry_height > height
-}
-
-/// A block between the outcomes and the keys may have executed a transaction and then rotated its key. Such a resend
-/// must get its receipt, not `wrong_key`.
-async fn recheck_wrong_keys(
-    context: &Context,
-    ledger: &Arc<Ledger>,
-    lookup: &mut Lookup,
-    key_height: Height,
-) -> ApiResult<()> {
-    let indexes: Vec<_> =
-        (0..lookup.ids.len()).filter(|index| matches!(lookup.verdicts[*index], Err(Refusal::WrongKey))).collect();
-    if indexes.is_empty() {
-        return Ok(());
-    }
-    context.require_height(ledger, key_height).await?;
-    let (ledger, ids) = (Arc::clone(ledger), indexes.iter().map(|index| lookup.ids[*index]).collect());
-    let later = context.submission_workers.run_blocking(move || Lookup::read_ledger(&ledger, ids)).await?;
-    for (index, verdict) in indexes.into_iter().zip(later.verdicts) {
-        if !matches!(verdict, Ok(Outcome::Unexpired)) {
-            lookup.verdicts[index] = verdict;
-        }
-    }
-    Ok(())
 }
 
 /// Ids and capacity are checked again under the lock, because other requests ran during signature verification.

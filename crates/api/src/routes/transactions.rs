@@ -176,7 +176,6 @@ async fn build_status(
     };
     let mut answer = TransactionStatus { id: lookup.ids[0], status, height: lookup.height, receipt: None, proof: None };
     if let LedgerOutcome::Executed(LocatedReceipt { height, index, receipt }) = outcome {
-        answer.height = answer.height.max(height);
         answer.status = answer.receipt.insert(ReceiptView::new(height, index, &receipt)).status;
         if with_proof {
             let proof = context.history_workers.run_blocking(move || Ok(ledger.prove_receipt(height, index)?)).await?;

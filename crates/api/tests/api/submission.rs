@@ -192,3 +192,25 @@ async fn bad_requests_get_json_errors_that_name_the_cause() {
     }
     assert!(node.intake.lock().is_empty());
 }
+
+/// The certified state shows a block's keys before the block is durable and published.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resend_during_its_key_rotation_names_a_height_that_holds_its_receipt() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    for height in 1..=100 {
+        let action = Action::RotateKey { key: derive_key(height + 1).get_public_key() };
+        let rotation = [node.sign_action(1, &derive_key(height), action, 1000)];
+        let resend_until_executed = async {
+            loop {
+                let answer = api.submit_batch(&node.chain_id, &rotation, NO_WAIT).await.unwrap();
+                if answer.outcomes != [Outcome::Pending] {
+                    return answer;
+                }
+            }
+        };
+        let (answer, ()) = tokio::join!(resend_until_executed, node.finalize_block(&rotation, Vec::new()));
+        let height = u64::from(height);
+        assert_eq!((answer.height, answer.outcomes), (height, vec![Outcome::Executed { height, index: 0, status: 0 }]));
+    }
+}

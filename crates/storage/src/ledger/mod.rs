@@ -283,21 +283,27 @@ impl Ledger {
 
     /// Returns the account and the head of the same height. If that height is still being synced, waits for it.
     pub fn read_account(&self, id: AccountId, with_proof: bool) -> Result<(AccountRead, Arc<Head>)> {
-        let monitor = &self.shared.stores.monitor;
         loop {
             let read = self.get_state().read_account(id, with_proof)?;
-            let mut published = self.shared.published.lock();
-            while published.head.tip.height < read.summary.height {
-                monitor.check_failure()?;
-                self.shared.published_changed.wait(&mut published);
-            }
-            if published.head.tip.height == read.summary.height {
-                return Ok((read, Arc::clone(&published.head)));
+            let head = self.wait_until_published(read.summary.height)?;
+            if head.tip.height == read.summary.height {
+                return Ok((read, head));
             }
         }
     }
 
-    /// For admission: each account's key, or `None` for an unknown account, all at the returned height.
+    /// Blocks until `height`, which the certified state has already applied, is durable. Returns the head then.
+    pub fn wait_until_published(&self, height: Height) -> Result<Arc<Head>> {
+        let mut published = self.shared.published.lock();
+        while published.head.tip.height < height {
+            self.shared.stores.monitor.check_failure()?;
+            self.shared.published_changed.wait(&mut published);
+        }
+        Ok(Arc::clone(&published.head))
+    }
+
+    /// For admission: each account's key, or `None` for an unknown account, all at the returned height, which may not
+    /// be published yet.
     pub fn read_keys(&self, ids: &[AccountId]) -> (Height, Vec<Option<PublicKey>>) {
         self.get_state().read_keys(ids)
     }
