@@ -22,7 +22,8 @@ const RATE_LIMIT: u32 = 10_000_000;
 /// 7302 and 7303, and so on.
 pub fn generate_network_for_hosts(layout: &Layout, options: &NetworkOptions, hosts: &[String]) -> Result<Genesis> {
     let build_addresses = |(node_index, host): (usize, &String)| {
-        let port = FIRST_PORT + 2 * (node_index / hosts.len()) as u16;
+        let earlier_node_count = hosts.iter().cycle().take(node_index).filter(|other| *other == host).count();
+        let port = FIRST_PORT + 2 * earlier_node_count as u16;
         let ip = host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::UNSPECIFIED);
         NodeAddresses { host: host.clone(), mesh: (ip, port).into(), api: (ip, port + 1).into() }
     };
@@ -53,4 +54,19 @@ pub fn generate_network_for_hosts(layout: &Layout, options: &NetworkOptions, hos
     let overrides = overrides.parse()?;
     (0..addresses.len()).try_for_each(|node_index| layout.merge_config(node_index, &overrides))?;
     Ok(genesis)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_host_gets_distinct_ports() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = NetworkOptions { account_count: 10, ..NetworkOptions::default() };
+        let hosts = ["alpha", "alpha", "beta"].map(String::from);
+        let genesis = generate_network_for_hosts(&Layout::new(directory.path()).unwrap(), &options, &hosts).unwrap();
+        let addresses = Vec::from_iter(genesis.validators.iter().map(|validator| validator.address.as_str()));
+        assert_eq!(addresses, ["alpha:7300", "alpha:7302", "beta:7300", "alpha:7304"]);
+    }
 }
