@@ -1,0 +1,31 @@
+# The history checker
+
+**Problem.** The scenarios' judge shares its types, quorum rule and executor with the node, so a misreading of the specification
+would pass both. The independent check must also handle 27M transfers in under 8 minutes and 10 GB. Its checks were designed from
+`spec/` and `docs/`; the API's and the storage's code was first read to fix the finding below.
+
+## Design
+
+| Choice | Rejected option | Why |
+|---|---|---|
+| Each signed transaction is stored once, and its reference holds its index | Raw request and response bodies | Computed: 4.75 GB for the submissions, more for resends, and 7.6 GB per node read back. Measured now: 280 bytes per transaction |
+| Receipt lists are stored once per distinct content | Only their digests | It saves 2.8 GB, but loses the evidence and the next row |
+| Ranges of heights replay in parallel. Each starts from the state that the receipts imply, checked against the certified root | One sequential replay (not built) | The model is plain Python, and the machine is shared |
+| Results are compared in numpy, by an 8-byte hash prefix | A dictionary of 27M ids (not built) | A collision, at about 2e-5 per run, gives a false alarm |
+| The tests doctor a history recorded from real nodes | A synthetic history | That would share the checker's own misreadings |
+
+Measured on a shared 32-core machine with a load average near 60, with 8 jobs: 1.47M transactions took 10.6 s, and 17.0 s in a
+second run. Extrapolated to 27M: 3 to 5 minutes and 7.6 GB.
+
+## Findings
+
+**A receipt above the answer's height (P3).** The first run at 15,000/s (seed 2, 1.47M transactions) failed `finalized_read` 4
+times: a binary answer named height 35 and held receipts of block 36. A client that then sent 35 as `min_height` could read a
+state without its transfer. The certified state shows a block's keys before the block is published. When a resend raced with its
+own key rotation, admission looked those transactions up again at the later height, but kept the first height. The JSON endpoint
+hid this by taking the maximum. Raising the height would have been wrong too, because a wait would skip a block for the other
+transactions. Admission now reads the keys first, waits for their height only if a key differs, and makes one lookup. The test
+`resend_during_its_key_rotation_names_a_height_that_holds_its_receipt` failed at its tenth block before the fix.
+
+**A repeated host got one port twice.** `devnet generate --hosts a,a` gave both nodes port 7300, against its documentation.
+Found while setting up the recorder with TLS.
