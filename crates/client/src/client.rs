@@ -28,19 +28,19 @@ const MAX_CACHED_RECEIPT_LISTS: usize = 4;
 #[derive(Clone)]
 pub struct ClientOptions {
     pub connection: ConnectionOptions,
-    /// For one call, over all nodes and retries.
+    /// For one call, over all nodes and retries. In a proof of expiry it applies to each block.
     pub timeout: Duration,
     /// An earlier process's [`Client::get_verified_height`], so that a restart does not move backward either.
     pub min_height: Height,
-    /// How many nodes must report `expired` before it is believed without proof; at least 2. With fewer reports the
-    /// client proves it, from the receipts of up to 1,024 blocks. Use `usize::MAX` to trust no node at all.
-    pub expiry_confirmation_count: usize,
+    /// With `None`, the default, the client proves `expired` from the receipts of up to 1,024 blocks. With a count of
+    /// at least 2, that many nodes' reports replace the proof, so that many lying nodes can cause a second payment.
+    pub expiry_confirmation_count: Option<usize>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
         let (connection, timeout) = (ConnectionOptions::default(), Duration::from_secs(30));
-        Self { connection, timeout, min_height: 0, expiry_confirmation_count: 2 }
+        Self { connection, timeout, min_height: 0, expiry_confirmation_count: None }
     }
 }
 
@@ -62,8 +62,7 @@ pub(crate) struct NodeSet {
 
 impl NodeSet {
     fn new(urls: &[String], options: ClientOptions) -> Result<Self, ClientError> {
-        if options.expiry_confirmation_count < 2 {
-            let count = options.expiry_confirmation_count;
+        if let Some(count @ ..2) = options.expiry_confirmation_count {
             return Err(ClientError::Config(format!("expiry_confirmation_count is {count}, expected at least 2")));
         }
         let mut nodes: Vec<_> =

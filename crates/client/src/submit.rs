@@ -21,6 +21,7 @@ pub const DEFAULT_LIFETIME: u64 = 600;
 const ATTEMPT_WAIT: Duration = Duration::from_secs(4);
 /// The cap on a node's `retry_after_ms`, so that one node cannot keep the client from the others.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const REFUSAL_CONFIRMATION_COUNT: usize = 2;
 const CHUNK_SIZE: usize = 8192;
 const MAX_CONCURRENT_CHUNKS: usize = 8;
 
@@ -115,11 +116,13 @@ impl Client {
         for attempt_count in 1.. {
             let node_index = (first_index + attempt_count - 1) % node_count;
             let is_last_node = attempt_count % node_count == 0;
-            let attempt = async {
-                let result = self.query_node(node_index, trackers).await;
-                if is_last_node { self.prove_expiries(trackers).await.and(result) } else { result }
-            };
-            let result = timeout_at(deadline, attempt).await;
+            let mut result = timeout_at(deadline, self.query_node(node_index, trackers)).await;
+            // Exempt from the deadline: a proof keeps no progress, so one that exceeded it would never finish.
+            if (is_last_node || result.is_err() || Instant::now() >= deadline)
+                && let Err(error) = self.prove_expiries(trackers).await
+            {
+                result = Ok(Err(error));
+            }
             if trackers.iter().all(|tracker| tracker.outcome.is_some()) {
                 return Ok(());
             }
@@ -146,8 +149,8 @@ impl Client {
 
     async fn query_node(&self, node_index: usize, trackers: &mut [Tracker<'_>]) -> Result<(), ClientError> {
         let node = self.node_set.get_node(node_index);
-        let confirmation_count = self.node_set.options.expiry_confirmation_count;
-        let refusal_count = confirmation_count.min(self.node_set.nodes.len());
+        let confirmation_count = self.node_set.options.expiry_confirmation_count.unwrap_or(usize::MAX);
+        let refusal_count = REFUSAL_CONFIRMATION_COUNT.min(self.node_set.nodes.len());
         let mut open: Vec<_> = trackers.iter_mut().filter(|tracker| tracker.outcome.is_none()).collect();
         let outcomes = match self.fetch_outcomes(&node, &open).await {
             Ok(outcomes) => outcomes,

@@ -36,8 +36,8 @@ class Client:
 
     `timeout_s` applies to each call, chunk, statement page or streamed block, and `request_timeout_s` to each request.
     Pass the last `verified_height` of an earlier process as `min_height` to stay monotonic across restarts.
-    `expired` is accepted from `expiry_confirmation_count` nodes. With fewer reports, or with None, the client proves it
-    from the receipts of up to 1,024 blocks.
+    `expired` is proved from the receipts of up to 1,024 blocks, with `timeout_s` for each block. If
+    `expiry_confirmation_count` is set, that many nodes' reports replace the proof, even if they all lie.
     """
 
     def __init__(
@@ -50,7 +50,7 @@ class Client:
         timeout_s: float = 30.0,
         request_timeout_s: float = 10.0,
         min_height: int = 0,
-        expiry_confirmation_count: int | None = 2,
+        expiry_confirmation_count: int | None = None,
     ) -> None:
         if not (timeout_s > 0 and request_timeout_s > 0):
             raise ValueError(f"timeout_s is {timeout_s} and request_timeout_s is {request_timeout_s}, expected above 0")

@@ -57,7 +57,7 @@ class Submitter:
                 record_error(errors, node, error)
             if attempt_count % len(self.nodes.urls) == 0:
                 try:
-                    self._prove_expiries(unresolved, deadline)
+                    self._prove_expiries(unresolved, timeout_s)
                 except QledgerError as error:
                     errors["proof of expiry"] = error
             if not (unresolved := [tracker for tracker in unresolved if tracker.outcome is None]):
@@ -132,17 +132,18 @@ class Submitter:
                     self.reader.fetch_header(node, expiry_height)
                 tracker.outcome = Expired()
 
-    def _prove_expiries(self, trackers: list[Tracker], deadline: float) -> None:
-        """Decide each unconfirmed report of `expired` from the receipts of every block in the lifetime."""
+    def _prove_expiries(self, trackers: list[Tracker], timeout_s: float) -> None:
+        """Decide each unconfirmed report of `expired` from every block in the lifetime, with `timeout_s` for each."""
         reported = [tracker for tracker in trackers if tracker.outcome is None and tracker.expiry_urls]
         if not reported:
             return
-        latest_height = self.nodes.run_with_failover(deadline, self.reader.fetch_latest_header).height
+        latest_height = self.nodes.run_with_failover(time.monotonic() + timeout_s, self.reader.fetch_latest_header).height
         reported = [tracker for tracker in reported if get_expiry_height(tracker.id) <= latest_height]
         outcomes: dict[bytes, Outcome] = {tracker.id: Expired() for tracker in reported}
         expiries = {get_expiry_height(transaction_id) for transaction_id in outcomes}
         heights = {height for expiry in expiries for height in range(max(1, expiry - MAX_LIFETIME + 1), expiry + 1)}
         for height in sorted(heights):
+            deadline = time.monotonic() + timeout_s
             block = self.nodes.run_with_failover(deadline, partial(self.reader.fetch_block_receipts, height=height))
             for index in range(block.receipt_count):
                 if block.get_id(index) in outcomes:

@@ -153,6 +153,13 @@ def test_false_expiry_is_disproved_from_blocks(
     assert isinstance(client.submit_transaction(transaction), Settled)
 
 
+def test_default_client_does_not_believe_expiry_from_two_nodes(network: Network) -> None:
+    transaction = network.chain.sign_transfer(expiry_height=1)
+    network.chain.append_block([transaction])
+    client = network.create_client(network.override_result(EXPIRED), network.override_result(EXPIRED))
+    assert isinstance(client.submit_transaction(transaction), Settled)
+
+
 def test_repeated_url_counts_once(network: Network) -> None:
     transaction = network.chain.sign_transfer(expiry_height=1)
     network.chain.append_block([transaction])

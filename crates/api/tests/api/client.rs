@@ -137,7 +137,8 @@ async fn false_expiry_is_not_believed() {
     node.finalize_block(&[settled], Vec::new()).await;
     node.finalize_empty_blocks(2).await;
     let liar = start_lying_node(&api, |path, body| replace_result(path, body, &[3])).await;
-    for nodes in [&[&liar][..], &[&liar, &liar], &[&liar, &api]] {
+    let second_liar = start_lying_node(&api, |path, body| replace_result(path, body, &[3])).await;
+    for nodes in [&[&liar][..], &[&liar, &second_liar], &[&liar, &second_liar, &api]] {
         let client = node.build_client(nodes, LONG_WAIT);
         let outcome = client.submit_transaction(&settled).await;
         assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 1), "{outcome:?}");
