@@ -60,6 +60,7 @@ pub struct LaneCut {
 pub struct Body {
     /// In ascending lane order, which is also the order of execution.
     pub cut: Vec<LaneCut>,
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, MAX_BLOCK_OPERATIONS>")]
     pub operations: Vec<Operation>,
 }
 

@@ -47,3 +47,15 @@ pub type ImplementationId = u8;
 pub fn encode<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("every list is shorter than 2^32 items")
 }
+
+/// Refuses a long list before it decodes any item. An item can take ten times its encoded size in memory, so the
+/// limit on a message's bytes is not enough.
+fn decode_bounded_list<R: std::io::Read, T: borsh::BorshDeserialize, const MAX_LENGTH: usize>(
+    reader: &mut R,
+) -> std::io::Result<Vec<T>> {
+    let length = <u32 as borsh::BorshDeserialize>::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        return Err(std::io::Error::other(format!("list length is {length}, expected at most {MAX_LENGTH}")));
+    }
+    (0..length).map(|_| T::deserialize_reader(reader)).collect()
+}

@@ -182,6 +182,7 @@ pub struct Certificate {
     pub phase: Phase,
     pub value: Value,
     /// In ascending validator order.
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, { crate::MAX_VALIDATORS }>")]
     pub endorsements: Vec<Endorsement>,
 }
 
