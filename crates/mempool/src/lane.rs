@@ -59,6 +59,20 @@ impl Lane {
         self.batches.len()
     }
 
+    /// The held batches outside the preferred branch, which bounds the steps of [`Self::trace_ancestry`].
+    pub fn count_detached_batches(&self) -> usize {
+        self.batches.len() - self.chain.len()
+    }
+
+    /// Whether `batch` is held outside the preferred branch.
+    pub fn is_detached(&self, batch: &LaneTip) -> bool {
+        !self.is_on_chain(batch) && self.batches.contains_key(batch)
+    }
+
+    pub(crate) fn has_batch_through(&self, ordinal: u64) -> bool {
+        self.batches.values().any(|entry| entry.ordinal <= ordinal)
+    }
+
     pub(crate) fn was_forked_recently(&self) -> bool {
         self.fork_countdown > 0
     }

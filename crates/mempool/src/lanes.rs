@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, Membership, Registry,
-    ValidatorId,
+    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME,
+    Membership, Registry, ValidatorId,
 };
 
 use crate::{Ancestry, BatchEntry, Lane, MAX_LANE_BATCHES, Orphans};
@@ -34,6 +34,10 @@ pub struct Lanes {
     backlog_limit: u64,
     backlog_count: u64,
     last_ordinal: u64,
+    /// Heights finalized since the start.
+    finalized_count: u64,
+    /// `last_ordinal` at the previous search for stale batches.
+    stale_ordinal: u64,
 }
 
 impl Lanes {
@@ -45,6 +49,8 @@ impl Lanes {
             backlog_limit,
             backlog_count: 0,
             last_ordinal: 0,
+            finalized_count: 0,
+            stale_ordinal: 0,
         };
         for header in stored {
             if let Some(batch) = lanes.check_batch(header) {
@@ -154,14 +160,19 @@ impl Lanes {
     }
 
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
-    /// rotated its key loses its unfinalized batches.
+    /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted `MAX_LIFETIME`
+    /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
     pub fn finalize(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
+        self.finalized_count += 1;
+        let stale_ordinal = (self.finalized_count.is_multiple_of(MAX_LIFETIME))
+            .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
         let mut orphans_by_lane = Vec::new();
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
             let mut orphans = lane.finalize(*tip);
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
-            if get_key(&self.membership) != get_key(&registry.membership) {
+            let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
+            if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
                 orphans.certain.extend(lane.clear());
             }
             if orphans != Orphans::default() {
