@@ -34,6 +34,8 @@ struct Fetch {
     attempt_count: u32,
     /// The asked peer, and the lowest and highest sequence number asked for.
     request: Option<(PublicKey, u64, u64)>,
+    /// The hash of the next ancestor in the reply. Other batches with these sequence numbers are forks.
+    expected_hash: Hash,
 }
 
 /// Why a batch is fetched. A block's batches are exempt from quotas.
@@ -68,6 +70,7 @@ impl Dissemination {
             next_request_ms,
             attempt_count: 0,
             request: None,
+            expected_hash: target.hash,
         });
         self.next_fetch_ms = self.next_fetch_ms.min(next_request_ms);
     }
@@ -75,7 +78,7 @@ impl Dissemination {
 
 impl Replica {
     pub(crate) fn receive_batch(&mut self, peer: PublicKey, batch: Arc<Batch>) {
-        let header = batch.get_header().content;
+        let (header, hash) = (batch.get_header().content, batch.compute_hash());
         let mut is_exempt = false;
         for purpose in [Purpose::Block, Purpose::Gap] {
             if let Some(fetch) = self.dissemination.fetches.get_mut(&(purpose, header.lane))
@@ -83,14 +86,17 @@ impl Replica {
                 && asked == peer
                 && (lowest..=highest).contains(&header.sequence)
             {
-                is_exempt |= purpose == Purpose::Block;
+                if fetch.expected_hash == hash {
+                    fetch.expected_hash = header.parent;
+                    is_exempt |= purpose == Purpose::Block;
+                }
                 if header.sequence == lowest {
                     (fetch.next_request_ms, self.dissemination.next_fetch_ms) = (0, 0);
                 }
             }
         }
         if let Some(ordinal) = self.lanes.admit_batch(&header, is_exempt) {
-            self.note_lane_head(header.lane, LaneTip { sequence: header.sequence, hash: batch.compute_hash() });
+            self.note_lane_head(header.lane, LaneTip { sequence: header.sequence, hash });
             self.outbox.push(Effect::StoreBatch { batch, ordinal });
         }
     }
@@ -272,6 +278,7 @@ impl Replica {
         let preferred = previous_peer.or(likely_holder).filter(|peer| connected.contains(peer));
         if let Some(peer) = preferred.or_else(|| self.peers.pick(&connected)) {
             fetch.request = Some((peer, tip.sequence - count + 1, tip.sequence));
+            fetch.expected_hash = tip.hash;
             self.outbox.send(peer, Message::BatchRequest(BatchRequest { lane: id, tip, batch_count: count as u32 }));
         }
         // A gap that nobody can fill must not cost much for ever.
