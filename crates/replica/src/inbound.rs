@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use qledger_consensus::RETAINED_ROUND_COUNT;
+use qledger_mempool::{Lane, Lanes};
 use qledger_quorum::{verify_certificate, verify_vote};
 use qledger_registry::{check_block, select_proposer};
 use qledger_types::{
-    Block, Certificate, Height, Lock, MAX_VALIDATORS, Message, PeerStatus, Phase, Proposal, PublicKey, Round, Signed,
-    ValidBlock, ValidatorId, Vote,
+    Block, Certificate, Height, LaneTip, Lock, MAX_VALIDATORS, Message, PeerStatus, Phase, Proposal, PublicKey, Round,
+    Signed, ValidBlock, ValidatorId, Vote,
 };
 
 use crate::{Replica, Report, Stage};
@@ -15,9 +16,24 @@ use crate::{Replica, Report, Stage};
 /// Why a message was ignored, for the operator's log.
 pub(crate) type Checked = Result<(), Box<dyn std::error::Error>>;
 
+/// Steps of a walk through a lane's detached batches that cost one work unit.
+const WALK_STEPS_PER_UNIT: usize = 64;
+
+/// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
+fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
+    let lane = lane.filter(|lane| lane.is_detached(&tip));
+    lane.map_or(0, |lane| (lane.count_detached_batches() / WALK_STEPS_PER_UNIT) as u32)
+}
+
 /// Work units charged to the sender, where one unit is about 25 µs.
-fn estimate_cost(message: &Message) -> u32 {
+fn estimate_cost(lanes: &Lanes, sender: Option<ValidatorId>, message: &Message) -> u32 {
     match message {
+        Message::Status(status) => estimate_walk_cost(sender.and_then(|id| lanes.get_lane(id)), status.lane_head),
+        Message::Batch(batch) => {
+            let header = batch.get_header();
+            let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
+            estimate_walk_cost(lanes.get_lane(header.lane), parent)
+        }
         Message::Valid(_) | Message::RecoveryQuery { .. } => 256,
         Message::LateProposal(_) | Message::Operation(_) => 32,
         Message::BatchRequest(request) => 4 + request.batch_count.min(64),
@@ -28,10 +44,11 @@ fn estimate_cost(message: &Message) -> u32 {
 impl Replica {
     pub(crate) fn receive_message(&mut self, peer: PublicKey, message: Message) {
         let now_ms = self.now.monotonic_ms;
+        let cost = estimate_cost(&self.lanes, self.peers.get_validator_id(&peer), &message);
         // Bulk messages have their own connection, and may outlive the control connection.
         let is_allowed = match self.peers.get_mut(&peer) {
-            Some(state) => state.charge(estimate_cost(&message), now_ms),
-            None => message.is_bulk(),
+            Some(state) => state.charge(cost, now_ms),
+            None => message.is_bulk() && cost == 0,
         };
         if is_allowed && let Err(reason) = self.dispatch_message(peer, message) {
             self.reject_input(peer, &reason.to_string());
