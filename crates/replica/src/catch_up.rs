@@ -137,7 +137,9 @@ impl Replica {
             return;
         }
         let requests = self.catch_up.requests.entry(height).or_default();
-        let hedge_time_ms = requests.values().max().map_or(0, |time_ms| time_ms + HEDGE_DELAY_MS);
+        // An observer's stalled request must not delay a request to a validator.
+        let to_validators = requests.iter().filter(|(key, _)| self.peers.get_validator_id(key).is_some());
+        let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms + HEDGE_DELAY_MS).max().unwrap_or(0);
         if requests.len() >= MAX_REQUESTS_PER_HEIGHT || !self.outbox.poll_timer(hedge_time_ms) {
             return;
         }
@@ -148,7 +150,9 @@ impl Replica {
                 .is_some_and(|decision| decision.endorsements.binary_search_by_key(&id, |vote| vote.validator).is_ok())
         };
         let mut holders = Vec::new();
-        for (key, peer) in self.peers.list_all().filter(|(key, _)| !requests.contains_key(key)) {
+        // One false claim makes this run in every step, so the other peers are skipped without a lookup.
+        let claimants = self.peers.list_all().filter(|(_, peer)| peer.finalized_height >= height || decision.is_some());
+        for (key, peer) in claimants.filter(|(key, _)| !requests.contains_key(key)) {
             let validator = self.peers.get_validator_id(key);
             if (peer.finalized_height >= height || validator.is_some_and(is_signer))
                 && self.outbox.poll_timer(peer.fetch_backoff_until_ms)
@@ -164,7 +168,9 @@ impl Replica {
             .map(|(_, key)| key)
             .collect();
         let observer_count = requests.keys().filter(|key| self.peers.get_validator_id(key).is_none()).count();
-        if let Some(peer) = self.peers.pick(&holders).filter(|_| has_validator || observer_count == 0) {
+        // A later height's reply is buffered unverified, at up to 128 MiB.
+        let may_ask_observer = observer_count == 0 && (self.validator.is_none() || height == self.tip.height + 1);
+        if let Some(peer) = self.peers.pick(&holders).filter(|_| has_validator || may_ask_observer) {
             requests.insert(peer, self.now.monotonic_ms);
             self.outbox.start_timer(HEDGE_DELAY_MS);
             self.outbox.push(Effect::FetchBlock { peer, height });

@@ -1,0 +1,117 @@
+//! One lying peer cannot make a replica store or compute without a bound.
+
+use std::sync::Arc;
+
+use qledger_registry::{build_header, select_proposer};
+use qledger_replica::{Boot, Effect, Event, Now, Replica, Settings};
+use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
+use qledger_types::{
+    Batch, Block, Body, ChainTip, ChainVerifier, Hash, Height, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Message,
+    PeerStatus, Proposal, PublicKey, Records, SecretKey, Signable, Transaction, ValidatorId,
+};
+
+/// The parent of a batch that can never be finalized.
+const MISSING_PARENT: LaneTip = LaneTip { sequence: 7, hash: Hash([7; 32]) };
+
+struct Fixture {
+    replica: Replica,
+    tip: ChainTip,
+    chain_id: Hash,
+    now: Now,
+    /// The first proposer of height 1.
+    lane: ValidatorId,
+    owner: PublicKey,
+}
+
+impl Fixture {
+    fn new(settings: Settings) -> Self {
+        let genesis = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1);
+        let (chain_id, tip) = (genesis.compute_chain_id(), genesis.build_tip());
+        let (lane, now) = (select_proposer(&tip.registry, 1, 0), Now { monotonic_ms: 0, unix_ms: 5000 });
+        let boot = Boot {
+            chain_id,
+            key: derive_validator_key((lane + 1) % 4),
+            settings,
+            verifier: Arc::new(ChainVerifier(chain_id)),
+            tip: tip.clone(),
+            tip_certificate: None,
+            signing_record: None,
+            batches: Vec::new(),
+            operations: Vec::new(),
+            nonce: 0,
+        };
+        let (mut replica, owner) = (Replica::new(boot, now).0, derive_validator_key(lane).get_public_key());
+        replica.step(now, Event::PeerConnected(owner));
+        Self { replica, tip, chain_id, now, lane, owner }
+    }
+
+    fn send_message(&mut self, peer: PublicKey, message: Message) -> Vec<Effect> {
+        self.replica.step(self.now, Event::Message { peer, message })
+    }
+
+    fn seal_batch(&self, parent: LaneTip, fill_byte: u8, transaction_count: usize) -> Arc<Batch> {
+        let transactions = Records::from_bytes(vec![fill_byte; transaction_count * size_of::<Transaction>()]).unwrap();
+        Arc::new(Batch::seal(&self.chain_id, &derive_validator_key(self.lane), self.lane, parent, transactions))
+    }
+
+    /// Returns whether the replica stored the batch.
+    fn send_batch(&mut self, batch: &Arc<Batch>) -> bool {
+        let effects = self.send_message(self.owner, Message::Batch(Arc::clone(batch)));
+        effects.iter().any(|effect| matches!(effect, Effect::StoreBatch { .. }))
+    }
+
+    /// Returns the heights that the replica then requests from `peer`.
+    fn claim_height(&mut self, peer: PublicKey, finalized_height: Height) -> Vec<Height> {
+        let status = PeerStatus { finalized_height, round: 0, lane_head: LaneTip::EMPTY, is_diverged: false };
+        let select_height = |effect| match effect {
+            Effect::FetchBlock { peer: asked, height } if asked == peer => Some(height),
+            _ => None,
+        };
+        self.send_message(peer, Message::Status(status)).into_iter().filter_map(select_height).collect()
+    }
+}
+
+fn build_lane_tip(batch: &Batch) -> LaneTip {
+    LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
+}
+
+#[test]
+fn only_the_proposed_batches_are_exempt_from_the_quota() {
+    let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
+    assert!(fixture.send_batch(&fixture.seal_batch(MISSING_PARENT, 1, MAX_BATCH_TRANSACTIONS)));
+    let parent = fixture.seal_batch(LaneTip::EMPTY, 1, 1);
+    let [proposed, fork] = [2, 3].map(|fill_byte| fixture.seal_batch(build_lane_tip(&parent), fill_byte, 1));
+    assert!(!fixture.send_batch(&proposed));
+
+    let body = Body { cut: vec![LaneCut { lane: fixture.lane, tip: build_lane_tip(&proposed) }], operations: vec![] };
+    let (header, _) = build_header(&fixture.tip, &ChainVerifier(fixture.chain_id), 0, 5000, &body).unwrap();
+    let proposal = Proposal { height: 1, round: 0, proposer: fixture.lane, block_hash: header.compute_hash() };
+    let proposal = proposal.sign(&fixture.chain_id, &derive_validator_key(fixture.lane));
+    let block = Arc::new(Block { header, body });
+    fixture.send_message(fixture.owner, Message::Proposal { proposal, block, justification: None });
+    fixture.now.monotonic_ms += 100;
+    fixture.replica.step(fixture.now, Event::Tick);
+    assert_eq!([fork, proposed, parent].map(|batch| fixture.send_batch(&batch)), [false, true, true]);
+}
+
+#[test]
+fn long_detached_branch_exhausts_the_work_budget() {
+    let mut fixture = Fixture::new(Settings::default());
+    let mut parent = MISSING_PARENT;
+    let refused = (0..2048).find_map(|_| {
+        let batch = fixture.seal_batch(parent, 1, 1);
+        parent = build_lane_tip(&batch);
+        (!fixture.send_batch(&batch)).then_some(batch)
+    });
+    fixture.now.monotonic_ms += 1000;
+    assert!(fixture.send_batch(&refused.expect("2,048 walks in one second exceed the budget")));
+}
+
+#[test]
+fn observer_claim_prompts_one_request_and_does_not_delay_a_validator() {
+    let mut fixture = Fixture::new(Settings::default());
+    let observer = SecretKey::from_seed(&[9; 32]).get_public_key();
+    fixture.replica.step(fixture.now, Event::PeerConnected(observer));
+    assert_eq!(fixture.claim_height(observer, Height::MAX), [1]);
+    assert_eq!(fixture.claim_height(fixture.owner, 1), [1]);
+}
