@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::inbox::Input;
 use crate::node::Node;
+use crate::rate_limit::ControlRateLimiter;
 use crate::sync_server::SyncServer;
 
 /// A peer has at most 32 control messages in the queue, so its flood delays other peers' votes very little.
@@ -26,11 +27,12 @@ pub struct Ingress {
     sync_server: SyncServer,
     /// By peer, and whether the channel is the bulk one. An entry outlives its connection while permits are out.
     budgets: Mutex<HashMap<(PublicKey, bool), Arc<Semaphore>>>,
+    control_limiter: ControlRateLimiter,
 }
 
 impl Ingress {
     pub fn new(node: Arc<Node>, sync_server: SyncServer) -> Self {
-        Self { node, sync_server, budgets: Mutex::default() }
+        Self { node, sync_server, budgets: Mutex::default(), control_limiter: ControlRateLimiter::default() }
     }
 
     async fn reserve_budget(&self, peer: PublicKey, is_bulk: bool, length: usize) -> OwnedSemaphorePermit {
@@ -45,9 +47,13 @@ impl Ingress {
 
     async fn receive_message(&self, peer: PublicKey, is_bulk: bool, bytes: Bytes) {
         let node = &self.node;
+        let is_validator = node.validator_keys.read().contains(&peer);
         // Anyone can create an observer's key, so only validators may use verification time.
-        if is_bulk && (!node.validator_keys.read().contains(&peer) || node.verification.is_penalized(&peer)) {
+        if is_bulk && (!is_validator || node.verification.is_penalized(&peer)) {
             return;
+        }
+        if !is_bulk {
+            self.control_limiter.wait_for_slot(is_validator.then_some(peer)).await;
         }
         let permit = self.reserve_budget(peer, is_bulk, bytes.len()).await;
         match borsh::from_slice::<Message>(&bytes) {

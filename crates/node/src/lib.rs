@@ -19,6 +19,7 @@ mod logging;
 mod metrics;
 mod node;
 mod programs;
+mod rate_limit;
 mod run;
 mod session;
 mod state_sync;
