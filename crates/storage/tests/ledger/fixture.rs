@@ -1,0 +1,95 @@
+//! The committed data directory of format version 1, which every later version must open or migrate.
+//!
+//! To add the fixture of a new format version, run this test with `QLEDGER_WRITE_FIXTURE` set to a new directory.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use qledger_storage::{Ledger, LedgerOptions, Outcome, RecordedEvidence, StorageEvent};
+use qledger_types::{Batch, Height, Operation, SigningRecord};
+
+use crate::support::*;
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1");
+const EVIDENCE_HEIGHT: Height = 6;
+const CHECKPOINT_HEIGHT: Height = 16;
+const LAST_HEIGHT: Height = 18;
+
+/// One block longer than the fixture.
+fn build_chain() -> Chain {
+    let mut chain = Chain::new(EVIDENCE_HEIGHT - 1);
+    chain.append_block(3, 10, vec![Operation::Evidence(chain.build_evidence(1))]);
+    (EVIDENCE_HEIGHT..=LAST_HEIGHT).for_each(|_| chain.append_block(3, 10, Vec::new()));
+    chain
+}
+
+fn build_signing_record() -> SigningRecord {
+    SigningRecord { height: LAST_HEIGHT + 1, round: 2, abstain_through: 2, ..SigningRecord::default() }
+}
+
+fn build_pending_batch(chain: &Chain) -> Arc<Batch> {
+    build_batch(1, chain.tip.registry.progress.lane_tips[1], 2)
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &destination.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+fn write_fixture(chain: &Chain, destination: &Path) {
+    let mut node = Node::new();
+    node.settings.checkpoint_interval = 1;
+    let options = node.build_options(chain);
+    let ledger = Ledger::open(options.clone()).unwrap().unwrap();
+    node.commit_through_checkpoint(&ledger, chain, CHECKPOINT_HEIGHT);
+    node.commit_blocks(&ledger, chain, CHECKPOINT_HEIGHT + 1..=LAST_HEIGHT);
+    ledger.store_batch(build_pending_batch(chain), 1);
+    ledger.sync_batches(1);
+    node.wait_for_event(StorageEvent::BatchesSynced { ordinal: 1 });
+    options.directory.open_signing_record().unwrap().0.write(&build_signing_record()).unwrap();
+    options.directory.open_operations().unwrap().0.write(&vec![Operation::Evidence(chain.build_evidence(2))]).unwrap();
+    ledger.close();
+    copy_directory(&node.build_path(""), destination);
+}
+
+#[test]
+fn the_version_1_fixture_opens_whole_and_accepts_the_next_block() {
+    let (chain, node) = (build_chain(), Node::new());
+    if let Some(destination) = std::env::var_os("QLEDGER_WRITE_FIXTURE") {
+        write_fixture(&chain, destination.as_ref());
+    }
+    copy_directory(FIXTURE_PATH.as_ref(), &node.build_path(""));
+    let index_files = node.list_files("index");
+    let options = LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) };
+    assert_eq!(options.directory.open_signing_record().unwrap().1, Some(build_signing_record()));
+    let operations = options.directory.open_operations().unwrap().1;
+    assert_eq!(operations, Some(vec![Operation::Evidence(chain.build_evidence(2))]));
+
+    let ledger = Ledger::open(options).unwrap().unwrap();
+    assert_eq!(ledger.get_head().tip, chain.get_block(LAST_HEIGHT).tip);
+    assert_eq!(ledger.list_unfinalized_batches().unwrap(), [build_pending_batch(&chain).get_header().content]);
+    let evidence = RecordedEvidence { height: EVIDENCE_HEIGHT, evidence: chain.build_evidence(1) };
+    assert_eq!(ledger.list_evidence(), [evidence]);
+    assert_eq!(ledger.list_transitions(0, 9).unwrap()[0].membership, *chain.tip.registry.membership);
+    for height in 1..=LAST_HEIGHT {
+        let expected = chain.get_block(height);
+        assert_eq!(ledger.get_block(height).unwrap().as_ref(), Some(&expected.finalized));
+        assert_eq!(ledger.read_block_batches(height).unwrap().as_ref(), Some(&expected.batches));
+        for receipt in chain.get_receipts(height) {
+            let outcomes = ledger.find_outcomes(&[receipt.id]).unwrap().1;
+            assert!(matches!(outcomes[0], Outcome::Executed(located) if located.height == height));
+        }
+    }
+    let statistics = ledger.get_statistics();
+    assert_eq!((statistics.checkpoint_height, statistics.damaged_record_count), (CHECKPOINT_HEIGHT, 0));
+    assert!(!index_files.is_empty() && index_files.iter().all(|path| path.exists()));
+    node.commit_blocks(&ledger, &chain, LAST_HEIGHT + 1..=LAST_HEIGHT + 1);
+    assert_eq!(ledger.get_state().get_summary().state_root, chain.tip.result.state_root);
+}
