@@ -32,6 +32,8 @@ pub(crate) struct CatchUp {
     behind_since_ms: Option<u64>,
     /// Peers far ahead that failed to serve the current height.
     unavailable: BTreeSet<PublicKey>,
+    /// Validators that were `HEDGE_DELAY_MS` late and have sent no block since. They are asked after the others.
+    stalled: BTreeSet<PublicKey>,
 }
 
 impl CatchUp {
@@ -64,7 +66,10 @@ impl Replica {
             return;
         }
         match reply {
-            Some(finalized) => _ = self.catch_up.fetched.entry(height).or_insert((peer, finalized)),
+            Some(finalized) => {
+                self.catch_up.stalled.remove(&peer);
+                self.catch_up.fetched.entry(height).or_insert((peer, finalized));
+            }
             None if self.peers.get(&peer).is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) => {
                 self.catch_up.unavailable.extend(self.peers.get_validator_id(&peer).map(|_| peer));
                 self.back_off(&peer, STALE_CLAIM_BACKOFF_MS);
@@ -143,6 +148,7 @@ impl Replica {
         if requests.len() >= MAX_REQUESTS_PER_HEIGHT || !self.outbox.poll_timer(hedge_time_ms) {
             return;
         }
+        self.catch_up.stalled.extend(requests.keys().filter(|key| self.peers.get_validator_id(key).is_some()));
         // The signers of a certificate are about to hold its block, although they have not said so yet.
         let decision = self.ballot.get_decision().filter(|decision| decision.height == height);
         let is_signer = |id| {
@@ -162,11 +168,14 @@ impl Replica {
         }
         // Anyone can connect as an observer and claim a height, so observers are asked only when no validator can be.
         let has_validator = holders.iter().any(|(is_validator, _)| *is_validator);
-        let holders: Vec<_> = holders
+        let mut holders: Vec<_> = holders
             .into_iter()
             .filter(|(is_validator, _)| *is_validator == has_validator)
             .map(|(_, key)| key)
             .collect();
+        if holders.iter().any(|key| !self.catch_up.stalled.contains(key)) {
+            holders.retain(|key| !self.catch_up.stalled.contains(key));
+        }
         let observer_count = requests.keys().filter(|key| self.peers.get_validator_id(key).is_none()).count();
         // A later height's reply is buffered unverified, at up to 128 MiB.
         let may_ask_observer = observer_count == 0 && (self.validator.is_none() || height == self.tip.height + 1);
