@@ -10,6 +10,14 @@ use crate::{MembershipError, check_membership};
 
 /// Bounds what one operator can add to the membership by itself.
 pub const MAX_FORMER_KEYS: usize = 64;
+const INITIAL_SEQUENCE_LIMIT: u64 = 256;
+const HEIGHTS_PER_SEQUENCE: u64 = 16_384;
+
+/// The highest sequence of a declaration or rotation that a block at `height` may record. Each one starts an epoch
+/// that every client and joiner must verify for ever, so one operator must not be able to add one per block.
+pub fn compute_sequence_limit(height: Height) -> u64 {
+    INITIAL_SEQUENCE_LIMIT + height / HEIGHTS_PER_SEQUENCE
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum OperationError {
@@ -27,6 +35,8 @@ pub enum OperationError {
     EarlyEvidence { evidence_height: Height, height: Height },
     #[error("sequence is {actual}, expected {expected}")]
     Sequence { actual: u64, expected: u64 },
+    #[error("sequence is {actual}, expected at most {limit} at height {height}")]
+    SequenceLimit { actual: u64, limit: u64, height: Height },
     #[error("the rotation of validator {0} is not signed by its operator key")]
     RotationSignature(ValidatorId),
     #[error("validator {0} has used its {MAX_FORMER_KEYS} key rotations")]
@@ -87,12 +97,16 @@ pub fn apply_operation(
     match operation {
         Operation::Evidence(evidence) => record_evidence(membership, verifier, height, evidence)?,
         Operation::Declaration(declaration) => {
+            check_sequence_limit(declaration.sequence, height)?;
             verify_declaration(membership, verifier, declaration)?;
             let validator = get_active_mut(membership, declaration.validator)?;
             validator.entry.implementation = declaration.implementation;
             validator.declaration_sequence = declaration.sequence;
         }
-        Operation::Rotation(rotation) => *membership = build_rotated(membership, verifier, rotation)?,
+        Operation::Rotation(rotation) => {
+            check_sequence_limit(rotation.sequence, height)?;
+            *membership = build_rotated(membership, verifier, rotation)?;
+        }
         Operation::Change(approved) => *membership = build_changed(membership, verifier, height, approved)?,
     }
     Ok(())
@@ -106,6 +120,11 @@ fn get_active_mut(membership: &mut Membership, id: ValidatorId) -> Result<&mut V
 fn check_sequence(actual: u64, recorded_count: u64) -> Result<(), OperationError> {
     let expected = recorded_count + 1;
     if actual == expected { Ok(()) } else { Err(OperationError::Sequence { actual, expected }) }
+}
+
+fn check_sequence_limit(actual: u64, height: Height) -> Result<(), OperationError> {
+    let limit = compute_sequence_limit(height);
+    if actual <= limit { Ok(()) } else { Err(OperationError::SequenceLimit { actual, limit, height }) }
 }
 
 fn record_evidence(

@@ -1,5 +1,7 @@
 //! Operations and the proposer schedule.
 
+use std::sync::Arc;
+
 use qledger_registry::*;
 use qledger_types::testing::*;
 use qledger_types::*;
@@ -94,4 +96,20 @@ fn the_schedule_follows_stake_and_skips_a_proposer_that_missed_its_round() {
     chain.append_block(1, Vec::new()).unwrap();
     assert!((2..=17).all(|height| select_proposer(&chain.tip.registry, height, 0) != absent));
     assert!(chain.count_slots(absent, 0) > 0);
+}
+
+#[test]
+fn one_operator_cannot_start_an_epoch_in_every_block() {
+    let mut chain = Chain::new();
+    Arc::make_mut(&mut chain.tip.registry.membership).validators[1].rotation_count = 256;
+    let (operator_key, entry) = (derive_operator_key(1), build_entry(1, 1, 20));
+    let declaration = Declaration { validator: 1, implementation: 1, sequence: 257 }.sign(&chain.id, &operator_key);
+    let rotation = Rotation { validator: 1, sequence: 257, key: entry.key, address: entry.address };
+    let operations =
+        [Operation::Declaration(declaration), Operation::Rotation(rotation.sign(&chain.id, &operator_key))];
+    for operation in operations.clone() {
+        assert_eq!(chain.record(operation), Err(OperationError::SequenceLimit { actual: 257, limit: 256, height: 1 }));
+    }
+    chain.tip.height = 16_383;
+    assert_eq!(chain.append_block(0, operations.into()), Ok(()));
 }

@@ -234,6 +234,13 @@ impl Replica {
         {
             return Err(format!("sequence {} is not above the pending {}", declaration.sequence, pending.sequence));
         }
+        // The next sequence is always accepted, so that the limit never blocks a swap during a halt.
+        let recorded = self.get_membership().validators[usize::from(declaration.validator)].declaration_sequence;
+        let latest = self.get_own_declaration().map_or(recorded, |pending| pending.sequence);
+        let limit = qledger_registry::compute_sequence_limit(self.get_height()).max(latest.saturating_add(1));
+        if declaration.sequence > limit {
+            return Err(format!("sequence is {}, expected at most {limit}", declaration.sequence));
+        }
         verify_declaration(self.get_membership(), &*self.verifier, declaration).map_err(|error| error.to_string())
     }
 
