@@ -137,7 +137,8 @@ class Submitter:
         reported = [tracker for tracker in trackers if tracker.outcome is None and tracker.expiry_urls]
         if not reported:
             return
-        latest_height = self.nodes.run_with_failover(time.monotonic() + timeout_s, self.reader.fetch_latest_header).height
+        deadline = time.monotonic() + timeout_s
+        latest_height = self.nodes.run_with_failover(deadline, self.reader.fetch_latest_header).height
         reported = [tracker for tracker in reported if get_expiry_height(tracker.id) <= latest_height]
         outcomes: dict[bytes, Outcome] = {tracker.id: Expired() for tracker in reported}
         expiries = {get_expiry_height(transaction_id) for transaction_id in outcomes}

@@ -164,7 +164,8 @@ def test_repeated_url_counts_once(network: Network) -> None:
     transaction = network.chain.sign_transfer(expiry_height=1)
     network.chain.append_block([transaction])
     network.create_client(network.override_result(EXPIRED))
-    with Client(network.chain.genesis, [network.nodes[0].url, network.nodes[0].url + "/"]) as client:
+    urls = [network.nodes[0].url, network.nodes[0].url + "/"]
+    with Client(network.chain.genesis, urls, expiry_confirmation_count=2) as client:
         assert isinstance(client.submit_transaction(transaction), Settled)
 
 

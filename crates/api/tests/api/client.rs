@@ -144,6 +144,10 @@ async fn false_expiry_is_not_believed() {
         assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 1), "{outcome:?}");
         assert_eq!(client.submit_transaction(&expired).await, TransactionOutcome::Expired);
     }
+    let options = ClientOptions { expiry_confirmation_count: Some(2), ..ClientOptions::default() };
+    let repeated_urls = [liar.get_url().to_owned(), liar.get_url().to_owned()];
+    let client = Client::connect(node.chain_id, &repeated_urls, options).await.unwrap();
+    assert!(matches!(client.submit_transaction(&settled).await, TransactionOutcome::Executed(_)));
     let outcome = node.build_client(&[&liar], SHORT_TIMEOUT).submit_transaction(&pending).await;
     assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
 }
