@@ -95,7 +95,11 @@ pub async fn submit_stored(
     match outcome {
         TransactionOutcome::Executed(receipt) => Ok(Some(receipt)),
         TransactionOutcome::Expired => bail!("the transaction expired, and will never settle"),
-        TransactionOutcome::Refused(detail) => bail!("the transaction was refused: {detail}"),
+        TransactionOutcome::Refused(detail) => bail!(
+            "the transaction was refused: {detail}\nA refusal has no proof. Unless you can confirm its cause, sign a new \
+             one only after `qledger transfer --resend {}` reports that this one expired",
+            path.display()
+        ),
         TransactionOutcome::Unknown { reason } => {
             print_progress!("outcome unknown: {}", reason.trim_start_matches("outcome unknown: "));
             let name = path.display();
