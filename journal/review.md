@@ -3,8 +3,9 @@
 A model that wrote none of the code read it against `spec/`. Sizes below are calculated from the limits, not measured.
 
 Read: `types`, `quorum`, `registry`, `consensus`, `mempool`, `replica`, and the paths of `storage`, `node`, `execution`, `sync`,
-`state`, `network`, `api`, `client` and `qledger pay` that take untrusted input or decide durability. Not read: the executors, the
-state tree's update code, the index's run format, the admin socket, and the libraries' own sources. The review found no way to
+`state`, `network`, `api`, `client` and `qledger pay` that take untrusted input or decide durability. Also read: Borsh's allocation limits,
+rustls's raw-key verification, and the ZIP-215 criteria that the batch verifier documents. Not read: the executors, and the curve
+arithmetic of either signature library. The review found no way to
 finalize two values, to lose a confirmed block, to make an honest node answer a wrong `expired`, or to cause a panic remotely.
 
 ## Fixed
@@ -34,4 +35,5 @@ Each test failed before its fix, except where noted.
   to the rest. One stranger can hold all observer permits and sessions.
 - **Work within the rate limit.** A validator with 64 former keys can cause 65 signature checks with each proposal for a past height.
 - **An observer node** still buffers up to eight unverified responses from another observer.
+- **Refusals have no proof.** Two lying nodes can refuse a transaction and still forward it. `pay` waits for its expiry.
 - **Former memberships.** A client that has not seen the end of an epoch accepts any height that the epoch's keys sign.
