@@ -38,6 +38,15 @@ pub async fn admit_transactions(
     ledger: &Arc<Ledger>,
     transactions: impl AsRef<[Transaction]> + Send + 'static,
 ) -> ApiResult<Lookup> {
+    let transaction_count = transactions.as_ref().len();
+    context.admission_window.run_admission(transaction_count, check_and_send(context, ledger, transactions)).await
+}
+
+async fn check_and_send(
+    context: &Arc<Context>,
+    ledger: &Arc<Ledger>,
+    transactions: impl AsRef<[Transaction]> + Send + 'static,
+) -> ApiResult<Lookup> {
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
         // The request body is kept until admission ends, so that it counts against `max_request_bytes`.

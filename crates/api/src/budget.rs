@@ -42,13 +42,19 @@ impl Budget {
         permit.map(|_permit| Reservation { _permit }).map_err(|_| ApiError::from_limit(self.name, self.limit))
     }
 
+    /// Like [`Self::reserve`], but waits in arrival order for up to `timeout`.
+    pub async fn reserve_within(&self, unit_count: usize, timeout: Duration) -> ApiResult<Reservation> {
+        let permit = Arc::clone(&self.semaphore).acquire_many_owned(unit_count.min(self.limit as usize) as u32);
+        let permit = tokio::time::timeout(timeout, permit).await.ok().and_then(Result::ok);
+        permit.map(|_permit| Reservation { _permit }).ok_or_else(|| ApiError::from_limit(self.name, self.limit))
+    }
+
     /// Runs `work` on a blocking thread, once one unit is free.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let permit = tokio::time::timeout(QUEUE_TIMEOUT, Arc::clone(&self.semaphore).acquire_owned()).await;
-        let permit = permit.map_err(|_| ApiError::from_limit(self.name, self.limit))?;
+        let permit = self.reserve_within(1, QUEUE_TIMEOUT).await?;
         // The permit moves to the thread, because the work goes on if the client disconnects.
         let task = tokio::task::spawn_blocking(move || (work(), permit).0);
         task.await.map_err(ApiError::from_internal)?

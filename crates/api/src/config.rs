@@ -50,6 +50,8 @@ pub struct Limits {
     pub max_streams: u32,
     /// Transactions whose requests wait for a receipt.
     pub max_waiting_transactions: u32,
+    /// Transactions that are being looked up and verified. A request that finds no room within a second is refused.
+    pub max_admitting_transactions: u32,
     /// Request bodies that are being received or checked.
     pub max_request_bytes: u32,
     /// Large responses that clients have not read yet.
@@ -76,6 +78,7 @@ impl Default for Limits {
             max_connections: 8192,
             max_streams: 2048,
             max_waiting_transactions: 2_000_000,
+            max_admitting_transactions: 32_768,
             max_request_bytes: 256 << 20,
             max_response_bytes: 256 << 20,
             max_recent_admissions: 4_000_000,
@@ -94,6 +97,7 @@ impl Limits {
         let minimums = [
             ("max_connections", self.max_connections, 1),
             ("max_waiting_transactions", self.max_waiting_transactions, MAX_SUBMISSION_TRANSACTIONS as u32),
+            ("max_admitting_transactions", self.max_admitting_transactions, 1),
             ("max_request_bytes", self.max_request_bytes, crate::extract::MAX_BINARY_BODY_BYTES as u32),
             ("max_response_bytes", self.max_response_bytes, 1 << 20),
             ("worker_count", self.worker_count, 1),

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Members;
+use crate::admission_window::AdmissionWindow;
 use crate::block_cache::{AccountIndex, BlockCache, IdIndex};
 use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
@@ -31,6 +32,7 @@ pub struct Context {
     pub connections: Budget,
     pub streams: Budget,
     pub waiting_transactions: Budget,
+    pub admission_window: AdmissionWindow,
     pub request_bytes: Budget,
     pub response_bytes: Budget,
     // Separate, so that statements and streams delay neither a submission nor the reads that prove its receipt.
@@ -57,6 +59,7 @@ impl Context {
             connections: Budget::new("max_connections", limits.max_connections),
             streams: Budget::new("max_streams", limits.max_streams),
             waiting_transactions: Budget::new("max_waiting_transactions", limits.max_waiting_transactions),
+            admission_window: AdmissionWindow::new(limits.max_admitting_transactions),
             request_bytes: Budget::new("max_request_bytes", limits.max_request_bytes),
             response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
             submission_workers: Budget::new("worker_count", limits.worker_count),

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod admission_window;
 mod block_cache;
 mod budget;
 mod config;
