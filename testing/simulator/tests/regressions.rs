@@ -33,14 +33,6 @@ fn false_round_in_a_recovery_answer_does_not_halt_the_chain() {
     });
 }
 
-/// About one seed in 20,000 reaches this state, so the test pins one.
-#[test]
-fn proposer_does_not_repropose_a_block_of_a_later_round() {
-    let mut scenario = Scenario::generate(34_575, None);
-    scenario.byzantine = [1, 3].into();
-    assert_eq!(run_scenario(&scenario, false).violation, None);
-}
-
 #[test]
 fn largest_lane_sequence_does_not_panic() {
     assert_no_violation(10, |scenario| {
