@@ -1,0 +1,101 @@
+# Deterministic simulation
+
+Problem: the replica's rare paths (restarts, locks, disputes, forked lanes) need more fault combinations than real
+processes can run. [`testing/simulator`](../testing/simulator/README.md) drives the production replica on a simulated clock.
+
+## Result
+
+Measured: `--seeds 0..100000 --threads 16` passes in 559 s (4,387 CPU seconds), on a 32-core machine that ran other
+work at a load average of about 100. An earlier run, at a load of about 50, took 265 s. The counts are of simulated events in that run.
+
+| Counter | Count | Counter | Count | Counter | Count |
+|---|--:|---|--:|---|--:|
+| Steps | 491,245,934 | FinalizedBlocks | 1,578,038 | FinalizedTransactions | 8,265,199 |
+| SeedsWith4To7Validators | 88,113 | SeedsWith8To31Validators | 11,825 | SeedsWith32To319Validators | 52 |
+| SeedsWith320Validators | 10 | | | | |
+
+Faults, operator actions and Byzantine behavior:
+
+| Counter | Count | Counter | Count | Counter | Count |
+|---|--:|---|--:|---|--:|
+| Delay | 98,169 | Loss | 95,525 | PhaseLoss | 95,159 |
+| ConsensusLoss | 97,531 | Disconnect | 96,792 | Partition | 97,333 |
+| OneWayPartition | 96,496 | Pause | 193,149 | ClockSkew | 96,960 |
+| SlowDisk | 96,612 | Crash | 96,248 | CrashBetweenEffects | 145,738 |
+| TotalPowerLoss | 96,484 | UnsyncedRecordLost | 12,356 | UnsyncedBatchLost | 2,551,635 |
+| UnsyncedBlockLost | 10,999 | DiskRollback | 27,854 | EmptyDisk | 15,323 |
+| SigningRecordLoss | 15,344 | ExecutorKill | 197,675 | WrongResult | 50,708 |
+| ExecutorCrash | 47,427 | ExecutorHang | 18,163 | BadImport | 12,830 |
+| Swap | 116,952 | Patch | 159,167 | OperatorRejoin | 60,094 |
+| ValidatorAdded | 9,153 | ValidatorRemoved | 7,460 | StakeChanged | 5,614 |
+| ParametersChanged | 12,722 | ValidatorUnjailed | 2,391 | KeyRotated | 58,284 |
+| TwinStarted | 246,053 | EquivocatingProposal | 38,727 | ColludingVote | 16,951,444 |
+| WholeImplementationByzantine | 10,139 | ForkedBatch | 833,058 | WithheldBatch | 562,576 |
+| WithheldCutProposed | 37,562 | FutureRoundFlood | 1,103,568 | ForgedBlock | 54,131 |
+| FalseRecoveryAnswer | 2,379,627 | | | | |
+
+Protocol branches:
+
+| Counter | Count | Counter | Count | Counter | Count |
+|---|--:|---|--:|---|--:|
+| RoundFailed | 4,567,395 | RoundDisputed | 939,433 | FinalizedAfterRoundZero | 418,742 |
+| FinalizedInRotationRound | 131,723 | FinalizedWithDeclaration | 67,851 | FinalizedOnCrossChecks | 589,968 |
+| ValidBlockReproposed | 253,559 | DisputedBlockReproposed | 338,547 | LockedNilPrevote | 14,910 |
+| UnlockedPrevote | 1,044 | FailedPrevote | 206,572 | EnlargedVote | 339,019 |
+| LockRestored | 113,879 | Abstained | 220,827 | Rejoined | 45,153 |
+| DoubleSignAfterDiskLoss | 6 | Diverged | 25,312 | DoubleProposalExposed | 74,985 |
+| DoubleProposalRecorded | 28,317 | DoubleVoteRecorded | 46,667 | LateProposalRelayed | 146,050 |
+| StoredProposalCompared | 93,076 | InvalidInputRejected | 33,010 | BlockFetched | 2,045,828 |
+| BatchesServed | 2,288,839 | BatchesDropped | 1,297,357 | BatchesResubmitted | 94,732 |
+| IntakeForwarded | 136,187 | DuplicateSkipped | 1,479,244 | ProgressDespiteByzantine | 6,728 |
+| ProgressDespiteBug | 11,587 | | | | |
+
+## Bugs found
+
+No seed forked the chain or finalized a wrong result. The tests are in `tests/regressions.rs` of `testing/simulator` and
+`crates/replica`. Each was seen to fail without its fix. `forgotten_block_is_resolved_again` pins a seed, so a change of
+timing can make it miss its state.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| Permanent halt | A restarting validator counted its own stake towards the third that proves a round, so one false recovery answer moved it to round 2^32 - 1. | C18 bounds an unproven round. | `false_round_in_a_recovery_answer_does_not_halt_the_chain` |
+| Permanent halt | The only cross-check ran the faulty implementation, and no certificate could form to contradict it. | C23 starts another. | `faulty_cross_check_does_not_block_independence` |
+| Halt until a new batch arrives | A block that was forgotten and proposed again was never resolved again, so the validator kept prevoting `nil`. | Each round clears the last attempt. | `forgotten_block_is_resolved_again` |
+| Transfers not finalized | After an owner's crash forked its lane, holders preferred different branches until the lane grew again. | C28 follows the announced head. | `holder_reports_the_announced_branch` |
+| Honest proposal rejected | A proposer re-proposed the next round's disputed block before joining that round. | It joins the round instead. | `proposer_does_not_repropose_a_block_of_a_later_round` |
+| A validator can abort its peers | A lane head with sequence 2^64 - 1 overflowed a request's range. | The subtraction comes first. | `largest_lane_sequence_does_not_panic` |
+| A new validator can abort its peers | Its prevote for the height before it joined was indexed into the previous membership. | Only members' prevotes are noted. | `prevote_from_before_its_sender_joined_does_not_panic` |
+
+The last two came from reading the code. The simulated adversary was then extended to reach them.
+
+## Failures that were errors of the model
+
+- A Byzantine replica learned its own forged flood votes from recovery answers, and could not vote after it turned
+  correct. Byzantine nodes no longer receive their latest vote.
+- An operator discarded a key for a rotation that no node had synced. Keys now follow the durable chain.
+- A removed validator with an empty disk knew no peer after every genesis key had been rotated. Observers now have a seed
+  address. Real observers need the `seeds` setting for the same reason.
+- A swap to the faulty implementation was expected on chain, although a declaration needs its validator's vote.
+- The P3 check of a restarted node ran with a Byzantine implementation of 62%. S3 promises only agreement there, so the
+  check now needs the one-third bound.
+
+## Deliberate defects
+
+Each was applied alone to the production code and run on seeds 0 to 599, the subset of the test suite.
+
+| Defect | Failing seeds | Main check that caught it |
+|---|--:|---|
+| Q2 dropped | 505 | the independent quorum rule, on certificates and precommits |
+| Q3 dropped | 163 | the same |
+| Lock ignored | 18 | a prevote against the voter's last precommit |
+| Vote sent before its sync | 600 | the synced record when a message leaves |
+| Precommit before its batches are synced | 54 | the synced batches when a precommit leaves |
+| Fetched block's certificate unverified | 46 | the signatures and quorum of every commit |
+| Proposals not compared | 62 | evidence on contact (P5) |
+| Clients answered before the tip is known | 162 | a restarted node's height (P3) |
+
+## Reaching conflicting locks
+
+With fault periods of at most 14 s, 2,000 seeds gave 78 `nil` prevotes of a locked validator and no unlock, and 9,999 seeds
+gave 415 and 5. Proposers learn the valid block too quickly. Sustained loss of proposals, prevotes and valid blocks, with fault
+periods of up to 40 s, gave 1,426 and 91 in 9,999 seeds.
