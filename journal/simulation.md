@@ -6,7 +6,9 @@ processes can run. [`testing/simulator`](../testing/simulator/README.md) drives 
 ## Result
 
 Measured: `--seeds 0..100000 --threads 16` passes in 559 s (4,387 CPU seconds), on a 32-core machine that ran other
-work at a load average of about 100. An earlier run, at a load of about 50, took 265 s. The counts are of simulated events in that run.
+work at a load average of about 100. The counts are of simulated events in that run, which predates
+the commit "Seal lanes often only while a proposal is imminent". An earlier run, at a load of about 50, took 265 s and
+failed one seed, the forgotten block below.
 
 | Counter | Count | Counter | Count | Counter | Count |
 |---|--:|---|--:|---|--:|
