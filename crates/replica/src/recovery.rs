@@ -1,10 +1,12 @@
 //! What a node learns from its peers after a start, before it signs or answers clients (C18 to C20).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use qledger_consensus::find_highest_of_one_third;
 use qledger_quorum::{can_form_quorum, is_supermajority};
-use qledger_types::{Height, Message, PublicKey, RecoveryAnswer, Rejoin, Round, Signed, ValidatorId};
+use qledger_registry::check_block;
+use qledger_types::{Block, Height, Message, PublicKey, RecoveryAnswer, Rejoin, Round, Signed, ValidatorId};
 
 use crate::{Effect, Replica, Report};
 
@@ -29,6 +31,8 @@ pub(crate) struct Recovery {
     rejoined_height: Option<Height>,
     /// The height of the operator's `rejoin`.
     permitted_height: Option<Height>,
+    /// The disputed block that peers reported at the current height.
+    reported_dispute: Option<Arc<Block>>,
 }
 
 impl Recovery {
@@ -43,6 +47,7 @@ impl Recovery {
             is_caught_up: false,
             rejoined_height: None,
             permitted_height: None,
+            reported_dispute: None,
         }
     }
 
@@ -54,8 +59,13 @@ impl Recovery {
         self.is_caught_up
     }
 
+    /// The report is unproven, so it serves for one proposal only.
+    pub fn take_reported_dispute(&mut self) -> Option<Arc<Block>> {
+        self.reported_dispute.take()
+    }
+
     pub fn start_height(&mut self) {
-        self.is_dirty = true;
+        (self.is_dirty, self.reported_dispute) = (true, None);
         if self.is_caught_up {
             // Rejoining at this height needs the peers' rounds and locks of this height.
             (self.nonce, self.next_query_ms) = (self.nonce.wrapping_add(1), 0);
@@ -87,6 +97,7 @@ impl Replica {
             has_record: self.recovery.has_record,
             is_abstaining: self.is_abstaining(),
             valid: self.ballot.get_valid().cloned(),
+            disputed: self.ballot.get_block_to_repropose().filter(|_| self.ballot.get_valid().is_none()).cloned(),
             latest_vote: self.peers.get_latest_vote(&peer).cloned(),
         };
         self.outbox.send(peer, Message::RecoveryAnswer(Box::new(answer)));
@@ -222,6 +233,22 @@ impl Replica {
         self.has_final_answers() && (self.is_halted() || !can_form_quorum(self.get_membership(), voters))
     }
 
+    /// C18: the well-formed block of a round up to `max_round` that the most stake reports as disputed.
+    fn select_reported_dispute(&self, max_round: Round) -> Option<Arc<Block>> {
+        let mut reports = BTreeMap::new();
+        for (id, block) in self.list_responders().filter_map(|(id, answer)| Some((id, answer.disputed.as_ref()?))) {
+            // The body is part of the key, so that a wrong body cannot hide an honest report of the same header.
+            let key = (block.header.compute_hash(), block.body.compute_hash());
+            reports.entry(key).or_insert((0, block)).0 += self.sum_stake([id]);
+        }
+        let mut reports: Vec<_> = reports.into_values().collect();
+        reports.sort_by_key(|(stake, _)| std::cmp::Reverse(*stake));
+        let mut blocks = reports.into_iter().map(|(_, block)| block);
+        blocks
+            .find(|block| block.header.round <= max_round && check_block(&self.tip, &*self.verifier, block).is_ok())
+            .cloned()
+    }
+
     /// Adopts the highest lock, and moves to a round in which no earlier process can have signed.
     fn resume_signing(&mut self) {
         let (height, membership) = (self.get_height(), self.get_membership());
@@ -236,6 +263,7 @@ impl Replica {
         let peer_round = claimed_round.min(proven_round.saturating_add(MAX_UNPROVEN_ROUND_COUNT));
         let closed_round = peer_round.saturating_add(1).max(own_round);
 
+        self.recovery.reported_dispute = self.select_reported_dispute(closed_round);
         let answers = std::mem::take(&mut self.recovery.answers);
         let mut valid_blocks: Vec<_> =
             answers.into_iter().filter_map(|(peer, answer)| Some((peer, answer.valid?))).collect();

@@ -133,7 +133,8 @@ impl Replica {
         if self.ballot.get_proposal(round).is_some() || has_prevoted {
             return false;
         }
-        let Some(block) = self.ballot.get_block_to_repropose().cloned().or_else(|| self.build_block(proposer)) else {
+        let known = self.ballot.get_block_to_repropose().cloned().or_else(|| self.recovery.take_reported_dispute());
+        let Some(block) = known.or_else(|| self.build_block(proposer)) else {
             return false;
         };
         // Its votes have come from a later round, which this node is about to join.

@@ -61,6 +61,8 @@ pub struct RecoveryAnswer {
     pub has_record: bool,
     pub is_abstaining: bool,
     pub valid: Option<ValidBlock>,
+    /// The block that the sender would propose again, if `valid` is `None`.
+    pub disputed: Option<Arc<Block>>,
     /// The latest vote of the asking validator that the sender holds.
     pub latest_vote: Option<Signed<Vote>>,
 }

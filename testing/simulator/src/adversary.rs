@@ -183,6 +183,7 @@ impl World {
                     has_record: true,
                     is_abstaining: self.rng.bool(),
                     valid: None,
+                    disputed: None,
                     latest_vote: None,
                 })))
             }
