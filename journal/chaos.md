@@ -10,7 +10,8 @@ Production code may have no switch, and a plain `cargo build --release` must yie
   keep a wrong state, so it would test less than a real bug does.
 - Rejected without building: a nested Cargo build per patch. It would compile the dependencies again.
 - Chosen: one package whose build script writes a patched copy per bug, which a one-line binary includes. All copies
-  share the workspace's compiled dependencies.
+  share the workspace's compiled dependencies. One copy costs 11.6 CPU seconds, against 9.6 at `opt-level = 1` and 2.4
+  at 0. They stay optimized, because the scenarios run them at peak load.
 
 Triggers are ordinary transactions on accounts that the load never uses. Nondeterminism needs 64 of them in one block,
 because one has an even chance of giving the correct receipt.
@@ -29,6 +30,18 @@ agreeing implementation, so that dropping Q2 alone forks the chain (`testing/def
 ## What the scenarios found
 
 No safety bug: all 29 cases passed on their first run, and the three weakened quorum rules were caught.
+
+**A restarted proposer forgot the dispute.** In a 180 s `long-halt` at 15,000/s, one node's memory jumped from 156 to
+448 MiB after a restart, and the next restart finalized a block in the middle of the halt. That block was correct and
+lacked the triggering transfer, so no safety check failed, but the halt was not clean. A restarted validator signs from
+two rounds ahead of its peers; if it is that round's proposer, it proposed a fresh block before it had seen any vote.
+
+- Rejected without building: no fresh proposal in the first rounds after a start. That delays every restart and genesis.
+- Chosen: recovery answers carry the disputed block. The report is unproven, so it serves for one proposal and never
+  vouches for the block's time. The same run then stayed on its block, with a peak of 164 MiB.
+  `crates/replica/tests/restart_in_dispute.rs` is the regression test, and `long-halt` now checks the block's hash.
+
+If every node restarts at once, the disputed block is still forgotten, and the next block may or may not hold the trigger.
 
 **The memory check of `long-halt` was wrong at first.** It limited growth after the first quarter of the halt, and failed
 for 60 s at 40,000/s: 156, 260, 274 and 287 MiB by quarter, against a limit of 238. The growth was the batch cache filling

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use qledger_bugs::{Bug, Symptom};
 use qledger_schema::{HaltCause, HaltReport, ResultReport};
-use qledger_types::Height;
+use qledger_types::{Hash, Height};
 
 use crate::harness::{Harness, find_highest_height};
 
@@ -17,6 +17,8 @@ pub struct Halt {
     /// The last finalized height.
     pub height: Height,
     pub started_at: Instant,
+    /// The block on which the executors differ.
+    pub disputed_block_hash: Hash,
 }
 
 pub fn find_bug(name: &str) -> Result<Bug> {
@@ -59,7 +61,7 @@ pub fn halt_on_bug(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result
     harness.log(format!("HALTED at height {}; the votes for height {}:", report.height, report.votes.height));
     log_results(harness, &report);
     let started_at = harness.history.lock().find_observation_time(report.height).context("no block was observed")?;
-    Ok(Halt { height: report.height, started_at })
+    Ok(Halt { height: report.height, started_at, disputed_block_hash: report.votes.results[0].block_hash })
 }
 
 fn shows_symptom(report: &HaltReport, correct: &BTreeSet<usize>, symptom: Symptom) -> bool {

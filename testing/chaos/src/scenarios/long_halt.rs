@@ -71,9 +71,10 @@ fn restart_node(harness: &mut Harness, halt: &Halt, implementation: &str) -> Res
     })?;
     let restarted_at = Instant::now();
     harness.devnet.start_node(node_index)?;
-    harness.wait_for_statuses("it serves the halted height with the whole backlog", &[node_index], |status| {
-        status.state == NodeState::Halted && status.height == halt.height && status.backlog_count >= backlog_count
+    harness.wait_for_statuses("it reports the halt with the whole backlog", &[node_index], |status| {
+        status.height > halt.height || (status.state == NodeState::Halted && status.backlog_count >= backlog_count)
     })?;
+    harness.check_halted_at(halt.height)?;
     let elapsed = restarted_at.elapsed();
     harness.log(format!("killed node {node_index} ({implementation}); it has the backlog again after {elapsed:.1?}"));
     Ok(())
@@ -97,6 +98,11 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
             restart_node(harness, &halt, implementation)?;
         }
         peak_bytes = sample_memory(harness, &halt, get_remaining(quarter))?.max(peak_bytes);
+    }
+
+    for result in harness.fetch_halt_report()?.votes.results {
+        let (actual, expected) = (result.block_hash, halt.disputed_block_hash);
+        ensure!(actual == expected, "the dispute moved to block {actual:?}, expected it to stay on {expected:?}");
     }
 
     let (backlog_count, refused_count, read_count) = {
