@@ -112,6 +112,10 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
 
     fn write_bytes(&mut self, value: &[u8]) -> Result<()> {
         let sector_count = count_sectors(value.len());
+        if self.generation == u64::MAX {
+            // Generations restart only in a new file.
+            (self.file, self.generation) = (None, 0);
+        }
         self.generation += 1;
         if let Some(file) = self.file.as_ref().filter(|_| sector_count <= self.slot_sector_count) {
             self.current_slot ^= 1;

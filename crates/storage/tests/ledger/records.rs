@@ -83,3 +83,22 @@ fn a_torn_write_yields_the_last_acknowledged_value() {
         }
     }
 }
+
+#[test]
+fn a_record_with_the_largest_generation_can_be_replaced() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, path) = (DataDirectory::open(root.path(), Hash::ZERO).unwrap(), root.path().join("signing"));
+    directory.open_signing_record().unwrap().0.write(&build_record(1)).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[12..20].fill(u8::MAX);
+    let checksum = crc32fast::hash(&[&0u64.to_le_bytes(), &bytes[4..512]].concat());
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, bytes).unwrap();
+
+    let (mut file, record) = directory.open_signing_record().unwrap();
+    assert_eq!(record, Some(build_record(1)));
+    for height in 2..=3 {
+        file.write(&build_record(height)).unwrap();
+        assert_eq!(directory.open_signing_record().unwrap().1, Some(build_record(height)));
+    }
+}
