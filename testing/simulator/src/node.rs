@@ -49,6 +49,8 @@ pub struct Process {
     /// The keys of the latest `SetMembership`.
     pub validator_keys: FxHashSet<PublicKey>,
     pub executors: BTreeMap<ExecutorId, Executor>,
+    /// An executor of this process has reproduced a certified root.
+    pub has_ready_executor: bool,
     /// The length of the batch log after each ordinal. Index 0 is its length at boot.
     pub batch_counts: Vec<usize>,
     /// The chain's height at boot.
@@ -169,6 +171,7 @@ impl World {
             connections: FxHashMap::default(),
             validator_keys: FxHashSet::default(),
             executors: BTreeMap::new(),
+            has_ready_executor: false,
             batch_counts: vec![disk.get_batch_count()],
             boot_chain_height: self.checker.get_tip().height,
             named_proposals: FxHashMap::default(),
@@ -267,6 +270,7 @@ impl World {
         self.coverage.increment_count(Counter::Steps);
         let now = self.read_clocks(node);
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        process.has_ready_executor |= matches!(event, Event::ExecutorReady(_));
         let effects = process.replica.step(now, event);
         self.finish_step(node, effects)
     }

@@ -129,20 +129,31 @@ impl World {
         Ok(())
     }
 
-    fn check_record_synced(&mut self, node: NodeIndex, height: Height, round: Round) -> Checked {
+    /// C16, C17 and C19.
+    fn check_signing_allowed(&mut self, node: NodeIndex, height: Height, round: Round) -> Checked {
         let synced_slot = self.nodes[node].disk.record.as_ref().map(|record| (record.height, record.round));
         require!(
             synced_slot >= Some((height, round)),
             "node {node} sent a message for height {height}, round {round} with the synced record at {synced_slot:?}"
         );
-        let signed_height = self.vote_checker.signed_heights.entry(self.nodes[node].validator).or_default();
+        require!(
+            self.nodes[node].get_process().has_ready_executor,
+            "node {node} signed at height {height} before it passed the voting gate"
+        );
+        let validator = self.nodes[node].validator;
+        require!(
+            !self.vote_checker.has_forgotten(validator, height)
+                || self.vote_checker.exemptions.contains(&(validator, height)),
+            "node {node} signed at height {height}, where it must abstain after losing its signing record"
+        );
+        let signed_height = self.vote_checker.signed_heights.entry(validator).or_default();
         *signed_height = height.max(*signed_height);
         Ok(())
     }
 
     fn check_proposal(&mut self, node: NodeIndex, proposal: &Proposal) -> Checked {
         let Proposal { height, round, proposer, block_hash } = *proposal;
-        self.check_record_synced(node, height, round)?;
+        self.check_signing_allowed(node, height, round)?;
         let earlier = self.vote_checker.proposals.insert((proposer, height, round), block_hash);
         if earlier.is_some_and(|earlier| earlier != block_hash) {
             let is_exempt = self.vote_checker.exemptions.contains(&(proposer, height));
@@ -154,7 +165,7 @@ impl World {
 
     fn check_vote(&mut self, node: NodeIndex, vote: &Vote, proposal: Option<&Signed<Proposal>>) -> Checked {
         let Vote { height, round, phase, choice, validator, .. } = *vote;
-        self.check_record_synced(node, height, round)?;
+        self.check_signing_allowed(node, height, round)?;
         let is_exempt = self.vote_checker.exemptions.contains(&(validator, height));
         if let Some(earlier) = self.vote_checker.votes.insert((validator, height, round, phase), vote.clone()) {
             if earlier.choice == choice {
