@@ -2,7 +2,8 @@
 """Show that the checks detect deliberate defects in the node.
 
 For each patch, this copies the working tree, applies the patch, builds it in a separate target directory and runs
-the commands that the patch names. The text before a patch's first `diff --git` line holds a description and:
+the commands that the patch names. Each command must first pass on the unpatched tree.
+The text before a patch's first `diff --git` line holds a description and:
 
     Build: -p qledger-simulator     optional arguments of `cargo build --release`; the default builds the scenarios
     Check: COMMAND                  runs in the patched tree, with its binaries on PATH; must exit with a failure
@@ -22,13 +23,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-DEFAULT_BUILD_ARGUMENTS = "-p qledger -p qledger-bugs -p qledger-chaos"
+DEFAULT_BUILD_ARGUMENTS = "-p qledger -p qledger-bugs -p qledger-chaos -p qledger-simulator"
 CHECK_TIMEOUT_SECONDS = 1800
 OUTPUT_TAIL_LINE_COUNT = 30
 
 
 class DefectError(Exception):
-    """A patch is malformed, does not apply or does not build."""
+    """A patch is malformed, does not apply or does not build, or a check fails without it."""
 
 
 @dataclass(frozen=True)
@@ -74,23 +75,22 @@ def mirror_tree(source_directory: Path) -> None:
             shutil.copy(original, copy)
 
 
-def build_defect(defect: Defect, source_directory: Path, environment: dict[str, str]) -> None:
+def build_tree(defect: Defect, is_patched: bool, source_directory: Path, environment: dict[str, str]) -> None:
     mirror_tree(source_directory)
     # Inside an enclosing repository, `git apply` would silently skip every path.
     environment = environment | {"GIT_CEILING_DIRECTORIES": str(source_directory.parent)}
     build_command = ["cargo", "build", "--quiet", "--release", *defect.build_arguments]
-    for command in (["git", "apply", str(defect.path)], build_command):
+    apply_command = ["git", "apply", *([] if is_patched else ["--check"]), str(defect.path)]
+    for command in (apply_command, build_command):
         if subprocess.run(command, cwd=source_directory, env=environment, check=False).returncode != 0:
             raise DefectError(f"`{shlex.join(command)}` failed for {defect.path.name}")
 
 
-def run_check(check: Check, source_directory: Path, environment: dict[str, str]) -> bool:
-    """Return whether `check` detected the defect."""
-    start = time.monotonic()
+def run_command(command: str, source_directory: Path, environment: dict[str, str]) -> subprocess.CompletedProcess[str]:
     # A failed scenario keeps its network's files in TMPDIR.
     with tempfile.TemporaryDirectory() as temporary_directory:
-        completed = subprocess.run(
-            shlex.split(check.command),
+        return subprocess.run(
+            shlex.split(command),
             cwd=source_directory,
             env=environment | {"TMPDIR": temporary_directory},
             stdout=subprocess.PIPE,
@@ -99,6 +99,28 @@ def run_check(check: Check, source_directory: Path, environment: dict[str, str])
             timeout=CHECK_TIMEOUT_SECONDS,
             check=False,
         )
+
+
+def require_unpatched_success(defects: list[Defect], source_directory: Path, environment: dict[str, str]) -> None:
+    """Run each distinct command once on the unpatched tree."""
+    passed_commands: set[str] = set()
+    for defect in defects:
+        commands = {check.command for check in defect.checks} - passed_commands
+        if commands:
+            build_tree(defect, False, source_directory, environment)
+        for command in sorted(commands):
+            completed = run_command(command, source_directory, environment)
+            if completed.returncode != 0:
+                tail = "\n".join(completed.stdout.splitlines()[-OUTPUT_TAIL_LINE_COUNT:])
+                raise DefectError(f"`{command}` exits with {completed.returncode} without any patch:\n{tail}")
+            print(f"passes without a patch: `{command}`", flush=True)
+        passed_commands |= commands
+
+
+def run_check(check: Check, source_directory: Path, environment: dict[str, str]) -> bool:
+    """Return whether `check` detected the defect."""
+    start = time.monotonic()
+    completed = run_command(check.command, source_directory, environment)
     is_caught = completed.returncode != 0 and check.expected_pattern.search(completed.stdout) is not None
     print(
         f"  {'caught' if is_caught else 'MISSED'} by `{check.command}` ({time.monotonic() - start:.0f} s)", flush=True
@@ -116,10 +138,12 @@ def check_defects(paths: list[Path], work_directory: Path) -> bool:
     source_directory, target_directory = work_directory / "source", work_directory / "target"
     environment = dict(os.environ, CARGO_TARGET_DIR=str(target_directory))
     environment["PATH"] = f"{target_directory / 'release'}{os.pathsep}{environment['PATH']}"
+    defects = [parse_defect(path) for path in patch_paths]
+    require_unpatched_success(defects, source_directory, environment)
     outcomes = []
-    for defect in [parse_defect(path) for path in patch_paths]:
+    for defect in defects:
         print(defect.path.stem, flush=True)
-        build_defect(defect, source_directory, environment)
+        build_tree(defect, True, source_directory, environment)
         outcomes += [run_check(check, source_directory, environment) for check in defect.checks]
     print(f"{sum(outcomes)} of {len(outcomes)} checks caught their defect")
     return all(outcomes)
