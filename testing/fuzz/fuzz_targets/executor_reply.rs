@@ -1,0 +1,51 @@
+//! An executor whose replies are a mutated conversation, served by `cat`.
+#![no_main]
+
+use qledger_execution::{ExecutorError, ExecutorProcess, Program};
+use qledger_fuzz::mutation::{Mutation, apply_mutations};
+use qledger_types::{AccountChange, Hash, Outputs, Receipt, Transaction, encode};
+use zerocopy::{FromZeros, IntoBytes};
+
+/// Rust's `main` does this in the node, but libFuzzer has its own `main`.
+fn ignore_sigpipe() {
+    // SAFETY: `SIG_IGN` installs no handler.
+    unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
+}
+
+fn encode_replies() -> Vec<u8> {
+    let (receipts, changes) = ([Receipt::new_zeroed()], [AccountChange::new_zeroed(); 2]);
+    let result = encode(&Outputs::new(receipts[..].into(), changes[..].into()).build_result(Hash::ZERO));
+    let with_outputs = [&result, &encode(&(1u32, 2u32))[..], receipts.as_bytes(), changes.as_bytes()].concat();
+    let frames: [(u8, &[u8]); 7] =
+        [(1, b"\x01\0\0\0flat"), (2, &[0; 32]), (4, &with_outputs), (5, &[]), (4, &result), (6, &[]), (3, &[0; 32])];
+    frames.iter().flat_map(|(kind, payload)| [&encode(&(kind, payload.len() as u64)), *payload].concat()).collect()
+}
+
+fn run_conversation(program: &Program) -> Result<(), ExecutorError> {
+    let transactions = [Transaction::new_zeroed(); 2];
+    let mut process = ExecutorProcess::start(program, &Hash::ZERO, 1)?;
+    assert!((1..=32).contains(&process.get_name().len()));
+    process.import_checkpoint("checkpoint".as_ref())?;
+    let (result, outputs) = process.execute_block(1, 1, &[&transactions], true)?;
+    let outputs = outputs.expect("outputs were requested");
+    assert!(outputs.matches_result(&result) && outputs.get_receipts().len() <= transactions.len());
+    process.commit_block()?;
+    process.execute_block(2, 2, &[&transactions], false)?;
+    process.discard_block()?;
+    process.apply_write_set(2, outputs.get_changes(), &[]).map(drop)
+}
+
+libfuzzer_sys::fuzz_target!(init: ignore_sigpipe(), |input: (bool, Vec<Mutation>)| {
+    let ((exits_after_replies, mutations), original) = (input, encode_replies());
+    let (file, replies) = (tempfile::NamedTempFile::new().unwrap(), apply_mutations(&original, &mutations));
+    std::fs::write(&file, &replies).unwrap();
+    // Endless zeros keep the process and its input pipe alive, without making the reader wait for a timeout.
+    let paths = [file.path().to_str(), (!exits_after_replies).then_some("/dev/zero")];
+    let program =
+        Program { path: "/bin/cat".into(), arguments: paths.into_iter().flatten().map(String::from).collect() };
+    match run_conversation(&program) {
+        Err(error @ (ExecutorError::Timeout(_) | ExecutorError::Spawn { .. })) => panic!("{error}"),
+        Err(error) => assert!(exits_after_replies || replies != original, "valid replies are refused: {error}"),
+        Ok(()) => {}
+    }
+});
