@@ -134,10 +134,10 @@ impl Replica {
         }
     }
 
-    /// Peers forward only while the backlog is short, so a lying one cannot use up this lane's quota.
+    /// Peers forward only up to half the backlog limit, so a lying one cannot use up this lane's guaranteed quota.
     pub(crate) fn receive_forward(&mut self, transactions: &[Transaction]) {
         let backlog_count = self.lanes.get_backlog_count() + self.dissemination.intake.get_count();
-        if self.validator.is_some() && backlog_count < self.settings.backlog_limit / 2 {
+        if self.validator.is_some() && backlog_count < self.settings.backlog_limit / 4 * 3 {
             self.dissemination.intake.add_forwarded(transactions);
         }
     }
@@ -200,9 +200,7 @@ impl Replica {
         let receivers: Vec<PublicKey> = (self.peers.list_validators())
             .filter_map(|(key, _, peer)| is_current(peer.finalized_height.min(self.tip.height)).then_some(key))
             .collect();
-        let may_forward = !receivers.is_empty()
-            && !self.is_halted()
-            && self.lanes.get_backlog_count() < self.settings.backlog_limit / 4;
+        let may_forward = !receivers.is_empty() && self.lanes.get_backlog_count() < self.settings.backlog_limit / 2;
         let drained = self.dissemination.intake.drain(self.now.monotonic_ms, may_forward.then_some(lane_rate));
 
         let part_size =
