@@ -84,6 +84,7 @@ fn proposer_does_not_repropose_a_block_of_a_later_round() {
             has_record: true,
             is_abstaining: false,
             valid: None,
+            disputed: None,
             latest_vote: None,
         };
         deliver_message(&mut replica, peer, Message::RecoveryAnswer(Box::new(answer)));
