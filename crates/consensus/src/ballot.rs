@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_quorum::{can_form_quorum, is_at_least_one_third, is_supermajority};
+use qledger_quorum::{Voter, evaluate_quorum, is_at_least_one_third, is_supermajority};
 use qledger_types::{
     Block, Certificate, Choice, Hash, Height, Lock, Membership, Phase, Proposal, Round, Signed, ValidBlock,
     ValidatorId, Value, Vote,
@@ -217,10 +217,11 @@ impl Ballot {
         let Some(tally) = self.get_tally(round, Phase::Prevote) else { return false };
         let active = self.membership.list_active().map(|(id, _)| id);
         let awaited = active.filter(|id| tally.get_vote(*id).is_none() && is_available(*id));
+        let awaited = awaited.map(Voter::assume_best_case);
         self.disputed.is_some_and(|(disputed_round, _)| disputed_round == round)
             && !tally.list_values().any(|value| {
-                let voters = tally.list_voters(value).map(|voter| voter.validator);
-                tally.get_certificate().is_some() || can_form_quorum(&self.membership, voters.chain(awaited.clone()))
+                // A late cross-check needs no longer timeout: its result is kept for the next round.
+                evaluate_quorum(&self.membership, tally.list_voters(value).chain(awaited.clone())).is_quorum()
             })
     }
 

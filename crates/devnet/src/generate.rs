@@ -15,6 +15,10 @@ use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, SecretKey, Vali
 use crate::manifest::write_json;
 use crate::{DEFAULT_SHARES, Layout, list_default_shares, split_stake};
 
+/// Heartbeats grow with the square of the nodes on a host, so above this many they are sent less often.
+const MAX_HEARTBEAT_NODE_COUNT: usize = 64;
+const DENSE_SILENCE_TIMEOUT_MS: u64 = 20_000;
+
 /// Marks a network whose accounts have the public test keys.
 pub const NETWORK_NAME: &str = "devnet";
 const CHECKPOINT_NAME: &str = "genesis.checkpoint";
@@ -93,7 +97,12 @@ pub fn generate_network(layout: &Layout, options: &NetworkOptions, addresses: &[
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     for (node_index, (node, [validator_key, operator_key])) in addresses.iter().zip(&keys).enumerate() {
         let host_node_count = addresses.iter().filter(|other| other.host == node.host).count();
-        config.threads = ThreadConfig::from_core_count(options.cores_per_node.unwrap_or(core_count / host_node_count));
+        let node_core_count = options.cores_per_node.unwrap_or(core_count / host_node_count);
+        config.threads = ThreadConfig::from_core_count(node_core_count);
+        config.storage.state_thread_count = node_core_count.clamp(1, 4);
+        if host_node_count > MAX_HEARTBEAT_NODE_COUNT {
+            config.network.limits.silence_timeout_ms = DENSE_SILENCE_TIMEOUT_MS;
+        }
         write_node(layout, node_index, config.clone(), node, [validator_key, operator_key])?;
     }
     write_json(&layout.get_genesis_path(), &genesis)?;
