@@ -21,4 +21,5 @@ def list_scenarios() -> list[str]:
 def test_scenario_passes(name: str) -> None:
     command = [str(find_program("qledger-chaos")), "run", name, "--short", f"--seed={SEED}"]
     # pytest captures the timeline and the verdict, and prints them after a failure.
-    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    exit_status = subprocess.call(command, timeout=TIMEOUT_SECONDS)
+    assert exit_status == 0, f"{command} exited with status {exit_status}"

@@ -208,6 +208,10 @@ impl Harness {
             })?;
             self.log(format!("load stopped: all {} transactions have a result", self.history.lock().sent_count));
         }
+        // A result can arrive before any status poll has reported its block.
+        let result_height =
+            self.history.lock().submissions.iter().filter_map(|entry| find_highest_height(&entry.outcomes)).max();
+        self.wait_for_height(result_height.unwrap_or(0))?;
         self.wait_until_converged()
     }
 
