@@ -92,12 +92,19 @@ impl NodeSet {
         let mut last_error = String::from("no answer");
         while Instant::now() < deadline {
             let first_index = self.preferred_index.load(Ordering::Relaxed);
-            let mut final_error = None;
+            let (mut final_error, mut wrong_chain_count) = (None, 0);
             for index in (first_index..).take(self.nodes.len()).map(|index| index % self.nodes.len()) {
                 match timeout_at(deadline, attempt(self.get_node(index))).await {
                     Ok(Ok(value)) => {
                         self.preferred_index.store(index, Ordering::Relaxed);
                         return Ok(value);
+                    }
+                    Ok(Err(error @ ClientError::WrongChain { .. })) => {
+                        wrong_chain_count += 1;
+                        if wrong_chain_count == self.nodes.len() {
+                            return Err(error);
+                        }
+                        last_error = error.to_string();
                     }
                     Ok(Err(error)) if error.is_retryable() => last_error = error.to_string(),
                     Ok(Err(error)) => final_error = Some(error),
@@ -328,6 +335,22 @@ impl Client {
     }
 
     async fn verify_certified(
+        &self,
+        node: &RawClient,
+        certified: &CertifiedHeader,
+    ) -> Result<VerifiedHeader, ClientError> {
+        let result = self.verify_certificate(node, certified).await;
+        if let Err(ClientError::InvalidResponse { .. }) = result
+            && let Ok(status) = node.with_min_height(0).get_status().await
+            && status.chain_id != self.chain_id
+        {
+            let (url, actual, expected) = (node.get_url().into(), status.chain_id, self.chain_id);
+            return Err(ClientError::WrongChain { url, actual, expected });
+        }
+        result
+    }
+
+    async fn verify_certificate(
         &self,
         node: &RawClient,
         certified: &CertifiedHeader,

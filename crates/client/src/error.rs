@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qledger_schema::{ErrorCode, ErrorDetail};
+use qledger_types::Hash;
 
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum ClientError {
@@ -19,6 +20,9 @@ pub enum ClientError {
     /// The answer cannot be decoded, or failed verification.
     #[error("{url} sent an invalid answer: {reason}")]
     InvalidResponse { url: String, reason: String },
+    /// The node's own claim, so it is final only if every node makes it.
+    #[error("{url} serves chain {actual}, expected {expected}; check the genesis file and the node URLs")]
+    WrongChain { url: String, actual: Hash, expected: Hash },
     #[error("no node has a receipt for the transaction")]
     NoReceipt,
     #[error("no node gave a valid answer within {timeout:?}; last error: {last_error}")]

@@ -2,7 +2,7 @@
 
 from .chain import VerifiedHeader
 from .client import Client
-from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError
+from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError, WrongChainError
 from .keys import SecretKey
 from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled
 from .records import Account, Receipt, StatementEntry
@@ -35,6 +35,7 @@ __all__ = [
     "TransportError",
     "UnavailableError",
     "VerificationError",
+    "WrongChainError",
     "VerifiedHeader",
     "read_genesis",
     "sign_transaction",

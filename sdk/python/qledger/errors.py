@@ -9,6 +9,10 @@ class VerificationError(QledgerError):
     """A response is malformed, stale or contradicts the certified chain."""
 
 
+class WrongChainError(VerificationError):
+    """The node reports another chain id than that of the client's genesis."""
+
+
 class TransportError(QledgerError):
     """A request got no complete response. `may_be_delivered` is false if no connection was established."""
 

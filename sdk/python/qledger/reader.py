@@ -6,9 +6,9 @@ from itertools import groupby
 
 from .chain import VerifiedChain, VerifiedHeader
 from .commitments import ACCOUNTS_TAG, RECEIPTS_TAG, compute_commitment, compute_state_root, open_proof
-from .errors import VerificationError
+from .errors import QledgerError, VerificationError, WrongChainError
 from .records import ACCOUNT, RECEIPT, Account, Receipt
-from .schema import AccountView, BlockView, MerkleProof, ReceiptPosition, TransactionStatus, TransitionPage
+from .schema import AccountView, BlockView, MerkleProof, NodeStatus, ReceiptPosition, TransactionStatus, TransitionPage
 from .transport import Node, decode_records
 
 # Above this many receipts of one block, the whole list is fetched instead of a proof for each.
@@ -65,6 +65,22 @@ class Reader:
 
     def _fetch_block(self, node: Node, name: str, min_height: int) -> VerifiedHeader:
         block = node.fetch_json(f"blocks/{name}", {"min_height": min_height}, BlockView)
+        try:
+            return self._verify_block(node, block)
+        except VerificationError:
+            self._check_chain_id(node)
+            raise
+
+    def _check_chain_id(self, node: Node) -> None:
+        """Explain a failed verification. A node that gives no status keeps the original error."""
+        try:
+            actual, expected = node.fetch_json("status", {}, NodeStatus).chain_id.lower(), self.chain.chain_id.hex()
+        except QledgerError:
+            return
+        if actual != expected:
+            raise WrongChainError(f"{node.url} serves chain {actual}, expected {expected}")
+
+    def _verify_block(self, node: Node, block: BlockView) -> VerifiedHeader:
         if block.header is None or block.certificate is None:
             return self.chain.genesis_header
         while (epoch := self.chain.get_latest_epoch()) < block.header.membership_epoch:

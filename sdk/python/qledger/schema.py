@@ -309,6 +309,10 @@ class ReceiptPosition(Struct):
     index: U32
 
 
+class NodeStatus(Struct):
+    chain_id: Hex32
+
+
 class TransactionStatus(Struct):
     status: str
     height: U63

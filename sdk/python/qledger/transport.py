@@ -12,7 +12,7 @@ from typing import TypeVar
 
 import httpx
 
-from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError
+from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError, WrongChainError
 from .schema import ErrorResponse, decode_json
 
 # The receipts of a full block take 52 MiB.
@@ -146,18 +146,20 @@ class NodeSet:
             time.sleep(max(0, min(max([RETRY_DELAY_S, *hints]), MAX_RETRY_DELAY_S, deadline - time.monotonic())))
 
     def run_with_failover(self, deadline: float, attempt: Callable[[Node], T]) -> T:
-        """Return the first successful attempt. Raise a non-retryable ApiError only if every node gives one."""
+        """Return the first successful attempt. Raise a non-retryable error only if every node gives one."""
         errors: dict[str, QledgerError] = {}
         for node in self.iterate_nodes(deadline, errors):
             try:
                 return attempt(node)
             except QledgerError as error:
                 record_error(errors, node, error)
-                if sum(isinstance(last, ApiError) and not last.is_retryable for last in errors.values()) == len(
-                    self.urls
-                ):
+                if sum(map(is_permanent_error, errors.values())) == len(self.urls):
                     raise
         raise UnavailableError(format_timeout(errors))
+
+
+def is_permanent_error(error: QledgerError) -> bool:
+    return isinstance(error, WrongChainError) or (isinstance(error, ApiError) and not error.is_retryable)
 
 
 def record_error(errors: dict[str, QledgerError], node: Node, error: QledgerError) -> None:

@@ -18,6 +18,7 @@ from qledger import (
     Refused,
     Settled,
     UnavailableError,
+    WrongChainError,
     schema,
 )
 from qledger.submission import EXPIRED, REFUSED, SETTLED
@@ -70,6 +71,20 @@ def test_invalid_account_response_causes_failover(network: Network, response: ob
     client = network.create_client(network.override_path("accounts/0", response), network.honest_handler)
     assert client.get_account(0).balance == INITIAL_BALANCE
     assert all(node.requests for node in network.nodes)
+
+
+def test_wrong_chain_is_raised_only_if_every_node_reports_it(network: Network) -> None:
+    other_chain = MockChain(stakes=(40, 30, 20, 10))
+    other_chain.append_block()
+    network.chain.append_block()
+
+    def handle_other_chain(request: Request) -> object:
+        status = schema.NodeStatus(other_chain.chain_id.hex())
+        return status if request.path == "status" else other_chain.handle_request(request)
+
+    with pytest.raises(WrongChainError, match=f"serves chain {other_chain.chain_id.hex()}"):
+        network.create_client(handle_other_chain, handle_other_chain).get_account(0)
+    assert network.create_client(handle_other_chain, network.honest_handler).get_account(0).balance == INITIAL_BALANCE
 
 
 def test_client_never_moves_backward(network: Network) -> None:
