@@ -34,6 +34,13 @@ EXPECT_ONE_SETTLEMENT = """
 qledger transfer --resend qledger-transfer-*.json
 qledger balance 6 | grep 'balance 1000000666,'
 """
+FETCH_METRICS = """
+python3 -c 'import http.client, json
+url = json.load(open("devnet/devnet.json"))["nodes"][0]["api"]
+connection = http.client.HTTPConnection(url.removeprefix("http://"))
+connection.request("GET", "/metrics")
+print(connection.getresponse().read().decode())'
+"""
 LOSE_NODE_AND_DISK = """
 python3 -c 'import json; print(*(node["pid"] for node in json.load(open("devnet/devnet.json"))["nodes"][2:]))' > pids
 kill -9 $(cat pids)
@@ -93,23 +100,18 @@ def test_guide(name: str, tmp_path: Path) -> None:
 
 def test_runbook_ends_a_dispute(tmp_path: Path) -> None:
     setup = START_DEVNET.format(options=f"--executor 'flat={FAULTY_EXECUTOR}'", node_index=0) + SEND_DURING_HALT
+    setup += f"{FETCH_METRICS.rstrip()} | grep -x 'qledger_disputed 1.0'\n"
     markdown = read_runbook_section("Find the cause") + read_runbook_section("Executors disagree")
     check_blocks(markdown, tmp_path, setup, EXPECT_ONE_SETTLEMENT)
 
 
 def test_runbook_rejoins_after_a_lost_disk(tmp_path: Path) -> None:
     setup = START_DEVNET.format(options="", node_index=2) + LOSE_NODE_AND_DISK + SEND_DURING_HALT
+    setup += f"{FETCH_METRICS.rstrip()} | grep -x 'qledger_disputed 0.0'\n"
     check_blocks(read_runbook_section("Validators are missing"), tmp_path, setup, EXPECT_ONE_SETTLEMENT)
 
 
 def test_alert_rules_name_exported_metrics(tmp_path: Path) -> None:
-    fetch_metrics = """
-python3 -c 'import http.client, json
-url = json.load(open("devnet/devnet.json"))["nodes"][0]["api"]
-connection = http.client.HTTPConnection(url.removeprefix("http://"))
-connection.request("GET", "/metrics")
-print(connection.getresponse().read().decode())'
-"""
-    metrics = run_script(START_DEVNET.format(options="", node_index=0) + fetch_metrics, tmp_path)
+    metrics = run_script(START_DEVNET.format(options="", node_index=0) + FETCH_METRICS, tmp_path)
     used_names = set(re.findall(r"qledger_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
     assert used_names and used_names <= set(re.findall(r"^qledger_\w+", metrics, re.MULTILINE))

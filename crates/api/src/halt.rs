@@ -19,7 +19,7 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
         && status.finality_age_ms > HALT_INTERVAL_COUNT * u64::from(membership.parameters.block_interval_ms);
     let is_halted = state == NodeState::Halted || (state != NodeState::Live && is_stalled);
     let votes = build_vote_report(membership, &status.current_votes);
-    let is_disputed = votes.results.iter().any(|report| is_contested(&votes, report));
+    let is_disputed = has_contested_result(status);
     let cause = is_halted.then_some(if is_disputed { HaltCause::Dispute } else { HaltCause::MissingVotes });
     HaltReport {
         state,
@@ -37,6 +37,12 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
         declarations: status.declarations.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }
+}
+
+/// Whether, at the height being decided, an executor gave no result or two gave different results for one block.
+pub fn has_contested_result(status: &ReplicaStatus) -> bool {
+    let votes = build_vote_report(&status.membership, &status.current_votes);
+    votes.results.iter().any(|report| is_contested(&votes, report))
 }
 
 fn is_contested(votes: &VoteReport, report: &ResultReport) -> bool {

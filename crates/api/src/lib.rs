@@ -19,6 +19,7 @@ mod server;
 mod waiting;
 mod web;
 
+pub use self::halt::has_contested_result;
 pub use config::*;
 pub use node::*;
 pub use qledger_schema::SyncProgress;

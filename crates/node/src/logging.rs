@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use qledger_replica::Report;
+use qledger_replica::{Report, UNSEEN_HEIGHT_COUNT};
 use qledger_types::PublicKey;
 use tracing::{debug, error, info, warn};
 use tracing_subscriber::EnvFilter;
@@ -54,9 +54,18 @@ impl PeerLog {
 pub fn log_report(node: &Node, report: &Report) {
     match report {
         Report::InvalidInput { peer, reason } => node.peer_log.record_invalid_input(peer, reason),
-        Report::RoundFailed { height, round, is_disputed: true } => warn!(height, round, "round ended in a dispute"),
+        Report::RoundFailed { height, round, is_disputed: true } => {
+            warn!(
+                height,
+                round, "round ended without a quorum: results differ, or an implementation's votes are missing"
+            );
+        }
         Report::RoundFailed { height, round, .. } => info!(height, round, "round ended without a decision"),
         Report::CaughtUp { height, abstain_through } => info!(height, abstain_through, "caught up with the network"),
+        // C19 and C20: every validator of a new network starts without a signing record.
+        Report::Rejoined { height: height @ ..=UNSEEN_HEIGHT_COUNT, round } => {
+            info!(height, round, "signing one of the network's first blocks");
+        }
         Report::Rejoined { height, round } => warn!(height, round, "signing again without the old signing record"),
         Report::FirstVote { height } => info!(height, "cast the first vote"),
         Report::EvidenceFound(evidence) => {

@@ -86,7 +86,8 @@ pub fn render_status(node: &Node) -> String {
 
 fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
     let dispute_height = status.disputes.iter().map(|summary| summary.height).max().unwrap_or(0);
-    let is_disputed = status.disputed_block.is_some();
+    // A block also stays without a quorum when an implementation is offline, which is no dispute between executors.
+    let is_disputed = status.disputed_block.is_some() && qledger_api::has_contested_result(status);
     scrape.add_gauge("network_height", "The height that a third of the stake claims", status.network_height as f64);
     scrape.add_gauge("round", "The round at the height being decided", status.round.into());
     scrape.add_gauge("finality_age_seconds", "Time since the last block", status.finality_age_ms as f64 / 1e3);

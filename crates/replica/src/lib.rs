@@ -26,6 +26,7 @@ pub use interface::*;
 use qledger_consensus::{Ballot, RoundMachine, SigningGuard, Timeouts};
 use qledger_mempool::Lanes;
 use qledger_types::{ChainTip, Hash, Height, Membership, PublicKey, SecretKey, SignatureVerifier, ValidatorId};
+pub use recovery::UNSEEN_HEIGHT_COUNT;
 pub use status::*;
 
 use crate::outbox::Outbox;

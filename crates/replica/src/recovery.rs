@@ -14,7 +14,7 @@ const QUERY_INTERVAL_MS: u64 = 500;
 /// How long a node waits to reach a height that only a minority has claimed.
 const CLAIM_GRACE_MS: u64 = 1000;
 /// A validator can have signed this far beyond the height that its peers have finalized.
-const UNSEEN_HEIGHT_COUNT: u64 = 2;
+pub const UNSEEN_HEIGHT_COUNT: u64 = 2;
 /// How many rounds a claim that no honest validator need share can close after a restart.
 const MAX_UNPROVEN_ROUND_COUNT: Round = 4;
 
