@@ -49,17 +49,19 @@ fn commands_work_through_a_swap_and_a_dead_entry_node() {
     assert_eq!(run_for_json(directory, "balance 3")["balance"], "1000000005");
 
     devnet.kill_node(3).unwrap();
-    let trace = "offset_ms,node,from,to,amount,retry_of\n0,0,4,5,1,\n1,3,5,6,2,\n2,1,7,7,1,\n900,2,4,5,1,0\n";
+    let trace = "offset_ms,node,from,to,amount,retry_of\n2,0,4,5,1,\n1,3,5,6,2,\n0,1,7,7,1,\n900,2,4,5,1,0\n";
     std::fs::write(directory.join("trace.csv"), trace).unwrap();
     let report = run_for_json(directory, "bench --trace trace.csv --receipts receipts.csv");
     assert_eq!([&report["sent"], &report["settled"], &report["rejected"]], [4, 3, 1]);
     let receipts = std::fs::read_to_string(directory.join("receipts.csv")).unwrap();
     let rows: Vec<Vec<_>> = receipts.lines().skip(1).map(|line| line.split(',').collect()).collect();
     assert_eq!(rows[0][1..4], rows[3][1..4], "a retry has its original's receipt");
+    assert_eq!(rows[2][..2], ["2", "rejected"], "rows keep their index in an unsorted trace");
 
     devnet.start_node(3).unwrap();
     devnet.wait_until_ready(Duration::from_secs(60)).unwrap();
     run_successfully(directory, "swap --devnet . --from flat --to sharded");
     assert_eq!(run_for_json(directory, "bench --rate 100 --seconds 1 --shape retries --read-rate 20")["settled"], 100);
     assert_eq!(run_for_json(directory, "status")["nodes"][0]["status"]["implementation"], "sharded");
+    assert_eq!(devnet.write_manifest().unwrap().nodes[0].implementation.as_deref(), Some("sharded"));
 }

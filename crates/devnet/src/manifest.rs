@@ -21,7 +21,7 @@ pub struct ManifestNode {
     pub api: String,
     /// `None` for a node that was not running when the manifest was written.
     pub pid: Option<u32>,
-    /// As of genesis. `None` for a node that was added later.
+    /// As of the time when the manifest was written. `None` for an observer.
     pub implementation: Option<String>,
     pub stake: u64,
     pub data_dir: PathBuf,

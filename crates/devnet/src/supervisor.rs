@@ -276,12 +276,20 @@ impl Devnet {
         self.write_manifest()
     }
 
+    /// A resumed node may have been swapped. One that does not answer is listed as in genesis.
+    fn fetch_implementation(&self, node_index: usize) -> Option<String> {
+        let status = self.layout.build_admin_client(node_index).get_status().ok();
+        status
+            .and_then(|status| status.membership.implementations.get(usize::from(status.implementation?)).cloned())
+            .or_else(|| self.get_implementation(node_index).map(String::from))
+    }
+
     pub fn write_manifest(&self) -> Result<Manifest> {
         let nodes = self.layout.list_api_urls()?.into_iter().zip(&self.nodes).enumerate();
         let nodes = nodes.map(|(node_index, (api, node))| ManifestNode {
             api,
             pid: self.get_pid(node_index),
-            implementation: self.get_implementation(node_index).map(String::from),
+            implementation: self.fetch_implementation(node_index),
             stake: self.genesis.validators.get(node_index).map_or(0, |validator| validator.stake),
             data_dir: self.layout.get_data_dir(node_index),
             command: node.command.clone(),

@@ -33,7 +33,7 @@ struct CsvRow {
     retry_of: Option<u64>,
 }
 
-/// Reads a trace with or without a header line. Rows must be in order of `offset_ms`.
+/// Reads a trace with or without a header line.
 pub fn read_trace(source: impl Read) -> Result<Vec<TraceRow>> {
     let mut reader = csv::ReaderBuilder::new().has_headers(false).trim(csv::Trim::All).from_reader(source);
     let mut rows: Vec<TraceRow> = Vec::new();
@@ -53,15 +53,32 @@ fn parse_row(record: &csv::StringRecord, earlier_rows: &[TraceRow]) -> Result<Tr
     let CsvRow { offset_ms, node, from, to, amount, retry_of } = record.deserialize(None)?;
     ensure!((0.0..=MAX_OFFSET_MS).contains(&offset_ms), "offset_ms is {offset_ms}, expected 0 to {MAX_OFFSET_MS}");
     let offset_us = (offset_ms * 1000.0).round() as u64;
-    let is_ordered = earlier_rows.last().is_none_or(|previous| previous.offset_us <= offset_us);
-    ensure!(is_ordered, "offset_ms {offset_ms} is below that of the previous row");
     if let Some(index) = retry_of {
         let original =
             earlier_rows.get(index as usize).with_context(|| format!("retry_of {index} is no earlier row"))?;
+        ensure!(
+            original.offset_us <= offset_us,
+            "offset_ms {offset_ms} is below that of row {index}, which it retries"
+        );
         return Ok(TraceRow { offset_us, node, retry_of, ..*original });
     }
     let (from, to) = (from.context("from is empty")?, to.context("to is empty")?);
     Ok(TraceRow { offset_us, node, from, to, amount: amount.context("amount is empty")?, retry_of })
+}
+
+/// Sorts `rows` stably by offset and renumbers `retry_of`. Returns the new index of each original row.
+pub fn sort_trace(rows: &mut [TraceRow]) -> Vec<usize> {
+    let mut original_indexes: Vec<_> = (0..rows.len()).collect();
+    original_indexes.sort_by_key(|index| rows[*index].offset_us);
+    let mut new_indexes = vec![0; rows.len()];
+    for (new_index, original_index) in original_indexes.into_iter().enumerate() {
+        new_indexes[original_index] = new_index;
+    }
+    rows.sort_by_key(|row| row.offset_us);
+    for row in rows {
+        row.retry_of = row.retry_of.map(|index| new_indexes[index as usize] as u64);
+    }
+    new_indexes
 }
 
 pub fn write_trace(destination: impl Write, rows: impl IntoIterator<Item = TraceRow>) -> Result<()> {
@@ -90,7 +107,7 @@ mod tests {
     fn invalid_rows_name_their_line_and_cause() {
         for (text, expected) in [
             ("0,0,1,2,3,0", "retry_of 0"),
-            ("5,0,1,2,3,\n4,0,1,2,3,", "line 2"),
+            ("5,0,1,2,3,\n4,0,1,2,3,0", "line 2"),
             ("-1,0,1,2,3,", "offset_ms is -1"),
             ("0,0,1,2,,", "amount is empty"),
         ] {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use qledger_devnet::Manifest;
 use qledger_load::bench::{Bench, BenchOptions, LatencySummary, Progress, Report, Target, write_receipts};
-use qledger_load::trace::{TraceRow, read_trace, write_trace};
+use qledger_load::trace::{TraceRow, read_trace, sort_trace, write_trace};
 use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
 
 use crate::connection::NetworkArguments;
@@ -72,7 +72,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let target = build_target(&arguments.network)?;
     let seed = arguments.trace.is_none().then(|| arguments.seed.unwrap_or_else(|| rand::random::<u32>().into()));
-    let rows = build_rows(&arguments, &target, seed.unwrap_or_default())?;
+    let (rows, transfer_indexes) = build_rows(&arguments, &target, seed.unwrap_or_default())?;
     if let Some(path) = &arguments.write_trace {
         return write_trace(create_file(path)?, rows).map(|()| ExitCode::SUCCESS);
     }
@@ -89,7 +89,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let bench = Bench::start(target, options, rows)?;
     watch_bench(&bench)?;
     let output = bench.finish()?;
-    receipts_file.map(|file| write_receipts(file, &output.transfers)).transpose()?;
+    receipts_file.map(|file| write_receipts(file, &output.transfers, transfer_indexes.as_deref())).transpose()?;
     if arguments.json {
         #[derive(serde::Serialize)]
         struct SeededReport<'a> {
@@ -120,22 +120,27 @@ fn build_target(network: &NetworkArguments) -> Result<Target> {
     })
 }
 
-fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<Box<dyn Iterator<Item = TraceRow> + Send>> {
+type Schedule = Box<dyn Iterator<Item = TraceRow> + Send>;
+
+/// For a trace, also returns the index in the schedule of each of its rows.
+fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<(Schedule, Option<Vec<usize>>)> {
     let node_count = target.urls.len();
     if let Some(path) = &arguments.trace {
         let rows = File::open(path).map_err(Into::into).and_then(read_trace);
-        let rows = rows.with_context(|| format!("cannot read trace {}", path.display()))?;
+        let mut rows = rows.with_context(|| format!("cannot read trace {}", path.display()))?;
         ensure!(!rows.is_empty(), "trace {} has no rows", path.display());
-        return Ok(Box::new(rows.into_iter()));
+        let transfer_indexes = sort_trace(&mut rows);
+        return Ok((Box::new(rows.into_iter()), Some(transfer_indexes)));
     }
-    Ok(Box::new(Traffic::new(TrafficOptions {
+    let traffic = Traffic::new(TrafficOptions {
         shape: arguments.shape,
         rate: arguments.rate.context("--rate or --trace is required")?.into(),
         seconds: arguments.seconds,
         seed,
         account_count: target.genesis.account_count.try_into()?,
         node_count,
-    })?))
+    })?;
+    Ok((Box::new(traffic), None))
 }
 
 /// Prints progress until the run ends. The first interrupt ends the schedule, and the second the wait for results.

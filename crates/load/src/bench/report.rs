@@ -157,10 +157,18 @@ impl Report {
 }
 
 /// Writes `row,status,height,index,latency_ms`. The last three are empty for a row without a receipt.
-pub fn write_receipts(destination: impl Write, transfers: &TransferLog) -> Result<()> {
+/// `transfer_indexes` is the result of [`crate::trace::sort_trace`], or `None` for a generated schedule.
+pub fn write_receipts(
+    destination: impl Write,
+    transfers: &TransferLog,
+    transfer_indexes: Option<&[usize]>,
+) -> Result<()> {
     let mut writer = BufWriter::new(destination);
     writeln!(writer, "row,status,height,index,latency_ms")?;
-    for (row, transfer) in transfers.iter().enumerate() {
+    let transfers: Vec<_> = transfers.iter().collect();
+    for row in 0..transfer_indexes.map_or(transfers.len(), <[usize]>::len) {
+        // An interrupted run has no transfer for the rows that were not yet due.
+        let Some(transfer) = transfers.get(transfer_indexes.map_or(row, |indexes| indexes[row])) else { continue };
         match transfer.result {
             TransferResult::Executed(execution) => {
                 let status = if transfer.result.is_settled() { "settled" } else { "rejected" };
