@@ -13,7 +13,8 @@ use crate::files::read_genesis;
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
-    /// The directory of a devnet, which supplies the genesis and the node URLs
+    /// The directory of a devnet, which supplies the genesis and the node URLs. As an option, it disables the
+    /// QLEDGER_* variables
     #[arg(long, value_name = "DIR", env = "QLEDGER_DEVNET")]
     pub devnet: Option<PathBuf>,
     /// A node's base URL; repeat it or separate with commas for failover
@@ -67,6 +68,13 @@ impl NetworkArguments {
         let options = ClientOptions { connection: self.build_connection_options()?, timeout, ..Default::default() };
         Ok(Client::new(self.load_genesis()?, &self.list_urls()?, options)?)
     }
+}
+
+/// Makes each command with `--devnet` ignore the `QLEDGER_*` variables, which may describe a production network.
+pub fn remove_network_variables(command: clap::Command) -> clap::Command {
+    let has_devnet = command.get_arguments().any(|argument| argument.get_id() == "devnet");
+    let command = if has_devnet { command.mut_args(|argument| argument.env(None)) } else { command };
+    command.mut_subcommands(remove_network_variables)
 }
 
 /// Runs the asynchronous part of a command on the current thread.

@@ -9,7 +9,7 @@ mod table;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -18,8 +18,16 @@ struct Cli {
     command: commands::Command,
 }
 
+fn parse_arguments() -> Cli {
+    let mut command = Cli::command();
+    if std::env::args_os().any(|argument| argument.to_string_lossy().split('=').next() == Some("--devnet")) {
+        command = connection::remove_network_variables(command);
+    }
+    Cli::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit())
+}
+
 fn main() -> ExitCode {
-    commands::run_command(Cli::parse().command).unwrap_or_else(|error| {
+    commands::run_command(parse_arguments().command).unwrap_or_else(|error| {
         output::print_progress!("error: {error:#}");
         ExitCode::FAILURE
     })

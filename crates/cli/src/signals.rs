@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use signal_hook::consts::{SIGINT, SIGTERM};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Interrupts {
     is_pending: Arc<AtomicBool>,
@@ -22,5 +25,11 @@ impl Interrupts {
     /// Returns whether a signal arrived since the last call.
     pub fn take_pending(&self) -> bool {
         self.is_pending.swap(false, Ordering::Relaxed)
+    }
+
+    pub async fn wait_for_signal(&self) {
+        while !self.take_pending() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }

@@ -13,6 +13,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const TERMINATORS: [u8; 2] = *b"\n\r";
 const MAX_TITLE_ROWS: usize = 20;
 const MAX_REPORTED_ERRORS: usize = 10;
+/// The first bytes of a ZIP archive (xlsx, ods) and of an OLE2 file (xls).
+const WORKBOOK_SIGNATURES: [&[u8; 4]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 
 pub struct Table {
     reader: Reader<Box<dyn Read>>,
@@ -30,6 +32,10 @@ pub struct Row<'a> {
 impl Table {
     /// Finds the delimiter with which the first row that is no title names all of `required_columns`.
     pub fn open(path: &Path, required_columns: &[&str]) -> Result<Self> {
+        let mut signature = Vec::new();
+        File::open(path)?.take(4).read_to_end(&mut signature)?;
+        let is_workbook = WORKBOOK_SIGNATURES.iter().any(|workbook_signature| signature == *workbook_signature);
+        ensure!(!is_workbook, "it is a spreadsheet workbook or a ZIP archive; save it as CSV UTF-8");
         let mut widest_header = Vec::new();
         for (terminator, delimiter) in TERMINATORS.iter().flat_map(|byte| DELIMITERS.map(|other| (*byte, other))) {
             let table = Self::read_header(path, terminator, delimiter)?;
@@ -213,6 +219,7 @@ mod tests {
             ("to,amount\n4294967296,1", "to 4294967296 is too large"),
             ("to,amount,name\n1,2,\"a\n3,4,b\n", "line 2: a field holds a line break"),
             ("to,amount,Amount\n1,2,3", "\"amount\" twice"),
+            ("PK\x03\x04\x14\0", "spreadsheet workbook"),
             ("payee;amount\n1;2", "[payee, amount], expected at least [to, amount]"),
         ] {
             let message = format!("{:#}", read_rows(content.as_bytes()).unwrap_err());

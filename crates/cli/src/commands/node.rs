@@ -1,14 +1,15 @@
 //! `qledger node`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
 use qledger_node::key_file::read_key;
-use qledger_types::{Rejoin, SecretKey, Signable};
+use qledger_types::{Genesis, Rejoin, SecretKey, Signable};
 
+use super::genesis::accounts::open_genesis_checkpoint;
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
@@ -25,7 +26,7 @@ pub enum Command {
     },
     /// Let a validator that lost its disk vote during a halt, although some validators have not answered it
     ///
-    /// Until the next block, the validator counts as Byzantine stake. See docs/halt-runbook.md.
+    /// For the next two blocks, the validator counts as Byzantine stake. See docs/halt-runbook.md.
     Rejoin {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -37,13 +38,37 @@ pub enum Command {
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run { config } => qledger_node::run(Config::load(&config)?)?,
-        Command::Check { config } => {
-            Config::load(&config)?.check_files()?;
-            print_line!("{} is valid", config.display());
-        }
+        Command::Check { config } => check_config(&config)?,
         Command::Rejoin { config, operator_key } => permit_rejoin(&Config::load(&config)?, &read_key(&operator_key)?)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn check_config(path: &Path) -> Result<()> {
+    let config = Config::load(path)?;
+    config.check_files()?;
+    let genesis = config.load_genesis()?;
+    if let Some(checkpoint_path) = &config.genesis_checkpoint_path {
+        open_genesis_checkpoint(&genesis, checkpoint_path)
+            .context("genesis_checkpoint_path does not match genesis_path")?;
+    }
+    let role = describe_role(&config, &genesis)?;
+    print_line!("{} is valid", path.display());
+    print_line!("  network  {:?}, chain {}", genesis.network_name, genesis.compute_chain_id());
+    print_line!("  role     {role}");
+    Ok(())
+}
+
+/// Reads only the genesis, because a running node locks its data directory.
+fn describe_role(config: &Config, genesis: &Genesis) -> Result<String> {
+    let Some(key_path) = &config.key_path else { return Ok("observer, because key_path is not set".into()) };
+    let key = read_key(key_path)?.get_public_key();
+    if let Some((id, validator)) = genesis.validators.iter().enumerate().find(|(_, validator)| validator.key == key) {
+        return Ok(format!("validator {id} ({}) in genesis, whose address is {}", validator.name, validator.address));
+    }
+    let is_operator_key = genesis.validators.iter().any(|validator| validator.operator_key == key);
+    ensure!(!is_operator_key, "key_path {} holds an operator key, expected a validator key", key_path.display());
+    Ok(format!("key {key} is not in genesis: the node votes only if a membership change registers it"))
 }
 
 fn permit_rejoin(config: &Config, operator_key: &SecretKey) -> Result<()> {

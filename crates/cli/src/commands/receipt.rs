@@ -33,7 +33,11 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         let outcome = client.get_transaction(&arguments.id).await;
         let receipt = match outcome.unwrap_or_else(|error| TransactionOutcome::Unknown { reason: error.to_string() }) {
             TransactionOutcome::Executed(receipt) => receipt,
-            TransactionOutcome::Expired => bail!("the transaction expired without a receipt, and will never settle"),
+            TransactionOutcome::Expired => bail!(
+                "no transaction with id {} has a receipt, and that id has expired, so it will never settle. A mistyped \
+                 id gives the same result",
+                arguments.id
+            ),
             TransactionOutcome::Refused(detail) => bail!("the lookup was refused: {detail}"),
             TransactionOutcome::Unknown { reason } => {
                 print_progress!("outcome unknown: {reason}");

@@ -14,6 +14,7 @@ use qledger_types::{AccountId, Action, PublicKey, Reference, Transaction, Transa
 use crate::connection::{NetworkArguments, run_async};
 use crate::files::write_json;
 use crate::output::{convert_to_exit_code, print_json, print_line, print_progress};
+use crate::signals::Interrupts;
 
 /// The exit status when the transfer may still settle. A definite failure is 1, and a usage error 2.
 pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
@@ -87,7 +88,13 @@ pub async fn submit_stored(
     path: &Path,
     is_temporary: bool,
 ) -> Result<Option<ReceiptView>> {
-    let outcome = client.submit_transaction(transaction).await;
+    // A silent exit would invite a second payment.
+    let interrupts = Interrupts::install_handlers()?;
+    let outcome = tokio::select! {
+        biased;
+        outcome = client.submit_transaction(transaction) => outcome,
+        () = interrupts.wait_for_signal() => TransactionOutcome::Unknown { reason: "interrupted by a signal".into() },
+    };
     if is_temporary && !matches!(outcome, TransactionOutcome::Unknown { .. }) {
         // A leftover file is harmless, and must not hide the result.
         let _ = std::fs::remove_file(path);

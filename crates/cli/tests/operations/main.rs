@@ -3,4 +3,5 @@
 mod fixture;
 mod genesis;
 mod membership;
+mod mistakes;
 mod pay;

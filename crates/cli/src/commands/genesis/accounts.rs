@@ -37,7 +37,7 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
 }
 
 /// Checks the checkpoint against `genesis`, and returns the balances by account id.
-pub fn read_opening_balances(genesis: &Genesis, checkpoint_path: &Path) -> Result<Vec<u64>> {
+pub fn open_genesis_checkpoint(genesis: &Genesis, checkpoint_path: &Path) -> Result<Checkpoint> {
     let checkpoint = Checkpoint::open(checkpoint_path, &genesis.state_root, rayon::current_num_threads())?;
     let StateSummary { height, account_count, .. } = checkpoint.get_summary();
     ensure!(
@@ -45,6 +45,11 @@ pub fn read_opening_balances(genesis: &Genesis, checkpoint_path: &Path) -> Resul
         "the checkpoint has height {height} and {account_count} accounts, expected 0 and {}",
         genesis.account_count
     );
+    Ok(checkpoint)
+}
+
+pub fn read_opening_balances(genesis: &Genesis, checkpoint_path: &Path) -> Result<Vec<u64>> {
+    let checkpoint = open_genesis_checkpoint(genesis, checkpoint_path)?;
     Ok(checkpoint.get_accounts(0..usize::MAX).iter().map(|account| account.balance.get()).collect())
 }
 

@@ -54,7 +54,10 @@ pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
         status = admin.get_status()?;
     }
     if !is_in_effect(&status.membership, &operation) {
-        bail!("it is not in effect, and its sequence number is used; see `qledger membership list`, and start again");
+        bail!(
+            "its sequence number is used, and the membership differs from it: a competing change was recorded instead, \
+             or a later one superseded it. See `qledger membership list`"
+        );
     }
     print_line!("In effect at height {}, membership epoch {}", status.height, status.membership.epoch);
     Ok(ExitCode::SUCCESS)

@@ -68,7 +68,7 @@ impl Sender {
         start_chunk: impl Fn(Arc<Self>, Vec<T>) -> F,
     ) -> Result<()> {
         let (mut chunks, mut tasks) = (items.chunks(CHUNK_SIZE), JoinSet::new());
-        let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
+        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         self.resolved_count.store(0, Ordering::Relaxed);
         loop {
             while tasks.len() < MAX_CONCURRENT_CHUNKS
