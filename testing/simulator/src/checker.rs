@@ -184,8 +184,9 @@ impl World {
     /// A node answers clients from here on. Only the last finalized block can be unknown to a supermajority, and
     /// clients cover that one with `min_height`.
     pub fn check_caught_up(&mut self, node: NodeIndex, height: Height) -> Checked {
-        // The promise needs under a third of the stake to be Byzantine. S3 covers only agreement.
-        let is_promised = is_under_one_third(self.checker.get_membership(), |id| self.scenario.byzantine.contains(&id));
+        // Only an S3 seed may have a Byzantine third of the stake, and S3 covers only agreement.
+        let is_promised = self.scenario.byzantine_implementation.is_none()
+            || is_under_one_third(self.checker.get_membership(), |id| self.scenario.byzantine.contains(&id));
         let chain_height = self.nodes[node].get_process().boot_chain_height;
         require!(
             height + 1 >= chain_height || !is_promised,

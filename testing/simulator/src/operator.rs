@@ -36,13 +36,6 @@ pub struct Operator {
 }
 
 impl Operator {
-    /// A swap is recorded only after a vote, which a validator that swapped to `faulty` may never cast.
-    pub fn has_pending_operations(&self, faulty: Option<ImplementationId>) -> bool {
-        self.declarations.values().any(|declaration| Some(declaration.implementation) != faulty)
-            || self.change.is_some()
-            || !self.rotations.is_empty()
-    }
-
     fn get_declared(&self, validator: ValidatorId) -> Option<ImplementationId> {
         self.declarations.get(&validator).map(|declaration| declaration.implementation)
     }
@@ -220,6 +213,20 @@ impl World {
     pub fn get_faulty_implementation(&self) -> Option<ImplementationId> {
         let bug = self.scenario.bug.filter(|_| self.nodes.iter().any(|node| !node.has_patched_program));
         bug.map(|bug| bug.implementation)
+    }
+
+    /// `None` if `node` runs the patched program.
+    pub fn get_node_faulty_implementation(&self, node: NodeIndex) -> Option<ImplementationId> {
+        self.scenario.bug.filter(|_| !self.nodes[node].has_patched_program).map(|bug| bug.implementation)
+    }
+
+    /// A swap is recorded only after a vote, which a validator that swapped to an unpatched program may never cast.
+    pub fn has_pending_operations(&self) -> bool {
+        let Operator { declarations, change, rotations, .. } = &self.operator;
+        let must_be_recorded = |(id, declaration): (&ValidatorId, &Signed<Declaration>)| {
+            Some(declaration.implementation) != self.get_node_faulty_implementation(usize::from(*id))
+        };
+        declarations.iter().any(must_be_recorded) || change.is_some() || !rotations.is_empty()
     }
 
     /// P4: faults stay only while the correct validators can form a quorum without the faulty ones.

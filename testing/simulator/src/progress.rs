@@ -43,9 +43,7 @@ impl World {
         if let Some(proposal) = self.vote_checker.find_unrecorded_offense(self.checker.get_membership()) {
             return Some(format!("P5: the evidence against {proposal:?} is not recorded"));
         }
-        self.operator
-            .has_pending_operations(self.get_faulty_implementation())
-            .then(|| "a swap, rotation or change is not recorded".into())
+        self.has_pending_operations().then(|| "a swap, rotation or change is not recorded".into())
     }
 
     fn find_unmet_node_condition(&self, node: NodeIndex, healed_height: Height) -> Option<String> {
@@ -56,7 +54,7 @@ impl World {
         if machine.disk.synced_height < healed_height + REQUIRED_BLOCK_COUNT {
             return Some(format!("node {node} lags at height {}", machine.disk.synced_height));
         }
-        let faulty = self.get_faulty_implementation().filter(|_| !machine.has_patched_program);
+        let faulty = self.get_node_faulty_implementation(node);
         let must_vote = status.validator.is_some() && status.implementation != faulty;
         let has_voted = self.vote_checker.get_signed_height(machine.validator) > healed_height;
         (must_vote && (!has_voted || status.state == NodeState::Diverged)).then(|| format!("node {node} does not vote"))

@@ -72,7 +72,9 @@ fn restart_node(harness: &mut Harness, halt: &Halt, implementation: &str) -> Res
     let restarted_at = Instant::now();
     harness.devnet.start_node(node_index)?;
     harness.wait_for_statuses("it reports the halt with the whole backlog", &[node_index], |status| {
-        status.height > halt.height || (status.state == NodeState::Halted && status.backlog_count >= backlog_count)
+        let is_restored = status.state == NodeState::Halted && status.backlog_count >= backlog_count;
+        // A higher height ends the wait, so that `check_halted_at` reports it.
+        status.height > halt.height || (status.height == halt.height && is_restored)
     })?;
     harness.check_halted_at(halt.height)?;
     let elapsed = restarted_at.elapsed();
@@ -100,7 +102,10 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         peak_bytes = sample_memory(harness, &halt, get_remaining(quarter))?.max(peak_bytes);
     }
 
-    for result in harness.fetch_halt_report()?.votes.results {
+    let results = harness.wait_until("the halt report lists a result", harness.scale_timeout(30), |harness| {
+        Ok(Some(harness.fetch_halt_report()?.votes.results).filter(|results| !results.is_empty()))
+    })?;
+    for result in results {
         let (actual, expected) = (result.block_hash, halt.disputed_block_hash);
         ensure!(actual == expected, "the dispute moved to block {actual:?}, expected it to stay on {expected:?}");
     }
