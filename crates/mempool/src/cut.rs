@@ -29,7 +29,7 @@ impl TipReports {
 
     pub fn has_fresh_supermajority(&self, membership: &Membership, now_ms: u64) -> bool {
         let fresh = self.reports.iter().filter(|(_, (time_ms, _))| time_ms + REPORT_FRESHNESS_MS >= now_ms);
-        let stake = fresh.map(|(id, _)| membership.validators[usize::from(*id)].stake).sum();
+        let stake = membership.sum_validator_stakes(fresh.map(|(id, _)| *id));
         is_supermajority(stake, membership.sum_stake())
     }
 

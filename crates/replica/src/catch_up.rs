@@ -105,7 +105,7 @@ impl Replica {
     pub(crate) fn is_history_unavailable(&self) -> bool {
         let membership = self.get_membership();
         let validators = self.catch_up.unavailable.iter().filter_map(|peer| self.peers.get_validator_id(peer));
-        let stake = validators.map(|id| membership.validators[usize::from(id)].stake).sum();
+        let stake = membership.sum_validator_stakes(validators);
         is_at_least_one_third(stake, membership.sum_stake())
     }
 

@@ -168,14 +168,11 @@ impl Replica {
         reached.filter_map(|(peer, answer)| Some((self.peers.get_validator_id(peer)?, answer)))
     }
 
-    fn sum_stake(&self, validators: impl IntoIterator<Item = ValidatorId>) -> u64 {
-        validators.into_iter().map(|id| self.get_membership().validators[usize::from(id)].stake).sum()
-    }
-
     /// Whether every other validator has answered, or the operator has accepted a supermajority instead.
     fn has_final_answers(&self) -> bool {
         let total_stake = self.get_membership().sum_stake();
-        let stake = self.sum_stake(self.list_responders().map(|(id, _)| id).chain(self.validator));
+        let stake =
+            self.get_membership().sum_validator_stakes(self.list_responders().map(|(id, _)| id).chain(self.validator));
         let is_permitted = self.recovery.permitted_height.is_some_and(|height| self.get_height() <= height + 1);
         stake == total_stake || (is_permitted && is_supermajority(stake, total_stake))
     }
@@ -187,7 +184,7 @@ impl Replica {
             self.list_responders().filter(|(_, answer)| answer.has_record).map(|(id, _)| id).collect();
         witnesses.sort_unstable();
         let others = membership.list_active().map(|(id, _)| id).filter(|id| witnesses.binary_search(id).is_err());
-        let stake = self.sum_stake(witnesses.iter().copied().chain(self.validator));
+        let stake = membership.sum_validator_stakes(witnesses.iter().copied().chain(self.validator));
         let is_enough = is_supermajority(stake, membership.sum_stake()) && !can_form_quorum(membership, others);
         if !is_enough && !self.has_final_answers() {
             return false;
@@ -239,7 +236,7 @@ impl Replica {
         for (id, block) in self.list_responders().filter_map(|(id, answer)| Some((id, answer.disputed.as_ref()?))) {
             // The body is part of the key, so that a wrong body cannot hide an honest report of the same header.
             let key = (block.header.compute_hash(), block.body.compute_hash());
-            reports.entry(key).or_insert((0, block)).0 += self.sum_stake([id]);
+            reports.entry(key).or_insert((0, block)).0 += self.get_membership().sum_validator_stakes([id]);
         }
         let mut reports: Vec<_> = reports.into_values().collect();
         reports.sort_by_key(|(stake, _)| std::cmp::Reverse(*stake));
@@ -253,13 +250,15 @@ impl Replica {
     fn resume_signing(&mut self) {
         let (height, membership) = (self.get_height(), self.get_membership());
         let at_this_height = self.list_responders().filter(|(_, answer)| answer.finalized_height == self.tip.height);
-        let rounds: Vec<_> = at_this_height.map(|(id, answer)| (answer.round, self.sum_stake([id]))).collect();
+        let rounds: Vec<_> = at_this_height
+            .map(|(id, answer)| (answer.round, self.get_membership().sum_validator_stakes([id])))
+            .collect();
         let find_round = |own_stake| find_highest_of_one_third(rounds.clone(), own_stake, membership.sum_stake());
         let own_round = self.find_latest_own_slot().filter(|slot| slot.0 == height).map_or(0, |(_, round)| round);
         // With the own stake counted, a third need not include an honest peer. An unbounded claim could then close
         // every round of this height.
         let proven_round = find_round(0).unwrap_or(0).max(own_round).max(self.machine.get_round());
-        let claimed_round = find_round(self.sum_stake(self.validator)).unwrap_or(0);
+        let claimed_round = find_round(self.get_membership().sum_validator_stakes(self.validator)).unwrap_or(0);
         let peer_round = claimed_round.min(proven_round.saturating_add(MAX_UNPROVEN_ROUND_COUNT));
         let closed_round = peer_round.saturating_add(1).max(own_round);
 

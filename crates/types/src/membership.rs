@@ -142,6 +142,11 @@ impl Membership {
         self.validators.iter().map(|validator| validator.stake).sum()
     }
 
+    /// Every id must be an index of `validators`.
+    pub fn sum_validator_stakes(&self, ids: impl IntoIterator<Item = ValidatorId>) -> u64 {
+        ids.into_iter().map(|id| self.validators[usize::from(id)].stake).sum()
+    }
+
     /// Returns `None` for an unknown or removed validator.
     pub fn get_active(&self, id: ValidatorId) -> Option<&Validator> {
         self.validators.get(usize::from(id)).filter(|validator| validator.stake > 0)
