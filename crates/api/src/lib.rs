@@ -23,5 +23,4 @@ pub use self::halt::has_contested_result;
 pub use config::*;
 pub use node::*;
 pub use qledger_schema::SyncProgress;
-pub use routes::build_openapi_document;
 pub use server::*;

@@ -83,11 +83,6 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
     (router, document)
 }
 
-/// What `GET /v1/openapi.json` serves.
-pub fn build_openapi_document() -> openapi::OpenApi {
-    collect_routes().1
-}
-
 pub fn build_router(context: &Arc<Context>) -> Router {
     let (router, document) = collect_routes();
     let document = Arc::new(document);

@@ -26,8 +26,6 @@ pub struct BlockRecord {
     pub state_root: Hash,
     /// The header's time, in Unix milliseconds.
     pub time_ms: u64,
-    /// When the verified receipts were at the client, in microseconds from the start of the run.
-    pub received_us: u64,
     /// Includes other clients' transactions.
     pub receipt_count: usize,
 }
@@ -117,7 +115,6 @@ impl BlockSource {
             block_hash: header.block_hash,
             state_root: header.result.state_root,
             time_ms: header.time_ms,
-            received_us: run.get_elapsed_us(),
             receipt_count: receipts.len(),
         };
         Ok((block, receipts))
