@@ -45,8 +45,6 @@ impl Manifest {
 
 /// Writes through a rename, so that a program that polls for `path` never reads a partial file.
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let temporary_path = path.with_extension("partial");
-    fs::write(&temporary_path, serde_json::to_string_pretty(value)? + "\n")
-        .and_then(|()| fs::rename(&temporary_path, path))
+    qledger_files::write_atomically(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,8 +1,8 @@
 //! Which program runs each implementation: a swap's replacement, else the configuration's, else the built-in one.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -76,15 +76,8 @@ impl Programs {
         let mut file = ProgramFile { version: FILE_VERSION, replacements: replacements.clone() };
         file.replacements.insert(name.into(), Replacement { program, configured: self.configured.get(name).cloned() });
         let path = self.data_dir.join(FILE_NAME);
-        let save = || {
-            let temporary_path = path.with_extension("tmp");
-            let mut temporary_file = File::create(&temporary_path)?;
-            temporary_file.write_all(&serde_json::to_vec_pretty(&file)?)?;
-            temporary_file.sync_all()?;
-            fs::rename(&temporary_path, &path)?;
-            File::open(&self.data_dir)?.sync_all()
-        };
-        save().with_context(|| format!("cannot write {}", path.display()))?;
+        qledger_files::write_atomically(&path, &serde_json::to_vec_pretty(&file)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
         *replacements = file.replacements;
         Ok(())
     }

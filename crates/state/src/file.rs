@@ -1,7 +1,6 @@
 //! A file that appears under its name only once it is complete and durable.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::StateError;
@@ -22,9 +21,7 @@ impl TemporaryFile {
 
     pub fn publish_file(self) -> Result<(), StateError> {
         self.file.sync_all().map_err(StateError::wrap_io(&self.path))?;
-        fs::rename(&self.path, &self.final_path)
-            .and_then(|()| sync_parent_directory(&self.final_path))
-            .map_err(StateError::wrap_io(&self.final_path))
+        qledger_files::rename_durably(&self.path, &self.final_path).map_err(StateError::wrap_io(&self.final_path))
     }
 }
 
@@ -33,9 +30,4 @@ impl Drop for TemporaryFile {
         // Fails harmlessly after the rename.
         let _ = fs::remove_file(&self.path);
     }
-}
-
-fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }

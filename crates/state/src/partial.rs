@@ -77,7 +77,7 @@ impl PartialCheckpoint {
     pub fn write_chunk(&self, index: usize, chunk: &[u8]) -> Result<(), StateError> {
         let offset = self.verify_chunk(index, chunk)?.bytes.start;
         self.file.write_all_at(chunk, offset as u64).map_err(StateError::wrap_io(&self.path))?;
-        start_writeback(&self.file, offset, chunk.len());
+        qledger_files::start_writeback(&self.file, offset, chunk.len());
         Ok(())
     }
 
@@ -100,14 +100,3 @@ impl PartialCheckpoint {
         Ok(range)
     }
 }
-
-/// Overlaps disk writes with the download. Only a hint: the final sync reports any error.
-#[cfg(target_os = "linux")]
-fn start_writeback(file: &File, offset: usize, length: usize) {
-    use std::os::fd::AsRawFd;
-    // SAFETY: the descriptor is open, and the call accesses no memory of this process.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn start_writeback(_file: &File, _offset: usize, _length: usize) {}

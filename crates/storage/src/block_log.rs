@@ -10,12 +10,13 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::Mutex;
+use qledger_files::rename_durably;
 use qledger_types::{Block, Certificate, FinalizedBlock, Height, Proposal, Receipt, Records, Signed, encode};
 use rangemap::RangeSet;
 use zerocopy::IntoBytes;
 
-use crate::error::Result;
-use crate::files::{build_numbered_path, list_numbers, remove_file, rename_durably};
+use crate::error::{IoContext, Result};
+use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
 use crate::manifest::Manifest;
 use crate::monitor::Monitor;
@@ -208,7 +209,8 @@ impl BlockLog {
         let is_complete =
             segment.slots.lock().iter().all(|slot| slot.block.is_some() && matches!(slot.manifest, Some((_, true))));
         if self.is_writable && is_complete != tail.is_sealed {
-            rename_durably(&self.build_path(segment, tail.is_sealed), &self.build_path(segment, is_complete))?;
+            let target = self.build_path(segment, is_complete);
+            rename_durably(&self.build_path(segment, tail.is_sealed), &target).map_write_error(&target)?;
             tail.is_sealed = is_complete;
         }
         Ok(())

@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use qledger_files::{rename_durably, sync_path};
 use qledger_state::Checkpoint;
 use qledger_types::{CertifiedHeader, ChainTip, Height};
 
-use crate::error::Result;
-use crate::files::{build_numbered_path, list_numbers, list_paths, remove_file, rename_durably, sync_path};
+use crate::error::{IoContext, Result};
+use crate::files::{build_numbered_path, list_numbers, list_paths, remove_file};
 use crate::record_file::RecordFile;
 
 /// The newest checkpoint, and the one before it for downloads in progress and in case of damage.
@@ -117,9 +118,10 @@ impl CheckpointStore {
 
     /// Moves a downloaded state file into the store.
     pub fn import_file(&self, path: &Path, head: &Head) -> Result<()> {
-        sync_path(path)?;
+        sync_path(path).map_write_error(path)?;
         self.write_head(head)?;
-        rename_durably(path, &self.build_state_path(head.tip.height))?;
+        let state_path = self.build_state_path(head.tip.height);
+        rename_durably(path, &state_path).map_write_error(&state_path)?;
         self.catalog.lock().files.entry(head.tip.height).or_default();
         Ok(())
     }

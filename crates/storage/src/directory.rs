@@ -4,10 +4,11 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use qledger_files::{sync_parent, sync_path, write_atomically};
 use qledger_types::{Hash, Operation, SigningRecord};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, sync_parent, sync_path, write_atomically};
+use crate::files::{allow_missing, compute_checksum};
 use crate::record_file::RecordFile;
 
 /// The version of every format in `spec/storage.md`.
@@ -71,16 +72,16 @@ impl DataDirectory {
         }
         let is_new = !path.join(FORMAT_FILE).exists() && !path.join(BLOCK_DIRECTORY).exists();
         if is_new || !check_identity(path, &chain_id)? {
-            write_atomically(&path.join(FORMAT_FILE), &encode_identity(&chain_id))?;
+            let format_path = path.join(FORMAT_FILE);
+            write_atomically(&format_path, &encode_identity(&chain_id)).map_write_error(&format_path)?;
         }
         // A killed process may have left directory entries that are not durable yet.
         for name in [BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, DOWNLOAD_DIRECTORY] {
             let subdirectory = path.join(name);
             fs::create_dir_all(&subdirectory).map_write_error(&subdirectory)?;
-            sync_path(&subdirectory)?;
+            sync_path(&subdirectory).map_write_error(&subdirectory)?;
         }
-        sync_path(path)?;
-        sync_parent(path)?;
+        sync_path(path).and_then(|()| sync_parent(path)).map_write_error(path)?;
         Ok(Arc::new(Self { path: path.into(), chain_id, _lock: lock }))
     }
 

@@ -1,7 +1,7 @@
 //! File system primitives.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,28 +19,6 @@ pub fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// Syncs a file or a directory.
-pub fn sync_path(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).map_write_error(path)
-}
-
-pub fn sync_parent(path: &Path) -> Result<()> {
-    sync_path(path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new(".")))
-}
-
-pub fn rename_durably(source: &Path, target: &Path) -> Result<()> {
-    fs::rename(source, target).map_write_error(target)?;
-    sync_parent(target)
-}
-
-pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    File::create(&temporary_path)
-        .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_data()))
-        .map_write_error(&temporary_path)?;
-    rename_durably(&temporary_path, path)
 }
 
 pub fn remove_file(path: &Path) -> Result<()> {
@@ -75,14 +53,4 @@ pub fn list_numbers(directory: &Path, extension: &str) -> Result<Vec<u64>> {
     let mut numbers: Vec<u64> = list_paths(directory)?.iter().filter_map(parse_number).collect();
     numbers.sort_unstable();
     Ok(numbers)
-}
-
-/// Starts writing the file's dirty pages without waiting, so that a later sync has little left to do.
-pub fn start_writeback(file: &File) {
-    // SAFETY: the descriptor is open and no memory is passed. Without a WAIT flag the call consumes no I/O error,
-    // so the next sync still reports it.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::sync_file_range(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
-    }
 }

@@ -9,9 +9,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_files::{start_writeback, sync_parent};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, read_bytes, start_writeback, sync_parent};
+use crate::files::{allow_missing, compute_checksum, read_bytes};
 use crate::monitor::Monitor;
 
 const LIVE_MARKER: &[u8; 8] = b"\xC5QLRlive";
@@ -93,7 +94,7 @@ impl LogFile {
     pub fn create(path: &Path) -> Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         let file = file.map_write_error(path)?;
-        sync_parent(path)?;
+        sync_parent(path).map_write_error(path)?;
         Ok(Self { path: path.into(), file })
     }
 
@@ -226,7 +227,7 @@ impl LogFile {
     }
 
     pub fn start_writeback(&self) {
-        start_writeback(&self.file);
+        start_writeback(&self.file, 0, 0);
     }
 
     pub fn sync_data(&self) -> Result<()> {

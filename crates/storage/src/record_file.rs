@@ -10,11 +10,12 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_files::write_atomically;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, write_atomically};
+use crate::files::{allow_missing, compute_checksum};
 
 const SECTOR_DATA_BYTES: usize = 492;
 /// One page, so that writing a slot never rewrites the other.
@@ -126,7 +127,8 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
         }
         self.slot_sector_count = (2 * sector_count).next_power_of_two().max(MIN_SLOT_SECTORS);
         self.current_slot = 0;
-        write_atomically(&self.path, &self.encode_sectors(value, 0, 2 * self.slot_sector_count))?;
+        write_atomically(&self.path, &self.encode_sectors(value, 0, 2 * self.slot_sector_count))
+            .map_write_error(&self.path)?;
         self.open_file().map(drop)
     }
 

@@ -10,11 +10,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use qledger_files::start_writeback;
 use qledger_types::Height;
 
 use super::posting::Posting;
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, read_bytes, remove_file, start_writeback};
+use crate::files::{allow_missing, compute_checksum, read_bytes, remove_file};
 use crate::monitor::Monitor;
 
 const PAGE_POSTINGS: u64 = 256;
@@ -99,7 +100,7 @@ impl Run {
             page.extend(self.compute_page_checksum(page_index, &page));
             writer.write_all(&page).map_write_error(&self.path)?;
             if is_durable && page_index % WRITEBACK_PAGES == 0 {
-                start_writeback(&file);
+                start_writeback(&file, 0, 0);
             }
         }
         writer.flush().map_write_error(&self.path)?;

@@ -85,7 +85,7 @@ impl Journal {
         ensure!(journal.chain_id == chain_id, "it is for chain {}, expected {chain_id}", journal.chain_id);
         // A killed run may have written its last header without syncing it.
         journal.write_header(journal.committed_length)?;
-        File::open(path.parent().context("it has no parent directory")?)?.sync_all()?;
+        qledger_files::sync_parent(path)?;
         Ok(journal)
     }
 

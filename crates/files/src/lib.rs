@@ -1,0 +1,43 @@
+//! Durable and atomic file operations. Callers add the path to an error.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// Syncs a file or a directory.
+pub fn sync_path(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Makes the creation or renaming of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    sync_path(path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new(".")))
+}
+
+/// The content of `source` must already be synced.
+pub fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
+    fs::rename(source, target)?;
+    sync_parent(target)
+}
+
+/// Writes `path` with `.tmp` appended and renames it, so that neither a reader nor a crash sees a partial file.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    rename_durably(&temporary_path, path)
+}
+
+/// Starts writing dirty pages without waiting, so that a later sync has little left to do. A `length` of 0 extends
+/// to the end of the file.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn start_writeback(file: &File, offset: usize, length: usize) {
+    // SAFETY: the descriptor is open and no memory is passed. Without a WAIT flag the call consumes no I/O error,
+    // so the next sync still reports it.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
+        libc::sync_file_range(descriptor, offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
