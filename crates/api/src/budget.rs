@@ -36,13 +36,13 @@ impl Budget {
     }
 
     /// Never waits. A `unit_count` above the limit takes the whole budget, so that one request alone always fits.
-    pub fn reserve(&self, unit_count: usize) -> ApiResult<Reservation> {
+    pub fn reserve_units(&self, unit_count: usize) -> ApiResult<Reservation> {
         let unit_count = unit_count.min(self.limit.max(1) as usize) as u32;
         let permit = Arc::clone(&self.semaphore).try_acquire_many_owned(unit_count);
         permit.map(|_permit| Reservation { _permit }).map_err(|_| ApiError::from_limit(self.name, self.limit))
     }
 
-    /// Like [`Self::reserve`], but waits in arrival order for up to `timeout`.
+    /// Like [`Self::reserve_units`], but waits in arrival order for up to `timeout`.
     pub async fn reserve_within(&self, unit_count: usize, timeout: Duration) -> ApiResult<Reservation> {
         let permit = Arc::clone(&self.semaphore).acquire_many_owned(unit_count.min(self.limit as usize) as u32);
         let permit = tokio::time::timeout(timeout, permit).await.ok().and_then(Result::ok);

@@ -93,7 +93,7 @@ impl Default for Limits {
 }
 
 impl Limits {
-    fn check(&self) -> Result<(), ConfigError> {
+    fn validate_settings(&self) -> Result<(), ConfigError> {
         let minimums = [
             ("max_connections", self.max_connections, 1),
             ("max_waiting_transactions", self.max_waiting_transactions, MAX_SUBMISSION_TRANSACTIONS as u32),
@@ -114,12 +114,12 @@ impl Limits {
 
 impl ApiConfig {
     /// Also reads and checks the files that it names.
-    pub fn check(&self) -> Result<(), ConfigError> {
+    pub fn validate_settings(&self) -> Result<(), ConfigError> {
         self.load_credentials().map(drop)
     }
 
     pub(crate) fn load_credentials(&self) -> Result<(Option<TlsAcceptor>, Option<Members>), ConfigError> {
-        self.limits.check()?;
+        self.limits.validate_settings()?;
         let tls = match (&self.tls_certificate, &self.tls_key) {
             (Some(certificate), Some(key)) => Some(load_tls(certificate, key)?),
             (None, None) => None,

@@ -54,7 +54,7 @@ pub async fn read_body(context: &Context, body: Body, max_bytes: usize) -> ApiRe
     if length > max_bytes as u64 {
         return Err(build_size_error());
     }
-    let reservation = context.request_bytes.reserve(length as usize)?;
+    let reservation = context.request_bytes.reserve_units(length as usize)?;
     let timeout = context.get_io_timeout();
     match tokio::time::timeout(timeout, Limited::new(body, max_bytes).collect()).await {
         Ok(Ok(collected)) => Ok(reservation.attach_to(collected.to_bytes())),

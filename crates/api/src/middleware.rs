@@ -31,7 +31,7 @@ async fn run_request(context: &Context, mut request: Request, next: Next) -> Api
     let Some(length) = response.body().size_hint().exact().filter(|length| *length > LARGE_RESPONSE_BYTES) else {
         return Ok(response);
     };
-    let reservation = context.response_bytes.reserve(length as usize)?;
+    let reservation = context.response_bytes.reserve_units(length as usize)?;
     let (parts, body) = response.into_parts();
     let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::from_internal)?;
     Ok(Response::from_parts(parts, reservation.attach_to(bytes).into()))

@@ -57,7 +57,7 @@ impl ApiServer {
     }
 
     /// After `shutdown`, waiting requests are answered with what is known, and streams end.
-    pub async fn serve(self, shutdown: impl Future<Output = ()> + Send + 'static) {
+    pub async fn serve_requests(self, shutdown: impl Future<Output = ()> + Send + 'static) {
         let Self { listener, tls, context, .. } = self;
         let _cancel_on_drop = context.shutdown.clone().drop_guard();
         let router = crate::routes::build_router(&context);
@@ -77,9 +77,9 @@ impl ApiServer {
                     }
                 },
             };
-            let (reservation, router, lifetime) = if let Ok(reservation) = context.connections.reserve(1) {
+            let (reservation, router, lifetime) = if let Ok(reservation) = context.connections.reserve_units(1) {
                 (reservation, &router, Duration::MAX)
-            } else if let Ok(reservation) = refused_connections.reserve(1) {
+            } else if let Ok(reservation) = refused_connections.reserve_units(1) {
                 (reservation, &refusing_router, REFUSED_CONNECTION_TIMEOUT)
             } else {
                 continue;

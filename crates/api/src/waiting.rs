@@ -21,9 +21,10 @@ pub struct Wait {
 
 impl Wait {
     /// Call it before admission, so that a refusal means that nothing was admitted.
-    pub fn reserve(context: &Context, wait_ms: u64, transaction_count: usize) -> ApiResult<Self> {
+    pub fn reserve_transactions(context: &Context, wait_ms: u64, transaction_count: usize) -> ApiResult<Self> {
         let wait = Duration::from_millis(wait_ms.min(context.limits.max_wait_ms.into()));
-        let _reservation = context.waiting_transactions.reserve(if wait.is_zero() { 0 } else { transaction_count })?;
+        let _reservation =
+            context.waiting_transactions.reserve_units(if wait.is_zero() { 0 } else { transaction_count })?;
         Ok(Self { deadline: Instant::now() + wait, _reservation })
     }
 

@@ -69,7 +69,7 @@ impl SigningGuard {
     pub fn sign_proposal(&mut self, proposal: Proposal) -> Guarded<Proposal> {
         let (slot, has_changed) = self.open(proposal.height, proposal.round);
         assert_eq!(*slot.proposal.get_or_insert(proposal.block_hash), proposal.block_hash, "double proposal");
-        self.release(proposal, has_changed)
+        self.sign_message(proposal, has_changed)
     }
 
     /// A precommit for a value locks it, and stores `valid`, its prevote quorum. Panics rather than equivocate.
@@ -87,10 +87,10 @@ impl SigningGuard {
                 (self.record.lock, self.record.valid, has_changed) = (lock, valid.cloned(), true);
             }
         }
-        self.release(vote, has_changed)
+        self.sign_message(vote, has_changed)
     }
 
-    fn release<T: Signable>(&self, message: T, has_changed: bool) -> Guarded<T> {
+    fn sign_message<T: Signable>(&self, message: T, has_changed: bool) -> Guarded<T> {
         let record = has_changed.then(|| Box::new(self.record.clone()));
         Guarded { signed: message.sign(&self.chain_id, &self.key), record }
     }

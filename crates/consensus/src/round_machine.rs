@@ -109,7 +109,7 @@ impl RoundMachine {
     }
 
     /// Call until it returns [`Instruction::Wait`], carrying out each instruction in between.
-    pub fn poll(&mut self, ballot: &Ballot, environment: &impl Environment, now_ms: u64) -> Instruction {
+    pub fn poll_instruction(&mut self, ballot: &Ballot, environment: &impl Environment, now_ms: u64) -> Instruction {
         let mut deadline_ms = u64::MAX;
         let mut has_expired = |at_ms: u64| {
             if now_ms < at_ms {

@@ -121,7 +121,7 @@ pub(crate) fn write_node(
     write_key(&layout.get_operator_key_path(node_index), operator_key)?;
     config.network.listen_address = addresses.mesh;
     config.api.listen_address = addresses.api;
-    config.save(&layout.get_config_path(node_index))
+    config.save_file(&layout.get_config_path(node_index))
 }
 
 /// Builds and checks everything except `state_root`, so that invalid options fail before any file is written.

@@ -95,7 +95,7 @@ impl Layout {
     pub fn edit_config(&self, node_index: usize, edit: impl FnOnce(&mut Config)) -> Result<()> {
         let mut config: Config = self.read_config_table(node_index)?.try_into()?;
         edit(&mut config);
-        config.save(&self.get_config_path(node_index))
+        config.save_file(&self.get_config_path(node_index))
     }
 
     /// Overrides the settings that `overrides` names, unless the result is invalid.
@@ -103,8 +103,8 @@ impl Layout {
         let mut table = self.read_config_table(node_index)?;
         merge_tables(&mut table, overrides);
         let config: Config = table.try_into()?;
-        config.validate()?;
-        config.save(&self.get_config_path(node_index))
+        config.validate_settings()?;
+        config.save_file(&self.get_config_path(node_index))
     }
 
     /// Not `Config::load`, which would make the paths absolute.

@@ -43,7 +43,7 @@ impl Intake {
     }
 
     /// Empties the intake. Local transactions beyond `lane_rate` per second are to be forwarded, if a rate is given.
-    pub fn drain(&mut self, now_ms: u64, lane_rate: Option<u64>) -> Drained {
+    pub fn drain_transactions(&mut self, now_ms: u64, lane_rate: Option<u64>) -> Drained {
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_seal_ms, now_ms);
         let mut to_forward = Vec::new();
         if let Some(rate) = lane_rate {

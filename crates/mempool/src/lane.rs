@@ -125,7 +125,7 @@ impl Lane {
         }
     }
 
-    pub(crate) fn insert(&mut self, batch: LaneTip, entry: BatchEntry) {
+    pub(crate) fn insert_batch(&mut self, batch: LaneTip, entry: BatchEntry) {
         if self.list_at(batch.sequence).next().is_some() {
             self.fork_countdown = u8::MAX;
         }
@@ -155,12 +155,12 @@ impl Lane {
         }
     }
 
-    fn remove(&mut self, batch: &LaneTip) {
+    fn remove_batch(&mut self, batch: &LaneTip) {
         self.transaction_count -= self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
     }
 
     /// Moves the finalized tip to `tip`, and returns the held batches that this rules out.
-    pub(crate) fn finalize(&mut self, tip: LaneTip) -> Orphans {
+    pub(crate) fn finalize_tip(&mut self, tip: LaneTip) -> Orphans {
         self.fork_countdown = self.fork_countdown.saturating_sub(1);
         let mut orphans = Orphans::default();
         if tip == self.finalized {
@@ -177,7 +177,7 @@ impl Lane {
             self.chain.clear();
         }
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
-        included.iter().for_each(|batch| self.remove(batch));
+        included.iter().for_each(|batch| self.remove_batch(batch));
         self.finalized = tip;
 
         if self.batches.len() > self.chain.len() {
@@ -189,7 +189,7 @@ impl Lane {
                 }
             }
             for batch in ruled_out {
-                self.remove(&batch);
+                self.remove_batch(&batch);
                 let is_certain = batch.sequence >= certain_sequence;
                 if is_certain { &mut orphans.certain } else { &mut orphans.possible }.push(batch.hash);
             }
@@ -199,7 +199,7 @@ impl Lane {
     }
 
     /// Forgets every unfinalized batch.
-    pub(crate) fn clear(&mut self) -> Vec<Hash> {
+    pub(crate) fn clear_batches(&mut self) -> Vec<Hash> {
         std::mem::replace(self, Self::new(self.finalized)).batches.into_keys().map(|batch| batch.hash).collect()
     }
 }

@@ -54,7 +54,7 @@ impl Lanes {
         };
         for header in stored {
             if let Some(batch) = lanes.check_batch(header) {
-                lanes.insert(batch, header, 0);
+                lanes.insert_batch(batch, header, 0);
             }
         }
         lanes
@@ -92,9 +92,9 @@ impl Lanes {
         (is_signed_by_owner && self.get_lane(header.lane)?.is_acceptable(&batch, &header.parent)).then_some(batch)
     }
 
-    fn insert(&mut self, batch: LaneTip, header: &BatchHeader, ordinal: u64) {
+    fn insert_batch(&mut self, batch: LaneTip, header: &BatchHeader, ordinal: u64) {
         let entry = BatchEntry { parent: header.parent, transaction_count: header.transaction_count, ordinal };
-        self.lanes[usize::from(header.lane)].insert(batch, entry);
+        self.lanes[usize::from(header.lane)].insert_batch(batch, entry);
         self.backlog_count += u64::from(header.transaction_count);
     }
 
@@ -107,7 +107,7 @@ impl Lanes {
         let has_room = self.compute_room(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES;
         (has_room || is_exempt_from_quota).then(|| {
             self.last_ordinal += 1;
-            self.insert(batch, header, self.last_ordinal);
+            self.insert_batch(batch, header, self.last_ordinal);
             self.last_ordinal
         })
     }
@@ -162,18 +162,18 @@ impl Lanes {
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
     /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted `MAX_LIFETIME`
     /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
-    pub fn finalize(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
+    pub fn finalize_tips(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
         self.finalized_count += 1;
         let stale_ordinal = (self.finalized_count.is_multiple_of(MAX_LIFETIME))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
         let mut orphans_by_lane = Vec::new();
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
-            let mut orphans = lane.finalize(*tip);
+            let mut orphans = lane.finalize_tip(*tip);
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
             if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
-                orphans.certain.extend(lane.clear());
+                orphans.certain.extend(lane.clear_batches());
             }
             if orphans != Orphans::default() {
                 orphans_by_lane.push((id, orphans));

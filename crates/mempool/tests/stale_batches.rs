@@ -18,7 +18,7 @@ fn batch_without_a_parent_is_dropped_at_the_second_check() {
     };
     assert_eq!(lanes.admit_batch(&header, false), Some(1));
     let dropped = (1..=3 * MAX_LIFETIME).find_map(|height| {
-        let (lane, orphans) = lanes.finalize(&registry).pop()?;
+        let (lane, orphans) = lanes.finalize_tips(&registry).pop()?;
         Some((height, lane, orphans.certain))
     });
     assert_eq!(dropped, Some((2 * MAX_LIFETIME, 1, vec![header.compute_hash()])));

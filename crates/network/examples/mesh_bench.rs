@@ -70,14 +70,14 @@ fn send_load(network: &Network, arguments: &Arguments) {
     let (start_time, mut sent_count) = (Instant::now(), 0);
     while start_time.elapsed().as_secs() < arguments.seconds {
         if arguments.rate > 0 {
-            network.broadcast(channel, message.clone());
+            network.broadcast_message(channel, message.clone());
             sent_count += 1;
             let due_time = start_time + Duration::from_secs(1) * sent_count / arguments.rate;
             std::thread::sleep(due_time.saturating_duration_since(Instant::now()));
         } else if network.get_peers().iter().any(is_backlogged) {
             std::thread::sleep(Duration::from_micros(500));
         } else {
-            (0..=65_536 / (message.len() + 64)).for_each(|_| network.broadcast(channel, message.clone()));
+            (0..=65_536 / (message.len() + 64)).for_each(|_| network.broadcast_message(channel, message.clone()));
         }
     }
 }
@@ -103,7 +103,11 @@ fn run_node(arguments: &Arguments, index: u16) -> Result<(), Box<dyn Error>> {
                 network.set_validators((0..).zip(ports.split(' ')).map(build_entry));
             }
             "connect" => {
-                network.start(listener.take().ok_or("already started")?, Arc::new(DiscardingHandler), runtime.handle());
+                network.start_tasks(
+                    listener.take().ok_or("already started")?,
+                    Arc::new(DiscardingHandler),
+                    runtime.handle(),
+                );
                 let start_time = Instant::now();
                 let count_sessions = || network.get_peers().iter().filter(|peer| peer.has_bulk_connection).count();
                 while count_sessions() + 1 < usize::from(arguments.nodes) {

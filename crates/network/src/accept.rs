@@ -81,7 +81,7 @@ async fn accept_connection(
     remote_address: SocketAddr,
 ) -> Result<(), ConnectionError> {
     let shared = &context.shared;
-    let (mut stream, peer) = shared.tls.accept(socket).await?;
+    let (mut stream, peer) = shared.tls.accept_connection(socket).await?;
     let hello = match wire::read_hello(&mut stream, shared.config.chain_id).await {
         Err(error @ (ConnectionError::Version(_) | ConnectionError::Chain { .. })) => {
             // The reply shows the same mismatch to the dialer.

@@ -65,7 +65,7 @@ impl Default for Limits {
 }
 
 impl Config {
-    pub(crate) fn validate(&self) -> Result<(), StartError> {
+    pub(crate) fn validate_limits(&self) -> Result<(), StartError> {
         for address in self.seeds.iter().chain(self.address_overrides.values()) {
             let parts = address.rsplit_once(':');
             if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)) {

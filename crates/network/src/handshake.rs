@@ -42,7 +42,7 @@ pub(crate) async fn authenticate_listener(
     socket: TcpStream,
     expected_key: Option<PublicKey>,
 ) -> Result<(Stream, PublicKey), ConnectionError> {
-    let (stream, actual) = shared.tls.connect(socket).await?;
+    let (stream, actual) = shared.tls.open_connection(socket).await?;
     match expected_key {
         Some(expected) if expected != actual => Err(ConnectionError::Key { expected, actual }),
         _ => Ok((stream, actual)),

@@ -79,7 +79,7 @@ fn check_liveness(shared: &Shared, session: &Session, timers: &mut Timers, delay
     let is_silent = !take_progress(&session.control);
     timers.silent_duration = if is_silent { timers.silent_duration + delay } else { Duration::ZERO };
     if timers.silent_duration >= shared.extend_timeout(shared.config.limits.silence_timeout_ms) {
-        session.close(&format_args!("the control connection was silent for {:?}", timers.silent_duration));
+        session.close_connections(&format_args!("the control connection was silent for {:?}", timers.silent_duration));
     }
 
     let bulk = &session.bulk;
@@ -87,7 +87,8 @@ fn check_liveness(shared: &Shared, session: &Session, timers: &mut Timers, delay
     let is_stalled = !take_progress(bulk) && (is_outstanding || !bulk.is_attached());
     timers.stalled_duration = if is_stalled { timers.stalled_duration + delay } else { Duration::ZERO };
     if timers.stalled_duration >= shared.get_stall_timeout() {
-        session.close(&format_args!("the bulk connection made no progress for {:?}", timers.stalled_duration));
+        session
+            .close_connections(&format_args!("the bulk connection made no progress for {:?}", timers.stalled_duration));
     }
 }
 

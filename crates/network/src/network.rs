@@ -27,11 +27,11 @@ const LAG_MULTIPLIER: u64 = 8;
 const NORMAL_LAG_MS: u64 = 50;
 const MAX_LAG_ALLOWANCE_MS: u64 = 30_000;
 
-/// A cheap handle to the mesh. No method blocks, and only [`Network::request`] needs a runtime.
+/// A cheap handle to the mesh. No method blocks, and only [`Network::send_request`] needs a runtime.
 #[derive(Clone)]
 pub struct Network(pub(crate) Arc<Shared>);
 
-/// A bound socket, to be passed to [`Network::start`].
+/// A bound socket, to be passed to [`Network::start_tasks`].
 pub struct Listener(std::net::TcpListener);
 
 pub(crate) struct Shared {
@@ -104,11 +104,11 @@ impl Shared {
         if role != Role::Validator {
             limit_bytes = limit_bytes.min(limits.observer_queue_bytes);
         }
-        let is_queued = session.get_link(channel).queue.push(message, limit_bytes);
+        let is_queued = session.get_link(channel).queue.push_message(message, limit_bytes);
         if !is_queued {
             increase_counter(&self.counters.dropped_messages, 1);
             if channel == Channel::Control {
-                session.close(&format_args!("the control queue exceeded {limit_bytes} bytes"));
+                session.close_connections(&format_args!("the control queue exceeded {limit_bytes} bytes"));
             }
         }
         is_queued
@@ -124,9 +124,9 @@ impl Shared {
 }
 
 impl Network {
-    /// Validates `config` and binds the listening socket. Nothing is accepted or dialed before [`Self::start`].
+    /// Validates `config` and binds the listening socket. Nothing is accepted or dialed before [`Self::start_tasks`].
     pub fn bind(config: Config) -> Result<(Self, Listener), StartError> {
-        config.validate()?;
+        config.validate_limits()?;
         let (local_address, listener) = socket::bind_listener(config.listen_address)
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|source| StartError::Bind { address: config.listen_address, source })?;
@@ -151,7 +151,7 @@ impl Network {
 
     /// Accepts and dials on `runtime` until [`Self::shut_down`]. Call [`Self::set_validators`] first, or early
     /// validators count as observers.
-    pub fn start(&self, listener: Listener, handler: Arc<dyn Handler>, runtime: &Handle) {
+    pub fn start_tasks(&self, listener: Listener, handler: Arc<dyn Handler>, runtime: &Handle) {
         let _runtime_guard = runtime.enter();
         let context = Context { shared: self.0.clone(), handler };
         self.0.spawn_task(accept::accept_connections(context.clone(), listener.0));
@@ -174,7 +174,7 @@ impl Network {
     }
 
     /// Queues `message`. Returns false if `peer` has no session, the queue is full or the message is too large.
-    pub fn send(&self, peer: &PublicKey, channel: Channel, message: Bytes) -> bool {
+    pub fn send_message(&self, peer: &PublicKey, channel: Channel, message: Bytes) -> bool {
         let peers = self.0.peers.read();
         self.0.check_message_size(&message)
             && peers
@@ -183,7 +183,7 @@ impl Network {
     }
 
     /// Queues `message` for every connected validator, without copying it.
-    pub fn broadcast(&self, channel: Channel, message: Bytes) {
+    pub fn broadcast_message(&self, channel: Channel, message: Bytes) {
         if self.0.check_message_size(&message) {
             let peers = self.0.peers.read();
             for session in peers.iterate_open_sessions().filter(|session| peers.validators.contains_key(&session.peer))
@@ -195,7 +195,12 @@ impl Network {
 
     /// Sends `request` to a validator, a seed or a connected observer. `timeout` covers the whole exchange.
     /// The peer may receive a request twice, so requests must be idempotent.
-    pub async fn request(&self, peer: &PublicKey, request: Bytes, timeout: Duration) -> Result<Bytes, RequestError> {
+    pub async fn send_request(
+        &self,
+        peer: &PublicKey,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, RequestError> {
         let exchange = tokio::time::timeout(timeout, Box::pin(request::send_request(&self.0, peer, request)));
         match self.0.shutdown.run_until_cancelled(exchange).await {
             Some(result) => result.unwrap_or(Err(RequestError::Timeout { timeout })),

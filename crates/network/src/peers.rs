@@ -97,7 +97,7 @@ impl PeerTable {
         let mut observers: Vec<_> = self.iterate_observers().collect();
         observers.sort_by_key(|session| session.start_time);
         for session in observers.into_iter().skip(self.max_observers) {
-            session.close(&format_args!("max_observers ({}) is exceeded", self.max_observers));
+            session.close_connections(&format_args!("max_observers ({}) is exceeded", self.max_observers));
         }
     }
 
@@ -109,7 +109,7 @@ impl PeerTable {
             *deadline = (*deadline).max(now + duration.min(MAX_SUSPENSION));
         }
         if let Some(session) = self.sessions.get(key) {
-            session.close(&format_args!("suspended for {duration:?}"));
+            session.close_connections(&format_args!("suspended for {duration:?}"));
         }
     }
 

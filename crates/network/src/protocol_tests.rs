@@ -47,7 +47,7 @@ fn start_node(handshake_timeout_ms: u64) -> (Network, SecretKey) {
     let config =
         Config { chain_id: CHAIN_ID, key, listen_address, address_overrides: [].into(), seeds: vec![], limits };
     let (network, listener) = Network::bind(config).unwrap();
-    network.start(listener, Arc::new(RejectingHandler), &tokio::runtime::Handle::current());
+    network.start_tasks(listener, Arc::new(RejectingHandler), &tokio::runtime::Handle::current());
     (network, peer_key)
 }
 
@@ -57,7 +57,7 @@ fn encode_hello(purpose: Purpose) -> Vec<u8> {
 }
 
 async fn send_hello(network: &Network, tls: &Tls, hello: &[u8]) -> Result<(Stream, Hello), ConnectionError> {
-    let (mut stream, _) = tls.connect(TcpStream::connect(network.get_local_address()).await?).await?;
+    let (mut stream, _) = tls.open_connection(TcpStream::connect(network.get_local_address()).await?).await?;
     wire::write_and_flush(&mut stream, hello).await?;
     let reply = wire::read_hello(&mut stream, CHAIN_ID).await?;
     Ok((stream, reply))
@@ -96,10 +96,10 @@ async fn a_public_key_without_its_secret_key_is_rejected_in_both_directions() {
     network.set_validators([(key.get_public_key(), listener.local_addr().unwrap().to_string())]);
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
-            assert!(tls.accept(socket).await.is_err());
+            assert!(tls.accept_connection(socket).await.is_err());
         }
     });
-    let error = network.request(&key.get_public_key(), Bytes::new(), TIMEOUT).await.unwrap_err();
+    let error = network.send_request(&key.get_public_key(), Bytes::new(), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("BadSignature"), "{error}");
     assert_eq!(network.get_statistics().established_connections, 0);
 }
@@ -134,12 +134,12 @@ async fn an_oversized_response_is_rejected_at_its_header() {
         let reply = [encode_hello(Purpose::Request), wire::encode_record(&ResponseHeader::Body(u32::MAX))].concat();
         let mut streams = Vec::new();
         while let Ok((socket, _)) = listener.accept().await {
-            let (mut stream, _) = tls.accept(socket).await.unwrap();
+            let (mut stream, _) = tls.accept_connection(socket).await.unwrap();
             wire::write_and_flush(&mut stream, &reply).await.unwrap();
             streams.push(stream);
         }
     });
-    let error = network.request(&key.get_public_key(), Bytes::new(), TIMEOUT).await.unwrap_err();
+    let error = network.send_request(&key.get_public_key(), Bytes::new(), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("4294967295 bytes, and the limit is 167772160"), "{error}");
 }
 

@@ -27,7 +27,7 @@ struct Contents {
 
 impl Queue {
     /// Returns false, and drops `message`, if the queue would exceed `limit_bytes`.
-    pub(crate) fn push(&self, message: Bytes, limit_bytes: usize) -> bool {
+    pub(crate) fn push_message(&self, message: Bytes, limit_bytes: usize) -> bool {
         let mut contents = self.contents.lock();
         let byte_count = contents.byte_count + message.len() + MESSAGE_OVERHEAD_BYTES;
         if byte_count > limit_bytes {

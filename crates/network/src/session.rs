@@ -105,7 +105,7 @@ pub(crate) fn start_session(
         finished: CancellationToken::new(),
     });
     let predecessor = peers.sessions.insert(peer, session.clone()).map(|predecessor| {
-        predecessor.close(&"replaced by a newer connection");
+        predecessor.close_connections(&"replaced by a newer connection");
         predecessor.finished.clone()
     });
     drop(peers);
@@ -126,7 +126,7 @@ impl Session {
         !self.closed.is_cancelled()
     }
 
-    pub(crate) fn close(&self, reason: &dyn Display) {
+    pub(crate) fn close_connections(&self, reason: &dyn Display) {
         if self.is_open() {
             self.closed.cancel();
             tracing::info!(peer = ?self.peer, address = %self.remote_address, "session closed: {reason}");
@@ -193,9 +193,9 @@ impl Session {
             () = self.closed.cancelled() => {}
             Err(error) = transfer => match error {
                 ConnectionError::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                    self.close(&"closed by the peer");
+                    self.close_connections(&"closed by the peer");
                 }
-                error => self.close(&format_args!("{channel:?} connection failed: {error}")),
+                error => self.close_connections(&format_args!("{channel:?} connection failed: {error}")),
             },
         }
     }

@@ -62,11 +62,11 @@ impl Tls {
         Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 
-    pub(crate) async fn accept(&self, socket: TcpStream) -> Result<(Stream, PublicKey), ConnectionError> {
+    pub(crate) async fn accept_connection(&self, socket: TcpStream) -> Result<(Stream, PublicKey), ConnectionError> {
         identify_peer(Box::pin(self.acceptor.accept(Socket::new(socket)?)).await?.into())
     }
 
-    pub(crate) async fn connect(&self, socket: TcpStream) -> Result<(Stream, PublicKey), ConnectionError> {
+    pub(crate) async fn open_connection(&self, socket: TcpStream) -> Result<(Stream, PublicKey), ConnectionError> {
         let name = ServerName::from(socket.peer_addr()?.ip());
         identify_peer(Box::pin(self.connector.connect(name, Socket::new(socket)?)).await?.into())
     }

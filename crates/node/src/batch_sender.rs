@@ -77,7 +77,7 @@ impl Loader {
             tokio::task::spawn_blocking(move || {
                 for hash in &chunk {
                     if let Some(batch) = loader.ledger.load_batch(hash)? {
-                        loader.network.send(&peer, Channel::Bulk, encode(&Message::Batch(batch)).into());
+                        loader.network.send_message(&peer, Channel::Bulk, encode(&Message::Batch(batch)).into());
                     }
                 }
                 anyhow::Ok(())

@@ -152,13 +152,13 @@ impl Config {
         let load = || {
             let mut config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
             config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
-            config.validate()?;
+            config.validate_settings()?;
             anyhow::Ok(config)
         };
         load().with_context(|| format!("cannot load configuration {}", path.display()))
     }
 
-    pub fn save(&self, path: &Path) -> Result<()> {
+    pub fn save_file(&self, path: &Path) -> Result<()> {
         std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -172,7 +172,7 @@ impl Config {
         }
     }
 
-    pub fn validate(&self) -> Result<()> {
+    pub fn validate_settings(&self) -> Result<()> {
         ensure!(self.version == CONFIG_VERSION, "version is {}, expected {CONFIG_VERSION}", self.version);
         let ThreadConfig { io, verification, blocking, sync, executor } = self.threads;
         let counts = [
@@ -197,7 +197,7 @@ impl Config {
             !self.archive || self.storage.retain_heights.is_none(),
             "archive is true, but storage.retain_heights is set"
         );
-        self.storage.validate()?;
+        self.storage.validate_values()?;
         let seed_addresses = self.network.seeds.iter();
         for address in seed_addresses.chain(self.network.address_overrides.values()) {
             let is_valid =
@@ -221,7 +221,7 @@ impl Config {
     /// Checks the genesis document, the key, the API's files and the executor programs without starting anything.
     pub fn check_files(&self) -> Result<()> {
         self.load_genesis()?;
-        self.api.check()?;
+        self.api.validate_settings()?;
         self.key_path.as_deref().map(crate::key_file::read_key).transpose()?;
         if let Some(path) = &self.genesis_checkpoint_path {
             ensure!(path.is_file(), "genesis_checkpoint_path {} is not a file", path.display());

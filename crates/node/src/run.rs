@@ -37,7 +37,7 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
-    config.validate()?;
+    config.validate_settings()?;
     install_subscriber(&config.log);
     // Each validator takes two sockets, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
@@ -67,7 +67,7 @@ async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result
         "node started"
     );
     let (stop_api, api_stop_request) = oneshot::channel::<()>();
-    let api_task = tokio::spawn(api_server.serve(async { drop(api_stop_request.await) }));
+    let api_task = tokio::spawn(api_server.serve_requests(async { drop(api_stop_request.await) }));
     let mut failure = node.failure.subscribe();
     let outcome = tokio::select! {
         _ = interrupt.recv() => Ok(()),
@@ -132,6 +132,6 @@ fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<N
     std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;
     node.connect_validators(&node.genesis.build_membership());
     let ingress = Ingress::new(node.clone(), SyncServer::start(&node)?);
-    node.network.start(listener, Arc::new(ingress), &node.runtime);
+    node.network.start_tasks(listener, Arc::new(ingress), &node.runtime);
     Ok(node)
 }

@@ -149,19 +149,21 @@ impl Session {
         match effect {
             Effect::Persist(record) => {
                 let start = Instant::now();
-                self.signing_record.write(&record).context("signing stopped: cannot sync the signing record")?;
+                self.signing_record.write_value(&record).context("signing stopped: cannot sync the signing record")?;
                 self.node.metrics.record_step("signing_record", start.elapsed());
             }
             Effect::StoreOperations(operations) => {
-                self.operations.write(&operations).context("signing stopped: cannot sync the pending operations")?;
+                self.operations
+                    .write_value(&operations)
+                    .context("signing stopped: cannot sync the pending operations")?;
             }
             Effect::Send { peer, message } => {
                 let (channel, bytes) = encode_message(&message);
-                self.node.network.send(&peer, channel, bytes);
+                self.node.network.send_message(&peer, channel, bytes);
             }
             Effect::Broadcast(message) => {
                 let (channel, bytes) = encode_message(&message);
-                self.node.network.broadcast(channel, bytes);
+                self.node.network.broadcast_message(channel, bytes);
             }
             Effect::StoreBatch { batch, ordinal } => self.ledger.store_batch(batch, ordinal),
             Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
@@ -235,7 +237,9 @@ impl Session {
         let (height, receipt_count) = (tip.height, finalized.outputs.get_receipts().len());
         tracing::debug!(height, round = finalized.certificate.round, receipt_count, "finalized a block");
         self.commit_times.push_back((height, Instant::now()));
-        self.ledger.commit(finalized.clone(), tip.clone()).with_context(|| format!("cannot store block {height}"))?;
+        self.ledger
+            .queue_commit(finalized.clone(), tip.clone())
+            .with_context(|| format!("cannot store block {height}"))?;
         self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
         self.recent_proposals.truncate(RECENT_PROPOSAL_COUNT - 1);
         finalized.proposal.iter().for_each(|proposal| self.recent_proposals.push_front(proposal.clone()));

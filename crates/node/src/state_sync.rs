@@ -31,7 +31,7 @@ impl Transport for Node {
     }
 
     async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
-        self.network.request(&peer, request.into(), REQUEST_TIMEOUT).await.map_err(|error| error.to_string())
+        self.network.send_request(&peer, request.into(), REQUEST_TIMEOUT).await.map_err(|error| error.to_string())
     }
 
     fn update_membership(&self, membership: &Membership) {
@@ -122,7 +122,7 @@ pub async fn close_ledger(node: &Node) -> Result<()> {
     node.inbox.stop_replica().await;
     *node.sync_source.write() = None;
     let ledger = node.ledger.write().take();
-    Ok(spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.close())).await?)
+    Ok(spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.flush_and_stop())).await?)
 }
 
 async fn fetch_later_snapshot(node: &Arc<Node>) -> Result<Snapshot> {

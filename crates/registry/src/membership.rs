@@ -15,21 +15,23 @@ const MAX_IMPLEMENTATION_NAME_BYTES: usize = 32;
 #[error("{0}")]
 pub struct MembershipError(String);
 
-fn require(holds: bool, describe: impl FnOnce() -> String) -> Result<(), MembershipError> {
+fn require_condition(holds: bool, describe: impl FnOnce() -> String) -> Result<(), MembershipError> {
     if holds { Ok(()) } else { Err(MembershipError(describe())) }
 }
 
 fn check_text(field: &str, text: &str, max_bytes: usize) -> Result<(), MembershipError> {
-    require((1..=max_bytes).contains(&text.len()) && !text.contains(char::is_control), || {
+    require_condition((1..=max_bytes).contains(&text.len()) && !text.contains(char::is_control), || {
         format!("{field} {text:.80?} must have 1 to {max_bytes} bytes and no control characters")
     })
 }
 
 pub fn check_genesis(genesis: &Genesis) -> Result<(), MembershipError> {
-    require(genesis.version == PROTOCOL_VERSION, || {
+    require_condition(genesis.version == PROTOCOL_VERSION, || {
         format!("genesis version is {}, expected {PROTOCOL_VERSION}", genesis.version)
     })?;
-    require(genesis.validators.len() <= MAX_VALIDATORS, || format!("there are over {MAX_VALIDATORS} validators"))?;
+    require_condition(genesis.validators.len() <= MAX_VALIDATORS, || {
+        format!("there are over {MAX_VALIDATORS} validators")
+    })?;
     check_text("network_name", &genesis.network_name, MAX_NAME_BYTES)?;
     check_membership(&genesis.build_membership())
 }
@@ -40,27 +42,31 @@ pub fn check_entry(entry: &ValidatorEntry) -> Result<(), MembershipError> {
     check_text("operator", &entry.operator, MAX_NAME_BYTES)?;
     check_text("address", &entry.address, MAX_ADDRESS_BYTES)?;
     let has_port = entry.address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    require(has_port, || format!("address {:?} is not host:port", entry.address))
+    require_condition(has_port, || format!("address {:?} is not host:port", entry.address))
 }
 
 pub fn check_membership(membership: &Membership) -> Result<(), MembershipError> {
     check_parameters(membership)?;
     check_implementations(&membership.implementations)?;
-    require(membership.validators.len() <= MAX_VALIDATORS, || format!("there are over {MAX_VALIDATORS} validators"))?;
+    require_condition(membership.validators.len() <= MAX_VALIDATORS, || {
+        format!("there are over {MAX_VALIDATORS} validators")
+    })?;
     let mut keys = BTreeSet::new();
     for validator in &membership.validators {
         check_entry(validator)?;
-        require(usize::from(validator.implementation) < membership.implementations.len(), || {
+        require_condition(usize::from(validator.implementation) < membership.implementations.len(), || {
             format!("validator {:?} names the unknown implementation {}", validator.name, validator.implementation)
         })?;
         // Former keys stay reserved, or evidence could not be attributed to one validator.
         for key in validator.former_keys.iter().chain([&validator.key]) {
-            require(keys.insert(*key), || format!("validator key {key} is used twice"))?;
+            require_condition(keys.insert(*key), || format!("validator key {key} is used twice"))?;
         }
     }
     let total_stake: u128 = membership.validators.iter().map(|validator| u128::from(validator.stake)).sum();
-    require(total_stake <= MAX_TOTAL_STAKE.into(), || format!("total stake {total_stake} exceeds {MAX_TOTAL_STAKE}"))?;
-    require(can_form_quorum(membership, membership.list_active().map(|(id, _)| id)), || {
+    require_condition(total_stake <= MAX_TOTAL_STAKE.into(), || {
+        format!("total stake {total_stake} exceeds {MAX_TOTAL_STAKE}")
+    })?;
+    require_condition(can_form_quorum(membership, membership.list_active().map(|(id, _)| id)), || {
         let count = membership.parameters.min_implementations;
         format!("no quorum is possible: min_implementations is {count}, and each needs 2% of all stake")
     })
@@ -68,25 +74,29 @@ pub fn check_membership(membership: &Membership) -> Result<(), MembershipError> 
 
 fn check_parameters(membership: &Membership) -> Result<(), MembershipError> {
     let parameters = membership.parameters;
-    require((50..=60_000).contains(&parameters.block_interval_ms), || {
+    require_condition((50..=60_000).contains(&parameters.block_interval_ms), || {
         format!("block_interval_ms is {}, expected 50 to 60000", parameters.block_interval_ms)
     })?;
-    require(parameters.min_implementations >= 2, || {
+    require_condition(parameters.min_implementations >= 2, || {
         format!("min_implementations is {}, expected at least 2", parameters.min_implementations)
     })?;
     let (numerator, denominator) =
         (parameters.implementation_quorum.numerator, parameters.implementation_quorum.denominator);
-    require(numerator <= denominator && 2 * u64::from(numerator) > u64::from(denominator), || {
+    require_condition(numerator <= denominator && 2 * u64::from(numerator) > u64::from(denominator), || {
         format!("implementation_quorum is {numerator}/{denominator}, expected above 1/2 and at most 1")
     })
 }
 
 fn check_implementations(names: &[String]) -> Result<(), MembershipError> {
-    require(names.len() <= MAX_IMPLEMENTATIONS, || format!("there are over {MAX_IMPLEMENTATIONS} implementations"))?;
-    require(names.iter().collect::<BTreeSet<_>>().len() == names.len(), || "an implementation is named twice".into())?;
+    require_condition(names.len() <= MAX_IMPLEMENTATIONS, || {
+        format!("there are over {MAX_IMPLEMENTATIONS} implementations")
+    })?;
+    require_condition(names.iter().collect::<BTreeSet<_>>().len() == names.len(), || {
+        "an implementation is named twice".into()
+    })?;
     names.iter().try_for_each(|name| {
         check_text("implementation", name, MAX_IMPLEMENTATION_NAME_BYTES)?;
-        require(name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-')), || {
+        require_condition(name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-')), || {
             format!("implementation {name:?} may hold only a-z, 0-9 and -")
         })
     })

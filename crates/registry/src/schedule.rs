@@ -12,20 +12,24 @@ const MAX_MISS_COUNT: u8 = 6;
 type Candidate<'a> = (ValidatorId, &'a Validator);
 
 /// Keeps the candidates that satisfy `predicate`, unless that would leave none.
-fn prefer<'a>(candidates: Vec<Candidate<'a>>, predicate: impl Fn(&Candidate<'a>) -> bool) -> Vec<Candidate<'a>> {
+fn prefer_candidates<'a>(
+    candidates: Vec<Candidate<'a>>,
+    predicate: impl Fn(&Candidate<'a>) -> bool,
+) -> Vec<Candidate<'a>> {
     if candidates.iter().any(&predicate) { candidates.into_iter().filter(predicate).collect() } else { candidates }
 }
 
 pub fn select_proposer(registry: &Registry, height: Height, round: Round) -> ValidatorId {
-    let unjailed = prefer(registry.membership.list_active().collect(), |(_, validator)| !validator.is_jailed());
+    let unjailed =
+        prefer_candidates(registry.membership.list_active().collect(), |(_, validator)| !validator.is_jailed());
     if round >= WEIGHTED_ROUND_COUNT {
         return unjailed[((height + u64::from(round)) % unjailed.len() as u64) as usize].0;
     }
     let penalties = &registry.progress.penalties;
     let mut chosen = Vec::new();
     for draw in 0..=u64::from(round) {
-        let fresh = prefer(unjailed.clone(), |(id, _)| !chosen.contains(id));
-        let candidates = prefer(fresh, |(id, _)| penalties[usize::from(*id)].until_height < height);
+        let fresh = prefer_candidates(unjailed.clone(), |(id, _)| !chosen.contains(id));
+        let candidates = prefer_candidates(fresh, |(id, _)| penalties[usize::from(*id)].until_height < height);
         let total_stake: u64 = candidates.iter().map(|(_, validator)| validator.stake).sum();
         let point = (height + draw).wrapping_mul(GOLDEN_STEP);
         let mut offset = ((u128::from(point) * u128::from(total_stake)) >> 64) as u64;

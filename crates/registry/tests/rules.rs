@@ -24,14 +24,14 @@ impl Chain {
         Ok(())
     }
 
-    fn record(&mut self, operation: Operation) -> Result<(), OperationError> {
+    fn record_operation(&mut self, operation: Operation) -> Result<(), OperationError> {
         self.append_block(0, vec![operation]).map_err(|error| match error {
             BlockError::Operation { error, .. } => error,
             other => panic!("{other}"),
         })
     }
 
-    fn approve(&self, action: ChangeAction, operators: &[ValidatorId]) -> Operation {
+    fn approve_change(&self, action: ChangeAction, operators: &[ValidatorId]) -> Operation {
         let change = Change { sequence: self.tip.registry.membership.change_count + 1, action };
         let approve = |key: SecretKey| Approval {
             operator_key: key.get_public_key(),
@@ -41,7 +41,7 @@ impl Chain {
         Operation::Change(ApprovedChange { change, approvals })
     }
 
-    fn accuse(&self, proposer: ValidatorId, block_bytes: [u8; 2]) -> Operation {
+    fn build_evidence(&self, proposer: ValidatorId, block_bytes: [u8; 2]) -> Operation {
         let [first, second] = block_bytes.map(|byte| {
             let proposal = Proposal { height: 1, round: 0, proposer, block_hash: Hash([byte; 32]) };
             Box::new(proposal.sign(&self.id, &derive_validator_key(proposer)))
@@ -58,18 +58,18 @@ impl Chain {
 #[test]
 fn evidence_jails_once_and_survives_a_key_rotation() {
     let mut chain = Chain::new();
-    assert_eq!(chain.record(chain.accuse(1, [1, 1])), Err(OperationError::NoConflict));
+    assert_eq!(chain.record_operation(chain.build_evidence(1, [1, 1])), Err(OperationError::NoConflict));
     let key = derive_validator_key(9).get_public_key();
     let rotation = Rotation { validator: 1, sequence: 1, key, address: "localhost:1".into() };
-    chain.record(Operation::Rotation(rotation.sign(&chain.id, &derive_operator_key(1)))).unwrap();
+    chain.record_operation(Operation::Rotation(rotation.sign(&chain.id, &derive_operator_key(1)))).unwrap();
 
-    chain.record(chain.accuse(1, [1, 2])).unwrap();
+    chain.record_operation(chain.build_evidence(1, [1, 2])).unwrap();
     assert_eq!([0, 3, 9].map(|round| chain.count_slots(1, round)), [0; 3]);
-    assert_eq!(chain.record(chain.accuse(1, [1, 3])), Err(OperationError::StaleEvidence(1)));
+    assert_eq!(chain.record_operation(chain.build_evidence(1, [1, 3])), Err(OperationError::StaleEvidence(1)));
 
-    chain.record(chain.approve(ChangeAction::Unjail(1), &[0, 3])).unwrap();
+    chain.record_operation(chain.approve_change(ChangeAction::Unjail(1), &[0, 3])).unwrap();
     assert!(chain.count_slots(1, 0) > 0);
-    assert_eq!(chain.record(chain.accuse(1, [1, 2])), Err(OperationError::StaleEvidence(1)));
+    assert_eq!(chain.record_operation(chain.build_evidence(1, [1, 2])), Err(OperationError::StaleEvidence(1)));
 }
 
 #[test]
@@ -77,12 +77,15 @@ fn a_change_needs_distinct_operators_with_a_supermajority_and_must_leave_a_quoru
     let mut chain = Chain::new();
     let remove = ChangeAction::RemoveValidator;
     let insufficient = OperationError::InsufficientApproval { stake: 62, total_stake: 100 };
-    assert_eq!(chain.record(chain.approve(remove(3), &[0])), Err(insufficient));
-    assert_eq!(chain.record(chain.approve(remove(3), &[0, 0])), Err(OperationError::Approval));
-    let approved = chain.approve(remove(3), &[0, 1]);
-    chain.record(approved.clone()).unwrap();
-    assert_eq!(chain.record(approved), Err(OperationError::Sequence { actual: 1, expected: 2 }));
-    assert!(matches!(chain.record(chain.approve(remove(2), &[0, 1])), Err(OperationError::Membership(_))));
+    assert_eq!(chain.record_operation(chain.approve_change(remove(3), &[0])), Err(insufficient));
+    assert_eq!(chain.record_operation(chain.approve_change(remove(3), &[0, 0])), Err(OperationError::Approval));
+    let approved = chain.approve_change(remove(3), &[0, 1]);
+    chain.record_operation(approved.clone()).unwrap();
+    assert_eq!(chain.record_operation(approved), Err(OperationError::Sequence { actual: 1, expected: 2 }));
+    assert!(matches!(
+        chain.record_operation(chain.approve_change(remove(2), &[0, 1])),
+        Err(OperationError::Membership(_))
+    ));
 }
 
 #[test]
@@ -108,7 +111,10 @@ fn one_operator_cannot_start_an_epoch_in_every_block() {
     let operations =
         [Operation::Declaration(declaration), Operation::Rotation(rotation.sign(&chain.id, &operator_key))];
     for operation in operations.clone() {
-        assert_eq!(chain.record(operation), Err(OperationError::SequenceLimit { actual: 257, limit: 256, height: 1 }));
+        assert_eq!(
+            chain.record_operation(operation),
+            Err(OperationError::SequenceLimit { actual: 257, limit: 256, height: 1 })
+        );
     }
     chain.tip.height = 16_383;
     assert_eq!(chain.append_block(0, operations.into()), Ok(()));

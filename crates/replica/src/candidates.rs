@@ -34,7 +34,7 @@ impl Candidates {
         self.synced_ordinal = self.synced_ordinal.max(ordinal);
     }
 
-    pub fn retain(&mut self, is_needed: impl Fn(&Hash) -> bool) {
+    pub fn retain_blocks(&mut self, is_needed: impl Fn(&Hash) -> bool) {
         self.resolved.retain(|block_hash, _| is_needed(block_hash));
         // A dropped block may be proposed again, with no new batch in between to prompt another attempt.
         self.last_attempt = None;
@@ -88,7 +88,7 @@ impl Replica {
             Ok(cut) => {
                 let (height, time_ms) = (block.header.height, block.header.time_ms);
                 if cut.last_ordinal > self.candidates.synced_ordinal {
-                    self.outbox.push(Effect::SyncBatches { ordinal: cut.last_ordinal });
+                    self.outbox.push_effect(Effect::SyncBatches { ordinal: cut.last_ordinal });
                 }
                 self.report_stage(Stage::BatchesResolved);
                 let request = Arc::new(ExecutionRequest { height, time_ms, block_hash, batches: cut.batches });
@@ -100,7 +100,7 @@ impl Replica {
         self.candidates.resolved.insert(block_hash, resolved);
     }
 
-    pub(crate) fn judge_block(&self, block_hash: &Hash) -> Verdict {
+    pub(crate) fn evaluate_block(&self, block_hash: &Hash) -> Verdict {
         let Some(block) = self.ballot.get_block(block_hash) else { return Verdict::Invalid };
         let resolved = match self.candidates.resolved.get(block_hash) {
             None => return Verdict::Unresolved,

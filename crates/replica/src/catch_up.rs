@@ -70,7 +70,7 @@ impl Replica {
                 self.catch_up.stalled.remove(&peer);
                 self.catch_up.fetched.entry(height).or_insert((peer, finalized));
             }
-            None if self.peers.get(&peer).is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) => {
+            None if self.peers.get_peer(&peer).is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) => {
                 self.catch_up.unavailable.extend(self.peers.get_validator_id(&peer).map(|_| peer));
                 self.back_off(&peer, STALE_CLAIM_BACKOFF_MS);
             }
@@ -179,10 +179,10 @@ impl Replica {
         let observer_count = requests.keys().filter(|key| self.peers.get_validator_id(key).is_none()).count();
         // A later height's reply is buffered unverified, at up to 128 MiB.
         let may_ask_observer = observer_count == 0 && (self.validator.is_none() || height == self.tip.height + 1);
-        if let Some(peer) = self.peers.pick(&holders).filter(|_| has_validator || may_ask_observer) {
+        if let Some(peer) = self.peers.select_peer(&holders).filter(|_| has_validator || may_ask_observer) {
             requests.insert(peer, self.now.monotonic_ms);
             self.outbox.start_timer(HEDGE_DELAY_MS);
-            self.outbox.push(Effect::FetchBlock { peer, height });
+            self.outbox.push_effect(Effect::FetchBlock { peer, height });
         }
     }
 }

@@ -97,7 +97,7 @@ impl Replica {
         }
         if let Some(ordinal) = self.lanes.admit_batch(&header, is_exempt) {
             self.note_lane_head(header.lane, LaneTip { sequence: header.sequence, hash });
-            self.outbox.push(Effect::StoreBatch { batch, ordinal });
+            self.outbox.push_effect(Effect::StoreBatch { batch, ordinal });
         }
     }
 
@@ -130,7 +130,7 @@ impl Replica {
         let count = u64::from(request.batch_count).min(MAX_REQUESTED_BATCHES) as usize;
         let batches: Vec<Hash> = lane.walk_back(request.tip).take(count).map(|(batch, _)| batch.hash).collect();
         if !batches.is_empty() {
-            self.outbox.push(Effect::SendBatches { peer, batches });
+            self.outbox.push_effect(Effect::SendBatches { peer, batches });
         }
     }
 
@@ -148,12 +148,12 @@ impl Replica {
     }
 
     pub(crate) fn finalize_lanes(&mut self) {
-        for (lane, mut orphans) in self.lanes.finalize(&self.tip.registry) {
+        for (lane, mut orphans) in self.lanes.finalize_tips(&self.tip.registry) {
             let resubmit = self.get_key(lane) == self.public_key;
             if resubmit {
                 orphans.certain.append(&mut orphans.possible);
             }
-            self.outbox.push(Effect::DropBatches { batches: orphans.certain, resubmit });
+            self.outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
         }
         self.dissemination.fetches.retain(|(purpose, _), _| *purpose != Purpose::Block);
         self.dissemination.fetched_block = None;
@@ -171,7 +171,7 @@ impl Replica {
         let has_backlog = self.lanes.get_lane(lane).is_some_and(|lane| lane.get_batch_count() > 0);
         if has_backlog && self.outbox.poll_timer(self.dissemination.next_announcement_ms) {
             self.dissemination.next_announcement_ms = self.outbox.start_timer(ANNOUNCE_INTERVAL_MS);
-            self.outbox.broadcast(self.build_status_message());
+            self.outbox.broadcast_message(self.build_status_message());
         }
     }
 
@@ -201,22 +201,23 @@ impl Replica {
             .filter_map(|(key, _, peer)| is_current(peer.finalized_height.min(self.tip.height)).then_some(key))
             .collect();
         let may_forward = !receivers.is_empty() && self.lanes.get_backlog_count() < self.settings.backlog_limit / 2;
-        let drained = self.dissemination.intake.drain(self.now.monotonic_ms, may_forward.then_some(lane_rate));
+        let drained =
+            self.dissemination.intake.drain_transactions(self.now.monotonic_ms, may_forward.then_some(lane_rate));
 
         let part_size =
             ((lane_rate.saturating_mul(interval_ms) / 2000) as usize).clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS);
         for part in drained.to_forward.chunks(part_size) {
-            let receiver = self.peers.pick(&receivers).expect("forwarding requires receivers");
-            self.outbox.send(receiver, Message::Forward(part.into()));
+            let receiver = self.peers.select_peer(&receivers).expect("forwarding requires receivers");
+            self.outbox.send_message(receiver, Message::Forward(part.into()));
         }
         for transactions in drained.to_seal.chunks(MAX_BATCH_TRANSACTIONS) {
             let head = self.lanes.get_lane(lane).expect("every validator has a lane").get_head();
             let batch = Arc::new(Batch::seal(&self.chain_id, &self.key, lane, head, transactions.into()));
             // `None` means that this very batch is already held from before a restart.
             if let Some(ordinal) = self.lanes.admit_batch(batch.get_header(), true) {
-                self.outbox.push(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
+                self.outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
             }
-            self.outbox.broadcast(Message::Batch(batch));
+            self.outbox.broadcast_message(Message::Batch(batch));
         }
         self.dissemination.next_announcement_ms = self.now.monotonic_ms + ANNOUNCE_INTERVAL_MS;
     }
@@ -274,10 +275,11 @@ impl Replica {
         };
         let connected: Vec<PublicKey> = self.peers.list_validators().map(|(key, _, _)| key).collect();
         let preferred = previous_peer.or(likely_holder).filter(|peer| connected.contains(peer));
-        if let Some(peer) = preferred.or_else(|| self.peers.pick(&connected)) {
+        if let Some(peer) = preferred.or_else(|| self.peers.select_peer(&connected)) {
             fetch.request = Some((peer, tip.sequence - count + 1, tip.sequence));
             fetch.expected_hash = tip.hash;
-            self.outbox.send(peer, Message::BatchRequest(BatchRequest { lane: id, tip, batch_count: count as u32 }));
+            self.outbox
+                .send_message(peer, Message::BatchRequest(BatchRequest { lane: id, tip, batch_count: count as u32 }));
         }
         // A gap that nobody can fill must not cost much for ever.
         let backoff = if purpose == Purpose::Gap { u64::from(fetch.attempt_count.min(16)) } else { 1 };

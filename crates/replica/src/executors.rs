@@ -41,7 +41,7 @@ impl Slot {
         matches!(self.state, ExecutorState::Importing | ExecutorState::Ready)
     }
 
-    fn reset(&mut self, state: ExecutorState) {
+    fn reset_state(&mut self, state: ExecutorState) {
         (self.state, self.requested) = (state, None);
         self.executions.clear();
     }
@@ -114,13 +114,13 @@ impl Executors {
 
     pub fn note_failure(&mut self, id: ExecutorId, reason: String, now_ms: u64) {
         let Some(slot) = self.find_running(id) else { return };
-        slot.reset(ExecutorState::Failed);
+        slot.reset_state(ExecutorState::Failed);
         slot.restart_at_ms = now_ms + (BASE_RESTART_DELAY_MS << slot.failure_count.min(8)).min(MAX_RESTART_DELAY_MS);
         slot.failure_count += 1;
         slot.last_failure = Some(reason);
     }
 
-    fn start(&mut self, implementation: ImplementationId, membership: &Membership, outbox: &mut Outbox) {
+    fn start_executor(&mut self, implementation: ImplementationId, membership: &Membership, outbox: &mut Outbox) {
         self.last_generation += 1;
         let id = ExecutorId { implementation, generation: self.last_generation };
         let previous = self.slots.remove(&implementation);
@@ -135,12 +135,12 @@ impl Executors {
         };
         self.slots.insert(implementation, slot);
         let name = membership.implementations[usize::from(implementation)].clone();
-        outbox.push(Effect::StartExecutor { executor: id, name });
+        outbox.push_effect(Effect::StartExecutor { executor: id, name });
     }
 
-    fn remove(&mut self, implementation: ImplementationId, outbox: &mut Outbox) {
+    fn remove_executor(&mut self, implementation: ImplementationId, outbox: &mut Outbox) {
         if let Some(slot) = self.slots.remove(&implementation).filter(Slot::is_running) {
-            outbox.push(Effect::StopExecutor(slot.id));
+            outbox.push_effect(Effect::StopExecutor(slot.id));
         }
     }
 
@@ -148,17 +148,23 @@ impl Executors {
     fn set_primary(&mut self, primary: Option<ImplementationId>, membership: &Membership, outbox: &mut Outbox) {
         if self.primary != primary {
             if let Some(previous) = std::mem::replace(&mut self.primary, primary) {
-                self.remove(previous, outbox);
+                self.remove_executor(previous, outbox);
             }
             if let Some(slot) = primary.and_then(|primary| self.slots.get_mut(&primary)) {
                 // Its results so far lack the outputs that a primary must give.
-                slot.reset(if slot.is_running() { slot.state } else { ExecutorState::Failed });
+                slot.reset_state(if slot.is_running() { slot.state } else { ExecutorState::Failed });
             }
         }
         match primary {
-            Some(primary) if !self.slots.contains_key(&primary) => self.start(primary, membership, outbox),
+            Some(primary) if !self.slots.contains_key(&primary) => self.start_executor(primary, membership, outbox),
             Some(_) => {}
-            None => self.slots.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id, outbox)),
+            None => self
+                .slots
+                .keys()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|id| self.remove_executor(id, outbox)),
         }
     }
 
@@ -170,7 +176,7 @@ impl Executors {
             let is_answered = execution.is_some_and(|execution| execution.outputs.is_some() || !with_outputs);
             if !is_answered && slot.requested != Some(request.block_hash) {
                 slot.requested = Some(request.block_hash);
-                outbox.push(Effect::Execute { executor: slot.id, request: Arc::clone(request), with_outputs });
+                outbox.push_effect(Effect::Execute { executor: slot.id, request: Arc::clone(request), with_outputs });
             }
         }
     }
@@ -189,13 +195,13 @@ impl Executors {
     }
 
     /// Forgets the results of a finalized height, and returns the executors whose result contradicts `value`.
-    pub fn finalize(&mut self, value: &Value) -> Vec<ExecutorId> {
+    pub fn finalize_value(&mut self, value: &Value) -> Vec<ExecutorId> {
         let mut contradicted = Vec::new();
         for slot in self.slots.values_mut() {
             if slot.find_execution(&value.block_hash).is_some_and(|execution| execution.result != value.result) {
                 contradicted.push(slot.id);
             }
-            slot.reset(slot.state);
+            slot.reset_state(slot.state);
         }
         contradicted
     }
@@ -244,31 +250,31 @@ impl Replica {
         verify_declaration(self.get_membership(), &*self.verifier, declaration).map_err(|error| error.to_string())
     }
 
-    pub(crate) fn swap(&mut self, declaration: Signed<Declaration>) {
+    pub(crate) fn swap_primary(&mut self, declaration: Signed<Declaration>) {
         if self.check_declaration(&declaration).is_ok() {
             self.note_declaration(declaration.clone());
             let record = self.guard.set_declaration(declaration);
             // Persisting now would make a missing record look trustworthy. Recovery persists it with its own marks.
             if self.recovery.has_record() {
-                self.outbox.push(Effect::Persist(record));
+                self.outbox.push_effect(Effect::Persist(record));
             }
             self.executors.request_plan();
         }
     }
 
     pub(crate) fn replace_program(&mut self, implementation: ImplementationId) {
-        self.executors.remove(implementation, &mut self.outbox);
+        self.executors.remove_executor(implementation, &mut self.outbox);
         self.executors.request_plan();
     }
 
     pub(crate) fn contradict_executor(&mut self, id: ExecutorId, height: Height) {
         let Some(slot) = self.executors.find_running(id) else { return };
-        slot.reset(ExecutorState::Contradicted);
+        slot.reset_state(ExecutorState::Contradicted);
         slot.last_failure = Some(format!("contradicted the certificate of height {height}"));
-        self.outbox.push(Effect::StopExecutor(id));
+        self.outbox.push_effect(Effect::StopExecutor(id));
         self.executors.request_plan();
         if Some(id.implementation) == self.executors.primary {
-            self.outbox.report(Report::Diverged { height });
+            self.outbox.push_report(Report::Diverged { height });
         }
     }
 
@@ -302,7 +308,7 @@ impl Replica {
         let due: Vec<_> =
             failed.filter(|slot| self.outbox.poll_timer(slot.restart_at_ms)).map(|slot| slot.id).collect();
         for id in due {
-            self.executors.start(id.implementation, &self.tip.registry.membership, &mut self.outbox);
+            self.executors.start_executor(id.implementation, &self.tip.registry.membership, &mut self.outbox);
         }
         self.executors.has_passed_gate |= self.executors.get_primary_state() == Some(ExecutorState::Ready);
     }
@@ -327,7 +333,7 @@ impl Replica {
         let missing_count = expected_count.saturating_sub(self.executors.slots.values().filter(is_cross_check).count());
         let unused = plan.candidates.into_iter().filter(|candidate| !self.executors.slots.contains_key(candidate));
         for implementation in unused.take(missing_count).collect::<Vec<_>>() {
-            self.executors.start(implementation, &membership, &mut self.outbox);
+            self.executors.start_executor(implementation, &membership, &mut self.outbox);
         }
     }
 }

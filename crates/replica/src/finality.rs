@@ -24,7 +24,7 @@ impl Replica {
         let Some((finalized, registry)) = self.take_decided_block().or_else(|| self.take_fetched_block()) else {
             return false;
         };
-        self.finalize(finalized, registry);
+        self.finalize_block(finalized, registry);
         true
     }
 
@@ -40,22 +40,22 @@ impl Replica {
         Some((FinalizedBlock { block, certificate, proposal: None, outputs }, registry))
     }
 
-    fn finalize(&mut self, mut finalized: FinalizedBlock, registry: Registry) {
+    fn finalize_block(&mut self, mut finalized: FinalizedBlock, registry: Registry) {
         let (height, value) = (self.get_height(), finalized.certificate.value);
         if let Some(proposal) = finalized.proposal.take() {
             // It came from a peer. A forged one is simply not stored.
             let _ = self.inspect_proposal(&proposal);
         }
-        finalized.proposal = self.proposal_history.get(height, finalized.certificate.round).cloned();
+        finalized.proposal = self.proposal_history.get_proposal(height, finalized.certificate.round).cloned();
         self.report_stage(Stage::Finalized);
-        for executor in self.executors.finalize(&value) {
+        for executor in self.executors.finalize_value(&value) {
             self.contradict_executor(executor, height);
         }
 
         let has_new_membership = registry.membership.epoch != self.get_membership().epoch;
         self.tip = Arc::new(build_tip(&finalized.block.header, value.result, registry));
         self.finalized_at_ms = self.now.monotonic_ms;
-        self.outbox.push(Effect::Commit { finalized: Arc::new(finalized), tip: Arc::clone(&self.tip) });
+        self.outbox.push_effect(Effect::Commit { finalized: Arc::new(finalized), tip: Arc::clone(&self.tip) });
         self.finalize_lanes();
         if has_new_membership {
             self.adopt_membership();
@@ -75,7 +75,7 @@ impl Replica {
         self.peers.set_membership(&membership);
         self.executors.request_plan();
         self.prune_operations();
-        self.outbox.push(Effect::SetMembership(membership));
+        self.outbox.push_effect(Effect::SetMembership(membership));
     }
 
     pub(crate) fn start_height(&mut self) {
@@ -102,7 +102,7 @@ impl Replica {
 
         let status = self.build_status_message();
         for observer in self.peers.list_observers() {
-            self.outbox.send(observer, status.clone());
+            self.outbox.send_message(observer, status.clone());
         }
         if self.tip.height.is_multiple_of(OPERATION_REPEAT_HEIGHTS) {
             for operation in self.operations.list_gossiped().cloned().collect::<Vec<_>>() {

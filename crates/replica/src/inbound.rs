@@ -47,7 +47,7 @@ impl Replica {
         let cost = estimate_cost(&self.lanes, self.peers.get_validator_id(&peer), &message);
         // Bulk messages have their own connection, and may outlive the control connection.
         let is_allowed = match self.peers.get_mut(&peer) {
-            Some(state) => state.charge(cost, now_ms),
+            Some(state) => state.charge_cost(cost, now_ms),
             None => message.is_bulk() && cost == 0,
         };
         if is_allowed && let Err(reason) = self.dispatch_message(peer, message) {
@@ -59,7 +59,7 @@ impl Replica {
         if let Some(state) = self.peers.get_mut(&peer) {
             state.note_invalid();
         }
-        self.outbox.report(Report::InvalidInput { peer, reason: reason.into() });
+        self.outbox.push_report(Report::InvalidInput { peer, reason: reason.into() });
     }
 
     /// Handles the messages that were ahead of this node, after it has entered a round or height.
@@ -81,7 +81,7 @@ impl Replica {
             // C4: nothing is allocated for a slot that this node may never reach.
             if (height, round) > (self.get_height(), self.machine.get_round().saturating_add(1)) {
                 if let Some(state) = self.peers.get_mut(&peer).filter(|_| sender.is_some()) {
-                    state.defer(message);
+                    state.defer_message(message);
                 }
                 return Ok(());
             }

@@ -126,7 +126,7 @@ impl Replica {
         match event {
             Event::Tick => {}
             Event::PeerConnected(peer) => self.greet_peer(peer),
-            Event::PeerDisconnected(peer) => self.peers.disconnect(&peer),
+            Event::PeerDisconnected(peer) => self.peers.disconnect_peer(&peer),
             Event::Message { peer, message } => self.receive_message(peer, message),
             Event::Intake(transactions) => self.dissemination.intake.add_local(&transactions),
             Event::BlockFetched { peer, height, finalized } => self.receive_fetched_block(peer, height, finalized),
@@ -142,11 +142,11 @@ impl Replica {
             }
             Event::ExecutorContradicted { executor, height } => self.contradict_executor(executor, height),
             Event::ProgramReplaced(implementation) => self.replace_program(implementation),
-            Event::Swap(declaration) => self.swap(declaration),
+            Event::Swap(declaration) => self.swap_primary(declaration),
             Event::SubmitOperation(operation) => self.publish_operation(operation),
             Event::Rejoin(rejoin) => self.permit_rejoin(&rejoin),
         }
-        self.advance();
+        self.advance_state();
         self.outbox.take_effects()
     }
 
@@ -155,7 +155,7 @@ impl Replica {
         self.outbox.get_deadline_ms()
     }
 
-    fn advance(&mut self) {
+    fn advance_state(&mut self) {
         loop {
             self.outbox.reset_deadline(self.now.monotonic_ms);
             self.advance_recovery();

@@ -82,7 +82,7 @@ impl Replica {
     }
 
     fn store_operations(&mut self) {
-        self.outbox.push(Effect::StoreOperations(self.operations.list_gossiped().cloned().collect()));
+        self.outbox.push_effect(Effect::StoreOperations(self.operations.list_gossiped().cloned().collect()));
     }
 
     /// An operation that is invalid here is dropped silently: it may have been recorded while it travelled.
@@ -93,9 +93,9 @@ impl Replica {
     pub(crate) fn publish_operation(&mut self, operation: Operation) {
         if self.admit_operation(operation.clone()) {
             if let Operation::Evidence(evidence) = &operation {
-                self.outbox.report(Report::EvidenceFound(evidence.clone()));
+                self.outbox.push_report(Report::EvidenceFound(evidence.clone()));
             }
-            self.outbox.broadcast(Message::Operation(operation));
+            self.outbox.broadcast_message(Message::Operation(operation));
         }
     }
 

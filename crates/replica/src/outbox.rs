@@ -15,20 +15,20 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, effect: Effect) {
+    pub fn push_effect(&mut self, effect: Effect) {
         self.effects.push(effect);
     }
 
-    pub fn send(&mut self, peer: PublicKey, message: Message) {
-        self.push(Effect::Send { peer, message });
+    pub fn send_message(&mut self, peer: PublicKey, message: Message) {
+        self.push_effect(Effect::Send { peer, message });
     }
 
-    pub fn broadcast(&mut self, message: Message) {
-        self.push(Effect::Broadcast(message));
+    pub fn broadcast_message(&mut self, message: Message) {
+        self.push_effect(Effect::Broadcast(message));
     }
 
-    pub fn report(&mut self, report: Report) {
-        self.push(Effect::Report(report));
+    pub fn push_report(&mut self, report: Report) {
+        self.push_effect(Effect::Report(report));
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {

@@ -32,7 +32,7 @@ impl Peer {
         (self.finalized_height, self.round) = (finalized_height, round).max((self.finalized_height, self.round));
     }
 
-    pub fn defer(&mut self, message: Message) {
+    pub fn defer_message(&mut self, message: Message) {
         if self.deferred.contains(&message) {
             return;
         }
@@ -43,7 +43,7 @@ impl Peer {
     }
 
     /// Returns whether the peer may cause `cost` more units of work.
-    pub fn charge(&mut self, cost: u32, now_ms: u64) -> bool {
+    pub fn charge_cost(&mut self, cost: u32, now_ms: u64) -> bool {
         if now_ms >= self.period_start_ms + BUDGET_PERIOD_MS {
             (self.period_start_ms, self.work_done, self.invalid_count) = (now_ms, 0, 0);
         }
@@ -75,15 +75,15 @@ impl Peers {
     }
 
     /// Forgets the claims of an earlier connection: the peer may have restarted with less.
-    pub fn connect(&mut self, key: PublicKey) {
+    pub fn connect_peer(&mut self, key: PublicKey) {
         self.connected.insert(key, Peer::default());
     }
 
-    pub fn disconnect(&mut self, key: &PublicKey) {
+    pub fn disconnect_peer(&mut self, key: &PublicKey) {
         self.connected.remove(key);
     }
 
-    pub fn get(&self, key: &PublicKey) -> Option<&Peer> {
+    pub fn get_peer(&self, key: &PublicKey) -> Option<&Peer> {
         self.connected.get(key)
     }
 
@@ -108,7 +108,7 @@ impl Peers {
     }
 
     /// Picks one of `candidates`, a different one each time.
-    pub fn pick(&mut self, candidates: &[PublicKey]) -> Option<PublicKey> {
+    pub fn select_peer(&mut self, candidates: &[PublicKey]) -> Option<PublicKey> {
         self.cursor = self.cursor.wrapping_add(1);
         Some(candidates[self.cursor.checked_rem(candidates.len() as u64)? as usize])
     }

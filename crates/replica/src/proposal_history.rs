@@ -20,14 +20,14 @@ pub(crate) struct ProposalHistory {
 }
 
 impl ProposalHistory {
-    pub fn insert(&mut self, proposal: &Signed<Proposal>) {
+    pub fn insert_proposal(&mut self, proposal: &Signed<Proposal>) {
         self.proposals.insert((proposal.height, proposal.round), proposal.clone());
         if self.proposals.len() > MAX_SLOT_COUNT {
             self.proposals.pop_first();
         }
     }
 
-    pub fn get(&self, height: Height, round: Round) -> Option<&Signed<Proposal>> {
+    pub fn get_proposal(&self, height: Height, round: Round) -> Option<&Signed<Proposal>> {
         self.proposals.get(&(height, round))
     }
 }
@@ -38,7 +38,7 @@ impl Replica {
     /// Verifies a proposal from any source, and compares it with the one known for its slot.
     pub(crate) fn inspect_proposal(&mut self, proposal: &Signed<Proposal>) -> Checked {
         let Proposal { height, round, proposer, .. } = proposal.content;
-        let known = self.proposal_history.get(height, round).cloned();
+        let known = self.proposal_history.get_proposal(height, round).cloned();
         let is_reached = (height, round) <= (self.get_height(), self.machine.get_round().saturating_add(1));
         if known.as_ref() == Some(proposal) || !is_reached {
             return Ok(());
@@ -54,11 +54,11 @@ impl Replica {
                 // Late prevotes of the previous height repeat their proposal; one look-up is enough for all of them.
                 let is_previous = self.previous_ballot.as_ref().is_some_and(|previous| previous.get_height() == height);
                 if !is_previous {
-                    self.outbox.push(Effect::LoadProposal(proposal.clone()));
+                    self.outbox.push_effect(Effect::LoadProposal(proposal.clone()));
                 }
             }
             None if proposer == select_proposer(&self.tip.registry, height, round) => {
-                self.proposal_history.insert(proposal);
+                self.proposal_history.insert_proposal(proposal);
             }
             None => {}
         }
@@ -70,11 +70,11 @@ impl Replica {
         self.inspect_proposal(&proposal)?;
         let now_ms = self.now.monotonic_ms;
         let history = &mut self.proposal_history;
-        if history.get(proposal.height, proposal.round).is_none()
+        if history.get_proposal(proposal.height, proposal.round).is_none()
             && history.relay_times_ms.get(&proposal.proposer).is_none_or(|last| now_ms >= last + RELAY_INTERVAL_MS)
         {
             history.relay_times_ms.insert(proposal.proposer, now_ms);
-            self.outbox.broadcast(Message::LateProposal(proposal));
+            self.outbox.broadcast_message(Message::LateProposal(proposal));
         }
         Ok(())
     }

@@ -100,7 +100,7 @@ impl Replica {
             disputed: self.ballot.get_block_to_repropose().filter(|_| self.ballot.get_valid().is_none()).cloned(),
             latest_vote: self.peers.get_latest_vote(&peer).cloned(),
         };
-        self.outbox.send(peer, Message::RecoveryAnswer(Box::new(answer)));
+        self.outbox.send_message(peer, Message::RecoveryAnswer(Box::new(answer)));
     }
 
     pub(crate) fn receive_recovery_answer(&mut self, peer: PublicKey, answer: RecoveryAnswer) {
@@ -145,7 +145,7 @@ impl Replica {
             let is_settled = |answer: &RecoveryAnswer| answer.has_record && answer.finalized_height <= self.tip.height;
             for (peer, _, _) in self.peers.list_validators() {
                 if !self.recovery.answers.get(&peer).is_some_and(is_settled) {
-                    self.outbox.send(peer, Message::RecoveryQuery { nonce: self.recovery.nonce });
+                    self.outbox.send_message(peer, Message::RecoveryQuery { nonce: self.recovery.nonce });
                 }
             }
         }
@@ -156,7 +156,8 @@ impl Replica {
             if self.recovery.is_caught_up && self.validator.is_some() && self.is_abstaining() && self.must_rejoin() {
                 self.recovery.rejoined_height = Some(self.get_height());
                 self.resume_signing();
-                self.outbox.report(Report::Rejoined { height: self.get_height(), round: self.machine.get_round() });
+                self.outbox
+                    .push_report(Report::Rejoined { height: self.get_height(), round: self.machine.get_round() });
             }
         }
     }
@@ -214,11 +215,11 @@ impl Replica {
             // C19.
             let signed_height = own_slot.map_or(0, |(height, _)| height).max(record.height);
             let record = self.guard.extend_abstention(signed_height.max(network_height + UNSEEN_HEIGHT_COUNT));
-            self.outbox.push(Effect::Persist(record));
+            self.outbox.push_effect(Effect::Persist(record));
         }
         (self.recovery.has_record, self.recovery.is_caught_up) = (true, true);
         let abstain_through = self.guard.get_record().abstain_through;
-        self.outbox.report(Report::CaughtUp { height: self.tip.height, abstain_through });
+        self.outbox.push_report(Report::CaughtUp { height: self.tip.height, abstain_through });
         if self.validator.is_some() && !self.is_abstaining() && network_height == self.tip.height {
             self.resume_signing();
         }
@@ -274,11 +275,11 @@ impl Replica {
         }
         let record = self.guard.resume_after(height, closed_round, self.ballot.get_valid());
         let round = record.round.saturating_add(1);
-        self.outbox.push(Effect::Persist(record));
+        self.outbox.push_effect(Effect::Persist(record));
         if round > self.machine.get_round() {
             self.machine.enter_round(round, self.now.monotonic_ms);
             self.start_round();
         }
-        self.outbox.broadcast(self.build_status_message());
+        self.outbox.broadcast_message(self.build_status_message());
     }
 }

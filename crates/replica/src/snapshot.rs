@@ -44,8 +44,8 @@ impl Replica {
             implementation: self.executors.get_primary(),
             is_abstaining: self.validator.is_some() && self.is_abstaining(),
             executors: self.executors.list_statuses(),
-            connected_validators: sort(self.peers.list_validators().map(|(_, id, _)| id)),
-            diverged_validators: sort(diverged.chain(own_id)),
+            connected_validators: collect_sorted(self.peers.list_validators().map(|(_, id, _)| id)),
+            diverged_validators: collect_sorted(diverged.chain(own_id)),
             declarations: self.operations.list_declarations().collect(),
             backlog_count: self.lanes.get_backlog_count(),
             intake_capacity: self.compute_intake_capacity(),
@@ -63,7 +63,7 @@ impl Replica {
     }
 }
 
-fn sort<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+fn collect_sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
     let mut items: Vec<T> = items.collect();
     items.sort_unstable();
     items

@@ -33,7 +33,7 @@ pub(crate) struct Voting {
 
 impl Environment for Replica {
     fn get_verdict(&self, block_hash: &Hash) -> Verdict {
-        self.judge_block(block_hash)
+        self.evaluate_block(block_hash)
     }
 
     fn estimate_work_ms(&self, block_hash: &Hash) -> u64 {
@@ -42,7 +42,7 @@ impl Environment for Replica {
 
     fn is_available(&self, validator: ValidatorId) -> bool {
         Some(validator) == self.validator
-            || self.peers.get(&self.get_key(validator)).is_some_and(|peer| !peer.is_diverged)
+            || self.peers.get_peer(&self.get_key(validator)).is_some_and(|peer| !peer.is_diverged)
     }
 
     fn get_proposer(&self) -> ValidatorId {
@@ -72,12 +72,16 @@ impl Replica {
             return true;
         }
         let mut machine = self.machine.clone();
-        let instruction = machine.poll(&self.ballot, self, self.now.monotonic_ms);
+        let instruction = machine.poll_instruction(&self.ballot, self, self.now.monotonic_ms);
         self.machine = machine;
         match instruction {
             Instruction::Vote { phase, choice, attested } => self.cast_vote(phase, choice, attested),
             Instruction::RoundChanged { failed_round, is_disputed } => {
-                self.outbox.report(Report::RoundFailed { height: self.get_height(), round: failed_round, is_disputed });
+                self.outbox.push_report(Report::RoundFailed {
+                    height: self.get_height(),
+                    round: failed_round,
+                    is_disputed,
+                });
                 self.demand_cross_check(failed_round);
                 self.start_round();
             }
@@ -96,7 +100,7 @@ impl Replica {
             self.voting.reported_stages.clear();
         }
         self.ballot.forget_before(round);
-        self.candidates.retain(|block_hash| self.ballot.get_block(block_hash).is_some());
+        self.candidates.retain_blocks(|block_hash| self.ballot.get_block(block_hash).is_some());
         if let Some(validator) = self.validator {
             self.ballot.note_round(validator, round);
         }
@@ -119,7 +123,7 @@ impl Replica {
     pub(crate) fn send_to_proposers(&mut self, message: &Message) {
         for proposer in BTreeSet::from(self.voting.proposers) {
             if Some(proposer) != self.validator {
-                self.outbox.send(self.get_key(proposer), message.clone());
+                self.outbox.send_message(self.get_key(proposer), message.clone());
             }
         }
     }
@@ -143,12 +147,12 @@ impl Replica {
         }
         let block_hash = block.header.compute_hash();
         let guarded = self.guard.sign_proposal(Proposal { height, round, proposer, block_hash });
-        let proposal = self.release(guarded);
+        let proposal = self.release_message(guarded);
         let justification = self.ballot.get_valid().map(|valid| valid.certificate.clone());
-        self.proposal_history.insert(&proposal);
+        self.proposal_history.insert_proposal(&proposal);
         self.ballot.add_proposal(proposal.clone(), Some(Arc::clone(&block)), justification.as_ref().map(Lock::from));
         let message = Message::Proposal { proposal, block, justification };
-        self.outbox.broadcast(message.clone());
+        self.outbox.broadcast_message(message.clone());
         self.voting.own_proposal = Some(message);
         self.report_stage(Stage::ProposalReceived);
         true
@@ -193,8 +197,8 @@ impl Replica {
         };
         let vote = Vote { height, round, phase, choice, validator, attested, declaration };
         let guarded = self.guard.sign_vote(vote, self.ballot.get_valid());
-        let vote = self.release(guarded);
-        self.outbox.broadcast(self.build_vote_message(&vote));
+        let vote = self.release_message(guarded);
+        self.outbox.broadcast_message(self.build_vote_message(&vote));
         if let Some(declaration) = &vote.declaration {
             self.note_declaration(declaration.clone());
         }
@@ -203,14 +207,14 @@ impl Replica {
             self.report_stage(if phase == Phase::Prevote { Stage::Prevoted } else { Stage::Precommitted });
         }
         if !std::mem::replace(&mut self.voting.has_voted, true) {
-            self.outbox.report(Report::FirstVote { height });
+            self.outbox.push_report(Report::FirstVote { height });
         }
     }
 
     /// C16: the record's sync precedes every effect that could carry the message.
-    fn release<T>(&mut self, guarded: Guarded<T>) -> Signed<T> {
+    fn release_message<T>(&mut self, guarded: Guarded<T>) -> Signed<T> {
         if let Some(record) = guarded.record {
-            self.outbox.push(Effect::Persist(record));
+            self.outbox.push_effect(Effect::Persist(record));
         }
         guarded.signed
     }
@@ -241,7 +245,7 @@ impl Replica {
     }
 
     pub(crate) fn greet_peer(&mut self, peer: PublicKey) {
-        self.peers.connect(peer);
+        self.peers.connect_peer(peer);
         let mut messages = vec![self.build_status_message()];
         if self.peers.get_validator_id(&peer).is_some() {
             messages = self.list_round_messages();
@@ -249,25 +253,25 @@ impl Replica {
             messages.extend(self.build_recovery_query());
             self.dissemination.require_report();
         }
-        messages.into_iter().for_each(|message| self.outbox.send(peer, message));
+        messages.into_iter().for_each(|message| self.outbox.send_message(peer, message));
     }
 
     pub(crate) fn repeat_when_stalled(&mut self) {
         if self.outbox.poll_timer(self.voting.next_repeat_ms) {
             self.voting.next_repeat_ms = self.outbox.start_timer(REPEAT_INTERVAL_MS);
-            self.list_round_messages().into_iter().for_each(|message| self.outbox.broadcast(message));
+            self.list_round_messages().into_iter().for_each(|message| self.outbox.broadcast_message(message));
             self.share_valid_block();
         }
         let is_diverged = self.executors.is_diverged();
         if std::mem::replace(&mut self.voting.was_diverged, is_diverged) != is_diverged {
-            self.outbox.broadcast(self.build_status_message());
+            self.outbox.broadcast_message(self.build_status_message());
         }
     }
 
     /// Reports each stage once per height.
     pub(crate) fn report_stage(&mut self, stage: Stage) {
         if self.voting.reported_stages.insert(stage) {
-            self.outbox.report(Report::Stage { height: self.get_height(), stage });
+            self.outbox.push_report(Report::Stage { height: self.get_height(), stage });
         }
     }
 }

@@ -39,11 +39,11 @@ impl Workload {
         let receipts = (0..self.transfer_count).map(|index| build_receipt(height + 60 + index % 3, rand::random()));
         let outputs = Outputs::new(receipts.collect(), changes.collect());
         // Only an executor could supply the root, so take it from a refusal, then evict the caches that this warmed.
-        let Err(StateError::RootMismatch { actual, .. }) = state.apply(height, &outputs, &Hash::ZERO) else {
+        let Err(StateError::RootMismatch { actual, .. }) = state.apply_outputs(height, &outputs, &Hash::ZERO) else {
             panic!("the zero root was not refused at height {height}");
         };
         std::hint::black_box(vec![1_u8; 128 << 20]);
-        measure_time(|| state.apply(height, &outputs, &actual).expect("the root was just computed")).1
+        measure_time(|| state.apply_outputs(height, &outputs, &actual).expect("the root was just computed")).1
     }
 }
 
@@ -104,7 +104,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for first_id in (0..account_count).step_by(1 << 16) {
         writer.append_accounts(&Vec::from_iter((first_id..account_count).take(1 << 16).map(build_account)))?;
     }
-    let state_root = writer.finish()?.state_root;
+    let state_root = writer.finish_file()?.state_root;
     println!("genesis {:.2?}", start.elapsed());
     let (state, elapsed) = measure_time(|| CertifiedState::open(&directory.join("genesis"), &state_root, thread_count));
     println!("open {elapsed:.2?}");
@@ -119,7 +119,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("freeze {elapsed:.1?}; while the checkpoint is written:");
     let (job, path, cancel) = (job?, directory.join("next"), AtomicBool::new(false));
     thread::scope(|scope| {
-        let writer = scope.spawn(|| measure_time(|| job.write(&path, DEFAULT_CHECKPOINT_BYTES_PER_SECOND, &cancel)));
+        let writer =
+            scope.spawn(|| measure_time(|| job.write_checkpoint(&path, DEFAULT_CHECKPOINT_BYTES_PER_SECOND, &cancel)));
         run_phase(&state, &workload, directory, || !writer.is_finished());
         let (result, elapsed) = writer.join().expect("the checkpoint writer does not panic");
         println!("checkpoint {elapsed:.2?}");

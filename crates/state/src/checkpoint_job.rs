@@ -52,7 +52,12 @@ impl CheckpointJob {
 
     /// Writes, verifies and publishes the checkpoint, then makes it the state's base. Blocks until that is done, or
     /// until `cancel` is set. A `bytes_per_second` of 0 means no limit.
-    pub fn write(self, path: &Path, bytes_per_second: u64, cancel: &AtomicBool) -> Result<Arc<Checkpoint>, StateError> {
+    pub fn write_checkpoint(
+        self,
+        path: &Path,
+        bytes_per_second: u64,
+        cancel: &AtomicBool,
+    ) -> Result<Arc<Checkpoint>, StateError> {
         // A thread cannot raise its priority again, and one of low priority must not hold the state's locks.
         let checkpoint = thread::scope(|scope| {
             let worker = thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {

@@ -19,7 +19,7 @@ pub struct GenesisWriter {
 }
 
 impl GenesisWriter {
-    /// The file appears at `path` only when [`Self::finish`] succeeds.
+    /// The file appears at `path` only when [`Self::finish_file`] succeeds.
     pub fn create(path: &Path) -> Result<Self, StateError> {
         let mut output = TemporaryFile::create(path)?;
         output.file.write_all(&[0; HEADER_BYTES]).map_err(StateError::wrap_io(&output.path))?;
@@ -32,7 +32,7 @@ impl GenesisWriter {
         self.output.file.write_all(accounts.as_bytes()).map_err(StateError::wrap_io(&self.output.path))
     }
 
-    pub fn finish(self) -> Result<StateSummary, StateError> {
+    pub fn finish_file(self) -> Result<StateSummary, StateError> {
         let layout = Layout { height: 0, account_count: self.accounts.count_records(), buckets: Vec::new() };
         let path = &self.output.path;
         layout.check_limits().map_err(|reason| StateError::InvalidCheckpoint { path: path.clone(), reason })?;
@@ -46,5 +46,5 @@ impl GenesisWriter {
 pub fn write_genesis(path: &Path, accounts: &[Account]) -> Result<StateSummary, StateError> {
     let mut writer = GenesisWriter::create(path)?;
     writer.append_accounts(accounts)?;
-    writer.finish()
+    writer.finish_file()
 }

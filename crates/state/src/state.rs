@@ -87,7 +87,7 @@ impl CertifiedState {
     }
 
     /// Applies the outputs of the next block, if they lead to `state_root`. An error leaves the state unchanged.
-    pub fn apply(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+    pub fn apply_outputs(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
         let mut window = self.shared.window.lock();
         let (previous, checkpoint, mut shards, mut shard_roots) = {
             let head = self.shared.head.read();

@@ -38,7 +38,7 @@ impl ModelState {
     }
 
     /// Applies the next block's outputs, and returns the new state root.
-    pub fn apply(&mut self, outputs: &Outputs) -> Hash {
+    pub fn apply_outputs(&mut self, outputs: &Outputs) -> Hash {
         let ids: Vec<_> = outputs.get_receipts().iter().map(|receipt| receipt.id).collect();
         self.apply_write_set(self.height + 1, outputs.get_changes(), &ids)
     }

@@ -47,8 +47,8 @@ impl Fixture {
     }
 
     fn apply_outputs(&mut self, outputs: &Outputs) {
-        let state_root = self.model.apply(outputs);
-        self.state.apply(self.model.height, outputs, &state_root).unwrap();
+        let state_root = self.model.apply_outputs(outputs);
+        self.state.apply_outputs(self.model.height, outputs, &state_root).unwrap();
         self.check_reads();
     }
 
@@ -106,12 +106,12 @@ fn rejected_outputs_leave_the_state_unchanged() {
             ids.iter().map(|id| build_change(*id, 9)).collect(),
         )
     };
-    let error = fixture.state.apply(1, &build_outputs(&[3, 20], 4), &Hash::ZERO).unwrap_err();
+    let error = fixture.state.apply_outputs(1, &build_outputs(&[3, 20], 4), &Hash::ZERO).unwrap_err();
     assert!(matches!(error, StateError::RootMismatch { height: 1, .. }), "{error}");
     let invalid: [(u64, &[u32], u64); 6] =
         [(2, &[], 4), (1, &[4, 3], 4), (1, &[3, 3], 4), (1, &[21], 4), (1, &[], 1026), (1, &[], u64::MAX)];
     for (height, ids, expiry) in invalid {
-        let error = fixture.state.apply(height, &build_outputs(ids, expiry), &Hash::ZERO).unwrap_err();
+        let error = fixture.state.apply_outputs(height, &build_outputs(ids, expiry), &Hash::ZERO).unwrap_err();
         assert!(matches!(error, StateError::InvalidWriteSet { .. }), "{error}");
     }
     fixture.check_reads();
@@ -140,14 +140,14 @@ fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
         );
 
         let (path, overlay_bytes) = (fixture.build_path(name), fixture.state.get_overlay_bytes());
-        job.write(&path, 0, &AtomicBool::new(false)).unwrap();
+        job.write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap();
         assert!(fs::read(&path).unwrap() == frozen_model.encode_checkpoint());
         assert!(fixture.state.get_overlay_bytes() < overlay_bytes / 2);
         assert_eq!(fixture.state.get_checkpoint().get_path(), path);
         fixture.check_reads();
     }
     let path = fixture.build_path("third");
-    fixture.state.begin_checkpoint().unwrap().write(&path, 0, &AtomicBool::new(false)).unwrap();
+    fixture.state.begin_checkpoint().unwrap().write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap();
     assert_eq!(fixture.state.get_overlay_bytes(), 0);
     fixture.state = CertifiedState::open(&path, &fixture.model.compute_root(), 1).unwrap();
     fixture.apply_random_block(3000, 0);
@@ -172,7 +172,10 @@ fn cancelled_checkpoint_leaves_no_file() {
     let mut fixture = Fixture::new(100, 1);
     fixture.apply_random_block(10, 0);
     let job = fixture.state.begin_checkpoint().unwrap();
-    assert!(matches!(job.write(&fixture.build_path("next"), 0, &AtomicBool::new(true)), Err(StateError::Cancelled)));
+    assert!(matches!(
+        job.write_checkpoint(&fixture.build_path("next"), 0, &AtomicBool::new(true)),
+        Err(StateError::Cancelled)
+    ));
     assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
     fixture.apply_random_block(10, 0);
 }
@@ -184,7 +187,7 @@ fn damage_after_opening_reaches_neither_readers_nor_checkpoints() {
     fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0xAA], 4096 + 48 * 50 + 32).unwrap();
     assert!(fixture.state.read_account(50, false).unwrap_err().is_damage());
     let job = fixture.state.begin_checkpoint().unwrap();
-    assert!(job.write(&fixture.build_path("next"), 0, &AtomicBool::new(false)).unwrap_err().is_damage());
+    assert!(job.write_checkpoint(&fixture.build_path("next"), 0, &AtomicBool::new(false)).unwrap_err().is_damage());
     assert!(!fixture.build_path("next").exists());
     assert!(Checkpoint::open(&path, &fixture.model.compute_root(), 1).unwrap_err().is_damage());
 }
@@ -209,10 +212,10 @@ fn concurrent_readers_see_one_whole_height() {
     let ids: Vec<u32> = (0..2 * SHARD_ACCOUNTS as u32 + 100).step_by(13).collect();
     let blocks: Vec<_> = (1..=12)
         .map(|height| Outputs::new(Records::default(), ids.iter().map(|id| build_change(*id, height)).collect()))
-        .map(|outputs| (fixture.model.apply(&outputs), outputs))
+        .map(|outputs| (fixture.model.apply_outputs(&outputs), outputs))
         .collect();
     let (state, is_done) = (&fixture.state, AtomicBool::new(false));
-    state.apply(1, &blocks[0].1, &blocks[0].0).unwrap();
+    state.apply_outputs(1, &blocks[0].1, &blocks[0].0).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {
             for sample in ids.chunks(1700).cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
@@ -224,10 +227,10 @@ fn concurrent_readers_see_one_whole_height() {
             }
         });
         for (height, (state_root, outputs)) in (1..).zip(&blocks).skip(1) {
-            state.apply(height, outputs, state_root).unwrap();
+            state.apply_outputs(height, outputs, state_root).unwrap();
             if height == 4 {
                 let (job, path) = (state.begin_checkpoint().unwrap(), fixture.build_path("next"));
-                scope.spawn(move || job.write(&path, 0, &AtomicBool::new(false)).unwrap());
+                scope.spawn(move || job.write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap());
             }
         }
         is_done.store(true, Ordering::Relaxed);
@@ -242,7 +245,7 @@ fn genesis_root_does_not_depend_on_slice_lengths() {
     for slice_length in [1, 7, 8, 9, 64] {
         let mut writer = GenesisWriter::create(&path).unwrap();
         model.accounts.chunks(slice_length).for_each(|accounts| writer.append_accounts(accounts).unwrap());
-        assert_eq!(writer.finish().unwrap().state_root, model.compute_root());
+        assert_eq!(writer.finish_file().unwrap().state_root, model.compute_root());
         assert_eq!(fs::read(&path).unwrap(), model.encode_checkpoint());
     }
     assert!(write_genesis(&path, &[]).unwrap_err().to_string().contains("account_count is 0"));
@@ -254,7 +257,7 @@ fn chunks_rebuild_the_checkpoint_and_wrong_ones_are_refused() {
     fixture.apply_outputs(&Outputs::new((0..70_000).map(|seed| build_receipt(9, seed)).collect(), Records::default()));
     fixture.apply_random_block(20, 0);
     let job = fixture.state.begin_checkpoint().unwrap();
-    let source = job.write(&fixture.build_path("source"), 0, &AtomicBool::new(false)).unwrap();
+    let source = job.write_checkpoint(&fixture.build_path("source"), 0, &AtomicBool::new(false)).unwrap();
     let (manifest, state_root, path) = (source.get_manifest(), source.get_state_root(), fixture.build_path("copy"));
 
     let mutations: [fn(&mut qledger_state::Manifest); 5] = [

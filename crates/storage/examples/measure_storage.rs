@@ -35,7 +35,7 @@ fn measure_history(node: &Node, chain: &Chain, receipt_count: u64) {
     let mut latencies = Vec::new();
     for block in (1..=height).map(|height| chain.get_block(height)) {
         let start = Instant::now();
-        ledger.commit(block.finalized.clone(), block.tip.clone()).unwrap();
+        ledger.queue_commit(block.finalized.clone(), block.tip.clone()).unwrap();
         node.wait_for_event(StorageEvent::Committed { height: block.tip.height });
         latencies.push(start.elapsed());
         wait_for_index(&ledger);
@@ -99,6 +99,6 @@ fn main() {
     measure_history(&node, &chain, receipt_count);
     measure_backlog(&node, &chain, backlog_count);
     let (mut file, start) = (node.build_options(&chain).directory.open_signing_record().unwrap().0, Instant::now());
-    (0..100).for_each(|height| file.write(&SigningRecord { height, ..SigningRecord::default() }).unwrap());
+    (0..100).for_each(|height| file.write_value(&SigningRecord { height, ..SigningRecord::default() }).unwrap());
     println!("signing record: {:?} per write", start.elapsed() / 100);
 }

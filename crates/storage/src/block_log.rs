@@ -217,7 +217,7 @@ impl BlockLog {
     }
 
     /// Appends the records of one height and syncs them. They replace earlier ones.
-    pub fn append(
+    pub fn append_records(
         &self,
         height: Height,
         finalized: Option<&FinalizedBlock>,

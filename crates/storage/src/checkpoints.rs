@@ -113,7 +113,7 @@ impl CheckpointStore {
 
     /// Must precede the state file, which is unusable without it.
     pub fn write_head(&self, head: &Head) -> Result<()> {
-        RecordFile::open(self.build_head_path(head.tip.height))?.0.write(head)
+        RecordFile::open(self.build_head_path(head.tip.height))?.0.write_value(head)
     }
 
     /// Moves a downloaded state file into the store.

@@ -104,7 +104,7 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
     }
 
     /// Returns once `value` is durable. After one error, every later write fails too.
-    pub fn write(&mut self, value: &T) -> Result<()> {
+    pub fn write_value(&mut self, value: &T) -> Result<()> {
         if self.failure.is_none() {
             self.failure = self.write_bytes(&qledger_types::encode(value)).err();
         }

@@ -39,7 +39,7 @@ impl Default for StorageSettings {
 }
 
 impl StorageSettings {
-    pub fn validate(&self) -> Result<()> {
+    pub fn validate_values(&self) -> Result<()> {
         let values = [
             ("retain_heights", self.retain_heights.unwrap_or(1)),
             ("state_thread_count", self.state_thread_count as u64),

@@ -66,7 +66,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for first_id in (0..account_count).step_by(1 << 16) {
         writer.append_accounts(&Vec::from_iter((first_id..account_count).take(1 << 16).map(build_account)))?;
     }
-    let genesis = Arc::new(build_genesis(&DEFAULT_STAKES, writer.finish()?.state_root, account_count));
+    let genesis = Arc::new(build_genesis(&DEFAULT_STAKES, writer.finish_file()?.state_root, account_count));
     let chain_id = genesis.compute_chain_id();
     let options = LedgerOptions {
         directory: DataDirectory::open(&directory.path().join("server"), chain_id)?,

@@ -78,7 +78,8 @@ fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report
 
     let outcome = (scenario.run)(&mut harness, case).and_then(|()| harness.settle_load());
     let mut errors = Vec::from_iter(outcome.err().map(|error| format!("{error:#}")));
-    let summary = harness.judge().map_err(|error| errors.push(format!("the judge did not finish: {error:#}"))).ok();
+    let summary =
+        harness.check_history().map_err(|error| errors.push(format!("the judge did not finish: {error:#}"))).ok();
     let broken_promises = harness.history.lock().violations.clone();
     let passed = errors.is_empty() && broken_promises.is_empty();
     let mut report = Report {

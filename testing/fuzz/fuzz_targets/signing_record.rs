@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Mutation>)| {
     let (mut file, mut latest) = (directory.open_signing_record().unwrap().0, SigningRecord::default());
     for _ in 0..=write_count % 3 {
         latest.height += 1;
-        file.write(&latest).unwrap();
+        file.write_value(&latest).unwrap();
     }
     let path = root.path().join("signing");
     let original = fs::read(&path).unwrap();
@@ -39,6 +39,6 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Mutation>)| {
         None => assert!(mutated != original, "an intact record is refused"),
     }
     latest.round += 1;
-    file.write(&latest).unwrap();
+    file.write_value(&latest).unwrap();
     assert_eq!(directory.open_signing_record().unwrap().1, Some(latest));
 });

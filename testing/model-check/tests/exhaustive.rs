@@ -7,7 +7,7 @@ use qledger_types::testing::DEFAULT_STAKES;
 use stateright::{Checker, HasDiscoveries, Model};
 
 /// The properties with a counterexample (for "always") or an example (for "sometimes").
-fn explore(network: Network, finish_when: HasDiscoveries) -> BTreeSet<&'static str> {
+fn explore_states(network: Network, finish_when: HasDiscoveries) -> BTreeSet<&'static str> {
     let label = format!("byzantine {:?}, {} rounds", network.byzantine, network.round_count);
     let checker = network.checker().threads(2).finish_when(finish_when).spawn_dfs().join();
     println!("{label}: {} states", checker.unique_state_count());
@@ -15,11 +15,11 @@ fn explore(network: Network, finish_when: HasDiscoveries) -> BTreeSet<&'static s
 }
 
 fn assert_safe(network: Network, expected_examples: &[&'static str]) {
-    assert_eq!(explore(network, HasDiscoveries::AnyFailures), expected_examples.iter().copied().collect());
+    assert_eq!(explore_states(network, HasDiscoveries::AnyFailures), expected_examples.iter().copied().collect());
 }
 
 fn assert_violated(network: Network, property: &'static str) {
-    assert!(explore(network, HasDiscoveries::AnyOf([property].into())).contains(property));
+    assert!(explore_states(network, HasDiscoveries::AnyOf([property].into())).contains(property));
 }
 
 #[test]

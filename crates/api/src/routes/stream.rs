@@ -72,7 +72,7 @@ pub async fn get_stream(
     let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(query.cursor).map(|text: String| text.parse::<StreamCursor>());
     let cursor = cursor.transpose().map_err(ApiError::from_request)?;
-    let _reservation = context.streams.reserve(1)?;
+    let _reservation = context.streams.reserve_units(1)?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
     let cursor = cursor.unwrap_or(StreamCursor { height: ledger.get_height() + 1, index: 0 });
     let cursor = cursor.max(StreamCursor { height: 1, index: 0 });

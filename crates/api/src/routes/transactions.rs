@@ -73,7 +73,7 @@ async fn run_submission(
     let count = transactions.as_ref().len();
     member.map_or(Ok(()), |member| member.charge_transactions(count))?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
-    let wait = Wait::reserve(context, query.wait_ms, count)?;
+    let wait = Wait::reserve_transactions(context, query.wait_ms, count)?;
     let mut lookup = admit_transactions(context, &ledger, transactions).await?;
     wait.wait_for_results(context, &ledger, &mut lookup).await;
     Ok((ledger, lookup))
@@ -154,7 +154,7 @@ pub async fn get_transaction(
     let id: TransactionId =
         id.parse().map_err(|error| ApiError::from_request(format!("invalid transaction id: {error}")))?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
-    let wait = Wait::reserve(&context, query.wait_ms, 1)?;
+    let wait = Wait::reserve_transactions(&context, query.wait_ms, 1)?;
     let reader = Arc::clone(&ledger);
     let mut lookup = context.history_workers.run_blocking(move || Lookup::read_ledger(&reader, vec![id])).await?;
     wait.wait_for_results(&context, &ledger, &mut lookup).await;

@@ -162,7 +162,7 @@ impl TestNode {
         let config = ApiConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..config };
         let server = ApiServer::bind(&config, Arc::clone(&self.genesis), self.clone()).await.unwrap();
         let address = server.get_local_address();
-        tokio::spawn(server.serve(std::future::pending()));
+        tokio::spawn(server.serve_requests(std::future::pending()));
         address
     }
 
@@ -237,7 +237,7 @@ impl TestNode {
         let tip = Arc::new(build_tip(&header, result, registry));
         let block = Arc::new(Block { header, body });
         let finalized = FinalizedBlock { block, certificate, proposal: None, outputs: Arc::new(outputs) };
-        self.ledger.commit(Arc::new(finalized), tip).unwrap();
+        self.ledger.queue_commit(Arc::new(finalized), tip).unwrap();
         self.ledger.subscribe_height().wait_for(|published| *published >= height).await.unwrap();
     }
 
@@ -275,7 +275,7 @@ impl TestNode {
         }
         let changes = changed_ids.into_iter().map(|id| AccountChange { id: id.into(), account: accounts[id as usize] });
         let outputs = Outputs::new(receipts.as_slice().into(), changes.collect());
-        let result = outputs.build_result(model.apply(&outputs));
+        let result = outputs.build_result(model.apply_outputs(&outputs));
         (outputs, result)
     }
 }

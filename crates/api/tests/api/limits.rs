@@ -36,7 +36,7 @@ fn unsafe_or_invalid_configuration_is_refused() {
         (ApiConfig { limits: Limits { worker_count: 0, ..Limits::default() }, ..ApiConfig::default() }, "worker_count"),
     ];
     for (config, cause) in cases {
-        let message = config.check().unwrap_err().to_string();
+        let message = config.validate_settings().unwrap_err().to_string();
         assert!(message.contains(cause) && !message.contains("too-short"), "{message}");
     }
     assert!(ApiConfig::default().listen_address.ip().is_loopback());
@@ -152,6 +152,7 @@ async fn shutdown_answers_waiting_requests() {
         }
     };
     let transfers = [node.sign_transfer(1, 2, 3)];
-    let requests = async { tokio::join!(node.submit_batch(&api, &transfers, 2 * LONG_WAIT), server.serve(shutdown)) };
+    let requests =
+        async { tokio::join!(node.submit_batch(&api, &transfers, 2 * LONG_WAIT), server.serve_requests(shutdown)) };
     assert_eq!(tokio::time::timeout(LONG_WAIT, requests).await.unwrap().0, [Outcome::Pending]);
 }

@@ -88,7 +88,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     };
     let bench = Bench::start(target, options, rows)?;
     watch_bench(&bench)?;
-    let output = bench.finish()?;
+    let output = bench.wait_for_output()?;
     receipts_file.map(|file| write_receipts(file, &output.transfers, transfer_indexes.as_deref())).transpose()?;
     if arguments.json {
         #[derive(serde::Serialize)]
@@ -151,10 +151,10 @@ fn watch_bench(bench: &Bench) -> Result<()> {
         std::thread::sleep(POLL_INTERVAL);
         if interrupts.take_pending() {
             if std::mem::replace(&mut is_stopping, true) {
-                bench.abort();
+                bench.abort_run();
             } else {
                 print_progress!("waiting for pending transfers; interrupt again to leave them unresolved");
-                bench.stop();
+                bench.stop_schedule();
             }
         }
         if Instant::now() >= next_report {

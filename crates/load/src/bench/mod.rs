@@ -220,26 +220,26 @@ impl Bench {
     }
 
     /// Sends no further rows. Those already sent are still resolved and checked.
-    pub fn stop(&self) {
+    pub fn stop_schedule(&self) {
         self.run.is_stopped.store(true, Ordering::Relaxed);
     }
 
-    /// Like [`Self::stop`], but leaves pending transfers unresolved.
-    pub fn abort(&self) {
-        self.stop();
+    /// Like [`Self::stop_schedule`], but leaves pending transfers unresolved.
+    pub fn abort_run(&self) {
+        self.stop_schedule();
         self.run.is_aborted.store(true, Ordering::Relaxed);
     }
 
     /// Waits for the end of the rows, for their results and for the final checks.
-    pub fn finish(mut self) -> Result<BenchOutput> {
-        let thread = self.thread.take().expect("only finish takes the thread");
+    pub fn wait_for_output(mut self) -> Result<BenchOutput> {
+        let thread = self.thread.take().expect("only wait_for_output takes the thread");
         thread.join().map_err(|_| anyhow!("the benchmark thread panicked"))?
     }
 }
 
 impl Drop for Bench {
     fn drop(&mut self) {
-        self.abort();
+        self.abort_run();
     }
 }
 
@@ -260,7 +260,7 @@ async fn execute_run(
 
     let dispatcher = dispatcher::Dispatcher::new(run.clone(), first_height, events);
     let (transfers, counters) = dispatcher.run_to_end(slices, event_receiver).await;
-    let validators = usage_sampler.finish().await?;
+    let validators = usage_sampler.collect_usage().await?;
     signer.join().map_err(|_| anyhow!("the signer thread panicked"))??;
     let (blocks, balances) = follower.await??;
     let reads = readers.await??;

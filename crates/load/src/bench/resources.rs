@@ -52,7 +52,7 @@ impl UsageSampler {
     }
 
     /// Omits processes that never existed during the run. One that exited keeps its last sample.
-    pub async fn finish(self) -> Result<Vec<ValidatorUsage>> {
+    pub async fn collect_usage(self) -> Result<Vec<ValidatorUsage>> {
         let _ = self.stop.send(());
         Ok(self.task.await?)
     }

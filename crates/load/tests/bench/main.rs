@@ -38,7 +38,7 @@ fn one_healthy_node_settles_what_the_others_stall_refuse_or_lose() {
     let (network, target) = Network::start(&runtime);
     network.chain.lock().faults =
         [Fault::None, Fault::NeverAnswers, Fault::RefusesSubmissions, Fault::DropsSubmissions];
-    let report = start_bench(target, Some(0.5)).finish().unwrap().report;
+    let report = start_bench(target, Some(0.5)).wait_for_output().unwrap().report;
     assert_eq!((report.sent, report.settled, report.check.receipts_checked), (200, 200, 200), "{report:?}");
     assert!(report.check.passed && report.check.balances_checked > 0 && report.resent > 0, "{report:?}");
     assert_eq!(report.check.unreachable_nodes, [1]);
@@ -49,7 +49,7 @@ fn wrong_receipt_position_fails_the_check() {
     let runtime = Runtime::new().unwrap();
     let (network, target) = Network::start(&runtime);
     network.chain.lock().faults = [Fault::ReportsWrongIndexes; 4];
-    let check = start_bench(target, Some(0.2)).finish().unwrap().report.check;
+    let check = start_bench(target, Some(0.2)).wait_for_output().unwrap().report.check;
     assert!(!check.passed && check.violations.iter().any(|text| text.contains("certified blocks hold")), "{check:?}");
 }
 
@@ -62,13 +62,13 @@ fn schedule_continues_through_a_halt_and_a_full_backlog() {
     wait_for_rows(&bench, 200);
     network.chain.lock().faults = [Fault::RefusesSubmissions; 4];
     wait_for_rows(&bench, 400);
-    bench.stop();
+    bench.stop_schedule();
     assert_eq!(bench.get_progress().resolved_count, 0);
     assert!(network.chain.lock().max_waiting_count <= MAX_WAITING_REQUESTS);
 
     network.chain.lock().faults = [Fault::None; 4];
     network.chain.lock().is_halted = false;
-    let output = bench.finish().unwrap();
+    let output = bench.wait_for_output().unwrap();
     let report = output.report;
     assert!(report.check.passed && report.settled == report.sent && report.resolved_from_blocks > 0, "{report:?}");
     assert!(output.transfers[0].get_latency_ms() > 900.0, "latency includes the halt");

@@ -92,13 +92,17 @@ impl Node {
         Self { key, network, recorder: Arc::default(), listener: Some(listener) }
     }
 
-    pub fn start(&mut self) {
-        self.network.start(self.listener.take().unwrap(), self.recorder.clone(), &tokio::runtime::Handle::current());
+    pub fn start_network(&mut self) {
+        self.network.start_tasks(
+            self.listener.take().unwrap(),
+            self.recorder.clone(),
+            &tokio::runtime::Handle::current(),
+        );
     }
 
     pub fn spawn(config: Config) -> Self {
         let mut node = Self::bind(config);
-        node.start();
+        node.start_network();
         node
     }
 

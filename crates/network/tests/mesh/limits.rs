@@ -17,12 +17,12 @@ async fn a_full_bulk_queue_drops_messages_and_does_not_delay_control_messages() 
     let guard = receiver.recorder.bulk_lock.write().await;
     let (message, mut accepted_count) = (build_payload(1 << 20), 0);
     wait_until("twenty drops", || {
-        accepted_count += usize::from(sender.network.send(&receiver.key, Bulk, message.clone()));
+        accepted_count += usize::from(sender.network.send_message(&receiver.key, Bulk, message.clone()));
         assert!(sender.network.get_peers()[0].bulk_queued_bytes <= 4 << 20);
         sender.network.get_statistics().dropped_messages == 20
     })
     .await;
-    sender.network.send(&receiver.key, Control, "vote".into());
+    sender.network.send_message(&receiver.key, Control, "vote".into());
     wait_until("the vote", || receiver.get_messages(&sender, Control) == ["vote"]).await;
     drop(guard);
     wait_until("the accepted messages", || receiver.get_messages(&sender, Bulk).len() == accepted_count).await;
@@ -34,7 +34,8 @@ async fn a_full_control_queue_resets_the_session() {
     let (sender, receiver) = (Node::spawn(build_config(0)), Node::spawn(build_config(1)));
     sender.connect_to(&receiver).await;
     let message = build_payload(MAX_MESSAGE_BYTES);
-    let accepted_count = (0..10).filter(|_| sender.network.send(&receiver.key, Control, message.clone())).count();
+    let accepted_count =
+        (0..10).filter(|_| sender.network.send_message(&receiver.key, Control, message.clone())).count();
     assert_eq!(accepted_count, 7);
     wait_until("a new session", || sender.get_events(&receiver) == [Connected, Disconnected, Connected]).await;
 }
@@ -45,7 +46,7 @@ async fn observers_are_limited_and_validators_are_not() {
     let [admitted, refused] = [0, 2].map(|index| Node::spawn(build_config(index)));
     admitted.connect_to(&node).await;
     refused.network.set_validators([node.get_entry()]);
-    let error = refused.network.request(&node.key, "1".into(), TIMEOUT).await.unwrap_err();
+    let error = refused.network.send_request(&node.key, "1".into(), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("max_observers (1)"), "{error}");
     wait_until("a refused session", || refused.network.get_statistics().failed_handshakes >= 2).await;
     assert_eq!(refused.get_events(&node), []);
@@ -84,7 +85,7 @@ async fn another_chain_is_refused_with_both_ids() {
     let node = Node::spawn(build_config(0));
     let peer = Node::spawn(Config { chain_id: Hash([2; 32]), ..build_config(1) });
     node.network.set_validators([peer.get_entry()]);
-    let error = node.network.request(&peer.key, "1".into(), TIMEOUT).await.unwrap_err().to_string();
+    let error = node.network.send_request(&peer.key, "1".into(), TIMEOUT).await.unwrap_err().to_string();
     assert!(error.contains(&format!("chain {}, expected {}", Hash([2; 32]), Hash([1; 32]))), "{error}");
     wait_until("a refused session", || peer.network.get_statistics().failed_handshakes >= 2).await;
     assert_eq!((node.get_events(&peer), peer.get_events(&node)), (vec![], vec![]));

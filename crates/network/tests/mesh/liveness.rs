@@ -58,14 +58,14 @@ async fn heartbeats_keep_an_idle_session_open_with_unequal_timeouts() {
 async fn a_stalled_bulk_connection_is_replaced() {
     let (dialer, listener, proxy) = connect_through_proxy(build_short_limits()).await;
     proxy.freeze_connection(1);
-    dialer.network.send(&listener.key, Bulk, "lost".into());
+    dialer.network.send_message(&listener.key, Bulk, "lost".into());
     wait_until("a second session", || {
         // The announcement of the bulk count must also pass on a busy control connection.
-        dialer.network.send(&listener.key, Control, "vote".into());
+        dialer.network.send_message(&listener.key, Control, "vote".into());
         dialer.get_events(&listener) == [Connected, Disconnected, Connected]
     })
     .await;
-    dialer.network.send(&listener.key, Bulk, "delivered".into());
+    dialer.network.send_message(&listener.key, Bulk, "delivered".into());
     wait_until("the bulk message", || listener.get_messages(&dialer, Bulk) == ["delivered"]).await;
 }
 
@@ -74,7 +74,7 @@ async fn backpressure_is_not_a_timeout() {
     let (dialer, listener, _proxy) = connect_through_proxy(build_short_limits()).await;
     let guards = (listener.recorder.control_lock.write().await, listener.recorder.bulk_lock.write().await);
     for channel in [Control, Control, Bulk, Bulk] {
-        dialer.network.send(&listener.key, channel, "message".into());
+        dialer.network.send_message(&listener.key, channel, "message".into());
     }
     sleep_ms(1500).await;
     drop(guards);
@@ -98,7 +98,7 @@ async fn a_suspended_peer_is_refused_until_the_deadline() {
     let (dialer, listener, _proxy) = connect_through_proxy(Limits::default()).await;
     let start_time = Instant::now();
     listener.network.suspend_peer(&dialer.key, Duration::from_secs(1));
-    let error = dialer.network.request(&listener.key, "1".into(), TIMEOUT).await.unwrap_err();
+    let error = dialer.network.send_request(&listener.key, "1".into(), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("suspended"), "{error}");
     wait_for_session(&dialer, &listener).await;
     assert!(start_time.elapsed() >= Duration::from_secs(1));

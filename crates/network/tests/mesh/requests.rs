@@ -12,7 +12,7 @@ use crate::proxy::Proxy;
 
 fn spawn_request(client: &Node, server: &Node, length: usize) -> JoinHandle<Result<Bytes, RequestError>> {
     let (network, peer) = (client.network.clone(), server.key);
-    tokio::spawn(async move { network.request(&peer, length.to_string().into(), TIMEOUT).await })
+    tokio::spawn(async move { network.send_request(&peer, length.to_string().into(), TIMEOUT).await })
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -25,7 +25,7 @@ async fn sizes_are_accepted_up_to_their_limits() {
     }
     let error = spawn_request(&client, &server, MAX_RESPONSE_BYTES + 1).await.unwrap().unwrap_err();
     assert_eq!(error, RequestError::Refused("response has 167772161 bytes, and the limit is 167772160".into()));
-    let send_request = |length| client.network.request(&server.key, "x".repeat(length).into(), TIMEOUT);
+    let send_request = |length| client.network.send_request(&server.key, "x".repeat(length).into(), TIMEOUT);
     assert_eq!(send_request(MAX_REQUEST_BYTES).await, Err(RequestError::Refused("x".repeat(1024))));
     assert!(matches!(send_request(MAX_REQUEST_BYTES + 1).await, Err(RequestError::TooLarge { .. })));
     // The server knows the client's address only from its hello.
@@ -71,7 +71,10 @@ async fn the_stall_timeout_applies_to_the_connection_and_not_to_the_handler() {
     let request = spawn_request(&client, &server, 1);
     let timeout = Duration::from_millis(1500);
     wait_until("the request", || server.recorder.request_count.load(SeqCst) == 1).await;
-    assert_eq!(client.network.request(&server.key, "1".into(), timeout).await, Err(RequestError::Timeout { timeout }));
+    assert_eq!(
+        client.network.send_request(&server.key, "1".into(), timeout).await,
+        Err(RequestError::Timeout { timeout })
+    );
     assert!(!request.is_finished());
     proxy.freeze_connection(2);
     assert!(matches!(request.await.unwrap(), Err(RequestError::Timeout { timeout }) if timeout < TIMEOUT));

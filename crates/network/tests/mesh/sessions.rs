@@ -14,13 +14,13 @@ async fn simultaneous_dials_give_one_event_per_peer() {
     let entries: Vec<_> = nodes.iter().map(Node::get_entry).collect();
     for node in &mut nodes {
         node.network.set_validators(entries.clone());
-        node.start();
+        node.start_network();
     }
     let pairs =
         || nodes.iter().flat_map(|node| nodes.iter().map(move |peer| (node, peer))).filter(|(a, b)| a.key != b.key);
     wait_until("a full mesh", || pairs().all(|(node, peer)| node.is_connected(peer))).await;
     sleep_ms(500).await;
-    nodes.iter().for_each(|node| node.network.broadcast(Control, Bytes::copy_from_slice(&node.key.0)));
+    nodes.iter().for_each(|node| node.network.broadcast_message(Control, Bytes::copy_from_slice(&node.key.0)));
     wait_until("all broadcasts", || pairs().all(|(node, peer)| node.get_events(peer).len() >= 2)).await;
     for (node, peer) in pairs() {
         assert_eq!(node.get_events(peer), [Connected, Message(Control, Bytes::copy_from_slice(&peer.key.0))]);
@@ -34,13 +34,14 @@ async fn messages_of_every_size_arrive_in_order_from_a_plain_thread() {
     let lengths = [0, 1, 4092, 4096, 16_384, 65_536, MAX_MESSAGE_BYTES].into_iter().chain(0..2000);
     let expected: Vec<_> = lengths.map(build_payload).collect();
     for channel in [Control, Bulk] {
-        let send_all = || expected.iter().all(|message| sender.network.send(&receiver.key, channel, message.clone()));
+        let send_all =
+            || expected.iter().all(|message| sender.network.send_message(&receiver.key, channel, message.clone()));
         assert!(std::thread::scope(|scope| scope.spawn(send_all).join().unwrap()));
         wait_until("all messages", || receiver.get_messages(&sender, channel).len() == expected.len()).await;
         assert!(receiver.get_messages(&sender, channel) == expected);
     }
-    assert!(!sender.network.send(&receiver.key, Bulk, build_payload(MAX_MESSAGE_BYTES + 1)));
-    assert!(!sender.network.send(&sender.key, Control, Bytes::new()));
+    assert!(!sender.network.send_message(&receiver.key, Bulk, build_payload(MAX_MESSAGE_BYTES + 1)));
+    assert!(!sender.network.send_message(&sender.key, Control, Bytes::new()));
     assert_eq!(sender.network.get_statistics().sent_bytes, receiver.network.get_statistics().received_bytes);
 }
 
@@ -49,13 +50,13 @@ async fn an_observer_gets_broadcasts_only_while_it_is_a_validator() {
     for (listener_index, dialer_index) in [(0, 1), (1, 0)] {
         let (listener, dialer) = (Node::spawn(build_config(listener_index)), Node::spawn(build_config(dialer_index)));
         dialer.connect_to(&listener).await;
-        listener.network.broadcast(Control, "before".into());
+        listener.network.broadcast_message(Control, "before".into());
         listener.network.set_validators([dialer.get_entry()]);
-        listener.network.broadcast(Control, "during".into());
+        listener.network.broadcast_message(Control, "during".into());
         sleep_ms(50).await;
         listener.network.set_validators([]);
-        listener.network.broadcast(Control, "after".into());
-        listener.network.send(&dialer.key, Control, "direct".into());
+        listener.network.broadcast_message(Control, "after".into());
+        listener.network.send_message(&dialer.key, Control, "direct".into());
         wait_until("two messages", || dialer.get_events(&listener).len() == 3).await;
         let expected = [Connected, Message(Control, "during".into()), Message(Control, "direct".into())];
         assert_eq!(dialer.get_events(&listener), expected);
@@ -101,14 +102,14 @@ async fn a_restarted_peer_replaces_its_half_open_session_and_old_messages_are_dr
         let (stable, old) = (Node::spawn(config), Node::spawn(build_config(restarted_index)));
         let proxy = Proxy::connect_nodes(&old, &stable).await;
         let guard = stable.recorder.control_lock.write().await;
-        (0..10).for_each(|_| assert!(old.network.send(&stable.key, Control, "old".into())));
+        (0..10).for_each(|_| assert!(old.network.send_message(&stable.key, Control, "old".into())));
         wait_until("a blocked delivery", || stable.network.get_statistics().received_messages == 1).await;
         (0..proxy.get_connection_count()).for_each(|index| proxy.freeze_connection(index));
         drop(old);
 
         let new = Node::spawn(build_config(restarted_index));
         new.connect_to(&stable).await;
-        new.network.send(&stable.key, Control, "new".into());
+        new.network.send_message(&stable.key, Control, "new".into());
         drop(guard);
         wait_until("the new message", || stable.get_events(&new).len() >= 4).await;
         assert_eq!(stable.get_events(&new), [Connected, Disconnected, Connected, Message(Control, "new".into())]);
@@ -121,7 +122,7 @@ async fn events_stay_ordered_while_two_processes_share_a_key() {
     let twins = [0, 0].map(|index| Node::spawn(build_config(index)));
     twins.iter().for_each(|twin| twin.network.set_validators([node.get_entry()]));
     wait_until("six sessions", || {
-        twins.iter().zip(["a", "b"]).for_each(|(twin, name)| twin.network.broadcast(Control, name.into()));
+        twins.iter().zip(["a", "b"]).for_each(|(twin, name)| twin.network.broadcast_message(Control, name.into()));
         node.network.get_statistics().established_connections >= 6
     })
     .await;

@@ -132,7 +132,7 @@ impl Index {
 
     /// Visits the postings within `heights` that match `queries`, which are sorted and disjoint. For each query,
     /// earlier runs come first. Returns `None` if damage or pruning interrupted the search, which the caller repeats.
-    pub fn search(
+    pub fn visit_postings(
         &self,
         blocks: &BlockLog,
         heights: &RangeSet<Height>,

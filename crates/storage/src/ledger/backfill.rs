@@ -47,9 +47,9 @@ impl Ledger {
         if !stores.blocks.has_block(height) {
             self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
             let result = stores.memberships.append_evidence(block);
-            stores
-                .monitor
-                .escalate_write_error(result.and_then(|()| stores.blocks.append(height, Some(finalized), None)))?;
+            stores.monitor.escalate_write_error(
+                result.and_then(|()| stores.blocks.append_records(height, Some(finalized), None)),
+            )?;
             self.shared.trigger_maintenance();
         }
         Ok(())

@@ -23,7 +23,7 @@ pub enum Task {
 
 impl Ledger {
     /// Queues the next block, and blocks only while the queue is full. [`StorageEvent::Committed`] follows.
-    pub fn commit(&self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
+    pub fn queue_commit(&self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
         self.send_task(Task::Commit(finalized, tip))
     }
 
@@ -52,7 +52,7 @@ impl Shared {
         if let Some(last_location) = manifest.list_located().map(|(_, location)| *location).max() {
             self.batches.sync_through(last_location)?;
         }
-        self.stores.blocks.append(height, block, Some(manifest))
+        self.stores.blocks.append_records(height, block, Some(manifest))
     }
 
     fn store_block(&self, finalized: &FinalizedBlock, parent: &ChainTip, head: &Head) -> Result<Manifest> {
@@ -128,7 +128,7 @@ impl Committer {
         let manifest = std::thread::scope(|scope| {
             let writer = scope.spawn(|| shared.store_block(&finalized, &parent.tip, &head));
             scope.spawn(|| shared.unexpired_ids.insert_block(height, receipts, height));
-            state.apply(height, &finalized.outputs, &head.tip.result.state_root)?;
+            state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root)?;
             join_scoped(writer)
         })?;
         shared.stores.monitor.check_failure()?;
@@ -160,7 +160,7 @@ impl Committer {
             let (checkpoints, settings) = (&shared.stores.checkpoints, &shared.stores.options.settings);
             checkpoints.write_head(&head)?;
             let path = checkpoints.build_state_path(head.tip.height);
-            match job.write(&path, settings.checkpoint_bytes_per_second, &cancellation_flag) {
+            match job.write_checkpoint(&path, settings.checkpoint_bytes_per_second, &cancellation_flag) {
                 Err(_) if cancellation_flag.load(Ordering::Relaxed) => {}
                 result => checkpoints.publish_checkpoint(result?, head),
             }

@@ -139,11 +139,16 @@ impl Ledger {
             .collect();
         let heights = readable & &queries.iter().map(|query| query.heights.clone()).collect();
         let (stores, mut candidates) = (&self.shared.stores, Vec::new());
-        let search =
-            stores.index.search(&stores.blocks, &heights, &queries, MAX_UNINDEXED_HEIGHTS, |index, _, position| {
+        let search = stores.index.visit_postings(
+            &stores.blocks,
+            &heights,
+            &queries,
+            MAX_UNINDEXED_HEIGHTS,
+            |index, _, position| {
                 candidates.extend(groups[index].iter().map(|id_index| (position, *id_index)));
                 ControlFlow::Continue(())
-            });
+            },
+        );
         Ok(search?.map(|()| candidates))
     }
 
@@ -155,11 +160,16 @@ impl Ledger {
             let (height, mut positions) = (self.get_height(), Vec::new());
             let queries = [Query { postings: build_statement_range(account, first_entry), heights: 1..height + 1 }];
             let heights = self.shared.list_readable_heights(height);
-            let search =
-                stores.index.search(&stores.blocks, &heights, &queries, MAX_UNINDEXED_HEIGHTS, |_, _, position| {
+            let search = stores.index.visit_postings(
+                &stores.blocks,
+                &heights,
+                &queries,
+                MAX_UNINDEXED_HEIGHTS,
+                |_, _, position| {
                     positions.push(position);
                     if positions.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-                });
+                },
+            );
             let Some(()) = search? else { return Ok(None) };
             positions.truncate(limit);
             let build_entry = |located: LocatedReceipt| {

@@ -168,13 +168,13 @@ pub struct Ledger {
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        self.close();
+        self.flush_and_stop();
     }
 }
 
 impl Ledger {
     /// Finishes the queued commits, syncs the batch log and joins the threads. Reads keep working.
-    pub fn close(&self) {
+    pub fn flush_and_stop(&self) {
         let mut threads = self.threads.lock();
         let mut handles = threads.drain(..);
         _ = self.tasks.send(Task::Stop);

@@ -38,7 +38,7 @@ struct Recovered {
 
 impl Stores {
     fn open(options: LedgerOptions) -> Result<Self> {
-        options.settings.validate()?;
+        options.settings.validate_values()?;
         let (path, chain_id) = (options.directory.get_path(), options.genesis.compute_chain_id());
         if chain_id != options.directory.get_chain_id() {
             let reason = format!("its chain id is {}, expected {chain_id}", options.directory.get_chain_id());
@@ -147,14 +147,14 @@ impl Stores {
         let registry = qledger_registry::check_block(&parent.tip, &verifier, block).map_err(|error| {
             StorageError::State(format!("stored block {height} does not extend its parent: {error}"))
         })?;
-        state.apply(height, outputs, &result.state_root)?;
+        state.apply_outputs(height, outputs, &result.state_root)?;
         let head = Head {
             tip: Arc::new(qledger_registry::build_tip(&block.header, result, registry)),
             certified: Some(CertifiedHeader { header: block.header.clone(), certificate: certificate.clone() }),
         };
         self.record_operations(finalized, &head)?;
         if self.blocks.read_manifest(height)?.is_none() {
-            self.blocks.append(
+            self.blocks.append_records(
                 height,
                 None,
                 Some(&Manifest::new(&block.body, list_lane_sequences(&parent.tip), None)),
@@ -173,11 +173,12 @@ impl Stores {
         // Each repetition has one damaged run or block less. Ids that it inserts again are harmless.
         loop {
             let heights = &self.blocks.get_coverage().stored & &[queries[0].heights.clone()].into();
-            let search = self.index.search(&self.blocks, &heights, &queries, u64::MAX, |_, posting, position| {
-                let (expiry, hash_prefix) = decode_id_key(posting);
-                tables.insert_id(expiry, hash_prefix, position);
-                ControlFlow::Continue(())
-            });
+            let search =
+                self.index.visit_postings(&self.blocks, &heights, &queries, u64::MAX, |_, posting, position| {
+                    let (expiry, hash_prefix) = decode_id_key(posting);
+                    tables.insert_id(expiry, hash_prefix, position);
+                    ControlFlow::Continue(())
+                });
             if search?.is_some() {
                 return Ok(());
             }

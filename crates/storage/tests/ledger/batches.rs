@@ -69,7 +69,7 @@ fn missing_and_damaged_batches_are_listed_and_inserted_later() {
     let build_missing =
         |lane, index: usize, count| MissingBatches { height: 1, lane, tip: get_lane_tip(&block.batches[index]), count };
     ledger.store_batch(Arc::clone(&block.batches[1]), 1);
-    ledger.commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
+    ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
     node.commit_blocks(&ledger, &chain, 2..=200);
     drop(ledger);
 
@@ -98,7 +98,7 @@ fn a_full_disk_is_fatal_and_nothing_is_reported_durable() {
         let (ledger, block) = (node.open_ledger(&chain), chain.get_block(1));
         std::os::unix::fs::symlink("/dev/full", node.build_path(relative_path)).unwrap();
         block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch), 1));
-        let commit_block = || ledger.commit(Arc::clone(&block.finalized), Arc::clone(&block.tip));
+        let commit_block = || ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip));
         // The batch writer may have failed already.
         _ = commit_block();
         let event = node.events.recv_timeout(TIMEOUT).unwrap();
@@ -107,7 +107,7 @@ fn a_full_disk_is_fatal_and_nothing_is_reported_durable() {
         );
         ledger.sync_batches(1);
         assert!(commit_block().is_err());
-        ledger.close();
+        ledger.flush_and_stop();
         assert_eq!((ledger.get_height(), node.events.try_iter().count()), (0, 0));
     }
 }

@@ -53,9 +53,15 @@ fn write_fixture(chain: &Chain, destination: &Path) {
     ledger.store_batch(build_pending_batch(chain), 1);
     ledger.sync_batches(1);
     node.wait_for_event(StorageEvent::BatchesSynced { ordinal: 1 });
-    options.directory.open_signing_record().unwrap().0.write(&build_signing_record()).unwrap();
-    options.directory.open_operations().unwrap().0.write(&vec![Operation::Evidence(chain.build_evidence(2))]).unwrap();
-    ledger.close();
+    options.directory.open_signing_record().unwrap().0.write_value(&build_signing_record()).unwrap();
+    options
+        .directory
+        .open_operations()
+        .unwrap()
+        .0
+        .write_value(&vec![Operation::Evidence(chain.build_evidence(2))])
+        .unwrap();
+    ledger.flush_and_stop();
     copy_directory(&node.build_path(""), destination);
 }
 

@@ -85,7 +85,7 @@ fn a_damaged_or_lagging_index_changes_no_answer() {
     node.commit_blocks(&ledger, &chain, 1..=30);
     wait_until("the runs are merged", || node.list_files("index").len() == 1 + 14);
     // Stops the indexer, so that the damaged runs stay unindexed.
-    ledger.close();
+    ledger.flush_and_stop();
     let paths = node.list_files("index");
     flip_bit(&paths[0], 50);
     truncate_file(&paths[1], 1);

@@ -38,7 +38,7 @@ fn a_damaged_signing_record_never_reads_as_an_older_one() {
     let read_record = || directory.open_signing_record().unwrap().1;
     assert_eq!(read_record(), None);
     for height in 1..=4 {
-        directory.open_signing_record().unwrap().0.write(&build_record(height)).unwrap();
+        directory.open_signing_record().unwrap().0.write_value(&build_record(height)).unwrap();
         assert_eq!(read_record(), Some(build_record(height)));
     }
     let original = fs::read(&path).unwrap();
@@ -52,7 +52,7 @@ fn a_damaged_signing_record_never_reads_as_an_older_one() {
     assert_eq!(read_record(), None);
     truncate_file(&path, 4096);
     assert_eq!(read_record(), None);
-    directory.open_signing_record().unwrap().0.write(&build_record(5)).unwrap();
+    directory.open_signing_record().unwrap().0.write_value(&build_record(5)).unwrap();
     assert_eq!(read_record(), Some(build_record(5)));
 }
 
@@ -63,10 +63,10 @@ fn a_torn_write_yields_the_last_acknowledged_value() {
     let chain = Chain::new(0);
     let build_list = |validator, count| vec![Operation::Evidence(chain.build_evidence(validator)); count];
     let (mut file, _) = directory.open_operations().unwrap();
-    file.write(&build_list(0, 5)).unwrap();
-    file.write(&build_list(1, 5)).unwrap();
+    file.write_value(&build_list(0, 5)).unwrap();
+    file.write_value(&build_list(1, 5)).unwrap();
     let before = fs::read(&path).unwrap();
-    file.write(&build_list(2, 5)).unwrap();
+    file.write_value(&build_list(2, 5)).unwrap();
     let after = fs::read(&path).unwrap();
     assert_eq!(before.len(), after.len(), "the write is in place");
 
@@ -78,7 +78,7 @@ fn a_torn_write_yields_the_last_acknowledged_value() {
         let (mut file, value) = directory.open_operations().unwrap();
         assert_eq!(value, Some(build_list(1, 5)), "mask {mask}");
         for list in [build_list(3, 5), build_list(3, 100), Vec::new()] {
-            file.write(&list).unwrap();
+            file.write_value(&list).unwrap();
             assert_eq!(directory.open_operations().unwrap().1, Some(list));
         }
     }
@@ -88,7 +88,7 @@ fn a_torn_write_yields_the_last_acknowledged_value() {
 fn a_record_with_the_largest_generation_can_be_replaced() {
     let root = tempfile::tempdir().unwrap();
     let (directory, path) = (DataDirectory::open(root.path(), Hash::ZERO).unwrap(), root.path().join("signing"));
-    directory.open_signing_record().unwrap().0.write(&build_record(1)).unwrap();
+    directory.open_signing_record().unwrap().0.write_value(&build_record(1)).unwrap();
     let mut bytes = fs::read(&path).unwrap();
     bytes[12..20].fill(u8::MAX);
     let checksum = crc32fast::hash(&[&0u64.to_le_bytes(), &bytes[4..512]].concat());
@@ -98,7 +98,7 @@ fn a_record_with_the_largest_generation_can_be_replaced() {
     let (mut file, record) = directory.open_signing_record().unwrap();
     assert_eq!(record, Some(build_record(1)));
     for height in 2..=3 {
-        file.write(&build_record(height)).unwrap();
+        file.write_value(&build_record(height)).unwrap();
         assert_eq!(directory.open_signing_record().unwrap().1, Some(build_record(height)));
     }
 }

@@ -132,7 +132,7 @@ fn an_account_read_matches_its_head_during_commits() {
 fn refuses_a_wrong_genesis_file_and_a_block_out_of_order() {
     let (chain, node) = (Chain::new(2), Node::new());
     let (ledger, block) = (node.open_ledger(&chain), chain.get_block(2));
-    ledger.commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
+    ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
     node.wait_for_event(StorageEvent::Failed(StorageError::InvalidInput(
         "block 2 does not extend the stored height 0".into(),
     )));

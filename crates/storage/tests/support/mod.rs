@@ -103,8 +103,10 @@ impl Chain {
         let verifier = ChainVerifier(self.genesis.compute_chain_id());
         let (header, registry) = qledger_registry::build_header(&self.tip, &verifier, 0, height, &body).unwrap();
         let outputs = Arc::new(self.build_outputs(receipt_count, lifetime));
-        let value =
-            Value { block_hash: header.compute_hash(), result: outputs.build_result(self.state.apply(&outputs)) };
+        let value = Value {
+            block_hash: header.compute_hash(),
+            result: outputs.build_result(self.state.apply_outputs(&outputs)),
+        };
         // Storage verifies no signature.
         let certificate = Certificate { height, round: 0, phase: Phase::Precommit, value, endorsements: Vec::new() };
         self.tip = Arc::new(qledger_registry::build_tip(&header, value.result, registry));
@@ -185,7 +187,7 @@ impl Node {
     pub fn commit_blocks(&self, ledger: &Ledger, chain: &Chain, heights: RangeInclusive<Height>) {
         for block in heights.clone().map(|height| chain.get_block(height)) {
             block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch), 0));
-            ledger.commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
+            ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
         }
         self.wait_for_event(StorageEvent::Committed { height: *heights.end() });
         wait_for_index(ledger);

@@ -101,7 +101,7 @@ impl TestChain {
             for (index, batch) in (1..).zip(&entry.batches).filter(|_| with_batches) {
                 ledger.store_batch(Arc::clone(batch), (height - 1) * entry.batches.len() as u64 + index);
             }
-            ledger.commit(Arc::clone(&entry.finalized), Arc::clone(&entry.tip)).unwrap();
+            ledger.queue_commit(Arc::clone(&entry.finalized), Arc::clone(&entry.tip)).unwrap();
             let has_checkpoint =
                 || ledger.list_checkpoints().first().is_some_and(|newest| newest.head.tip.height == height);
             wait_until(|| ledger.get_height() == height && (height % CHECKPOINT_INTERVAL != 0 || has_checkpoint()))
@@ -166,7 +166,7 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
     let receipts =
         (0..RECEIPTS_PER_BLOCK).map(|index| build_receipt(height + 100 + index % 3, height << 32 | index)).collect();
     let outputs = Outputs::new(receipts, [5, 40_000, 65_999].map(build_change).into_iter().collect());
-    let result = outputs.build_result(model.apply(&outputs));
+    let result = outputs.build_result(model.apply_outputs(&outputs));
     let (header, registry) = build_header(parent, verifier, 0, height, &body).unwrap();
     let value = Value { block_hash: header.compute_hash(), result };
     let certificate = build_certificate(chain_id, &parent.registry.membership, height, value);

@@ -216,7 +216,7 @@ impl Harness {
     }
 
     /// Stops the load and judges everything so far. Violations are added to the history.
-    pub fn judge(&self) -> Result<Summary> {
+    pub fn check_history(&self) -> Result<Summary> {
         self.load.set_rate(0);
         let checkpoint_path = self.devnet.get_layout().load_config(0)?.genesis_checkpoint_path;
         let checkpoint_path = checkpoint_path.context("node 0 has no genesis_checkpoint_path")?;

@@ -116,7 +116,7 @@ fn record_faults(
         injector.heal_faults()?;
     }
     timeline.log("load stopped; waiting for results and reading back".into());
-    runtime.block_on(recorder.finish())?;
+    runtime.block_on(recorder.finish_recording())?;
     let exits = devnet.reap_exited()?;
     report.errors.extend(exits.iter().map(|(node_index, status)| format!("node {node_index} exited ({status})")));
     timeline.log(format!("recorded: {}", recorder.describe_progress()));

@@ -84,7 +84,7 @@ pub fn record_history(options: RecordOptions) -> Result<()> {
             result = tokio::signal::ctrl_c() => result?,
         }
         println!("load stopped; waiting for results and reading back");
-        recorder.finish().await?;
+        recorder.finish_recording().await?;
         println!("{}; the history is in {}", recorder.describe_progress(), options.history.display());
         Ok(())
     })

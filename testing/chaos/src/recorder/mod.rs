@@ -136,7 +136,7 @@ impl Recorder {
         });
     }
 
-    /// True after [`Self::finish`] was called or the history could not be written.
+    /// True after [`Self::finish_recording`] was called or the history could not be written.
     pub fn is_stopping(&self) -> bool {
         self.clients.is_closed()
     }
@@ -162,7 +162,7 @@ impl Recorder {
     }
 
     /// Stops the load, waits for its results, reads everything back and completes the history.
-    pub async fn finish(self: &Arc<Self>) -> Result<()> {
+    pub async fn finish_recording(self: &Arc<Self>) -> Result<()> {
         self.clients.close();
         if timeout(DRAIN_TIMEOUT, self.clients.wait()).await.is_err() {
             self.is_abandoned.store(true, Ordering::Relaxed);

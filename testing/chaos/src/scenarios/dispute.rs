@@ -81,14 +81,14 @@ fn shows_symptom(report: &HaltReport, correct: &BTreeSet<usize>, symptom: Sympto
 
 impl Halt {
     /// Fails if a block is finalized within `duration`.
-    pub fn hold(&self, harness: &mut Harness, duration: Duration) -> Result<()> {
+    pub fn check_for_duration(&self, harness: &mut Harness, duration: Duration) -> Result<()> {
         harness.wait_while_checking(duration, |harness| harness.check_halted_at(self.height))
     }
 
     /// Calls `repair`, waits for the backlog to drain, settles the load and records the recovery times.
     ///
     /// With `is_backlog_kept`, clients must not have sent admitted transactions again, and every one must settle.
-    pub fn resume(
+    pub fn resume_finality(
         self,
         harness: &mut Harness,
         is_backlog_kept: bool,

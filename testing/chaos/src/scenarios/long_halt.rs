@@ -37,7 +37,7 @@ pub fn read_anonymous_bytes(harness: &Harness, node_index: usize) -> Result<u64>
 fn sample_memory(harness: &mut Harness, halt: &Halt, duration: Duration) -> Result<u64> {
     let (deadline, mut peak_bytes) = (Instant::now() + duration, 0);
     loop {
-        halt.hold(harness, SAMPLE_INTERVAL)?;
+        halt.check_for_duration(harness, SAMPLE_INTERVAL)?;
         for node_index in 0..harness.devnet.count_nodes() {
             peak_bytes = read_anonymous_bytes(harness, node_index)?.max(peak_bytes);
         }
@@ -126,5 +126,5 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     ensure!(backlog_count >= expected_count, "the backlog is {backlog_count}, expected at least {expected_count}");
     // A killed node may lose what it had admitted and not yet broadcast. Its clients send that again.
     let is_backlog_kept = case != "restarts" && refused_count == 0;
-    halt.resume(harness, is_backlog_kept, |harness| harness.swap_executors(&faulty, SwapTarget::Spread))
+    halt.resume_finality(harness, is_backlog_kept, |harness| harness.swap_executors(&faulty, SwapTarget::Spread))
 }

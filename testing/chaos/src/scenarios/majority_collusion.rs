@@ -62,9 +62,9 @@ fn run(harness: &mut Harness, _: &str) -> Result<()> {
     })?;
     harness.log("the Byzantine votes attest every implementation and carry false declarations:");
     log_results(harness, &report);
-    halt.hold(harness, harness.options.get_fault_duration(10, 3))?;
+    halt.check_for_duration(harness, harness.options.get_fault_duration(10, 3))?;
 
-    halt.resume(harness, false, |harness| {
+    halt.resume_finality(harness, false, |harness| {
         harness.log("the Byzantine validators restart with the production binary");
         harness.devnet.stop_nodes(&byzantine)?;
         for &node_index in &byzantine {

@@ -67,8 +67,8 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         swap_too_little_stake(harness, &halt, target)?;
     }
     let duration = harness.options.get_fault_duration(12, 1);
-    halt.hold(harness, duration.saturating_sub(halt.started_at.elapsed()))?;
-    halt.resume(harness, true, |harness| harness.swap_executors(&harness.list_group("flat"), target))
+    halt.check_for_duration(harness, duration.saturating_sub(halt.started_at.elapsed()))?;
+    halt.resume_finality(harness, true, |harness| harness.swap_executors(&harness.list_group("flat"), target))
 }
 
 fn swap_too_little_stake(harness: &mut Harness, halt: &Halt, target: SwapTarget) -> Result<()> {
@@ -83,5 +83,5 @@ fn swap_too_little_stake(harness: &mut Harness, halt: &Halt, target: SwapTarget)
         })?;
     harness.log("still halted, because 63% is no supermajority:");
     log_results(harness, &report);
-    halt.hold(harness, PARTIAL_SWAP_DURATION)
+    halt.check_for_duration(harness, PARTIAL_SWAP_DURATION)
 }

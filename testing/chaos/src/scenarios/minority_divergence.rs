@@ -34,9 +34,11 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     }
     let halt = halt_on_bug(harness, &bug, &faulty)?;
     harness.load.set_resending_admitted(false);
-    halt.hold(harness, harness.options.get_fault_duration(5, 2))?;
+    halt.check_for_duration(harness, harness.options.get_fault_duration(5, 2))?;
     let everyone = harness.list_running_honest_nodes();
-    halt.resume(harness, true, |harness| harness.swap_executors(&everyone, SwapTarget::Patched(bug.implementation)))
+    halt.resume_finality(harness, true, |harness| {
+        harness.swap_executors(&everyone, SwapTarget::Patched(bug.implementation))
+    })
 }
 
 fn expect_finality(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result<()> {

@@ -71,13 +71,13 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         }
         harness.log(format!("height {}: nodes {victims:?} vote again", harness.get_height()));
         match &halt {
-            Some(halt) => halt.hold(harness, harness.options.get_fault_duration(3, 1))?,
+            Some(halt) => halt.check_for_duration(harness, harness.options.get_fault_duration(3, 1))?,
             None => harness.wait_for_blocks(3)?,
         }
     }
     harness.record_measurement("restart_to_first_vote_ms", vote_times);
     if let Some(halt) = halt {
-        halt.resume(harness, false, |harness| harness.swap_executors(&majority, SwapTarget::Spread))?;
+        halt.resume_finality(harness, false, |harness| harness.swap_executors(&majority, SwapTarget::Spread))?;
     }
     // A conflicting message becomes evidence in a block, which the judge reports.
     harness.wait_for_blocks(2)

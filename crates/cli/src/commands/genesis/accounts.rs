@@ -31,7 +31,7 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
         })?;
         ensure!(row_count > 0, "it has no accounts");
         writer.append_accounts(&accounts)?;
-        anyhow::Ok(writer.finish()?)
+        anyhow::Ok(writer.finish_file()?)
     };
     convert().with_context(|| format!("cannot use accounts {}", csv_path.display()))
 }
