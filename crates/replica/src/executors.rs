@@ -29,7 +29,7 @@ struct Slot {
     state: ExecutorState,
     /// The block of the latest request.
     requested: Option<Hash>,
-    /// These die with the process, so that a swap or a patch is judged afresh.
+    /// These die with the process, so that a swap or a patch is evaluated afresh.
     executions: VecDeque<Execution>,
     failure_count: u32,
     restart_at_ms: u64,

@@ -65,7 +65,7 @@ impl Replica {
         Ok(())
     }
 
-    /// A proposer sent a proposal for a past slot. If this node cannot judge it, another may hold its twin.
+    /// A proposer sent a proposal for a past slot. If this node cannot compare it, another node may.
     pub(crate) fn receive_late_proposal(&mut self, proposal: Signed<Proposal>) -> Checked {
         self.inspect_proposal(&proposal)?;
         let now_ms = self.now.monotonic_ms;

@@ -21,7 +21,7 @@ const MAX_UNPROVEN_ROUND_COUNT: Round = 4;
 pub(crate) struct Recovery {
     nonce: u64,
     answers: BTreeMap<PublicKey, RecoveryAnswer>,
-    /// The answers have changed, or the height has, since they were last judged.
+    /// The answers have changed, or the height has, since they were last evaluated.
     is_dirty: bool,
     next_query_ms: u64,
     grace_until_ms: Option<u64>,

@@ -1,4 +1,4 @@
-//! What a state sync knows about one peer, and how it judges the peer's failures (Y7).
+//! What a state sync knows about one peer, and how it classifies the peer's failures (Y7).
 
 use std::collections::BTreeSet;
 
@@ -56,7 +56,7 @@ impl Peer {
         (self.fault, self.delivered_count, self.failing_since_ms) = (Some(reason), 0, None);
     }
 
-    /// Judges a failed request for the manifest or a chunk of the checkpoint at `height`.
+    /// Classifies a failed request for the manifest or a chunk of the checkpoint at `height`.
     pub fn record_download_failure(&mut self, now_ms: u64, settings: &SyncSettings, height: Height, failure: &Failure) {
         match failure {
             Failure::Absent => {

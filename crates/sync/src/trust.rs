@@ -50,7 +50,7 @@ impl TrustedChain {
         Ok(())
     }
 
-    /// Returns the offer's height, or `None` if judging it needs a later membership than those verified.
+    /// Returns the offer's height, or `None` if verifying it needs a later membership than those verified.
     pub fn verify_offer(&mut self, offer: &Offer) -> Result<Option<Height>, Failure> {
         let Offer::Certified { certified, progress } = offer else {
             return Ok(Some(0));

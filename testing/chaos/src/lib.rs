@@ -1,4 +1,4 @@
-//! Fault scenarios on real node processes under load, judged from what clients sent and received (`docs/chaos.md`).
+//! Fault scenarios on real node processes under load, checked against what clients sent and received (`docs/chaos.md`).
 
 pub mod byzantine;
 pub mod harness;

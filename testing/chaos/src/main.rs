@@ -8,7 +8,7 @@ use qledger_chaos::recorder::command::{RecordOptions, record_history};
 use qledger_chaos::scenarios::SCENARIOS;
 use qledger_chaos::{byzantine, random_faults, runner};
 
-/// Runs fault scenarios on real qledger processes under load, and judges from what clients sent and received.
+/// Runs fault scenarios on real qledger processes under load, and checks what clients sent and received.
 #[derive(Parser)]
 #[command(version)]
 enum Command {

@@ -1,4 +1,4 @@
-//! Runs the cases of a scenario, judges each and prints its report.
+//! Runs the cases of a scenario, checks each and prints its report.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -27,7 +27,7 @@ struct Report {
     rate: u64,
     passed: bool,
     broken_promises: Vec<Violation>,
-    /// An expectation of the scenario that did not hold, or why the judge could not finish.
+    /// An expectation of the scenario that did not hold, or why the checker could not finish.
     errors: Vec<String>,
     summary: Option<Summary>,
     measurements: BTreeMap<&'static str, serde_json::Value>,
@@ -79,7 +79,7 @@ fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report
     let outcome = (scenario.run)(&mut harness, case).and_then(|()| harness.settle_load());
     let mut errors = Vec::from_iter(outcome.err().map(|error| format!("{error:#}")));
     let summary =
-        harness.check_history().map_err(|error| errors.push(format!("the judge did not finish: {error:#}"))).ok();
+        harness.check_history().map_err(|error| errors.push(format!("the checker did not finish: {error:#}"))).ok();
     let broken_promises = harness.history.lock().violations.clone();
     let passed = errors.is_empty() && broken_promises.is_empty();
     let mut report = Report {

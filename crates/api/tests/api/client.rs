@@ -104,10 +104,10 @@ async fn wrong_answers_are_discarded_for_another_node() {
         |_, body| replace_field(body, "/certificate/endorsements", json!([])),
     ];
     for edit in edits {
-        let liar = start_lying_node(&api, edit).await;
-        let error = node.build_client(&[&liar], SHORT_TIMEOUT).get_account(2).await.unwrap_err();
+        let byzantine_node = start_lying_node(&api, edit).await;
+        let error = node.build_client(&[&byzantine_node], SHORT_TIMEOUT).get_account(2).await.unwrap_err();
         assert!(matches!(error, ClientError::Timeout { .. }), "{error}");
-        let account = node.build_client(&[&liar, &api], LONG_WAIT).get_account(2).await.unwrap();
+        let account = node.build_client(&[&byzantine_node, &api], LONG_WAIT).get_account(2).await.unwrap();
         assert_eq!(account.balance.0, INITIAL_BALANCE + 5);
     }
     assert_eq!(get_code(node.build_client(&[&api], LONG_WAIT).get_account(99).await), ErrorCode::NotFound);
@@ -136,19 +136,23 @@ async fn false_expiry_is_not_believed() {
         [2, 2, 9].map(|expiry| node.sign_action(1, &derive_key(1), Action::Transfer { to: 2, amount: 1 }, expiry));
     node.finalize_block(&[settled], Vec::new()).await;
     node.finalize_empty_blocks(2).await;
-    let liar = start_lying_node(&api, |path, body| replace_result(path, body, &[3])).await;
-    let second_liar = start_lying_node(&api, |path, body| replace_result(path, body, &[3])).await;
-    for nodes in [&[&liar][..], &[&liar, &second_liar], &[&liar, &second_liar, &api]] {
+    let byzantine_node = start_lying_node(&api, |path, body| replace_result(path, body, &[3])).await;
+    let second_byzantine_node = start_lying_node(&api, |path, body| replace_result(path, body, &[3])).await;
+    for nodes in [
+        &[&byzantine_node][..],
+        &[&byzantine_node, &second_byzantine_node],
+        &[&byzantine_node, &second_byzantine_node, &api],
+    ] {
         let client = node.build_client(nodes, LONG_WAIT);
         let outcome = client.submit_transaction(&settled).await;
         assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 1), "{outcome:?}");
         assert_eq!(client.submit_transaction(&expired).await, TransactionOutcome::Expired);
     }
     let options = ClientOptions { expiry_confirmation_count: Some(2), ..ClientOptions::default() };
-    let repeated_urls = [liar.get_url().to_owned(), liar.get_url().to_owned()];
+    let repeated_urls = [byzantine_node.get_url().to_owned(), byzantine_node.get_url().to_owned()];
     let client = Client::connect(node.chain_id, &repeated_urls, options).await.unwrap();
     assert!(matches!(client.submit_transaction(&settled).await, TransactionOutcome::Executed(_)));
-    let outcome = node.build_client(&[&liar], SHORT_TIMEOUT).submit_transaction(&pending).await;
+    let outcome = node.build_client(&[&byzantine_node], SHORT_TIMEOUT).submit_transaction(&pending).await;
     assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
 }
 
@@ -157,9 +161,10 @@ async fn timeout_and_false_receipt_leave_the_outcome_unknown() {
     let node = TestNode::new();
     let api = node.serve_api().await;
     node.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
-    let liar = start_lying_node(&api, |path, body| replace_result(path, body, &[1, 0, 0, 0, 0, 0, 0, 0, 1])).await;
+    let byzantine_node =
+        start_lying_node(&api, |path, body| replace_result(path, body, &[1, 0, 0, 0, 0, 0, 0, 0, 1])).await;
     let transfer = node.sign_transfer(1, 2, 5);
-    for api in [&api, &liar] {
+    for api in [&api, &byzantine_node] {
         let outcome = node.build_client(&[api], SHORT_TIMEOUT).submit_transaction(&transfer).await;
         let is_unknown =
             matches!(&outcome, TransactionOutcome::Unknown { reason } if reason.contains("outcome unknown"));
@@ -186,8 +191,9 @@ async fn bulk_submission_fails_over_and_proves_every_receipt() {
             outcome => panic!("{outcome:?}"),
         }
     }
-    let stranger = node.sign_action(1, &derive_key(2), Action::Transfer { to: 2, amount: 1 }, 9);
-    let outcome = node.build_client(&[&api, &node.serve_api().await], LONG_WAIT).submit_transaction(&stranger).await;
+    let wrong_key_transfer = node.sign_action(1, &derive_key(2), Action::Transfer { to: 2, amount: 1 }, 9);
+    let outcome =
+        node.build_client(&[&api, &node.serve_api().await], LONG_WAIT).submit_transaction(&wrong_key_transfer).await;
     assert!(
         matches!(&outcome, TransactionOutcome::Refused(detail) if detail.code == ErrorCode::WrongKey),
         "{outcome:?}"

@@ -76,9 +76,9 @@ fn missing_and_damaged_batches_are_listed_and_inserted_later() {
     let ledger = node.open_ledger(&chain);
     assert_eq!(ledger.list_missing_batches(9).unwrap(), [build_missing(0, 0, 1), build_missing(2, 3, 2)]);
     assert_eq!(ledger.read_block_batches(1).unwrap(), None);
-    let stranger = build_batch(3, LaneTip::EMPTY, 1);
-    ledger.insert_batches(1, &[block.batches.as_slice(), &[Arc::clone(&stranger)]].concat()).unwrap();
-    assert_eq!(ledger.load_batch(&stranger.compute_hash()).unwrap(), None);
+    let foreign_batch = build_batch(3, LaneTip::EMPTY, 1);
+    ledger.insert_batches(1, &[block.batches.as_slice(), &[Arc::clone(&foreign_batch)]].concat()).unwrap();
+    assert_eq!(ledger.load_batch(&foreign_batch.compute_hash()).unwrap(), None);
     assert_eq!(ledger.read_block_batches(1).unwrap().as_ref(), Some(&block.batches));
 
     let old_batch = &chain.get_block(5).batches[2];

@@ -36,7 +36,7 @@ fn build_wrong_height_responder(chain: &TestChain, server: &Arc<Server>) -> Resp
 }
 
 #[tokio::test]
-async fn missing_batches_are_fetched_despite_liars() {
+async fn missing_batches_are_fetched_despite_byzantine_peers() {
     let chain = TestChain::new(9);
     let server = chain.open_server(9).await;
     let ledger = chain.open_ledger(2).await;
@@ -58,7 +58,7 @@ async fn missing_batches_are_fetched_despite_liars() {
 }
 
 #[tokio::test]
-async fn archive_fetches_the_history_before_its_state_sync_despite_liars() {
+async fn archive_fetches_the_history_before_its_state_sync_despite_byzantine_peers() {
     let chain = TestChain::new(9);
     let server = chain.open_server(9).await;
     let transport = MockTransport::new([build_honest_responder(&server)]);
@@ -78,7 +78,7 @@ async fn archive_fetches_the_history_before_its_state_sync_despite_liars() {
 }
 
 #[tokio::test]
-async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_liar() {
+async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_byzantine_peer() {
     let chain = TestChain::new(9);
     let source = chain.open_ledger(9).await;
     let server = Arc::new(Server::new(Arc::clone(&source)));

@@ -7,7 +7,7 @@ use qledger_types::{CertifiedHeader, MembershipTransition, Progress, encode};
 
 use crate::fixture::*;
 
-fn build_offer_liar(server: &Arc<Server>, mutate: fn(&mut CertifiedHeader, &mut Progress)) -> Responder {
+fn corrupt_offers(server: &Arc<Server>, mutate: fn(&mut CertifiedHeader, &mut Progress)) -> Responder {
     build_lying_responder(server, move |request, payload| {
         let Request::Offers { .. } = request else { return Some(payload) };
         let mut offers: Vec<Offer> = borsh::from_slice(&payload).unwrap();
@@ -20,7 +20,7 @@ fn build_offer_liar(server: &Arc<Server>, mutate: fn(&mut CertifiedHeader, &mut 
     })
 }
 
-fn build_chunk_liar(server: &Arc<Server>, mutate: fn(Vec<u8>) -> Option<Vec<u8>>) -> Responder {
+fn corrupt_chunks(server: &Arc<Server>, mutate: fn(Vec<u8>) -> Option<Vec<u8>>) -> Responder {
     build_lying_responder(server, move |request, payload| match request {
         Request::Chunk { .. } => mutate(payload),
         _ => Some(payload),
@@ -32,8 +32,8 @@ fn split_requests(is_diverted: fn(&Request) -> bool, diverted: Responder, defaul
     Arc::new(move |request| if is_diverted(&request) { diverted(request) } else { default(request) })
 }
 
-/// Each liar, with a part of the reason for which it must be named.
-async fn list_liars(chain: &TestChain, fork: &TestChain) -> Vec<(Responder, &'static str)> {
+/// Each Byzantine responder, with a part of the reason for which it must be named.
+async fn list_byzantine_responders(chain: &TestChain, fork: &TestChain) -> Vec<(Responder, &'static str)> {
     let (server, fork_server) = (chain.open_server(9).await, fork.open_server(8).await);
     let (honest, forked) = (build_honest_responder(&server), build_honest_responder(&fork_server));
     let stale = build_honest_responder(&chain.open_server(4).await);
@@ -50,19 +50,16 @@ async fn list_liars(chain: &TestChain, fork: &TestChain) -> Vec<(Responder, &'st
         Some(encode(&transitions))
     };
     vec![
-        (build_chunk_liar(&server, |chunk| Some([&[!chunk[0]], &chunk[1..]].concat())), "its root is"),
-        (build_chunk_liar(&server, |chunk| Some(chunk[1..].to_vec())), "bytes, expected"),
+        (corrupt_chunks(&server, |chunk| Some([&[!chunk[0]], &chunk[1..]].concat())), "its root is"),
+        (corrupt_chunks(&server, |chunk| Some(chunk[1..].to_vec())), "bytes, expected"),
         (split_requests(is_chunk, serve_stale, Arc::clone(&honest)), "its root is"),
         // A consistent state with a wrong root: under the true certificate, then under A's votes alone.
         (split_requests(is_download, forked, honest), "expected the certified"),
-        (build_offer_liar(&fork_server, |certified, _| certified.certificate.endorsements.truncate(1)), "no quorum"),
-        (
-            build_offer_liar(&server, |certified, _| certified.certificate.value.result.state_root.0[0] ^= 1),
-            "signature",
-        ),
-        (build_offer_liar(&server, |certified, _| certified.header.height += 1_000_000), "is false"),
-        (build_offer_liar(&server, |certified, _| certified.header.membership_epoch = u64::MAX), "does not have"),
-        (build_offer_liar(&server, |_, progress| progress.lane_tips[1].sequence += 1), "next_progress_hash"),
+        (corrupt_offers(&fork_server, |certified, _| certified.certificate.endorsements.truncate(1)), "no quorum"),
+        (corrupt_offers(&server, |certified, _| certified.certificate.value.result.state_root.0[0] ^= 1), "signature"),
+        (corrupt_offers(&server, |certified, _| certified.header.height += 1_000_000), "is false"),
+        (corrupt_offers(&server, |certified, _| certified.header.membership_epoch = u64::MAX), "does not have"),
+        (corrupt_offers(&server, |_, progress| progress.lane_tips[1].sequence += 1), "next_progress_hash"),
         (build_lying_responder(&server, forge_transitions), "not the successor"),
         (Arc::new(|_| Some(encode_response(Status::Found, &[0xFF; 9]))), "invalid"),
     ]
@@ -92,11 +89,11 @@ async fn genesis_checkpoint_is_downloaded_before_any_block() {
 }
 
 #[tokio::test]
-async fn each_liar_is_named_and_replaced() {
+async fn each_byzantine_peer_is_named_and_replaced() {
     let (chain, fork) = (TestChain::new(9), TestChain::with_seed(8, 1000));
     let honest = build_honest_responder(&chain.open_server(9).await);
-    for (liar, expected_reason) in list_liars(&chain, &fork).await {
-        let transport = MockTransport::new([liar]);
+    for (byzantine_peer, expected_reason) in list_byzantine_responders(&chain, &fork).await {
+        let transport = MockTransport::new([byzantine_peer]);
         let mut options = chain.build_sync_options(None);
         options.settings.offer_wait_ms = 0;
         let mut sync = RunningSync::start(&transport, options);
@@ -109,11 +106,12 @@ async fn each_liar_is_named_and_replaced() {
 }
 
 #[tokio::test]
-async fn one_honest_peer_among_liars_and_stalling_peers_suffices() {
+async fn one_honest_peer_among_byzantine_peers_and_stalling_peers_suffices() {
     let (chain, fork) = (TestChain::new(9), TestChain::with_seed(8, 1000));
     let server = chain.open_server(9).await;
-    let mut responders = vec![build_chunk_liar(&server, |_| None), Arc::new(|_| None)];
-    responders.extend(list_liars(&chain, &fork).await.into_iter().map(|(liar, _)| liar));
+    let mut responders = vec![corrupt_chunks(&server, |_| None), Arc::new(|_| None)];
+    responders
+        .extend(list_byzantine_responders(&chain, &fork).await.into_iter().map(|(byzantine_peer, _)| byzantine_peer));
     responders.push(build_honest_responder(&server));
     let mut options = chain.build_sync_options(None);
     // The stalled requests never time out, so only hedging can finish the download.
@@ -127,7 +125,7 @@ async fn one_honest_peer_among_liars_and_stalling_peers_suffices() {
 #[tokio::test]
 async fn stalling_holder_of_the_newest_checkpoint_is_replaced_after_its_timeout() {
     let chain = TestChain::new(8);
-    let transport = MockTransport::new([build_chunk_liar(&chain.open_server(8).await, |_| None)]);
+    let transport = MockTransport::new([corrupt_chunks(&chain.open_server(8).await, |_| None)]);
     let lagging = build_honest_responder(&chain.open_server(5).await);
     let mut options = chain.build_sync_options(None);
     (options.settings.request_timeout_ms, options.settings.suspension_ms) = (2000, 3_600_000);
@@ -230,8 +228,8 @@ async fn catch_up_is_chosen_only_if_near_and_the_next_block_exists() {
 #[tokio::test]
 async fn node_with_a_state_starts_without_a_usable_source() {
     let chain = TestChain::new(4);
-    let liar = build_chunk_liar(&chain.open_server(4).await, |_| Some(Vec::new()));
-    for responders in [vec![], vec![liar]] {
+    let byzantine_peer = corrupt_chunks(&chain.open_server(4).await, |_| Some(Vec::new()));
+    for responders in [vec![], vec![byzantine_peer]] {
         let mut options = chain.build_sync_options(Some(0));
         options.settings.max_catch_up_heights = 0;
         options.settings.discovery_timeout_ms = if responders.is_empty() { 50 } else { 30_000 };

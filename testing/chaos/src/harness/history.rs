@@ -56,7 +56,7 @@ pub struct Violation {
 
 pub struct NodeRecord {
     pub client: RawClient,
-    /// A Byzantine node gets no requests, and its answers are not judged.
+    /// A Byzantine node gets no requests, and its answers are not checked.
     pub is_byzantine: bool,
     /// The latest answer, or `None` after a failed request.
     pub status: Option<Status>,
@@ -94,7 +94,7 @@ pub struct Submission {
     pub resolved_at: Option<Instant>,
 }
 
-/// Makes each transaction unique, and lets the judge find it without an index.
+/// Makes each transaction unique, and lets the checker find it without an index.
 pub fn encode_reference(submission_index: usize, offset: usize) -> Reference {
     Reference(((submission_index as u128) << 64 | offset as u128).to_be_bytes())
 }

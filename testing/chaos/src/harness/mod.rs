@@ -1,10 +1,10 @@
-//! What every scenario shares: the network, its clients, their history and the judge.
+//! What every scenario shares: the network, its clients, their history and the checker.
 //!
 //! A scenario is synchronous. The clients run in the background from [`Harness::start_network`] on.
 
+mod checker;
 mod executors;
 mod history;
-mod judge;
 mod load;
 mod observer;
 mod plan;
@@ -17,9 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use checker::Summary;
 pub use executors::*;
 pub use history::*;
-pub use judge::Summary;
 pub use load::Load;
 use parking_lot::Mutex;
 pub use plan::*;
@@ -117,7 +117,7 @@ impl Harness {
         Ok(())
     }
 
-    /// [`Devnet::add_node`], and clients use and judge the node once it is started.
+    /// [`Devnet::add_node`], and clients use and check the node once it is started.
     pub fn add_node(&mut self) -> Result<usize> {
         let node_index = self.devnet.add_node()?;
         self.observe_node(node_index)?;
@@ -215,17 +215,17 @@ impl Harness {
         self.wait_until_converged()
     }
 
-    /// Stops the load and judges everything so far. Violations are added to the history.
+    /// Stops the load and checks everything so far. Violations are added to the history.
     pub fn check_history(&self) -> Result<Summary> {
         self.load.set_rate(0);
         let checkpoint_path = self.devnet.get_layout().load_config(0)?.genesis_checkpoint_path;
         let checkpoint_path = checkpoint_path.context("node 0 has no genesis_checkpoint_path")?;
         let (genesis, unpatched) = (self.devnet.get_genesis(), build_unpatched_program("flat")?);
-        let judge = judge::Judge::new(&self.runtime, &self.history, genesis, &unpatched, &checkpoint_path)?;
-        let summary = judge.judge_history()?;
-        let Summary { height, judged_node_count, settled, rejected, account_read_count, .. } = summary;
+        let checker = checker::Checker::new(&self.runtime, &self.history, genesis, &unpatched, &checkpoint_path)?;
+        let summary = checker.check_history()?;
+        let Summary { height, checked_node_count, settled, rejected, account_read_count, .. } = summary;
         self.log(format!(
-            "judged {height} blocks on {judged_node_count} nodes: {settled} settled, {rejected} rejected, \
+            "checked {height} blocks on {checked_node_count} nodes: {settled} settled, {rejected} rejected, \
              {account_read_count} reads"
         ));
         Ok(summary)

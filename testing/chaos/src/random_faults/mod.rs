@@ -1,4 +1,4 @@
-//! `random-faults`: records a history under seeded faults, and has the checker in `testing/history` judge it.
+//! `random-faults`: records a history under seeded faults, and has the checker in `testing/history` verify it.
 
 mod injector;
 mod proxy;
@@ -23,7 +23,7 @@ use crate::recorder::{Recorder, RecorderOptions};
 use crate::runner::{BROKEN_PROMISE_STATUS, FAILURE_STATUS, REPORT_VERSION};
 
 pub const NAME: &str = "random-faults";
-pub const DESCRIPTION: &str = "Kills, pauses, partitions, slow nodes and lost disks, judged by the history checker";
+pub const DESCRIPTION: &str = "Kills, pauses, partitions, slow nodes and lost disks, verified by the history checker";
 /// The fewest with which finality survives the loss of any one validator.
 const DEFAULT_VALIDATOR_COUNT: usize = 5;
 const START_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,4 +1,4 @@
-//! Records every request and response of clients under load, for the checker in `testing/history`. It judges nothing.
+//! Records every request and response of clients under load, for the checker in `testing/history`. It checks nothing.
 
 pub mod command;
 mod http;

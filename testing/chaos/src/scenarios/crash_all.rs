@@ -101,7 +101,7 @@ fn measure_restarts(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Sends every transfer again. The history compares the answers, and the judge finds any second receipt.
+/// Sends every transfer again. The history compares the answers, and the checker finds any second receipt.
 fn resend_all(harness: &mut Harness) -> Result<()> {
     let chain_id = harness.devnet.get_genesis().compute_chain_id();
     let height = harness.get_height();

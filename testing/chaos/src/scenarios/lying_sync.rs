@@ -17,10 +17,10 @@ pub const SCENARIO: Scenario = Scenario {
     description: "a joiner syncs the right state although most peers lie, and never votes after a wrong import",
     list_cases: || build_cases(&["join", HONEST_PEER_PAUSED, WRONG_IMPORT]),
     plan_network: |case, _| {
-        let mut groups = vec![("liar", "flat", 62), ("liar", "sharded", 20), ("honest", "paged", 11)];
+        let mut groups = vec![("byzantine", "flat", 62), ("byzantine", "sharded", 20), ("honest", "paged", 11)];
         if case == WRONG_IMPORT {
             groups[0].2 -= 10;
-            groups.extend([("liar", "tree", 7), ("joiner", "flat", 10)]);
+            groups.extend([("byzantine", "tree", 7), ("joiner", "flat", 10)]);
         } else {
             groups.push(("joiner", "tree", 7));
         }
@@ -41,10 +41,11 @@ const INSTALL_MESSAGE: &str = "installed the synced state";
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (joiner, honest) = (harness.list_group("joiner")[0], harness.list_group("honest")[0]);
     let peers = Vec::from_iter((0..harness.devnet.count_nodes()).filter(|index| *index != joiner));
-    let liars = Vec::from_iter(peers.iter().copied().filter(|index| *index != honest).zip(LIES.into_iter().cycle()));
-    for (node_index, lie) in &liars {
+    let byzantine_nodes =
+        Vec::from_iter(peers.iter().copied().filter(|index| *index != honest).zip(LIES.into_iter().cycle()));
+    for (node_index, lie) in &byzantine_nodes {
         harness.set_behavior(*node_index, Some(&Behavior::SyncLie(*lie)))?;
-        // Their votes and their API are honest, so clients use them and the judge checks them.
+        // Their votes and their API are honest, so clients use them and the checker checks them.
         let mut history = harness.history.lock();
         history.nodes[*node_index].is_byzantine = false;
         history.former_byzantine_nodes.clear();
@@ -68,14 +69,18 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     // The blocks after the checkpoint come from the same peers.
     harness.wait_for_blocks(harness.options.get_fault_duration(10, 2).as_secs())?;
 
-    let liar_logs = Vec::from_iter(liars.iter().map(|(node_index, _)| LogReader::new(harness, *node_index)));
+    let byzantine_logs =
+        Vec::from_iter(byzantine_nodes.iter().map(|(node_index, _)| LogReader::new(harness, *node_index)));
     if case == HONEST_PEER_PAUSED {
         harness.devnet.pause_node(honest)?;
     }
-    harness.log(format!("height {}: node {joiner} starts with an empty disk; {liars:?} lie", harness.get_height()));
+    harness.log(format!(
+        "height {}: node {joiner} starts with an empty disk; {byzantine_nodes:?} lie",
+        harness.get_height()
+    ));
     let restart = Restart::start(harness, joiner)?;
     if case == HONEST_PEER_PAUSED {
-        liar_logs.iter().try_for_each(|log| log.wait_for_text(harness, SYNC_LIE_MESSAGE))?;
+        byzantine_logs.iter().try_for_each(|log| log.wait_for_text(harness, SYNC_LIE_MESSAGE))?;
         ensure!(!restart.log.contains_text(INSTALL_MESSAGE)?, "the joiner installed a state without an honest peer");
         harness.log("every other peer has lied; the honest peer resumes");
         harness.devnet.resume_node(honest)?;
@@ -92,13 +97,13 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let accusations = restart.log.list_lines("state sync replaced a peer")?.join("\n");
     let is_named =
         |node_index: usize| accusations.contains(&harness.devnet.get_genesis().validators[node_index].key.to_string());
-    let named = Vec::from_iter(liars.iter().filter(|(node_index, _)| is_named(*node_index)));
+    let named = Vec::from_iter(byzantine_nodes.iter().filter(|(node_index, _)| is_named(*node_index)));
     ensure!(!named.is_empty(), "the joiner named no lying peer");
     ensure!(!is_named(honest), "the joiner named the honest node {honest}:\n{accusations}");
     harness.log(format!("the joiner named {named:?}"));
-    let lie_counts = liar_logs.iter().map(|log| Ok(log.list_lines(SYNC_LIE_MESSAGE)?.len()));
+    let lie_counts = byzantine_logs.iter().map(|log| Ok(log.list_lines(SYNC_LIE_MESSAGE)?.len()));
     harness.record_measurement("false_answer_counts", lie_counts.collect::<Result<Vec<_>>>()?);
-    // The judge compares the joiner's roots and reads with its replay.
+    // The checker compares the joiner's roots and reads with its replay.
     harness.wait_for_blocks(2)
 }
 

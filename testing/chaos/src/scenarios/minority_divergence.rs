@@ -58,7 +58,7 @@ fn expect_finality(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result
     let block_count = harness.options.get_fault_duration(10, 4).as_secs();
     harness.wait_for_blocks(block_count)?;
 
-    // The judge compares these reads, and the diverged nodes' blocks and receipts, with its replay.
+    // The checker compares these reads, and the diverged nodes' blocks and receipts, with its replay.
     let height = harness.get_height();
     harness.wait_for_statuses("they follow the chain while diverged", faulty, |status| {
         status.state == NodeState::Diverged && status.height >= height

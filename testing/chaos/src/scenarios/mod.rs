@@ -30,7 +30,7 @@ pub struct Scenario {
     pub list_cases: fn() -> Vec<String>,
     pub plan_network: fn(case: &str, &Options) -> Result<NetworkPlan>,
     /// Configures and starts the network, causes the fault, asserts that it happened, and leaves finality running.
-    /// The runner then settles the load and judges the history.
+    /// The runner then settles the load and checks the history.
     pub run: fn(&mut Harness, case: &str) -> Result<()>,
 }
 

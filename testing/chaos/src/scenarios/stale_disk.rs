@@ -79,7 +79,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     if let Some(halt) = halt {
         halt.resume_finality(harness, false, |harness| harness.swap_executors(&majority, SwapTarget::Spread))?;
     }
-    // A conflicting message becomes evidence in a block, which the judge reports.
+    // A conflicting message becomes evidence in a block, which the checker reports.
     harness.wait_for_blocks(2)
 }
 

@@ -30,7 +30,7 @@ const REPLAY_THREAD_COUNT: usize = 2;
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Summary {
     pub height: Height,
-    pub judged_node_count: usize,
+    pub checked_node_count: usize,
     pub sent: u64,
     pub settled: u64,
     pub rejected: u64,
@@ -48,7 +48,7 @@ struct Source {
     height: Height,
 }
 
-pub(super) struct Judge<'a> {
+pub(super) struct Checker<'a> {
     runtime: &'a Runtime,
     history: &'a Mutex<History>,
     chain_id: Hash,
@@ -56,7 +56,7 @@ pub(super) struct Judge<'a> {
     replay: ExecutorProcess,
     /// Whether each transaction has a receipt in the chain, by submission.
     is_executed: Vec<Vec<bool>>,
-    /// The answers that clients received before the judge started, by submission.
+    /// The answers that clients received before the checker started, by submission.
     outcomes: Vec<Vec<Outcome>>,
     reads_by_height: BTreeMap<Height, Vec<(usize, AccountView)>>,
     /// The balance and entry count, at `tip`, of each account that was read.
@@ -64,7 +64,7 @@ pub(super) struct Judge<'a> {
     summary: Summary,
 }
 
-impl<'a> Judge<'a> {
+impl<'a> Checker<'a> {
     pub fn new(
         runtime: &'a Runtime,
         history: &'a Mutex<History>,
@@ -100,15 +100,15 @@ impl<'a> Judge<'a> {
         })
     }
 
-    /// An error means that the chain could not be judged to its end. Violations go to the history.
-    pub fn judge_history(mut self) -> Result<Summary> {
+    /// An error means that the chain could not be checked to its end. Violations go to the history.
+    pub fn check_history(mut self) -> Result<Summary> {
         let sources = self.list_sources();
         let height = sources.iter().map(|source| source.height).max().context("no honest node answers")?;
-        (self.summary.height, self.summary.judged_node_count) = (height, sources.len());
+        (self.summary.height, self.summary.checked_node_count) = (height, sources.len());
         self.check_reads();
         while self.tip.height < height {
             let height = self.tip.height + 1;
-            self.judge_block(&sources, height).with_context(|| format!("height {height}"))?;
+            self.check_block(&sources, height).with_context(|| format!("height {height}"))?;
             self.check_reads();
         }
         self.check_missing_receipts();
@@ -156,7 +156,7 @@ impl<'a> Judge<'a> {
         Ok(answers)
     }
 
-    fn judge_block(&mut self, sources: &[Source], height: Height) -> Result<()> {
+    fn check_block(&mut self, sources: &[Source], height: Height) -> Result<()> {
         let mut sources: Vec<_> = sources.iter().filter(|source| source.height >= height).cloned().collect();
         let rotation = height as usize * SAMPLED_NODE_COUNT % sources.len();
         sources.rotate_left(rotation);
