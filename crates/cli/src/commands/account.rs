@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use qledger_schema::Amount;
 use qledger_types::{AccountId, Action, PublicKey};
 
@@ -61,7 +61,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     };
     let (client, start) = (options.network.build_client(Duration::from_secs(options.timeout.into()))?, Instant::now());
     let receipt = run_async(async {
-        let transaction = sign_action(&client, from, options.key.as_deref(), action).await?;
+        let transaction =
+            sign_action(&client, from, options.key.as_deref(), action).await.context("nothing was sent")?;
         submit_stored(&client, &transaction, &store_transaction(&client, &transaction)?, true).await
     })?;
     let Some(receipt) = receipt else { return Ok(UNKNOWN_OUTCOME_STATUS.into()) };

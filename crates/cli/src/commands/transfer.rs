@@ -59,7 +59,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 let parties = arguments.from.zip(arguments.to).zip(arguments.amount);
                 let ((from, to), Amount(amount)) = parties.context("--from, --to and --amount are required")?;
                 let action = Action::Transfer { to, amount };
-                let transaction = sign_action(&client, from, arguments.key.as_deref(), action).await?;
+                let transaction =
+                    sign_action(&client, from, arguments.key.as_deref(), action).await.context("nothing was sent")?;
                 (transaction, store_transaction(&client, &transaction)?)
             }
         };

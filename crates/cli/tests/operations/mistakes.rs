@@ -11,6 +11,7 @@ fn files_of_another_network_are_detected() {
     workspace.run_command("devnet generate --dir other --hosts 127.0.0.1 --validators 4 --accounts 7");
     workspace.assert_failure("balance 1 --genesis other/genesis.json", 1, "error: http://127.0.0.1");
     workspace.assert_failure("transfer --from 1 --to 2 --amount 3 --genesis other/genesis.json", 1, "serves chain");
+    workspace.assert_failure("transfer --from 1 --to 2 --amount 3 --key missing.key", 1, "nothing was sent");
 
     let mut command = workspace.build_command("balance 1 --devnet devnet");
     let output = command.env("QLEDGER_GENESIS", "other/genesis.json").env("QLEDGER_NODES", "invalid").output().unwrap();
