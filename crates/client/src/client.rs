@@ -125,7 +125,7 @@ impl NodeSet {
 
 type ReceiptCell = Arc<OnceCell<Arc<Vec<Receipt>>>>;
 
-/// Believes only what it can verify against its genesis. Clones share their connections, caches and height.
+/// Accepts only what it can verify against its genesis. Clones share their connections, caches and height.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) node_set: Arc<NodeSet>,

@@ -1,4 +1,4 @@
-//! The only place that signs proposals and votes (C16).
+//! The only module that signs proposals and votes (C16).
 
 use qledger_types::{
     Choice, Declaration, Hash, Height, Lock, Phase, Proposal, Round, SecretKey, Signable, Signed, SigningRecord,

@@ -236,7 +236,7 @@ fn configure_descriptor(descriptor: RawFd) -> io::Result<()> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
-/// Makes the child die with its parent and inherit only the standard streams.
+/// Makes the child terminate with its parent and inherit only the standard streams.
 fn isolate_child(parent_id: u32) -> io::Result<()> {
     // SAFETY: these system calls take only integers.
     unsafe {

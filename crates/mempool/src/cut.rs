@@ -67,7 +67,7 @@ impl TipReports {
                 let Some(lane) = lanes.get_lane(tip.lane) else { continue };
                 let is_same_branch = match lane.get_on_chain(tip.sequence) {
                     Some(batch) => HeldTip::new(tip.lane, batch) == *tip,
-                    // A reporter that is ahead cannot be compared. Believe it unless the owner has forked.
+                    // A reporter that is ahead cannot be compared. Count it unless the owner has forked.
                     None => !lane.was_forked_recently(),
                 };
                 if is_same_branch {

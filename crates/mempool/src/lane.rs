@@ -198,7 +198,7 @@ impl Lane {
         orphans
     }
 
-    /// Forgets every unfinalized batch.
+    /// Removes every unfinalized batch.
     pub(crate) fn clear_batches(&mut self) -> Vec<Hash> {
         std::mem::replace(self, Self::new(self.finalized)).batches.into_keys().map(|batch| batch.hash).collect()
     }

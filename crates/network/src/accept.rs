@@ -115,7 +115,7 @@ async fn accept_connection(
     }
 }
 
-/// Tells the dialer the outcome of `admission`, and returns it.
+/// Sends the dialer the outcome of `admission`, and returns it.
 async fn send_reply<T>(
     context: &Context,
     connection: &mut Connection,

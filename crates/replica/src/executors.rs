@@ -29,7 +29,7 @@ struct Slot {
     state: ExecutorState,
     /// The block of the latest request.
     requested: Option<Hash>,
-    /// These die with the process, so that a swap or a patch is evaluated afresh.
+    /// Discarded with the process, so that a block is executed again after a swap or a patch.
     executions: VecDeque<Execution>,
     failure_count: u32,
     restart_at_ms: u64,
@@ -194,7 +194,7 @@ impl Executors {
         (agreeing.map(|(implementation, _)| *implementation).collect(), is_awaited)
     }
 
-    /// Forgets the results of a finalized height, and returns the executors whose result contradicts `value`.
+    /// Discards the results of a finalized height, and returns the executors whose result contradicts `value`.
     pub fn finalize_value(&mut self, value: &Value) -> Vec<ExecutorId> {
         let mut contradicted = Vec::new();
         for slot in self.slots.values_mut() {

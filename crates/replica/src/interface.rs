@@ -60,7 +60,7 @@ pub struct Boot {
     pub batches: Vec<BatchHeader>,
     /// The last list given to [`Effect::StoreOperations`].
     pub operations: Vec<Operation>,
-    /// Random, so that answers meant for an earlier process are not believed.
+    /// Random, so that answers meant for an earlier process are ignored.
     pub nonce: u64,
 }
 
@@ -71,7 +71,7 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
-/// One executor process. `generation` tells it from earlier ones of the same implementation.
+/// One executor process. `generation` distinguishes it from earlier ones of the same implementation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ExecutorId {
     pub implementation: ImplementationId,

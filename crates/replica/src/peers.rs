@@ -74,7 +74,7 @@ impl Peers {
         self.validator_ids = membership.list_active().map(|(id, validator)| (validator.key, id)).collect();
     }
 
-    /// Forgets the claims of an earlier connection: the peer may have restarted with less.
+    /// Discards the claims of an earlier connection: the peer may have restarted with less.
     pub fn connect_peer(&mut self, key: PublicKey) {
         self.connected.insert(key, Peer::default());
     }

@@ -141,12 +141,12 @@ struct PacedWriter<'a> {
 
 impl PacedWriter<'_> {
     fn write_bytes(&mut self, bytes: &[u8]) -> Result<(), StateError> {
-        for piece in bytes.chunks(MAX_CHUNK_BYTES) {
+        for slice in bytes.chunks(MAX_CHUNK_BYTES) {
             if self.cancel.load(Ordering::Relaxed) {
                 return Err(StateError::Cancelled);
             }
-            self.buffer.write_all(piece).map_err(StateError::wrap_io(&self.output.path))?;
-            self.unsynced_bytes += piece.len();
+            self.buffer.write_all(slice).map_err(StateError::wrap_io(&self.output.path))?;
+            self.unsynced_bytes += slice.len();
             if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
                 self.sync_file()?;
                 if self.bytes_per_second > 0 {

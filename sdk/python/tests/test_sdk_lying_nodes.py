@@ -112,8 +112,8 @@ def test_unproved_height_does_not_raise_min_height(network: Network) -> None:
 def test_withheld_transition_causes_failover(network: Network) -> None:
     network.chain.rotate_keys()
     network.chain.append_block()
-    liar = network.override_path("membership/transitions", schema.TransitionPage([]))
-    assert network.create_client(liar, network.honest_handler).get_latest_header().height == 2
+    byzantine_handler = network.override_path("membership/transitions", schema.TransitionPage([]))
+    assert network.create_client(byzantine_handler, network.honest_handler).get_latest_header().height == 2
 
 
 def test_timeout_is_outcome_unknown_and_resends_are_identical(network: Network) -> None:
@@ -156,15 +156,15 @@ def test_altered_receipt_is_refused(network: Network) -> None:
         next(client.stream_receipts(cursor=Cursor(1)))
 
 
-@pytest.mark.parametrize(("liar_count", "confirmation_count"), [(1, 2), (2, None)])
+@pytest.mark.parametrize(("byzantine_count", "confirmation_count"), [(1, 2), (2, None)])
 def test_false_expiry_is_disproved_from_blocks(
-    network: Network, liar_count: int, confirmation_count: int | None
+    network: Network, byzantine_count: int, confirmation_count: int | None
 ) -> None:
     transaction = network.chain.sign_transfer(expiry_height=2)
     network.chain.append_block([transaction])
     network.chain.append_block()
-    liars = [network.override_result(EXPIRED)] * liar_count
-    client = network.create_client(*liars, expiry_confirmation_count=confirmation_count)
+    byzantine_handlers = [network.override_result(EXPIRED)] * byzantine_count
+    client = network.create_client(*byzantine_handlers, expiry_confirmation_count=confirmation_count)
     assert isinstance(client.submit_transaction(transaction), Settled)
 
 

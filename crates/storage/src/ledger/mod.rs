@@ -233,7 +233,7 @@ impl Ledger {
         self.shared.batches.load_batch(hash)
     }
 
-    /// Forgets batches that will never be finalized.
+    /// Removes batches that will never be finalized.
     pub fn drop_batches(&self, hashes: &[Hash]) {
         self.shared.batches.drop_batches(hashes);
     }

@@ -49,7 +49,7 @@ pub struct Load {
 }
 
 impl Load {
-    /// The rate is 0 until [`Self::set_rate`]. `normal_rate` tells a normal backlog from that of a halt.
+    /// The rate is 0 until [`Self::set_rate`]. `normal_rate` distinguishes a normal backlog from that of a halt.
     pub(super) fn start(
         chain_id: Hash,
         history: Arc<Mutex<History>>,

@@ -34,7 +34,7 @@ pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
     let mut status = admin.get_status()?;
     let operation = merge_files(&arguments.files, status.chain_id)?;
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
-    // A node that is catching up would judge the operation by an old membership.
+    // A node that is catching up would check the operation against an old membership.
     while status.state == NodeState::Syncing {
         ensure!(Instant::now() < deadline, "the node is still syncing, so nothing was submitted");
         std::thread::sleep(POLL_INTERVAL);
@@ -94,7 +94,7 @@ fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {
     }
 }
 
-/// Tells this operation from a competing one with the same sequence number.
+/// Distinguishes this operation from a competing one with the same sequence number.
 fn is_in_effect(membership: &Membership, operation: &Operation) -> bool {
     match operation {
         Operation::Change(approved) => match &approved.change.action {

@@ -80,7 +80,7 @@ fn print_suggestion(current: &Membership, targets: &Targets, suggested: &Targets
     let single_targets = (0..).zip(&current.implementations).filter(|(id, _)| !is_abandoned(*id)).map(|(id, name)| {
         (format!("--to {name}"), find_largest_stake(&targets.keys().map(|validator| (*validator, id)).collect()))
     });
-    let spread = ("each validator's warm spare (omit --to)".to_owned(), find_largest_stake(suggested));
+    let spread = ("each validator's cross-check (omit --to)".to_owned(), find_largest_stake(suggested));
     if let Some((choice, Some(stake))) = single_targets.chain([spread]).min_by_key(|(_, stake)| *stake) {
         let share = format_share(stake, current.sum_stake());
         print_line!("\nMost diverse target: {choice}, which leaves no implementation above {share}.");

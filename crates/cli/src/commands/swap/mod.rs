@@ -45,7 +45,7 @@ pub struct Arguments {
     /// Only these validator ids, separated by commas
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     validators: Vec<ValidatorId>,
-    /// The new implementation [default: each validator's warm spare; with --program, the same implementation]
+    /// The new implementation [default: each validator's cross-check; with --program, the same implementation]
     #[arg(long, value_name = "NAME")]
     to: Option<String>,
     /// The executor program to run, such as a patched build. The same implementation needs no declaration
