@@ -49,9 +49,15 @@ to its configured 192 MiB, and then the API's set of recent admissions, bounded 
 have let a short run hide a leak of every transaction. The limit is unchanged instead, and a halt too short to fill the
 caches in its first quarter shrinks them. The same run then used 166, 182, 189 and 192 MiB.
 
+An independent check by a model that did not write the change found it as strict. Both limits, the load and the duration are
+unchanged, and smaller caches cannot raise the first quarter's baseline. Two gaps remain: a short run no longer tests the default
+cache sizes, and, as before, the 20 s run cannot detect a leak of every transaction (40 MB, against an allowance of 64 MiB). The later
+change that checks the block's hash had weakened two things, both now restored: a restarted node passed with a height below the halt's,
+and the hash check passed on a report without results.
+
 **A halt that lacks only Q3 lets timeouts grow.** A validator cannot tell colluders from slow cross-checks, so such rounds
 do not count as disputed: they took 0.8, 1.0, 1.3 and 1.5 s in turn. `majority-collusion`, which also restarts the
-Byzantine nodes, resumes in 3.3 s, against 0.04 to 0.6 s in `majority-divergence`. The growth is capped, and was left as it is.
+Byzantine nodes, resumes in 3.3 s, against 0.04 to 0.6 s in `majority-divergence`. These figures predate the change that counts such rounds as disputed (C15).
 
 **A restarted node reports `live` for 3.5 s during a halt,** because it counts the time without finality from its own start.
 Its height and reads are correct meanwhile.

@@ -81,6 +81,20 @@ The last two came from reading the code. The simulated adversary was then extend
 - The P3 check of a restarted node ran with a Byzantine implementation of 62%. S3 promises only agreement there, so the
   check now needs the one-third bound.
 
+### Independent check of these corrections
+
+A model that wrote none of them compared each with `spec/` and with the code before it.
+
+| Correction | Verdict |
+|---|---|
+| No latest vote for Byzantine nodes | As strict. Honest nodes still receive theirs, and no check changed |
+| Keys follow the durable chain | As strict. It models an operator who sees only published blocks. Each rotation must still be recorded, and its validator must vote again |
+| A seed address for observers | As strict for validators, which get none. It hides a real limit, which the fault model now states |
+| A swap to the faulty implementation | **Too wide, narrowed.** It also exempted a validator that runs the patched program and can vote. That swap must be recorded again |
+| P3 needs the one-third bound | Correct for S3 seeds, where the Byzantine stake alone can complete the restart gate. **Narrowed** to those seeds, so that no other can skip the check. The fault model states the limit |
+
+With both changes, seeds 0 to 4,998 pass (measured, one run).
+
 ## Deliberate defects
 
 Each was applied alone to the production code and run on seeds 0 to 599, the subset of the test suite.
