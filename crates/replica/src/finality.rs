@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qledger_consensus::Ballot;
 use qledger_registry::{build_tip, check_block};
-use qledger_types::{FinalizedBlock, Message, Registry};
+use qledger_types::{Choice, FinalizedBlock, Message, Registry};
 
 use crate::snapshot::summarize_votes;
 use crate::{Effect, Replica, Stage};
@@ -112,9 +112,37 @@ impl Replica {
     }
 }
 
-/// Whether two validators' latest prevotes differ about one block's result.
+/// Whether two validators' latest prevotes have different results for one block. `Choice::Failed` has no result: a
+/// correct executor that is slow or importing also causes it.
 pub(crate) fn has_dispute(ballot: &Ballot) -> bool {
-    let mut choices = std::collections::BTreeMap::new();
-    let mut votes = ballot.get_latest_prevotes().values();
-    votes.any(|vote| *choices.entry(vote.choice.get_block_hash()).or_insert(vote.choice) != vote.choice)
+    has_conflicting_results(ballot.get_latest_prevotes().values().map(|vote| vote.choice))
+}
+
+fn has_conflicting_results(choices: impl IntoIterator<Item = Choice>) -> bool {
+    let mut results = std::collections::BTreeMap::new();
+    choices.into_iter().any(|choice| match choice {
+        Choice::Value(value) => *results.entry(value.block_hash).or_insert(value.result) != value.result,
+        Choice::Nil | Choice::Failed(_) => false,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::{ExecutionResult, Hash, Value};
+
+    use super::*;
+
+    fn build_choice(block_hash: Hash, state_root: Hash) -> Choice {
+        let result = ExecutionResult { state_root, receipts_root: Hash::ZERO, write_set_digest: Hash::ZERO };
+        Choice::Value(Value { block_hash, result })
+    }
+
+    #[test]
+    fn dispute_requires_two_results_for_one_block() {
+        let (first_hash, second_hash) = (Hash::ZERO, Hash([1; 32]));
+        let (choice, failed) = (build_choice(first_hash, first_hash), Choice::Failed(first_hash));
+        assert!(!has_conflicting_results([choice, failed, Choice::Nil, choice]));
+        assert!(!has_conflicting_results([choice, build_choice(second_hash, second_hash)]));
+        assert!(has_conflicting_results([failed, choice, build_choice(first_hash, second_hash)]));
+    }
 }
