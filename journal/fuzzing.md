@@ -38,8 +38,8 @@ The Python model's differential runner found no mismatch with any of the four ex
 
 - **A record file with generation 2^64 − 1 and valid checksums made the next write panic** (`signing_record`, after 11,540
   executions). The write now starts a new file. The regression test is `a_record_with_the_largest_generation_can_be_replaced`.
-- **A node that lost a block reports that block's unexpired transactions as `Unexpired`** (`data_directory`). That is the
-  documented meaning: this node holds no receipt. The oracle now allows it, only while the block is absent.
+- **A node that lost a block reports that block's unexpired transactions as `Unexpired`** (`data_directory`). The oracle was
+  changed to allow it, which hid a bug that the [history checker](history-checker.md) found later. It now requires `Unknown`.
 - **LeakSanitizer reported a rayon worker's queue once** (`executors`). The saved input did not reproduce it. A dropped pool
   does not join its workers, so the likely cause is a worker that was exiting. Leak detection is now off, and the figure above
   is from a run without it. The memory limit still applies.

@@ -29,3 +29,17 @@ transactions. Admission now reads the keys first, waits for their height only if
 
 **A repeated host got one port twice.** `devnet generate --hosts a,a` gave both nodes port 7300, against its documentation.
 Found while setting up the recorder with TLS.
+
+**`pending` or `wrong_key` for an executed transaction (A3, A6).** A 30-minute run (27M transactions) failed `stale_result` 127
+times and `refusal` twice. The logs show a state sync before the reported examples: node 2 installed height 320, and then answered
+`pending` for a transaction of block 144. The index of unexpired ids was built only from stored blocks, so a miss read as "not
+executed". After a key rotation, admission then refused the resend. Answering `unknown` for every miss was rejected, because a
+synced node could admit nothing for 1,024 blocks. Scanning the replay window per request was rejected, because its buckets are
+unsorted. When it opens or installs a snapshot, the ledger now loads sorted 64-bit prefixes of the buckets whose blocks are not all
+stored, at 8 bytes per id until their expiry. A hit without a receipt is `unknown` and is not admitted, and so is an index entry
+in a damaged or pruned block. A prefix collision only sends a client to another node. The regression tests are
+`state_synced_node_answers_unknown_for_executed_transactions` and `an_unexpired_id_of_a_damaged_block_is_unknown`.
+
+**A dispute without two results (P4).** The same run failed `false_dispute` 389 times. A validator whose executor is slow or
+importing prevotes `failed(block)`, and `has_dispute` compared that with the others' results. It now compares only results. The
+halt report and the node's executor status still show failures. The regression test is `dispute_requires_two_results_for_one_block`.

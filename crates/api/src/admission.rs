@@ -87,8 +87,8 @@ fn screen_transactions(
             Refusal::Malformed
         } else if body.expiry_height.get() > lookup.height + MAX_LIFETIME {
             Refusal::ExpiryTooFar
-        } else if !may_execute(verdict, body.expiry_height.get(), lookup.height) || log.contains_id(&lookup.ids[index])
-        {
+        } else if *verdict != Ok(Outcome::Unexpired) || log.contains_id(&lookup.ids[index]) {
+            // `Unknown` means executed or past its expiry, so it is neither admitted nor checked against the key.
             continue;
         } else if keys[index].is_none() {
             Refusal::UnknownSender
@@ -109,11 +109,6 @@ fn screen_transactions(
         indexes.iter().map(|index| transactions[*index]).collect()
     };
     Ok((lookup, Candidates { indexes, transactions: Arc::new(selected) }))
-}
-
-/// An unexpired transaction may be `Unknown` on a node that lacks history. It is admitted: a second copy is skipped.
-fn may_execute(verdict: &Verdict, expiry_height: Height, height: Height) -> bool {
-    matches!(verdict, Ok(Outcome::Unexpired | Outcome::Unknown)) && expiry_height > height
 }
 
 /// Ids and capacity are checked again under the lock, because other requests ran during signature verification.

@@ -87,7 +87,7 @@ impl Checkpoint {
     }
 
     /// Empty if the bucket did not exist at this height.
-    pub(crate) fn get_bucket(&self, expiry: Height) -> &[TransactionHash] {
+    pub fn get_bucket(&self, expiry: Height) -> &[TransactionHash] {
         self.buckets.get(&expiry).map_or(&[], |range| self.map[range.clone()].as_chunks().0)
     }
 }

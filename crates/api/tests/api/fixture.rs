@@ -12,7 +12,7 @@ use qledger_registry::{build_header, build_tip};
 use qledger_replica::{NodeState, ReplicaStatus, VoteSummary};
 use qledger_schema::{ErrorCode, Outcome};
 use qledger_state::testing::ModelState;
-use qledger_storage::{DataDirectory, Ledger, LedgerOptions};
+use qledger_storage::{DataDirectory, Ledger, LedgerOptions, Snapshot};
 use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis};
 use qledger_types::*;
 use tempfile::TempDir;
@@ -151,6 +151,14 @@ impl TestNode {
             batch_count: 0.into(),
             directory,
         })
+    }
+
+    /// Installs the latest state of `source` without its blocks, as a state sync does.
+    pub fn install_snapshot(&self, source: &Self) {
+        let (head, path) = (source.ledger.get_head(), self.directory.path().join("snapshot"));
+        std::fs::write(&path, source.model.lock().0.encode_checkpoint()).unwrap();
+        let (tip, certified) = (ChainTip::clone(&head.tip), head.certified.clone());
+        self.ledger.install_snapshot(Snapshot { path, tip, certified, transitions: Vec::new() }).unwrap();
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut ReplicaStatus)) {

@@ -214,3 +214,31 @@ async fn resend_during_its_key_rotation_names_a_height_that_holds_its_receipt() 
         assert_eq!((answer.height, answer.outcomes), (height, vec![Outcome::Executed { height, index: 0, status: 0 }]));
     }
 }
+
+#[tokio::test]
+async fn state_synced_node_answers_unknown_for_executed_transactions() {
+    let (archive, synced) = (TestNode::new(), TestNode::new());
+    let rotation = Action::RotateKey { key: derive_key(99).get_public_key() };
+    let executed = [archive.sign_transfer(3, 2, 5), archive.sign_action(1, &derive_key(1), rotation, 1000)];
+    archive.finalize_block(&executed, Vec::new()).await;
+    synced.install_snapshot(&archive);
+    let (archive_api, synced_api) = (archive.serve_api().await, synced.serve_api().await);
+
+    for wait in [NO_WAIT, LONG_WAIT] {
+        assert_eq!(synced.submit_batch(&synced_api, &executed, wait).await, [Outcome::Unknown; 2]);
+        for transaction in &executed {
+            let request = TransactionRequest::from_transaction(synced.chain_id, transaction).unwrap();
+            let status = synced_api.submit_transaction(&request, false, wait).await.unwrap();
+            assert_eq!(status.status, TransactionState::Unknown);
+            assert_eq!(synced_api.get_transaction(&status.id, false, wait).await.unwrap(), status);
+        }
+    }
+    for outcome in archive.build_client(&[&synced_api, &archive_api], LONG_WAIT).submit_transactions(&executed).await {
+        assert!(matches!(outcome, qledger_client::TransactionOutcome::Executed(_)), "{outcome:?}");
+    }
+    assert!(synced.intake.lock().is_empty());
+
+    let unexecuted = [archive.sign_transfer(3, 2, 6)];
+    assert_eq!(synced.submit_batch(&synced_api, &unexecuted, NO_WAIT).await, [Outcome::Pending]);
+    assert_eq!(synced.intake.lock().len(), 1);
+}

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::RwLock;
-use qledger_types::{Height, MAX_LIFETIME, Receipt, TransactionId};
+use qledger_types::{Height, MAX_LIFETIME, Receipt, TransactionHash, TransactionId};
 
 use super::posting::{INDEX_BITS, Position, get_hash_prefix, truncate_bits};
 
@@ -18,6 +18,9 @@ const LOCK_CHUNK_SIZE: usize = 4096;
 #[derive(Default)]
 pub struct Tables {
     by_expiry: BTreeMap<Height, HashTable<u64>>,
+    /// By expiry, the sorted hash prefixes of the replay window's buckets whose blocks are not all stored. They
+    /// identify executed transactions that have no entry in `by_expiry`.
+    window_prefixes: BTreeMap<Height, Vec<u64>>,
     /// Keyed per process, because senders choose transaction hashes by trial.
     hasher: DefaultHashBuilder,
 }
@@ -26,7 +29,17 @@ fn hash_entry(entry: &u64) -> u64 {
     (entry >> POSITION_BITS).wrapping_mul(0x9E37_79B9_7F4A_7C15)
 }
 
+fn get_window_prefix(hash: &TransactionHash) -> u64 {
+    u64::from_be_bytes(*hash.first_chunk().expect("a hash has 24 bytes"))
+}
+
 impl Tables {
+    /// Whether a bucket passed to [`UnexpiredIds::insert_bucket`] contains the 64-bit hash prefix of `id`.
+    pub fn contains_window_prefix(&self, id: &TransactionId) -> bool {
+        let prefixes = self.window_prefixes.get(&id.get_expiry_height());
+        prefixes.is_some_and(|prefixes| prefixes.binary_search(&get_window_prefix(id.get_hash())).is_ok())
+    }
+
     fn compute_fingerprint(&self, hash_prefix: u64) -> u64 {
         self.hasher.hash_one(hash_prefix) >> POSITION_BITS << POSITION_BITS
     }
@@ -68,12 +81,21 @@ impl UnexpiredIds {
         }
     }
 
+    /// Records `hashes`, the replay window's whole bucket for `expiry`, as executed.
+    pub fn insert_bucket(&self, expiry: Height, hashes: &[TransactionHash]) {
+        let mut prefixes: Vec<_> = hashes.iter().map(get_window_prefix).collect();
+        prefixes.sort_unstable();
+        self.tables.write().window_prefixes.insert(expiry, prefixes);
+    }
+
     /// Call it after publishing `height`, so that a reader who holds the lock finds every id unexpired at the
     /// published height.
     pub fn evict_expired(&self, height: Height) {
         let mut tables = self.tables.write();
         let unexpired = tables.by_expiry.split_off(&(height + 1));
         let _expired = std::mem::replace(&mut tables.by_expiry, unexpired);
+        let unexpired_prefixes = tables.window_prefixes.split_off(&(height + 1));
+        let _expired_prefixes = std::mem::replace(&mut tables.window_prefixes, unexpired_prefixes);
         drop(tables);
     }
 }

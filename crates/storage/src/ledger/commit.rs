@@ -195,6 +195,7 @@ impl Committer {
         if stores.blocks.get_coverage().stored.overlaps(&(current_height + 1..height + 1)) {
             stores.load_unexpired_ids(&shared.unexpired_ids, height)?;
         }
+        stores.load_window_buckets(&shared.unexpired_ids, &state.get_checkpoint());
         stores.checkpoints.publish_checkpoint(state.get_checkpoint(), Arc::clone(&head));
         shared.publish_head(Published { head, state });
         (self.schedule, self.is_checkpoint_overdue) =

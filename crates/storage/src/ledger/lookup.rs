@@ -28,11 +28,11 @@ pub struct LocatedReceipt {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Outcome {
     Executed(LocatedReceipt),
-    /// This node holds no receipt, and the expiry is above its height.
+    /// No block up to this node's height executed it, and the expiry is above that height.
     Unexpired,
     /// This node holds every block of the id's lifetime, and none executed it.
     Expired,
-    /// The expiry has passed, and this node lacks a block that could have executed it.
+    /// This node lacks the block that executed it or, after the expiry, a block that could have executed it.
     Unknown,
 }
 
@@ -51,7 +51,7 @@ pub struct StatementPage {
 }
 
 /// The heights that can execute a transaction with this expiry, which is below `Height::MAX`.
-fn compute_lifetime(expiry: Height) -> Range<Height> {
+pub(super) fn compute_lifetime(expiry: Height) -> Range<Height> {
     expiry.saturating_sub(MAX_LIFETIME) + 1..expiry + 1
 }
 
@@ -87,22 +87,31 @@ impl Ledger {
 
     fn try_find_outcomes(&self, ids: &[TransactionId]) -> Result<Option<(Height, Vec<Outcome>)>> {
         let (mut candidates, mut past_indexes) = (Vec::new(), Vec::new());
+        let mut outcomes = vec![Outcome::Unexpired; ids.len()];
         let tables = self.shared.unexpired_ids.tables.read();
         let height = self.get_height();
         for (id_index, id) in ids.iter().enumerate() {
             if id.get_expiry_height() > height {
                 tables.find_candidates(id).for_each(|position| candidates.push((position, id_index)));
+                if tables.contains_window_prefix(id) {
+                    outcomes[id_index] = Outcome::Unknown;
+                }
             } else {
                 past_indexes.push(id_index);
             }
         }
         drop(tables);
-        let mut outcomes = vec![Outcome::Unexpired; ids.len()];
         if candidates.is_empty() && past_indexes.is_empty() {
             return Ok(Some((height, outcomes)));
         }
 
         let readable = self.shared.list_readable_heights(height);
+        // A candidate above `height` is not published yet. Any other unreadable one is in a damaged or pruned block.
+        for (position, id_index) in &candidates {
+            if position.height <= height && !readable.contains(&position.height) {
+                outcomes[*id_index] = Outcome::Unknown;
+            }
+        }
         candidates.retain(|(position, _)| readable.contains(&position.height));
         for id_index in past_indexes.iter().copied() {
             let lifetime = compute_lifetime(ids[id_index].get_expiry_height());

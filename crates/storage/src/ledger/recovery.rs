@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use qledger_state::CertifiedState;
+use qledger_state::{CertifiedState, Checkpoint};
 use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MAX_LIFETIME, MembershipTransition};
 use tokio::sync::watch;
 
 use super::commit::{Committer, MAX_QUEUED_COMMITS};
+use super::lookup::compute_lifetime;
 use super::{Ledger, LedgerOptions, Published, Shared, Snapshot, Stores};
 use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
@@ -134,6 +135,7 @@ impl Stores {
             }
             join_scoped(loader).map(|()| Published { head, state })
         })?;
+        self.load_window_buckets(&unexpired_ids, &published.state.get_checkpoint());
         unexpired_ids.evict_expired(published.head.tip.height);
         self.checkpoints.publish_checkpoint(published.state.get_checkpoint(), checkpoint_head);
         Ok(Recovered { published, schedule, unexpired_ids, is_checkpoint_overdue })
@@ -181,6 +183,17 @@ impl Stores {
                 });
             if search?.is_some() {
                 return Ok(());
+            }
+        }
+    }
+
+    /// Loads each replay window bucket of `checkpoint` that may contain ids executed by a block that is not stored.
+    pub(super) fn load_window_buckets(&self, unexpired_ids: &UnexpiredIds, checkpoint: &Checkpoint) {
+        let stored = self.blocks.get_coverage().stored;
+        for bucket in &checkpoint.get_manifest().layout.buckets {
+            let heights = compute_lifetime(bucket.expiry).start..checkpoint.get_height() + 1;
+            if stored.gaps(&heights).next().is_some() {
+                unexpired_ids.insert_bucket(bucket.expiry, checkpoint.get_bucket(bucket.expiry));
             }
         }
     }

@@ -26,7 +26,9 @@ fn a_snapshot_keeps_older_history_and_backfill_closes_the_gap() {
     let ids =
         [chain.get_receipts(20)[0].id, chain.get_receipts(21)[0].id, chain.get_receipts(150)[0].id, build_id(99, 1)];
     use Outcome::{Executed, Expired, Unexpired, Unknown};
-    assert!(matches!(ledger.find_outcomes(&ids).unwrap().1[..], [Executed(_), Unknown, Unexpired, Unknown]));
+    assert!(matches!(ledger.find_outcomes(&ids).unwrap().1[..], [Executed(_), Unknown, Unknown, Unknown]));
+    let unexecuted_id = build_id(ids[2].get_expiry_height(), 1);
+    assert_eq!(ledger.find_outcomes(&[unexecuted_id]).unwrap().1, [Unexpired]);
 
     let outputs = Arc::clone(&chain.get_block(149).finalized.outputs);
     assert!(ledger.insert_block(&FinalizedBlock { outputs, ..(*chain.get_block(150).finalized).clone() }).is_err());

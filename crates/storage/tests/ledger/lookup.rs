@@ -109,3 +109,15 @@ fn a_damaged_block_makes_its_lifetime_unknown_until_it_is_inserted_again() {
     drop(ledger);
     check_lookups(&node.open_ledger(&chain), &chain).unwrap();
 }
+
+#[test]
+fn an_unexpired_id_of_a_damaged_block_is_unknown() {
+    let (chain, node) = (Chain::new(70), Node::new());
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=70);
+    let mut ids = (1..=64).flat_map(|height| chain.get_receipts(height)).map(|receipt| receipt.id);
+    let id = ids.find(|id| id.get_expiry_height() > 70).unwrap();
+    damage_pattern(&node.build_path("blocks/000000000001.log"), &id.0);
+    let outcomes = ledger.find_outcomes(&[id, build_id(id.get_expiry_height(), 1)]).unwrap().1;
+    assert_eq!(outcomes, [Outcome::Unknown, Outcome::Unexpired]);
+}
