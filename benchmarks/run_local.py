@@ -24,8 +24,8 @@ POLL_INTERVAL_SECONDS = 0.2
 SHAPES = "zipf uniform few-senders few-receivers moving-hot-set bursts retries one-entry two-entries".split()
 SUITES = {
     "latency": ["rate=15000,seconds=60,reads=45000"],
-    "load": [f"rate={rate}" for rate in (15_000, 100_000, 200_000, 300_000, 400_000, 500_000)],
-    "shapes": [f"rate=300000,shape={shape}" for shape in SHAPES],
+    "load": [f"rate={rate}" for rate in (15_000, 60_000, 100_000, 140_000, 180_000, 220_000, 300_000, 400_000)],
+    "shapes": [f"rate=120000,seconds=10,shape={shape}" for shape in SHAPES],
 }
 TIMING_PATTERN = re.compile(r"^qledger_(stage|step|executor)_seconds_(sum|count)\{(.*)\} (\S+)$", re.MULTILINE)
 IMPORT_PATTERN = re.compile(r'^qledger_executor\{.*state="importing".*\} 1', re.MULTILINE)
