@@ -29,7 +29,9 @@ Doctor = Callable[[History], None]
 @pytest.fixture
 def directory(tmp_path: Path) -> Path:
     with tarfile.open(Path(__file__).with_name("history.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+        # Python 3.11.2, as in Debian 12, has no extraction filters.
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
     return tmp_path
 
 
