@@ -4,7 +4,7 @@
 use arbitrary::Arbitrary;
 use qledger_fuzz::forgery::{Template, build_message, build_transactions, sign_message};
 use qledger_fuzz::mutation::{Mutation, mutate_value};
-use qledger_fuzz::network::{NODE_COUNT, Network};
+use qledger_fuzz::network::{VALIDATOR_COUNT, Network};
 use qledger_replica::Event;
 
 const MAX_STEP_COUNT: usize = 48;
@@ -39,7 +39,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Step::DropLinks(links) => network.dropped_links = links,
             Step::Submit { index, transaction_count } => {
                 let event = Event::Intake(build_transactions(transaction_count));
-                network.step_replica(usize::from(index) % NODE_COUNT, event);
+                network.step_replica(usize::from(index) % VALIDATOR_COUNT, event);
             }
             Step::MutateResponses(mutation) => network.response_mutations = vec![mutation],
         }

@@ -7,7 +7,7 @@ use qledger_types::testing::{build_entry, derive_operator_key};
 use qledger_types::*;
 use zerocopy::FromZeros;
 
-use crate::network::{BYZANTINE_ID, CHAIN_ID, CachingVerifier, KEYS, NODE_COUNT};
+use crate::network::{BYZANTINE_ID, CHAIN_ID, CachingVerifier, KEYS, VALIDATOR_COUNT};
 
 /// A message to mutate. Only `Recent` exists in a fault-free run.
 #[derive(Debug, Arbitrary)]
@@ -61,7 +61,7 @@ pub fn build_transactions(transaction_count: u8) -> Records<Transaction> {
 
 /// Every operator approves the changes here, none of which exceeds the fault budget. Mutated ones lose the approvals.
 fn build_operation(template: &OperationTemplate, tip: &ChainTip) -> Operation {
-    let (validator, new_entry) = (BYZANTINE_ID, build_entry(NODE_COUNT as u16, 0, 1));
+    let (validator, new_entry) = (BYZANTINE_ID, build_entry(VALIDATOR_COUNT as u16, 0, 1));
     let action = match *template {
         OperationTemplate::Declaration { implementation, sequence } => {
             return Operation::Declaration(sign_as_operator(&Declaration { validator, implementation, sequence }));
@@ -84,7 +84,7 @@ fn build_operation(template: &OperationTemplate, tip: &ChainTip) -> Operation {
         operator_key: key.get_public_key(),
         signature: change.clone().sign(&CHAIN_ID, &key).signature,
     };
-    let approvals = (0..NODE_COUNT as u16).map(derive_operator_key).map(approve_change).collect();
+    let approvals = (0..VALIDATOR_COUNT as u16).map(derive_operator_key).map(approve_change).collect();
     Operation::Change(ApprovedChange { change, approvals })
 }
 
@@ -104,7 +104,7 @@ pub fn build_message(template: &Template, history: &[Message], tip: &ChainTip) -
             Message::LateProposal(build_proposal(tip.height.saturating_sub((age % 4).into()), 0, Hash::ZERO))
         }
         Template::BatchRequest { lane, batch_count } => {
-            let lane = usize::from(*lane) % NODE_COUNT;
+            let lane = usize::from(*lane) % VALIDATOR_COUNT;
             let tip = tip.registry.progress.lane_tips[lane];
             Message::BatchRequest(BatchRequest { lane: lane as u16, tip, batch_count: *batch_count })
         }

@@ -9,7 +9,7 @@ use qledger_types::*;
 
 use crate::mutation::{Mutation, mutate_value};
 
-pub const NODE_COUNT: usize = DEFAULT_STAKES.len();
+pub const VALIDATOR_COUNT: usize = DEFAULT_STAKES.len();
 pub const BYZANTINE_ID: ValidatorId = 1;
 const BYZANTINE_INDEX: usize = BYZANTINE_ID as usize;
 /// More events than this without the clock advancing are a message loop.
@@ -19,7 +19,7 @@ const MAX_CACHED_SIGNATURES: usize = 100_000;
 static GENESIS: LazyLock<Genesis> = LazyLock::new(|| build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1));
 pub static CHAIN_ID: LazyLock<Hash> = LazyLock::new(|| GENESIS.compute_chain_id());
 pub static KEYS: LazyLock<Vec<SecretKey>> =
-    LazyLock::new(|| (0..NODE_COUNT as u16).map(derive_validator_key).collect());
+    LazyLock::new(|| (0..VALIDATOR_COUNT as u16).map(derive_validator_key).collect());
 
 /// Real verification, cached across inputs, which mostly repeat the same honest signatures.
 pub struct CachingVerifier;
@@ -66,11 +66,11 @@ impl Network {
             dropped_links: 0,
             response_mutations: Vec::new(),
         };
-        for index in 0..NODE_COUNT {
-            let peers = (0..NODE_COUNT).filter(|peer| *peer != index);
+        for index in 0..VALIDATOR_COUNT {
+            let peers = (0..VALIDATOR_COUNT).filter(|peer| *peer != index);
             network.events.extend(peers.map(|peer| (index, Event::PeerConnected(KEYS[peer].get_public_key()))));
         }
-        for index in 0..NODE_COUNT {
+        for index in 0..VALIDATOR_COUNT {
             let boot = Boot {
                 chain_id: *CHAIN_ID,
                 key: KEYS[index].clone(),
@@ -87,7 +87,7 @@ impl Network {
             network.replicas.push(replica);
             effects.into_iter().for_each(|effect| network.run_effect(index, effect));
         }
-        network.deliver_events(NODE_COUNT * (NODE_COUNT - 1));
+        network.deliver_events(VALIDATOR_COUNT * (VALIDATOR_COUNT - 1));
         network
     }
 
@@ -115,7 +115,7 @@ impl Network {
         self.deliver_events(MAX_EVENT_COUNT);
         assert!(self.events.is_empty(), "events remain after {MAX_EVENT_COUNT} deliveries in one millisecond");
         self.now_ms += duration_ms;
-        self.events.extend((0..NODE_COUNT).map(|index| (index, Event::Tick)));
+        self.events.extend((0..VALIDATOR_COUNT).map(|index| (index, Event::Tick)));
     }
 
     /// Delivers `message` from the Byzantine validator to each replica whose bit is set in `recipients`.
@@ -127,7 +127,7 @@ impl Network {
             _ => false,
         };
         let peer = KEYS[BYZANTINE_INDEX].get_public_key();
-        for index in (0..NODE_COUNT).filter(|index| recipients >> index & 1 == 1 && *index != BYZANTINE_INDEX) {
+        for index in (0..VALIDATOR_COUNT).filter(|index| recipients >> index & 1 == 1 && *index != BYZANTINE_INDEX) {
             if !is_refused {
                 self.step_replica(index, Event::Message { peer, message: message.clone() });
             }
@@ -143,9 +143,9 @@ impl Network {
 
     fn send_message(&mut self, sender: usize, recipient_key: Option<PublicKey>, message: Message) {
         let peer = KEYS[sender].get_public_key();
-        for index in (0..NODE_COUNT).filter(|index| *index != sender) {
+        for index in (0..VALIDATOR_COUNT).filter(|index| *index != sender) {
             let is_addressed = recipient_key.is_none_or(|key| key == KEYS[index].get_public_key());
-            if is_addressed && self.dropped_links >> (NODE_COUNT * sender + index) & 1 == 0 {
+            if is_addressed && self.dropped_links >> (VALIDATOR_COUNT * sender + index) & 1 == 0 {
                 self.events.push_back((index, Event::Message { peer, message: message.clone() }));
             }
         }
