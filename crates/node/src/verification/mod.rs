@@ -18,6 +18,10 @@ use self::check::Checker;
 use self::queue::{GROUP_TRANSACTIONS, Queue};
 use crate::metrics::Metrics;
 
+/// A proposal's execution and commit are on the critical path, and the next block's signatures are not yet. This value
+/// still leaves a verification thread a quarter of a contended core.
+const NICE_VALUE: i32 = 5;
+
 /// Receives the verified message, or why it is invalid. It runs under the pool's lock, so it must not block.
 type MessageCallback = Box<dyn FnOnce(Result<Message, String>) + Send>;
 
@@ -132,6 +136,8 @@ impl Drop for VerificationPool {
 }
 
 fn run_worker(shared: &Shared) {
+    // SAFETY: `nice` takes an integer. On Linux it affects only the calling thread.
+    unsafe { libc::nice(NICE_VALUE) };
     let mut queue = shared.queue.lock();
     while !queue.is_closed {
         let Some(group) = queue.take_group() else {
