@@ -23,7 +23,7 @@ every signature check between the proposal and the vote. A halt's backlog would 
   finalize it, and orphan that lane's whole backlog.
 - **Missing batches are fetched newest first.** Ascending ranges resend the same known prefix for ever across a deep fork.
   Descending, each reply is named by a hash that the requester already holds.
-- **Reports carry 8 bytes of the hash.** Sequence numbers alone let an owner give every validator its own fork and have it
+- **Reports carry 8 bytes of the hash, once the reporter has seen the lane fork.** Sequence numbers alone let an owner give every validator its own fork and have it
   count as widely held. Full hashes would more than double a report, to 13 KB at 320 lanes.
 - **The batch log is synced on demand,** once per block and in parallel with execution, not once per batch.
 

@@ -65,13 +65,20 @@ impl TipReports {
             let stake = membership.validators[usize::from(*reporter)].stake;
             for tip in tips {
                 let Some(lane) = lanes.get_lane(tip.lane) else { continue };
-                let is_same_branch = match lane.get_on_chain(tip.sequence) {
-                    Some(batch) => HeldTip::new(tip.lane, batch) == *tip,
+                let finalized_sequence = lane.get_finalized().sequence;
+                // A report from before the finalized tip wraps around to a negative offset.
+                let Ok(offset) = u64::try_from(tip.sequence.wrapping_sub(finalized_sequence as u32).cast_signed())
+                else {
+                    continue;
+                };
+                let sequence = finalized_sequence + offset;
+                let is_same_branch = match lane.get_on_chain(sequence) {
+                    Some(batch) => tip.fingerprint.is_none() || HeldTip::new(tip.lane, batch) == *tip,
                     // A reporter that is ahead cannot be compared. Count it unless the owner has forked.
                     None => !lane.was_forked_recently(),
                 };
                 if is_same_branch {
-                    holdings[usize::from(tip.lane)].push((tip.sequence, stake));
+                    holdings[usize::from(tip.lane)].push((sequence, stake));
                 }
             }
         }

@@ -156,7 +156,11 @@ impl Lanes {
     /// The heads of the lanes that have unfinalized batches.
     pub fn list_held_tips(&self) -> Vec<HeldTip> {
         let advanced = (0..).zip(&self.lanes).filter(|(_, lane)| lane.get_head() != lane.get_finalized());
-        advanced.map(|(id, lane)| HeldTip::new(id, lane.get_head())).collect()
+        let describe = |(id, lane): (ValidatorId, &Lane)| {
+            let tip = HeldTip::new(id, lane.get_head());
+            HeldTip { fingerprint: tip.fingerprint.filter(|_| lane.was_forked_recently()), ..tip }
+        };
+        advanced.map(describe).collect()
     }
 
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or

@@ -16,7 +16,7 @@ const SEAL_LEAD_MS: u64 = 240;
 /// The seal interval at other times. It also keeps a long halt's batch headers few.
 const RELAXED_SEAL_INTERVAL_MS: u64 = 250;
 /// Tips are reported from this long before the block is due.
-const REPORT_LEAD_MS: u64 = 300;
+const REPORT_LEAD_MS: u64 = 180;
 /// A missing batch is usually on its way, or being verified.
 const PROPOSAL_FETCH_DELAY_MS: u64 = 60;
 const GAP_FETCH_DELAY_MS: u64 = 300;

@@ -29,17 +29,19 @@ pub struct PeerStatus {
     pub is_diverged: bool,
 }
 
-/// The head of one lane as the sender holds it, with the first 8 bytes of its hash.
+/// The head of one lane as the sender holds it. It is small, because a proposer receives one per lane and validator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldTip {
     pub lane: ValidatorId,
-    pub sequence: u64,
-    pub fingerprint: [u8; 8],
+    /// The low 32 bits of the sequence number. The lane's finalized tip supplies the rest.
+    pub sequence: u32,
+    /// The first 8 bytes of the hash. Omitted unless the sender has seen the lane fork.
+    pub fingerprint: Option<[u8; 8]>,
 }
 
 impl HeldTip {
     pub fn new(lane: ValidatorId, tip: LaneTip) -> Self {
-        Self { lane, sequence: tip.sequence, fingerprint: *tip.hash.0.first_chunk().expect("a hash has 32 bytes") }
+        Self { lane, sequence: tip.sequence as u32, fingerprint: tip.hash.0.first_chunk().copied() }
     }
 }
 
