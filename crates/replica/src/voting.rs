@@ -12,7 +12,7 @@ use qledger_types::{
 
 use crate::{Effect, Replica, Report, Stage};
 
-/// How long a proposer waits for tip reports in a round that starts after the block is due.
+/// How long a proposer delays a due block for tip reports. Without them its cut would be empty.
 const REPORT_WAIT_MS: u64 = 200;
 /// How often a proposer with a large backlog checks whether a full block is widely held.
 const FULL_CUT_INTERVAL_MS: u64 = 10;
@@ -172,7 +172,9 @@ impl Replica {
         let (membership, reports) = (&self.tip.registry.membership, &mut self.dissemination.tip_reports);
         reports.set_report(proposer, now_ms, self.lanes.list_held_tips());
         if !reports.has_fresh_supermajority(membership, now_ms)
-            && !self.outbox.poll_timer(self.machine.get_round_start_ms() + REPORT_WAIT_MS)
+            && !self
+                .outbox
+                .poll_timer(self.machine.get_round_start_ms().max(self.machine.get_due_ms()) + REPORT_WAIT_MS)
         {
             return None;
         }
