@@ -95,6 +95,21 @@ A model that wrote none of them compared each with `spec/` and with the code bef
 
 With both changes, seeds 0 to 4,998 pass (measured, one run).
 
+### Three failures in seeds 1,000,000 to 1,099,999
+
+Both causes were in the simulated operator. The replica, the checks and the timeouts are unchanged.
+
+| Seeds | Effect | Cause | Fix | Test |
+|---|---|---|---|---|
+| 1,055,266 and 1,063,303 | A swap is not recorded | All validators drew declaration sequences from one counter. It passed 256, the limit for one validator, and the nodes correctly refused the later swaps. | One counter per validator. The highest sequences are now 49 and 46. | `operator_counts_declaration_sequences_per_validator` |
+| 1,088,378 | Halt at height 7 | The membership expected after a pending removal missed a swap recorded in the meantime. The operator counted on an implementation that was about to have no validator, and its swaps left two, so Q2 could not hold. | That membership follows recorded swaps. | `operator_checks_pending_change_against_recorded_swaps` |
+
+Both tests fail without the fixes. Each seed keeps its event order and times up to the first swap that the fixes affect.
+Seeds 1,000,000 to 1,002,999 pass (measured, one run).
+
+Real operators can cause the same halt, because a node does not refuse a swap that leaves too few implementations. Another swap ends
+it: with the old operator model and one corrective swap at 30 s, seed 1,088,378 finalized a block 642 ms later (simulated).
+
 ## Deliberate defects
 
 Each was applied alone to the production code and run on seeds 0 to 599, the subset of the test suite.

@@ -27,7 +27,8 @@ fn derive_rotated_key(validator: ValidatorId, rotation_count: u64) -> SecretKey 
 pub struct Operator {
     /// Each validator's latest swap, until it is recorded.
     declarations: BTreeMap<ValidatorId, Signed<Declaration>>,
-    declaration_count: u64,
+    /// Each validator's last sequence. A shared counter would exceed the per-validator `compute_sequence_limit`.
+    declaration_sequences: BTreeMap<ValidatorId, u64>,
     /// The one change in flight, and the membership that it leads to.
     change: Option<(Operation, Membership)>,
     /// With their sequence numbers.
@@ -82,8 +83,9 @@ impl World {
         {
             return;
         }
-        self.operator.declaration_count += 1;
-        let declaration = Declaration { validator, implementation, sequence: self.operator.declaration_count };
+        let sequence = self.operator.declaration_sequences.entry(validator).or_default();
+        *sequence += 1;
+        let declaration = Declaration { validator, implementation, sequence: *sequence };
         let declarations = self.operator.declarations.clone();
         self.operator.declarations.insert(validator, declaration.sign(&self.chain_id, &derive_operator_key(validator)));
         if !self.can_finalize(u8::MAX, |_| true) {
@@ -186,6 +188,12 @@ impl World {
     fn retire_recorded_operations(&mut self) {
         let membership = self.checker.get_membership().clone();
         self.operator.change.take_if(|(_, next)| next.change_count <= membership.change_count);
+        // `next` predates the declarations recorded since the change was proposed, which are retired below.
+        if let Some((_, next)) = &mut self.operator.change {
+            for (next_member, member) in next.validators.iter_mut().zip(&membership.validators) {
+                next_member.entry.implementation = member.implementation;
+            }
+        }
         self.operator.declarations.retain(|id, declaration| {
             membership.get_active(*id).is_some_and(|member| member.declaration_sequence < declaration.sequence)
         });

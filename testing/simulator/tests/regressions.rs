@@ -56,3 +56,19 @@ fn prevote_from_before_its_sender_joined_does_not_panic() {
 fn forgotten_block_is_resolved_again() {
     assert_eq!(run_scenario(&Scenario::generate(96_672, None), false).violation, None);
 }
+
+/// The validators swap over 256 times in total, and each stays under its own sequence limit.
+#[test]
+fn operator_counts_declaration_sequences_per_validator() {
+    assert_no_violation(2, |scenario| {
+        scenario.faults = vec![Fault::Swap];
+        scenario.mean_fault_gap_ms = 100;
+        scenario.heal_ms = 20_000;
+    });
+}
+
+/// A swap is recorded while a removal is pending, and two later swaps would leave two implementations.
+#[test]
+fn operator_checks_pending_change_against_recorded_swaps() {
+    assert_eq!(run_scenario(&Scenario::generate(1_088_378, None), false).violation, None);
+}
