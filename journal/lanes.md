@@ -27,4 +27,4 @@ every signature check between the proposal and the vote. A halt's backlog would 
   count as widely held. Full hashes would more than double a report, to 13 KB at 320 lanes.
 - **The batch log is synced on demand,** once per block and in parallel with execution, not once per batch.
 
-`performance.md` has the measurements of the sealing interval and of forwarding.
+`scaling.md` has the measurements of the sealing interval and of forwarding.
