@@ -4,7 +4,7 @@
 use arbitrary::Arbitrary;
 use qledger_fuzz::forgery::{Template, build_message, build_transactions, sign_message};
 use qledger_fuzz::mutation::{Mutation, mutate_value};
-use qledger_fuzz::network::{VALIDATOR_COUNT, Network};
+use qledger_fuzz::network::{Network, VALIDATOR_COUNT};
 use qledger_replica::Event;
 
 const MAX_STEP_COUNT: usize = 48;
