@@ -107,10 +107,7 @@ impl Replica {
             Some(None) => return Verdict::Invalid,
             Some(Some(resolved)) => resolved,
         };
-        // C8.
-        if block.header.time_ms.abs_diff(self.now.unix_ms) > self.settings.clock_tolerance_ms
-            && !self.ballot.is_vouched_for(block_hash)
-        {
+        if !self.is_block_time_acceptable(block_hash, block.header.time_ms) {
             return Verdict::Unresolved;
         }
         let Some(execution) = self.executors.find_primary_execution(block_hash) else {
@@ -123,5 +120,12 @@ impl Replica {
             return Verdict::Executing;
         }
         Verdict::Executed { result, attested, is_durable: resolved.last_ordinal <= self.candidates.synced_ordinal }
+    }
+
+    /// C8: `time_ms` is within `clock_tolerance_ms` of the local clock, or an honest validator has accepted it.
+    pub(crate) fn is_block_time_acceptable(&self, block_hash: &Hash, time_ms: u64) -> bool {
+        time_ms.abs_diff(self.now.unix_ms) <= self.settings.clock_tolerance_ms
+            || self.ballot.is_vouched_for(block_hash)
+            || self.recovery.is_confirmed_dispute(block_hash)
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qledger_consensus::find_highest_of_one_third;
-use qledger_quorum::{can_form_quorum, is_supermajority};
+use qledger_quorum::{can_form_quorum, is_at_least_one_third, is_supermajority};
 use qledger_registry::check_block;
-use qledger_types::{Block, Height, Message, PublicKey, RecoveryAnswer, Rejoin, Round, Signed, ValidatorId};
+use qledger_types::{Block, Hash, Height, Message, PublicKey, RecoveryAnswer, Rejoin, Round, Signed, ValidatorId};
 
 use crate::{Effect, Replica, Report};
 
@@ -33,6 +33,8 @@ pub(crate) struct Recovery {
     permitted_height: Option<Height>,
     /// The disputed block that peers reported at the current height.
     reported_dispute: Option<Arc<Block>>,
+    /// The hash of `reported_dispute` if a third of the stake, and so an honest validator, reported it (C8).
+    confirmed_dispute_hash: Option<Hash>,
 }
 
 impl Recovery {
@@ -48,6 +50,7 @@ impl Recovery {
             rejoined_height: None,
             permitted_height: None,
             reported_dispute: None,
+            confirmed_dispute_hash: None,
         }
     }
 
@@ -64,8 +67,12 @@ impl Recovery {
         self.reported_dispute.take()
     }
 
+    pub fn is_confirmed_dispute(&self, block_hash: &Hash) -> bool {
+        self.confirmed_dispute_hash == Some(*block_hash)
+    }
+
     pub fn start_height(&mut self) {
-        (self.is_dirty, self.reported_dispute) = (true, None);
+        (self.is_dirty, self.reported_dispute, self.confirmed_dispute_hash) = (true, None, None);
         if self.is_caught_up {
             // Rejoining at this height needs the peers' rounds and locks of this height.
             (self.nonce, self.next_query_ms) = (self.nonce.wrapping_add(1), 0);
@@ -231,8 +238,8 @@ impl Replica {
         self.has_final_answers() && (self.is_halted() || !can_form_quorum(self.get_membership(), voters))
     }
 
-    /// C18: the well-formed block of a round up to `max_round` that the most stake reports as disputed.
-    fn select_reported_dispute(&self, max_round: Round) -> Option<Arc<Block>> {
+    /// C18: the well-formed block of a round up to `max_round` that the most stake reports as disputed, with that stake.
+    fn select_reported_dispute(&self, max_round: Round) -> Option<(u64, Arc<Block>)> {
         let mut reports = BTreeMap::new();
         for (id, block) in self.list_responders().filter_map(|(id, answer)| Some((id, answer.disputed.as_ref()?))) {
             // The body is part of the key, so that a wrong body cannot hide an honest report of the same header.
@@ -241,10 +248,12 @@ impl Replica {
         }
         let mut reports: Vec<_> = reports.into_values().collect();
         reports.sort_by_key(|(stake, _)| std::cmp::Reverse(*stake));
-        let mut blocks = reports.into_iter().map(|(_, block)| block);
-        blocks
-            .find(|block| block.header.round <= max_round && check_block(&self.tip, &*self.verifier, block).is_ok())
-            .cloned()
+        reports
+            .into_iter()
+            .find(|(_, block)| {
+                block.header.round <= max_round && check_block(&self.tip, &*self.verifier, block).is_ok()
+            })
+            .map(|(stake, block)| (stake, Arc::clone(block)))
     }
 
     /// Adopts the highest lock, and moves to a round in which no earlier process can have signed.
@@ -263,7 +272,10 @@ impl Replica {
         let peer_round = claimed_round.min(proven_round.saturating_add(MAX_UNPROVEN_ROUND_COUNT));
         let closed_round = peer_round.saturating_add(1).max(own_round);
 
-        self.recovery.reported_dispute = self.select_reported_dispute(closed_round);
+        let report = self.select_reported_dispute(closed_round);
+        let confirmed = report.as_ref().filter(|(stake, _)| is_at_least_one_third(*stake, membership.sum_stake()));
+        self.recovery.confirmed_dispute_hash = confirmed.map(|(_, block)| block.header.compute_hash());
+        self.recovery.reported_dispute = report.map(|(_, block)| block);
         let answers = std::mem::take(&mut self.recovery.answers);
         let mut valid_blocks: Vec<_> =
             answers.into_iter().filter_map(|(peer, answer)| Some((peer, answer.valid?))).collect();

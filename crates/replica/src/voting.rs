@@ -137,7 +137,11 @@ impl Replica {
         if self.ballot.get_proposal(round).is_some() || has_prevoted {
             return false;
         }
-        let known = self.ballot.get_block_to_repropose().cloned().or_else(|| self.recovery.take_reported_dispute());
+        let known = self.ballot.get_block_to_repropose().cloned().or_else(|| {
+            // C18: a reported block that fails C8 would use up the round's execution timeout and get `nil` prevotes.
+            let block = self.recovery.take_reported_dispute()?;
+            self.is_block_time_acceptable(&block.header.compute_hash(), block.header.time_ms).then_some(block)
+        });
         let Some(block) = known.or_else(|| self.build_block(proposer)) else {
             return false;
         };

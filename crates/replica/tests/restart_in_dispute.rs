@@ -1,4 +1,4 @@
-//! A proposer that restarts during a halt proposes the disputed block, not a fresh one (C7, C18).
+//! A proposer that restarts during a halt proposes the disputed block, unless its time fails C8 (C7, C18).
 
 use std::sync::Arc;
 
@@ -8,13 +8,17 @@ use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key
 use qledger_types::{Block, Body, ChainVerifier, Hash, Message, RecoveryAnswer, Round, SigningRecord};
 
 const PEER_ROUND: Round = 20;
+const DISPUTED_TIME_MS: u64 = 1000;
+const RECENT_UNIX_MS: u64 = 5000;
+/// More than `clock_tolerance_ms` after `DISPUTED_TIME_MS`.
+const LATE_UNIX_MS: u64 = 60_000;
 
 /// Restarts the proposer of its first signable round, and returns the disputed block and the block that it proposes.
-fn restart_proposer(alter_report: fn(&mut Block)) -> (Block, Block) {
+/// The `reporter_count` peers with the least stake report the dispute.
+fn restart_proposer(unix_ms: u64, reporter_count: usize, alter_report: fn(&mut Block)) -> (Block, Block) {
     let genesis = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1);
-    let (chain_id, tip, now) =
-        (genesis.compute_chain_id(), genesis.build_tip(), Now { monotonic_ms: 0, unix_ms: 5000 });
-    let (header, _) = build_header(&tip, &ChainVerifier(chain_id), 0, 1000, &Body::default()).unwrap();
+    let (chain_id, tip, now) = (genesis.compute_chain_id(), genesis.build_tip(), Now { monotonic_ms: 0, unix_ms });
+    let (header, _) = build_header(&tip, &ChainVerifier(chain_id), 0, DISPUTED_TIME_MS, &Body::default()).unwrap();
     let disputed = Block { header, body: Body::default() };
     let mut reported = disputed.clone();
     alter_report(&mut reported);
@@ -37,7 +41,8 @@ fn restart_proposer(alter_report: fn(&mut Block)) -> (Block, Block) {
         _ => None,
     };
     let mut events: Vec<_> = effects.iter().filter_map(get_executor).collect();
-    for peer in (0..4).filter(|id| *id != proposer).map(|id| derive_validator_key(id).get_public_key()) {
+    let peers = (0..4).rev().filter(|id| *id != proposer).map(|id| derive_validator_key(id).get_public_key());
+    for (index, peer) in peers.enumerate() {
         let answer = RecoveryAnswer {
             nonce: 0,
             finalized_height: 0,
@@ -45,7 +50,7 @@ fn restart_proposer(alter_report: fn(&mut Block)) -> (Block, Block) {
             has_record: true,
             is_abstaining: false,
             valid: None,
-            disputed: Some(Arc::new(reported.clone())),
+            disputed: (index < reporter_count).then(|| Arc::new(reported.clone())),
             latest_vote: None,
         };
         events.extend([
@@ -64,12 +69,24 @@ fn restart_proposer(alter_report: fn(&mut Block)) -> (Block, Block) {
 
 #[test]
 fn reported_dispute_is_proposed_again() {
-    let (disputed, proposed) = restart_proposer(|_| {});
+    let (disputed, proposed) = restart_proposer(RECENT_UNIX_MS, 1, |_| {});
     assert_eq!(proposed, disputed);
 }
 
 #[test]
+fn stale_dispute_reported_by_one_third_is_proposed_again() {
+    let (disputed, proposed) = restart_proposer(LATE_UNIX_MS, 3, |_| {});
+    assert_eq!(proposed, disputed);
+}
+
+#[test]
+fn stale_dispute_reported_by_under_one_third_is_ignored() {
+    let (_, proposed) = restart_proposer(LATE_UNIX_MS, 1, |_| {});
+    assert_eq!((proposed.header.round, proposed.header.time_ms), (PEER_ROUND + 2, LATE_UNIX_MS));
+}
+
+#[test]
 fn invalid_report_is_ignored() {
-    let (_, proposed) = restart_proposer(|block| block.header.parent_hash = Hash::ZERO);
+    let (_, proposed) = restart_proposer(RECENT_UNIX_MS, 3, |block| block.header.parent_hash = Hash::ZERO);
     assert_eq!(proposed.header.round, PEER_ROUND + 2);
 }

@@ -72,3 +72,11 @@ fn operator_counts_declaration_sequences_per_validator() {
 fn operator_checks_pending_change_against_recorded_swaps() {
     assert_eq!(run_scenario(&Scenario::generate(1_088_378, None), false).violation, None);
 }
+
+/// Most validators restart after a dispute, and the reported block is older than `clock_tolerance_ms`.
+#[test]
+fn stale_reported_dispute_does_not_delay_finality() {
+    for seed in [2_032_001, 2_032_185] {
+        assert_eq!(run_scenario(&Scenario::generate(seed, None), false).violation, None, "seed {seed}");
+    }
+}
