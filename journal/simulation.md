@@ -70,6 +70,36 @@ timing can make it miss its state.
 
 The last two came from reading the code. The simulated adversary was then extended to reach them.
 
+### Stale disputed block after restarts (seeds 2,032,001 and 2,032,185)
+
+Both seeds finalized nothing within 90 s of the heal. The cause was in the replica; the simulator is unchanged. Most validators
+restarted after a dispute and lost the prevotes that exempt its block from the time check (C8). Each still proposed that block
+once from its recovery answers (C18), although it was older than `clock_tolerance_ms`. Most validators, including the proposer, then
+prevoted `nil` after the execution timeout. This cost one round per restarted validator, and rounds grew to over 11 s.
+
+The fix has two parts:
+
+- **Filter.** A proposer replaces a reported block that fails C8 with a fresh one.
+- **Confirmation.** Reports from a third of the stake satisfy C8. They include an honest validator that saw over 2/3 prevote on
+  the block. Without this part, the filter could move a long halt to another block. Locks and quorums are unchanged.
+
+The fix changes both runs early, so a pass alone could come from timing. A temporary build enabled each part only from 40 s, after
+both heals, with identical traces until then. Time of the first commit (simulated):
+
+| Enabled from 40 s | Seed 2,032,001 | Seed 2,032,185 |
+|---|--:|--:|
+| Neither | none | none |
+| Filter | 46.6 s, fresh block | 40.3 s, fresh block |
+| Confirmation | 40.1 s, disputed block | none |
+| Both | 40.1 s, disputed block | 40.3 s, fresh block |
+
+`stale_dispute_reported_by_under_one_third_is_ignored` fails without the fix, and `stale_reported_dispute_does_not_delay_finality` pins
+both seeds. `stale_dispute_reported_by_one_third_is_proposed_again` covers the confirmation. Seeds 2,040,000 to 2,042,999 pass
+(measured, one run), and the two seeds pinned earlier keep their traces.
+
+Remaining limit: a validator that saw the dispute itself, or has it confirmed, still proposes the old block. If such validators hold
+under a third of the stake, each of their rounds can time out before another proposer builds a fresh block.
+
 ## Failures that were errors of the model
 
 - A Byzantine replica learned its own forged flood votes from recovery answers, and could not vote after it turned
