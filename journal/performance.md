@@ -37,7 +37,7 @@ One 60-second run each at 15,000/s, with nothing unresolved and equal roots on a
 
 Without IFMA, signatures alone fill the 13.3 µs, so **no change outside the signature library reaches either goal on family 25**.
 At 150,000/s, 29% of all samples are the square roots of point decompression, and about 21% the multiscalar multiplication.
-With IFMA the profile extrapolates to at most 450,000/s on 16 cores. That rate is not measured, and neither is its latency.
+With IFMA the profile extrapolates to at most 450,000/s on 16 cores. That was too optimistic: see the last section.
 
 At 155,000/s a transfer waits up to 1,000 ms for a proposal, 175 ms for execution, 18 ms for votes and their syncs, and 146 ms
 for the commit. The load generator used 2.4 cores while it offered 450,000/s, and was at most 40 ms late.
@@ -110,3 +110,10 @@ Warm stays: it costs 3% of the CPU, and without it finality waits for an import 
   a disk stall: four validators share one disk and write checkpoints at the same height. The cause was not isolated.
 - **The commit starts only after finality.** Computing the certified state's deltas during the votes would hide little, since
   they take 18 ms here; overlapping it with execution would need the write set earlier. Not built.
+
+## With IFMA, measured later
+
+Once the family 26 machine had 24 free cores, 300,000/s held with p99 of 1.69 to 1.85 s, and 340,000/s did not. In µs per transfer
+and validator: signatures 5.1, executors 2.9, API and mesh 1.7, certified state 1.2, logs and indexes 0.6, pipes 0.4, replica 0.2.
+The cores are 90% busy, so signatures cost 5.1 µs instead of the single-thread 3.1. These runs have verification at niceness 5, which
+`scaling.md` adopted. Both 75 s runs missed 2 s, and the one at 260,000/s was the worse, so the rate is not their only cause.

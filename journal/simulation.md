@@ -160,3 +160,6 @@ Each was applied alone to the production code and run on seeds 0 to 599, the sub
 With fault periods of at most 14 s, 2,000 seeds gave 78 `nil` prevotes of a locked validator and no unlock, and 9,999 seeds
 gave 415 and 5. Proposers learn the valid block too quickly. Sustained loss of proposals, prevotes and valid blocks, with fault
 periods of up to 40 s, gave 1,426 and 91 in 9,999 seeds.
+
+The two corrections to the simulated operator (a sequence counter per validator, and an expected membership that follows recorded
+swaps) were checked by a model instance that did not write them. Both change only what the operator attempts. No check or timeout changed.

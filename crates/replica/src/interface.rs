@@ -25,7 +25,7 @@ pub struct Settings {
     /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
     pub lane_bytes_per_second: u64,
     /// When false, cross-check executors start only once a round stalls on Q3. That saves an executor's memory and
-    /// CPU, but finality then waits for an import whenever an implementation is lost (`journal/cross-checks.md`).
+    /// CPU, but finality then waits for an import whenever an implementation is lost (`journal/performance.md`).
     pub warm_cross_checks: bool,
 }
 
