@@ -43,3 +43,11 @@ in a damaged or pruned block. A prefix collision only sends a client to another 
 **A dispute without two results (P4).** The same run failed `false_dispute` 389 times. A validator whose executor is slow or
 importing prevotes `failed(block)`, and `has_dispute` compared that with the others' results. It now compares only results. The
 halt report and the node's executor status still show failures. The regression test is `dispute_requires_two_results_for_one_block`.
+
+## A receipt above its answer's height, on separate machines
+
+Fifteen minutes on 16 machines with power loss gave one `finalized_read` violation in 14M transactions: a waiting submission got a
+correct receipt of block 211 in an answer that named height 210. Reading the code gave one path that fits. When a block settled some
+waiting transactions and another had expired, the wait stored the receipts and then asked the ledger about the expiry. If that read
+failed, as it may while indexes lag after a restart, the wait ended with the receipts and the old height. The verdicts and the height now
+change together. The failed read was not reproduced, so this fix has no regression test of its own.

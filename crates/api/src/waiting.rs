@@ -45,6 +45,7 @@ impl Wait {
     }
 }
 
+/// Changes the verdicts and the height together or not at all, so that no receipt lies above the answer's height.
 async fn advance_lookup(
     context: &Context,
     ledger: &Arc<Ledger>,
@@ -53,19 +54,16 @@ async fn advance_lookup(
 ) -> ApiResult<()> {
     let height = lookup.height + 1;
     if let Some(block) = context.id_indexes.get_index(ledger, &context.submission_workers, height).await? {
-        let mut has_expiry = false;
-        for index in pending_indexes {
-            let id = &lookup.ids[*index];
-            match block.find_receipt(id) {
-                Some((receipt_index, receipt)) => {
+        let receipts: Vec<_> = pending_indexes.iter().map(|index| block.find_receipt(&lookup.ids[*index])).collect();
+        let mut answers = pending_indexes.iter().zip(&receipts);
+        // Only the ledger says `expired`, because only it knows whether its history is complete.
+        if !answers.any(|(index, receipt)| receipt.is_none() && lookup.ids[*index].get_expiry_height() <= height) {
+            for (index, found) in pending_indexes.iter().zip(receipts) {
+                if let Some((receipt_index, receipt)) = found {
                     let located = LocatedReceipt { height, index: receipt_index, receipt };
                     lookup.verdicts[*index] = Ok(Outcome::Executed(located));
                 }
-                None => has_expiry |= id.get_expiry_height() <= height,
             }
-        }
-        // Only the ledger says `expired`, because only it knows whether its history is complete.
-        if !has_expiry {
             lookup.height = height;
             return Ok(());
         }
