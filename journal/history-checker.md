@@ -51,3 +51,12 @@ correct receipt of block 211 in an answer that named height 210. Reading the cod
 waiting transactions and another had expired, the wait stored the receipts and then asked the ledger about the expiry. If that read
 failed, as it may while indexes lag after a restart, the wait ended with the receipts and the old height. The verdicts and the height now
 change together. The failed read was not reproduced, so this fix has no regression test of its own.
+
+## Long runs at 15,000/s
+
+| Where | Length | Code | Outcome |
+|---|---|---|---|
+| One machine, 5 validators | 30 min, 27.0M transactions | before `1a42edc` | Failed: a false dispute, and `pending` after a state sync |
+| The same seed | 30 min, 27.2M transactions, 192 faults | `d54b930` | Passed, with 7,539 `unknown` answers |
+| 16 machines, power loss and partitions | 15 min, 14.0M transactions | `4608022` | Passed |
+| The same, other faults | 15 min, 14.0M transactions | `7884310` | Failed: the receipt above its answer's height |
