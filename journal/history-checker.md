@@ -50,7 +50,7 @@ Fifteen minutes on 16 machines with power loss gave one `finalized_read` violati
 correct receipt of block 211 in an answer that named height 210. Reading the code gave one path that fits. When a block settled some
 waiting transactions and another had expired, the wait stored the receipts and then asked the ledger about the expiry. If that read
 failed, as it may while indexes lag after a restart, the wait ended with the receipts and the old height. The verdicts and the height now
-change together. The failed read was not reproduced, so this fix has no regression test of its own.
+change together. The failed read was not reproduced; a unit test checks that a block with an expiry changes nothing before it.
 
 ## Long runs at 15,000/s
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qledger_storage::{Ledger, LocatedReceipt, Outcome};
+use qledger_types::{Receipt, TransactionId};
 use tokio::time::Instant;
 
 use crate::admission::Lookup;
@@ -53,24 +54,60 @@ async fn advance_lookup(
     pending_indexes: &[usize],
 ) -> ApiResult<()> {
     let height = lookup.height + 1;
-    if let Some(block) = context.id_indexes.get_index(ledger, &context.submission_workers, height).await? {
-        let receipts: Vec<_> = pending_indexes.iter().map(|index| block.find_receipt(&lookup.ids[*index])).collect();
-        let mut answers = pending_indexes.iter().zip(&receipts);
-        // Only the ledger says `expired`, because only it knows whether its history is complete.
-        if !answers.any(|(index, receipt)| receipt.is_none() && lookup.ids[*index].get_expiry_height() <= height) {
-            for (index, found) in pending_indexes.iter().zip(receipts) {
-                if let Some((receipt_index, receipt)) = found {
-                    let located = LocatedReceipt { height, index: receipt_index, receipt };
-                    lookup.verdicts[*index] = Ok(Outcome::Executed(located));
-                }
-            }
-            lookup.height = height;
-            return Ok(());
-        }
+    if let Some(block) = context.id_indexes.get_index(ledger, &context.submission_workers, height).await?
+        && apply_next_block(lookup, pending_indexes, |id| block.find_receipt(id))
+    {
+        return Ok(());
     }
     let (ledger, ids) = (Arc::clone(ledger), pending_indexes.iter().map(|index| lookup.ids[*index]).collect());
     let later = context.submission_workers.run_blocking(move || Lookup::read_ledger(&ledger, ids)).await?;
     pending_indexes.iter().zip(later.verdicts).for_each(|(index, verdict)| lookup.verdicts[*index] = verdict);
     lookup.height = later.height;
     Ok(())
+}
+
+/// Returns false and changes nothing if a transaction expires in this block. Only the ledger says `expired`, because
+/// only it knows whether its history is complete.
+fn apply_next_block(
+    lookup: &mut Lookup,
+    pending_indexes: &[usize],
+    find_receipt: impl Fn(&TransactionId) -> Option<(u32, Receipt)>,
+) -> bool {
+    let height = lookup.height + 1;
+    let receipts: Vec<_> = pending_indexes.iter().map(|index| find_receipt(&lookup.ids[*index])).collect();
+    let mut answers = pending_indexes.iter().zip(&receipts);
+    if answers.any(|(index, receipt)| receipt.is_none() && lookup.ids[*index].get_expiry_height() <= height) {
+        return false;
+    }
+    for (index, found) in pending_indexes.iter().zip(receipts) {
+        if let Some((receipt_index, receipt)) = found {
+            lookup.verdicts[*index] = Ok(Outcome::Executed(LocatedReceipt { height, index: receipt_index, receipt }));
+        }
+    }
+    lookup.height = height;
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    #[test]
+    fn no_receipt_is_stored_above_the_lookup_height() {
+        let [settling, expiring] = [9, 1].map(|expiry_height| {
+            let mut id = TransactionId::ZERO;
+            id.0[7] = expiry_height;
+            id
+        });
+        let verdicts = vec![Ok(Outcome::Unexpired), Ok(Outcome::Unexpired)];
+        let mut lookup = Lookup { height: 0, ids: vec![settling, expiring], verdicts };
+        let find_receipt = |id: &TransactionId| (*id == settling).then(|| (0, Receipt::new_zeroed()));
+
+        assert!(!apply_next_block(&mut lookup, &[0, 1], find_receipt));
+        assert!(matches!((lookup.height, &lookup.verdicts[0]), (0, Ok(Outcome::Unexpired))));
+        assert!(apply_next_block(&mut lookup, &[0], find_receipt));
+        assert!(matches!((lookup.height, &lookup.verdicts[0]), (1, Ok(Outcome::Executed(_)))));
+    }
 }
