@@ -60,3 +60,4 @@ change together. The failed read was not reproduced; a unit test checks that a b
 | The same seed | 30 min, 27.2M transactions, 192 faults | `d54b930` | Passed, with 7,539 `unknown` answers |
 | 16 machines, power loss and partitions | 15 min, 14.0M transactions | `4608022` | Passed |
 | The same, other faults | 15 min, 14.0M transactions | `7884310` | Failed: the receipt above its answer's height |
+| The same, after that fix | 9 min, 8.1M transactions | `7012056` | Passed |

@@ -116,4 +116,4 @@ Warm stays: it costs 3% of the CPU, and without it finality waits for an import 
 Once the family 26 machine had 24 free cores, 300,000/s held with p99 of 1.69 to 1.85 s, and 340,000/s did not. In µs per transfer
 and validator: signatures 5.1, executors 2.9, API and mesh 1.7, certified state 1.2, logs and indexes 0.6, pipes 0.4, replica 0.2.
 The cores are 90% busy, so signatures cost 5.1 µs instead of the single-thread 3.1. These runs have verification at niceness 5, which
-`scaling.md` adopted. Both 75 s runs missed 2 s, and the one at 260,000/s was the worse, so the rate is not their only cause.
+`scaling.md` adopted. All three 75 s runs missed 2 s, and the one at 260,000/s was the worst, so the rate is not their only cause.

@@ -163,3 +163,5 @@ periods of up to 40 s, gave 1,426 and 91 in 9,999 seeds.
 
 The two corrections to the simulated operator (a sequence counter per validator, and an expected membership that follows recorded
 swaps) were checked by a model instance that did not write them. Both change only what the operator attempts. No check or timeout changed.
+
+After the last replica change (`64b119d`), seeds 2000000..2100000 and 3000000..3100000 passed.
