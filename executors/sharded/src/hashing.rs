@@ -1,7 +1,10 @@
 //! The tagged SHA-256 hashes of the specification.
 
+use std::sync::LazyLock;
+
 use sha2::block_api::{Sha256VarCore, compress256};
 use sha2::digest::block_api::{Block, Buffer};
+use sha2::digest::common::hazmat::SerializableState;
 use sha2::{Digest as _, Sha256};
 
 use crate::records::Digest;
@@ -34,9 +37,11 @@ pub fn hash_tagged(tag: Tag, parts: &[&[u8]]) -> Digest {
 /// The number of messages that a `BatchHasher` holds.
 pub const BATCH_SIZE: usize = 16;
 const BLOCK_BYTES: usize = 64;
-/// The initial hash value of FIPS 180-4, section 5.3.3, which `sha2` does not export.
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
+/// The SHA-256 initial state. `sha2` exposes it only as the first eight little-endian words of a serialized hasher.
+static INITIAL_STATE: LazyLock<[u32; 8]> = LazyLock::new(|| {
+    let serialized_state = Sha256::new().serialize();
+    std::array::from_fn(|index| u32::from_le_bytes(serialized_state.as_chunks().0[index]))
+});
 
 /// Hashes batches of equal-length messages that share a prefix.
 ///
@@ -73,7 +78,7 @@ impl BatchHasher {
         suffixes: impl ExactSizeIterator<Item = &'a [u8]>,
         prefetch: impl Fn(usize),
     ) -> [Digest; BATCH_SIZE] {
-        let mut states = [INITIAL_STATE; BATCH_SIZE];
+        let mut states = [*INITIAL_STATE; BATCH_SIZE];
         let used_states = &mut states[..suffixes.len()];
         for (suffix, message) in suffixes.zip(self.blocks.chunks_exact_mut(self.block_count)) {
             message.as_flattened_mut()[self.suffix_start..][..suffix.len()].copy_from_slice(suffix);
