@@ -1,4 +1,6 @@
-//! Durable and atomic file operations. Callers add the path to an error.
+//! Operating system calls that several crates share: durable and atomic file operations, and thread priority.
+//!
+//! Callers add the path to an error.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -39,5 +41,16 @@ pub fn start_writeback(file: &File, offset: usize, length: usize) {
     unsafe {
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
         libc::sync_file_range(descriptor, offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
+
+/// Adds `nice_increment` to the calling thread's nice value. An unprivileged thread cannot undo this, and threads that
+/// it starts inherit the value. Does nothing outside Linux, where the nice value belongs to the whole process.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn lower_thread_priority(nice_increment: i32) {
+    // SAFETY: the call accesses no memory. A failure leaves the priority unchanged, which is harmless.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::nice(nice_increment);
     }
 }

@@ -20,6 +20,8 @@ use crate::{Checkpoint, Layout, MAX_CHUNK_BYTES, StateError, StateSummary};
 pub const DEFAULT_CHECKPOINT_BYTES_PER_SECOND: u64 = 200_000_000;
 /// The most unsynced checkpoint data that another file's sync can have to wait for.
 const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+/// Leaves the job a tenth of a busy core, so that it still finishes on a saturated machine.
+const NICE_INCREMENT: i32 = 10;
 
 /// Dropping a job cancels it. The next job then includes its changes.
 pub struct CheckpointJob {
@@ -61,7 +63,7 @@ impl CheckpointJob {
         // A thread cannot raise its priority again, and one of low priority must not hold the state's locks.
         let checkpoint = thread::scope(|scope| {
             let worker = thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
-                lower_thread_priority();
+                qledger_files::lower_thread_priority(NICE_INCREMENT);
                 self.publish_checkpoint(path, bytes_per_second, cancel)
             });
             let worker = worker.map_err(|error| StateError::Thread(error.to_string()))?;
@@ -163,14 +165,3 @@ impl PacedWriter<'_> {
         self.buffer.flush().and_then(|()| self.output.file.sync_data()).map_err(StateError::wrap_io(&self.output.path))
     }
 }
-
-/// Niceness 10 leaves the job a tenth of a busy core, so that it still finishes on a saturated machine.
-#[cfg(target_os = "linux")]
-fn lower_thread_priority() {
-    // SAFETY: the call accesses no memory. On Linux it affects only the calling thread, and a failure is harmless.
-    unsafe { libc::nice(10) };
-}
-
-/// Elsewhere, niceness applies to the whole process.
-#[cfg(not(target_os = "linux"))]
-fn lower_thread_priority() {}
