@@ -135,7 +135,7 @@ impl Replica {
     }
 
     /// Peers forward only up to half the backlog limit, so a lying one cannot use up this lane's guaranteed quota.
-    pub(crate) fn receive_forward(&mut self, transactions: &[Transaction]) {
+    pub(crate) fn receive_forward(&mut self, _sender: ValidatorId, transactions: &[Transaction]) {
         let backlog_count = self.lanes.get_backlog_count() + self.dissemination.intake.get_count();
         if self.validator.is_some() && backlog_count < self.settings.backlog_limit / 4 * 3 {
             self.dissemination.intake.add_forwarded(transactions);

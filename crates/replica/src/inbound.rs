@@ -107,7 +107,7 @@ impl Replica {
                 self.dissemination.tip_reports.set_report(sender, self.now.monotonic_ms, tips);
             }
             (Message::BatchRequest(request), _) => self.serve_batches(peer, request),
-            (Message::Forward(transactions), _) => self.receive_forward(&transactions),
+            (Message::Forward(transactions), Some(sender)) => self.receive_forward(sender, &transactions),
         }
         Ok(())
     }
