@@ -7,12 +7,6 @@ use qledger_types::{Batch, BatchHeader, LaneTip};
 
 use crate::support::*;
 
-fn build_lane(batch_count: usize) -> Vec<Arc<Batch>> {
-    let first = build_batch(1, LaneTip::EMPTY, 400);
-    let batches = std::iter::successors(Some(first), |parent| Some(build_batch(1, get_lane_tip(parent), 30)));
-    batches.take(batch_count).collect()
-}
-
 fn list_headers(batches: &[Arc<Batch>]) -> Vec<BatchHeader> {
     batches.iter().map(|batch| batch.get_header().content).collect()
 }

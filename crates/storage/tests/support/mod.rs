@@ -33,6 +33,13 @@ pub fn get_lane_tip(batch: &Batch) -> LaneTip {
     LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
 }
 
+/// Batches of lane 1, which no block of a [`Chain`] finalizes.
+pub fn build_lane(batch_count: usize) -> Vec<Arc<Batch>> {
+    let first = build_batch(1, LaneTip::EMPTY, 400);
+    let batches = std::iter::successors(Some(first), |parent| Some(build_batch(1, get_lane_tip(parent), 30)));
+    batches.take(batch_count).collect()
+}
+
 pub struct TestBlock {
     pub finalized: Arc<FinalizedBlock>,
     pub tip: Arc<ChainTip>,
@@ -152,12 +159,18 @@ impl Node {
     }
 
     pub fn build_options_at(&self, root: &Path, chain: &Chain) -> LedgerOptions {
-        let (genesis_path, sender) = (root.join("genesis.state"), self.sender.clone());
+        let directory = DataDirectory::open(&root.join("data"), chain.genesis.compute_chain_id()).unwrap();
+        self.build_options_with(directory, chain)
+    }
+
+    /// The genesis checkpoint is beside `directory`.
+    pub fn build_options_with(&self, directory: Arc<DataDirectory>, chain: &Chain) -> LedgerOptions {
+        let (genesis_path, sender) = (directory.get_path().with_file_name("genesis.state"), self.sender.clone());
         if !genesis_path.exists() {
             fs::write(&genesis_path, chain.genesis_state.encode_checkpoint()).unwrap();
         }
         LedgerOptions {
-            directory: DataDirectory::open(&root.join("data"), chain.genesis.compute_chain_id()).unwrap(),
+            directory,
             genesis: Arc::clone(&chain.genesis),
             genesis_checkpoint: Some(genesis_path),
             settings: self.settings.clone(),
