@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{HeldTip, LaneCut, MAX_BLOCK_TRANSACTIONS, Membership, ValidatorId};
+use qledger_types::{HeldTip, LaneCut, LaneTip, MAX_BLOCK_TRANSACTIONS, Membership, ValidatorId};
 
-use crate::{Lane, Lanes};
+use crate::{BatchEntry, Lane, Lanes};
 
 /// Older reports still count towards a cut, but a proposer waits briefly for newer ones.
 const REPORT_FRESHNESS_MS: u64 = 500;
@@ -19,6 +19,26 @@ pub struct Cut {
     pub lanes: Vec<LaneCut>,
     /// The block limit left widely held batches out.
     pub is_full: bool,
+}
+
+/// A lane from which a cut may take more batches.
+struct OpenLane<'a> {
+    id: ValidatorId,
+    lane: &'a Lane,
+    next_sequence: u64,
+    /// The highest sequence number of the preferred branch that a supermajority holds.
+    last_sequence: u64,
+    /// What the cut has left of the lane's rate quota (C31).
+    credit: u64,
+}
+
+impl OpenLane<'_> {
+    /// The last batch may exceed the credit, so a batch that is larger than a full bucket cannot block its lane.
+    fn get_next_batch(&self) -> Option<(LaneTip, &BatchEntry)> {
+        let is_eligible = self.credit > 0 && self.next_sequence <= self.last_sequence;
+        let batch = self.lane.get_on_chain(self.next_sequence).filter(|_| is_eligible)?;
+        Some((batch, self.lane.get_entry(&batch)?))
+    }
 }
 
 impl TipReports {
@@ -35,69 +55,63 @@ impl TipReports {
 
     /// Takes one batch from each lane in turn, so that a long backlog in one lane cannot starve the others.
     pub fn build_cut(&self, membership: &Membership, lanes: &Lanes) -> Cut {
-        let mut open = self.list_widely_held(membership, lanes);
+        let mut open_lanes = self.list_open_lanes(membership, lanes);
+        // With more lanes than full batches in a block, a fixed order would starve the last ones.
+        open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
         let (mut tips, mut room, mut is_full) = (BTreeMap::new(), MAX_BLOCK_TRANSACTIONS as u64, false);
-        let mut offset = 0;
-        while !open.is_empty() {
-            offset += 1;
-            open.retain(|(id, lane, last_sequence)| {
-                let sequence = lane.get_finalized().sequence + offset;
-                let Some(batch) = lane.get_on_chain(sequence).filter(|_| sequence <= *last_sequence) else {
-                    return false;
-                };
-                let count = lane.get_entry(&batch).map_or(0, |entry| u64::from(entry.transaction_count));
+        while !open_lanes.is_empty() {
+            open_lanes.retain_mut(|open| {
+                let Some((batch, entry)) = open.get_next_batch() else { return false };
+                let count = u64::from(entry.transaction_count);
                 if count > room {
                     is_full = true;
                     return false;
                 }
                 room -= count;
-                tips.insert(*id, batch);
+                (open.next_sequence, open.credit) = (batch.sequence + 1, open.credit.saturating_sub(count));
+                tips.insert(open.id, batch);
                 true
             });
         }
         Cut { lanes: tips.into_iter().map(|(lane, tip)| LaneCut { lane, tip }).collect(), is_full }
     }
 
-    /// Each lane with the highest sequence number of its preferred branch that a supermajority holds.
-    fn list_widely_held<'a>(&self, membership: &Membership, lanes: &'a Lanes) -> Vec<(ValidatorId, &'a Lane, u64)> {
-        let mut holdings = vec![Vec::new(); membership.validators.len()];
+    fn list_open_lanes<'a>(&self, membership: &Membership, lanes: &'a Lanes) -> Vec<OpenLane<'a>> {
+        let mut holders_by_lane = vec![Vec::new(); membership.validators.len()];
         for (reporter, (_, tips)) in &self.reports {
             let stake = membership.validators[usize::from(*reporter)].stake;
             for tip in tips {
-                let Some(lane) = lanes.get_lane(tip.lane) else { continue };
-                let finalized_sequence = lane.get_finalized().sequence;
-                // A report from before the finalized tip wraps around to a negative offset.
-                let Ok(offset) = u64::try_from(tip.sequence.wrapping_sub(finalized_sequence as u32).cast_signed())
-                else {
-                    continue;
-                };
-                let sequence = finalized_sequence + offset;
-                let is_same_branch = match lane.get_on_chain(sequence) {
-                    Some(batch) => tip.fingerprint.is_none() || HeldTip::new(tip.lane, batch) == *tip,
-                    // A reporter that is ahead cannot be compared. Count it unless the owner has forked.
-                    None => !lane.was_forked_recently(),
-                };
-                if is_same_branch {
-                    holdings[usize::from(tip.lane)].push((sequence, stake));
+                if let Some(sequence) = lanes.get_lane(tip.lane).and_then(|lane| find_held_sequence(lane, tip)) {
+                    holders_by_lane[usize::from(tip.lane)].push((sequence, stake));
                 }
             }
         }
         let total_stake = membership.sum_stake();
-        let mut widely_held: Vec<_> = ((0..).zip(holdings))
-            .filter_map(|(id, mut holders)| {
-                holders.sort_unstable();
-                let mut sum = 0;
-                let (sequence, _) = holders.into_iter().rev().find(|(_, stake)| {
-                    sum += stake;
-                    is_supermajority(sum, total_stake)
-                })?;
-                Some((id, lanes.get_lane(id)?, sequence))
-            })
-            .collect();
-        // With more lanes than full batches in a block, a fixed order would starve the last ones.
-        widely_held.sort_by_key(|(_, lane, _)| {
-            lane.get_on_chain(lane.get_finalized().sequence + 1).and_then(|batch| Some(lane.get_entry(&batch)?.ordinal))
-        });
-        widely_held
+        let open_lane = |(id, mut holders): (ValidatorId, Vec<(u64, u64)>)| {
+            holders.sort_unstable();
+            let mut holder_stake = 0;
+            let (last_sequence, _) = holders.into_iter().rev().find(|(_, stake)| {
+                holder_stake += stake;
+                is_supermajority(holder_stake, total_stake)
+            })?;
+            let lane = lanes.get_lane(id)?;
+            let next_sequence = lane.get_finalized().sequence + 1;
+            Some(OpenLane { id, lane, next_sequence, last_sequence, credit: lanes.compute_credit(lane) })
+        };
+        (0..).zip(holders_by_lane).filter_map(open_lane).collect()
     }
+}
+
+/// The full sequence number of a reported tip, unless it is below the finalized tip or on another branch.
+fn find_held_sequence(lane: &Lane, tip: &HeldTip) -> Option<u64> {
+    let finalized_sequence = lane.get_finalized().sequence;
+    // A report from before the finalized tip wraps around to a negative offset.
+    let offset = u64::try_from(tip.sequence.wrapping_sub(finalized_sequence as u32).cast_signed()).ok()?;
+    let sequence = finalized_sequence + offset;
+    let is_same_branch = match lane.get_on_chain(sequence) {
+        Some(batch) => tip.fingerprint.is_none() || HeldTip::new(tip.lane, batch) == *tip,
+        // A reporter that is ahead cannot be compared. Count it unless the owner has forked.
+        None => !lane.was_forked_recently(),
+    };
+    is_same_branch.then_some(sequence)
 }

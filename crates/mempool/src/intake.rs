@@ -1,8 +1,10 @@
-//! Transactions that wait to be sealed into the own lane, or forwarded when that lane is over its bandwidth.
+//! Transactions that wait to be sealed into the own lane, or forwarded when that lane is over its rate.
 
 use qledger_types::{MAX_BATCH_TRANSACTIONS, Transaction};
 
-/// Unused bandwidth accumulates for this long, so that a short burst stays in the own lane.
+use crate::token_bucket::{Quota, TokenBucket};
+
+/// Unused rate accumulates for this long, so that a short burst stays in the own lane.
 const BURST_MS: u64 = 250;
 
 #[derive(Debug, Default)]
@@ -11,8 +13,8 @@ pub struct Intake {
     /// Forwarded by peers, and never forwarded again.
     forwarded: Vec<Transaction>,
     last_seal_ms: u64,
-    /// The own lane's unused bandwidth, in thousandths of a transaction.
-    credit: u64,
+    /// Charged for the local transactions that the own lane keeps.
+    kept_bucket: TokenBucket,
 }
 
 pub struct Drained {
@@ -34,25 +36,17 @@ impl Intake {
     }
 
     /// When to seal: at most once per `interval_ms`, unless a batch is full. An idle lane seals at once.
-    pub fn get_seal_time_ms(&self, interval_ms: u64) -> Option<u64> {
-        match self.get_count() {
-            0 => None,
-            count if count >= MAX_BATCH_TRANSACTIONS as u64 => Some(0),
-            _ => Some(self.last_seal_ms + interval_ms),
-        }
+    pub fn get_seal_time_ms(&self, interval_ms: u64) -> u64 {
+        if self.get_count() >= MAX_BATCH_TRANSACTIONS as u64 { 0 } else { self.last_seal_ms + interval_ms }
     }
 
-    /// Empties the intake. Local transactions beyond `lane_rate` per second are to be forwarded, if a rate is given.
-    pub fn drain_transactions(&mut self, now_ms: u64, lane_rate: Option<u64>) -> Drained {
-        let elapsed_ms = now_ms - std::mem::replace(&mut self.last_seal_ms, now_ms);
-        let mut to_forward = Vec::new();
-        if let Some(rate) = lane_rate {
-            self.credit =
-                self.credit.saturating_add(rate.saturating_mul(elapsed_ms)).min(rate.saturating_mul(BURST_MS));
-            let kept_count = self.local.len().min((self.credit / 1000) as usize);
-            self.credit -= 1000 * kept_count as u64;
-            to_forward = self.local.split_off(kept_count);
-        }
+    /// Empties the intake. Local transactions beyond `kept_rate` per second are to be forwarded.
+    pub fn drain_transactions(&mut self, now_ms: u64, kept_rate: u64) -> Drained {
+        self.last_seal_ms = now_ms;
+        let quota = Quota::from_duration(kept_rate, BURST_MS);
+        let kept_count = self.kept_bucket.compute_credit(quota, now_ms).min(self.local.len() as u64);
+        self.kept_bucket.charge_count(quota, now_ms, kept_count);
+        let to_forward = self.local.split_off(kept_count as usize);
         let mut to_seal = std::mem::take(&mut self.local);
         to_seal.append(&mut self.forwarded);
         Drained { to_seal, to_forward }

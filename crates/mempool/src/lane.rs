@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qledger_types::{Hash, LaneTip};
 
+use crate::token_bucket::TokenBucket;
+
 /// An owner stops sealing at half of this.
 pub const MAX_LANE_BATCHES: usize = 65_536;
 
@@ -35,11 +37,20 @@ pub struct Lane {
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
+    /// Charged for every finalized transaction (C31).
+    pub(crate) bucket: TokenBucket,
 }
 
 impl Lane {
     pub(crate) fn new(finalized: LaneTip) -> Self {
-        Self { finalized, batches: BTreeMap::new(), chain: VecDeque::new(), transaction_count: 0, fork_countdown: 0 }
+        Self {
+            finalized,
+            batches: BTreeMap::new(),
+            chain: VecDeque::new(),
+            transaction_count: 0,
+            fork_countdown: 0,
+            bucket: TokenBucket::default(),
+        }
     }
 
     pub fn get_finalized(&self) -> LaneTip {
@@ -198,9 +209,10 @@ impl Lane {
         orphans
     }
 
-    /// Removes every unfinalized batch.
+    /// Removes every unfinalized batch. The bucket is kept, or a key rotation would refill it.
     pub(crate) fn clear_batches(&mut self) -> Vec<Hash> {
-        std::mem::replace(self, Self::new(self.finalized)).batches.into_keys().map(|batch| batch.hash).collect()
+        let cleared = Self { bucket: self.bucket, ..Self::new(self.finalized) };
+        std::mem::replace(self, cleared).batches.into_keys().map(|batch| batch.hash).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! All lanes: admission of batches under quotas, and the batches behind a cut.
+//! All lanes: their backlog and rate quotas, admission of batches, and the batches behind a cut.
 
 use std::sync::Arc;
 
@@ -7,7 +7,12 @@ use qledger_types::{
     Membership, Registry, ValidatorId,
 };
 
-use crate::{Ancestry, BatchEntry, Lane, MAX_LANE_BATCHES, Orphans};
+use crate::token_bucket::Quota;
+use crate::{Ancestry, BatchEntry, ForwardRole, Lane, MAX_LANE_BATCHES, Orphans};
+
+/// How long a lane's bucket takes to fill. The backlog of a halt this long drains without delay.
+const LANE_BURST_MS: u64 = 30 * 60 * 1000;
+const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// The batches of a cut, all held.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -31,6 +36,10 @@ pub enum CutError {
 pub struct Lanes {
     membership: Arc<Membership>,
     lanes: Vec<Lane>,
+    active_count: u64,
+    /// The rate quota of all lanes together, in transactions per second.
+    network_rate: u64,
+    now_ms: u64,
     backlog_limit: u64,
     backlog_count: u64,
     last_ordinal: u64,
@@ -41,11 +50,15 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    /// `stored` are the durable batches from before a restart. They are exempt from quotas.
+    /// `stored` are the durable batches from before a restart. They are exempt from the backlog quota.
+    /// No rate quota applies before the first call of [`Self::refill_buckets`].
     pub fn new(registry: &Registry, backlog_limit: u64, stored: &[BatchHeader]) -> Self {
         let mut lanes = Self {
             membership: Arc::clone(&registry.membership),
             lanes: registry.progress.lane_tips.iter().copied().map(Lane::new).collect(),
+            active_count: registry.membership.list_active().count() as u64,
+            network_rate: u64::MAX,
+            now_ms: 0,
             backlog_limit,
             backlog_count: 0,
             last_ordinal: 0,
@@ -68,6 +81,42 @@ impl Lanes {
         self.backlog_count
     }
 
+    pub fn get_active_count(&self) -> u64 {
+        self.active_count
+    }
+
+    /// Advances the buckets' monotonic clock. Each lane refills at an equal share of `network_rate` per second.
+    pub fn refill_buckets(&mut self, now_ms: u64, network_rate: u64) {
+        (self.now_ms, self.network_rate) = (now_ms, network_rate);
+    }
+
+    /// The transactions per second that each lane may sustain (C31).
+    pub fn get_lane_rate(&self) -> u64 {
+        (self.network_rate / self.active_count).max(1)
+    }
+
+    fn get_quota(&self) -> Quota {
+        let quota = Quota::from_duration(self.get_lane_rate(), LANE_BURST_MS);
+        Quota { burst_count: quota.burst_count.min(self.backlog_limit), ..quota }
+    }
+
+    /// A proposer takes batches from `lane` until they hold at least this many transactions.
+    pub(crate) fn compute_credit(&self, lane: &Lane) -> u64 {
+        lane.bucket.compute_credit(self.get_quota(), self.now_ms)
+    }
+
+    /// How many more transactions `lane` can take without a delay by its rate quota.
+    fn compute_headroom(&self, lane: &Lane) -> u64 {
+        self.compute_credit(lane).saturating_sub(lane.get_transaction_count())
+    }
+
+    /// Whether the held transactions that are within their lanes' rate quotas exceed one block.
+    pub fn may_fill_block(&self) -> bool {
+        let count_eligible = |lane: &Lane| lane.get_transaction_count().min(self.compute_credit(lane));
+        let limit = MAX_BLOCK_TRANSACTIONS as u64;
+        self.backlog_count > limit && self.lanes.iter().map(count_eligible).sum::<u64>() > limit
+    }
+
     /// Grows with every admitted batch.
     pub fn get_last_ordinal(&self) -> u64 {
         self.last_ordinal
@@ -76,14 +125,29 @@ impl Lanes {
     /// How many more transactions `lane` may hold. Every lane is guaranteed an equal share of `limit`, and may use
     /// whatever the others leave of it, so all lanes together stay under twice the limit.
     fn compute_room(&self, lane: &Lane, limit: u64) -> u64 {
-        let guaranteed = (limit / self.lanes.len() as u64).saturating_sub(lane.get_transaction_count());
+        let guaranteed = (limit / self.active_count).saturating_sub(lane.get_transaction_count());
         guaranteed.max(limit.saturating_sub(self.backlog_count))
     }
 
     /// How many more transactions the owner of `lane` accepts.
     pub fn compute_intake_capacity(&self, lane: ValidatorId) -> u64 {
-        let lane = self.get_lane(lane).filter(|lane| lane.get_batch_count() < MAX_LANE_BATCHES / 2);
-        lane.map_or(0, |lane| self.compute_room(lane, self.backlog_limit))
+        let lane = self.get_lane(lane).filter(|lane| (lane.get_batch_count() as u64) < MAX_OWNER_BATCHES);
+        lane.map_or(0, |lane| self.compute_room(lane, self.backlog_limit).min(self.compute_headroom(lane)))
+    }
+
+    /// Whether `lane`, with `unsealed_count` more transactions, is within the limits that `role` applies (C32).
+    pub fn accepts_forwards(&self, role: ForwardRole, lane: ValidatorId, unsealed_count: u64) -> bool {
+        let (Some(lane), limits) = (self.get_lane(lane), role.get_limits()) else { return false };
+        let is_below = |count, percent, total| u128::from(count) * 100 < u128::from(percent) * u128::from(total);
+        let headroom = self.compute_headroom(lane).saturating_sub(unsealed_count);
+        let (lane_count, share) =
+            (lane.get_transaction_count() + unsealed_count, self.backlog_limit / self.active_count);
+        // The share keeps forwarding available when one validator has filled the backlog.
+        let has_room = is_below(self.backlog_count + unsealed_count, limits.max_backlog_percent, self.backlog_limit)
+            || is_below(lane_count, limits.max_share_percent, share);
+        has_room
+            && !is_below(headroom, limits.min_headroom_percent, self.get_quota().burst_count)
+            && is_below(lane.get_batch_count() as u64, limits.max_batch_percent, MAX_OWNER_BATCHES)
     }
 
     fn check_batch(&self, header: &BatchHeader) -> Option<LaneTip> {
@@ -98,7 +162,7 @@ impl Lanes {
         self.backlog_count += u64::from(header.transaction_count);
     }
 
-    /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's quota.
+    /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's backlog quota.
     pub fn admit_batch(&mut self, header: &BatchHeader, is_exempt_from_quota: bool) -> Option<u64> {
         let batch = self.check_batch(header)?;
         let lane = self.get_lane(header.lane)?;
@@ -171,8 +235,11 @@ impl Lanes {
         self.finalized_count += 1;
         let stale_ordinal = (self.finalized_count.is_multiple_of(MAX_LIFETIME))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
-        let mut orphans_by_lane = Vec::new();
+        let (quota, mut orphans_by_lane) = (self.get_quota(), Vec::new());
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
+            // Batches that are not held cannot be counted, so a node that catches up charges too little.
+            let included_count = lane.walk_back(*tip).map(|(_, entry)| u64::from(entry.transaction_count)).sum();
+            lane.bucket.charge_count(quota, self.now_ms, included_count);
             let mut orphans = lane.finalize_tip(*tip);
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
@@ -184,6 +251,7 @@ impl Lanes {
             }
         }
         self.membership = Arc::clone(&registry.membership);
+        self.active_count = self.membership.list_active().count() as u64;
         self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
         orphans_by_lane
     }

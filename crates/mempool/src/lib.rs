@@ -3,11 +3,14 @@
 //! Only headers are held here. The transactions are on disk.
 
 mod cut;
+mod forward;
 mod intake;
 mod lane;
 mod lanes;
+mod token_bucket;
 
 pub use cut::*;
+pub use forward::*;
 pub use intake::*;
 pub use lane::*;
 pub use lanes::*;

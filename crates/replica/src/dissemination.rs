@@ -1,20 +1,17 @@
-//! Seals the own lane, stores and fetches the others, and reports held tips to the proposers.
+//! Stores and fetches other validators' batches, and reports held tips to the proposers (C27, C28).
+
+mod sealing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_mempool::{Ancestry, Intake, TipReports};
+use qledger_mempool::{Ancestry, ForwardBuckets, Intake, Lane, TipReports};
 use qledger_types::{
-    Batch, BatchRequest, Hash, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, Message, PublicKey,
-    Transaction, ValidatorId,
+    Batch, BatchRequest, Hash, LaneCut, LaneTip, MAX_BLOCK_TRANSACTIONS, Message, PublicKey, ValidatorId,
 };
 
 use crate::{Effect, Replica};
 
-/// A proposal counts as imminent from this long before the block is due: enough for a forward, a batch and a report.
-const SEAL_LEAD_MS: u64 = 240;
-/// The seal interval at other times. It also keeps a long halt's batch headers few.
-const RELAXED_SEAL_INTERVAL_MS: u64 = 250;
 /// Tips are reported from this long before the block is due.
 const REPORT_LEAD_MS: u64 = 180;
 /// A missing batch is usually on its way, or being verified.
@@ -24,8 +21,6 @@ const FETCH_TIMEOUT_MS: u64 = 400;
 const MAX_REQUESTED_BATCHES: u64 = 32;
 /// An owner whose lane has unfinalized batches and has been idle this long announces its head again.
 const ANNOUNCE_INTERVAL_MS: u64 = 3000;
-/// Forwarding smaller parts would cost the receivers more messages than it saves.
-const MIN_FORWARD_COUNT: usize = 32;
 
 /// The search for the ancestors of one batch.
 struct Fetch {
@@ -49,6 +44,7 @@ enum Purpose {
 pub(crate) struct Dissemination {
     pub intake: Intake,
     pub tip_reports: TipReports,
+    forward_buckets: ForwardBuckets,
     fetches: BTreeMap<(Purpose, ValidatorId), Fetch>,
     /// The block that the fetches with [`Purpose::Block`] are for.
     fetched_block: Option<Hash>,
@@ -62,6 +58,10 @@ pub(crate) struct Dissemination {
 impl Dissemination {
     pub fn require_report(&mut self) {
         (self.reported_ordinal, self.next_report_ms) = (None, 0);
+    }
+
+    fn cancel_block_fetches(&mut self) {
+        self.fetches.retain(|(purpose, _), _| *purpose != Purpose::Block);
     }
 
     fn start_fetch(&mut self, purpose: Purpose, lane: ValidatorId, target: LaneTip, next_request_ms: u64) {
@@ -103,8 +103,7 @@ impl Replica {
 
     /// Fetches the ancestors of `head` that are missing.
     pub(crate) fn note_lane_head(&mut self, lane: ValidatorId, head: LaneTip) {
-        let is_incomplete =
-            |lane: &qledger_mempool::Lane| matches!(lane.trace_ancestry(head), Ancestry::Missing { .. });
+        let is_incomplete = |lane: &Lane| matches!(lane.trace_ancestry(head), Ancestry::Missing { .. });
         if self.validator.is_none() || !self.lanes.get_lane(lane).is_some_and(is_incomplete) {
             return;
         }
@@ -119,7 +118,7 @@ impl Replica {
 
     pub(crate) fn require_batches(&mut self, block_hash: Hash, missing: &[LaneCut]) {
         if self.dissemination.fetched_block.replace(block_hash) != Some(block_hash) {
-            self.dissemination.fetches.retain(|(purpose, _), _| *purpose != Purpose::Block);
+            self.dissemination.cancel_block_fetches();
         }
         let time_ms = self.now.monotonic_ms + PROPOSAL_FETCH_DELAY_MS;
         missing.iter().for_each(|cut| self.dissemination.start_fetch(Purpose::Block, cut.lane, cut.tip, time_ms));
@@ -134,20 +133,12 @@ impl Replica {
         }
     }
 
-    /// Peers forward only up to half the backlog limit, so a lying one cannot use up this lane's guaranteed quota.
-    pub(crate) fn receive_forward(&mut self, _sender: ValidatorId, transactions: &[Transaction]) {
-        let backlog_count = self.lanes.get_backlog_count() + self.dissemination.intake.get_count();
-        if self.validator.is_some() && backlog_count < self.settings.backlog_limit / 4 * 3 {
-            self.dissemination.intake.add_forwarded(transactions);
-        }
-    }
-
-    pub(crate) fn compute_intake_capacity(&self) -> u64 {
-        let capacity = self.validator.map_or(0, |lane| self.lanes.compute_intake_capacity(lane));
-        capacity.saturating_sub(self.dissemination.intake.get_count())
+    fn refill_buckets(&mut self) {
+        self.lanes.refill_buckets(self.now.monotonic_ms, self.settings.network_transactions_per_second);
     }
 
     pub(crate) fn finalize_lanes(&mut self) {
+        self.refill_buckets();
         for (lane, mut orphans) in self.lanes.finalize_tips(&self.tip.registry) {
             let resubmit = self.get_key(lane) == self.public_key;
             if resubmit {
@@ -155,11 +146,12 @@ impl Replica {
             }
             self.outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
         }
-        self.dissemination.fetches.retain(|(purpose, _), _| *purpose != Purpose::Block);
+        self.dissemination.cancel_block_fetches();
         self.dissemination.fetched_block = None;
     }
 
     pub(crate) fn advance_lanes(&mut self) {
+        self.refill_buckets();
         let Some(lane) = self.validator else { return };
         if self.recovery.is_caught_up() {
             self.seal_intake(lane);
@@ -175,53 +167,6 @@ impl Replica {
         }
     }
 
-    /// Every seal costs one message per validator, and only the last one before a proposal affects latency. So the
-    /// lane seals often only while a proposal is imminent, and less often the more validators there are.
-    fn get_seal_interval_ms(&mut self) -> u64 {
-        let default_ms = (self.get_membership().validators.len() as u64 / 5).clamp(10, 60);
-        let interval_ms = self.settings.seal_interval_ms.unwrap_or(default_ms);
-        let is_imminent = self.ballot.get_proposal(self.machine.get_round()).is_none()
-            && !self.is_halted()
-            && self.outbox.poll_timer(self.machine.get_due_ms().saturating_sub(SEAL_LEAD_MS));
-        if is_imminent { interval_ms } else { interval_ms.max(RELAXED_SEAL_INTERVAL_MS) }
-    }
-
-    fn seal_intake(&mut self, lane: ValidatorId) {
-        if self.dissemination.intake.get_count() == 0 {
-            return;
-        }
-        let interval_ms = self.get_seal_interval_ms();
-        if !self.dissemination.intake.get_seal_time_ms(interval_ms).is_some_and(|time| self.outbox.poll_timer(time)) {
-            return;
-        }
-        let peer_count = self.get_membership().validators.len() as u64 - 1;
-        let lane_rate = self.settings.lane_bytes_per_second / (size_of::<Transaction>() as u64 * peer_count.max(1));
-        let is_current = |finalized_height| finalized_height + 2 >= self.tip.height;
-        let receivers: Vec<PublicKey> = (self.peers.list_validators())
-            .filter_map(|(key, _, peer)| is_current(peer.finalized_height.min(self.tip.height)).then_some(key))
-            .collect();
-        let may_forward = !receivers.is_empty() && self.lanes.get_backlog_count() < self.settings.backlog_limit / 2;
-        let drained =
-            self.dissemination.intake.drain_transactions(self.now.monotonic_ms, may_forward.then_some(lane_rate));
-
-        let part_size =
-            ((lane_rate.saturating_mul(interval_ms) / 2000) as usize).clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS);
-        for part in drained.to_forward.chunks(part_size) {
-            let receiver = self.peers.select_peer(&receivers).expect("forwarding requires receivers");
-            self.outbox.send_message(receiver, Message::Forward(part.into()));
-        }
-        for transactions in drained.to_seal.chunks(MAX_BATCH_TRANSACTIONS) {
-            let head = self.lanes.get_lane(lane).expect("every validator has a lane").get_head();
-            let batch = Arc::new(Batch::seal(&self.chain_id, &self.key, lane, head, transactions.into()));
-            // `None` means that this very batch is already held from before a restart.
-            if let Some(ordinal) = self.lanes.admit_batch(batch.get_header(), true) {
-                self.outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
-            }
-            self.outbox.broadcast_message(Message::Batch(batch));
-        }
-        self.dissemination.next_announcement_ms = self.now.monotonic_ms + ANNOUNCE_INTERVAL_MS;
-    }
-
     fn report_tips(&mut self) {
         let ordinal = Some(self.lanes.get_last_ordinal());
         if self.dissemination.reported_ordinal == ordinal
@@ -229,7 +174,7 @@ impl Replica {
         {
             return;
         }
-        let may_be_full = self.lanes.get_backlog_count() > MAX_BLOCK_TRANSACTIONS as u64;
+        let may_be_full = self.lanes.may_fill_block();
         let window_start_ms = if may_be_full { 0 } else { self.machine.get_due_ms().saturating_sub(REPORT_LEAD_MS) };
         if self.outbox.poll_timer(window_start_ms.max(self.dissemination.next_report_ms)) {
             let interval_ms = (self.get_membership().validators.len() as u64 / 8).clamp(4, 40);

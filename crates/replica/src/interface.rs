@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    Batch, BatchHeader, ChainTip, Declaration, ExecutionResult, FinalizedBlock, Hash, Height, ImplementationId,
-    Membership, Message, Operation, Outputs, Proposal, PublicKey, Records, Rejoin, SecretKey, SignatureVerifier,
-    Signed, SigningRecord, Transaction,
+    Batch, BatchHeader, Certificate, ChainTip, Declaration, Evidence, ExecutionResult, FinalizedBlock, Hash, Height,
+    ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey, Records, Rejoin, Round, SecretKey,
+    SignatureVerifier, Signed, SigningRecord, Transaction,
 };
 
 /// Local settings. None of them affects safety.
@@ -24,6 +24,11 @@ pub struct Settings {
     pub seal_interval_ms: Option<u64>,
     /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
     pub lane_bytes_per_second: u64,
+    /// The rate quota of all lanes together, of which each gets an equal share. It bounds the replay window, and
+    /// should be the same on every validator (`journal/lanes.md`).
+    pub network_transactions_per_second: u64,
+    /// What one validator may forward to all other lanes together, but at least one lane's rate quota.
+    pub forward_transactions_per_second: u64,
     /// When false, cross-check executors start only once a round stalls on Q3. That saves an executor's memory and
     /// CPU, but finality then waits for an import whenever an implementation is lost (`journal/performance.md`).
     pub warm_cross_checks: bool,
@@ -38,6 +43,8 @@ impl Default for Settings {
             backlog_limit: 30_000_000,
             seal_interval_ms: None,
             lane_bytes_per_second: 60_000_000,
+            network_transactions_per_second: 500_000,
+            forward_transactions_per_second: 50_000,
             warm_cross_checks: true,
         }
     }
@@ -53,7 +60,7 @@ pub struct Boot {
     /// The last durable height.
     pub tip: ChainTip,
     /// That height's certificate, unless it is genesis.
-    pub tip_certificate: Option<qledger_types::Certificate>,
+    pub tip_certificate: Option<Certificate>,
     /// `None` if the record is missing or damaged.
     pub signing_record: Option<SigningRecord>,
     /// The durable batches beyond the tip's lane tips, in the order in which they were stored.
@@ -227,7 +234,7 @@ pub enum Report {
     /// A round ended without a decision.
     RoundFailed {
         height: Height,
-        round: qledger_types::Round,
+        round: Round,
         is_disputed: bool,
     },
     /// The node knows the certified tip and may answer clients.
@@ -238,13 +245,13 @@ pub enum Report {
     /// An abstaining validator signs again because the chain cannot advance without it.
     Rejoined {
         height: Height,
-        round: qledger_types::Round,
+        round: Round,
     },
     /// The first vote of this process.
     FirstVote {
         height: Height,
     },
-    EvidenceFound(qledger_types::Evidence),
+    EvidenceFound(Evidence),
     Diverged {
         height: Height,
     },

@@ -50,7 +50,7 @@ impl Fixture {
     }
 
     fn seal_batch(&self, parent: LaneTip, fill_byte: u8, transaction_count: usize) -> Arc<Batch> {
-        let transactions = Records::from_bytes(vec![fill_byte; transaction_count * size_of::<Transaction>()]).unwrap();
+        let transactions = build_transactions(fill_byte, transaction_count);
         Arc::new(Batch::seal(&self.chain_id, &derive_validator_key(self.lane), self.lane, parent, transactions))
     }
 
@@ -69,6 +69,10 @@ impl Fixture {
         };
         self.send_message(peer, Message::Status(status)).into_iter().filter_map(select_height).collect()
     }
+}
+
+fn build_transactions(fill_byte: u8, transaction_count: usize) -> Records<Transaction> {
+    Records::from_bytes(vec![fill_byte; transaction_count * size_of::<Transaction>()]).unwrap()
 }
 
 fn build_lane_tip(batch: &Batch) -> LaneTip {
@@ -114,4 +118,21 @@ fn observer_claim_prompts_one_request_and_does_not_delay_a_validator() {
     fixture.replica.step(fixture.now, Event::PeerConnected(observer));
     assert_eq!(fixture.claim_height(observer, Height::MAX), [1]);
     assert_eq!(fixture.claim_height(fixture.owner, 1), [1]);
+}
+
+#[test]
+fn forwards_are_limited_for_each_sender() {
+    // Each of the three peers may forward 10 transactions per second, and 600 at once.
+    let mut fixture = Fixture::new(Settings {
+        network_transactions_per_second: 40,
+        forward_transactions_per_second: 30,
+        ..Settings::default()
+    });
+    let (flooder, other) = (fixture.owner, derive_validator_key((fixture.lane + 2) % 4).get_public_key());
+    let mut count_accepted = |peer| {
+        let capacity = fixture.replica.get_status(fixture.now).intake_capacity;
+        fixture.send_message(peer, Message::Forward(build_transactions(1, 300)));
+        capacity - fixture.replica.get_status(fixture.now).intake_capacity
+    };
+    assert_eq!([flooder, flooder, flooder, other].map(&mut count_accepted), [300, 300, 0, 300]);
 }

@@ -1,0 +1,171 @@
+//! The lanes' rate quota (C31) and the limits on forwarding (C32).
+
+use std::sync::Arc;
+
+use qledger_mempool::ForwardRole::{Receiver, Sender};
+use qledger_mempool::{ForwardBuckets, Lanes, TipReports};
+use qledger_types::testing::build_genesis;
+use qledger_types::{
+    BatchHeader, Hash, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME, PublicKey, Registry, ValidatorId,
+};
+
+const NETWORK_RATE: u64 = 500_000;
+const BACKLOG_LIMIT: u64 = 30_000_000;
+const FULL_BATCH_COUNT: u64 = MAX_BATCH_TRANSACTIONS as u64;
+/// The lane rate and the full bucket at 320 validators.
+const LANE_RATE: u64 = NETWORK_RATE / 320;
+const BURST_COUNT: u64 = LANE_RATE * 1800;
+
+/// One node's lanes, in a network in which every validator holds every batch.
+struct Fixture {
+    registry: Registry,
+    lanes: Lanes,
+    now_ms: u64,
+}
+
+impl Fixture {
+    fn new(validator_count: u16, backlog_limit: u64) -> Self {
+        let stakes: Vec<_> = (0..validator_count).map(|id| ((id % 4) as u8, 1)).collect();
+        let registry = build_genesis(&stakes, Hash::ZERO, 1).build_tip().registry;
+        let mut fixture = Self { lanes: Lanes::new(&registry, backlog_limit, &[]), registry, now_ms: 0 };
+        fixture.advance_time(0);
+        fixture
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        self.now_ms += duration_ms;
+        self.lanes.refill_buckets(self.now_ms, NETWORK_RATE);
+    }
+
+    fn add_transactions(&mut self, lane: ValidatorId, total_count: u64) {
+        for offset in (0..total_count).step_by(MAX_BATCH_TRANSACTIONS) {
+            let head = self.lanes.get_lane(lane).unwrap().get_head();
+            let header = BatchHeader {
+                lane,
+                sequence: head.sequence + 1,
+                parent: head.hash,
+                signer: self.registry.membership.get_active(lane).unwrap().key,
+                transaction_count: (total_count - offset).min(FULL_BATCH_COUNT) as u32,
+                payload_hash: Hash::ZERO,
+            };
+            self.lanes.admit_batch(&header, true).unwrap();
+        }
+    }
+
+    fn count_held(&self, lane: ValidatorId) -> u64 {
+        self.lanes.get_lane(lane).unwrap().get_transaction_count()
+    }
+
+    /// Finalizes an honest proposer's cut, and returns its transaction count.
+    fn finalize_block(&mut self) -> u64 {
+        let (mut reports, tips) = (TipReports::default(), self.lanes.list_held_tips());
+        self.registry.membership.list_active().for_each(|(id, _)| reports.set_report(id, self.now_ms, tips.clone()));
+        let cut = reports.build_cut(&self.registry.membership, &self.lanes).lanes;
+        let transaction_count = self.lanes.resolve_cut(&cut).unwrap().transaction_count;
+        cut.iter().for_each(|cut| self.registry.progress.lane_tips[usize::from(cut.lane)] = cut.tip);
+        self.lanes.finalize_tips(&self.registry);
+        transaction_count
+    }
+
+    /// Finalizes the lane's head regardless of its quota, as a Byzantine proposer may.
+    fn finalize_head(&mut self, lane: ValidatorId) {
+        self.registry.progress.lane_tips[usize::from(lane)] = self.lanes.get_lane(lane).unwrap().get_head();
+        self.lanes.finalize_tips(&self.registry);
+    }
+}
+
+#[test]
+fn flooding_lane_gets_its_quota_and_does_not_delay_another() {
+    let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
+    fixture.add_transactions(0, 10_000_000);
+    let mut flood_count = 0;
+    for _ in 0..MAX_LIFETIME {
+        fixture.advance_time(1000);
+        fixture.add_transactions(1, 1000);
+        flood_count += fixture.finalize_block() - 1000;
+        assert_eq!(fixture.count_held(1), 0);
+    }
+    let quota_count = BURST_COUNT + (MAX_LIFETIME - 1) * LANE_RATE;
+    assert!((quota_count..quota_count + FULL_BATCH_COUNT).contains(&flood_count), "{flood_count} of {quota_count}");
+    assert!(!fixture.lanes.may_fill_block());
+    assert_eq!(fixture.lanes.compute_intake_capacity(0), 0);
+}
+
+#[test]
+fn debt_from_an_oversized_cut_delays_a_lane_by_one_batch() {
+    let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
+    fixture.add_transactions(0, 2 * BURST_COUNT);
+    fixture.finalize_head(0);
+    fixture.add_transactions(0, 1);
+    fixture.advance_time(FULL_BATCH_COUNT * 1000 / LANE_RATE);
+    assert_eq!(fixture.finalize_block(), 0);
+    fixture.advance_time(2);
+    assert_eq!(fixture.finalize_block(), 1);
+}
+
+#[test]
+fn batch_larger_than_the_bucket_is_finalized() {
+    let mut fixture = Fixture::new(4, 10);
+    fixture.add_transactions(0, 2 * FULL_BATCH_COUNT);
+    assert_eq!([fixture.finalize_block(), fixture.finalize_block()], [FULL_BATCH_COUNT, 0]);
+    fixture.advance_time(1000);
+    assert_eq!(fixture.finalize_block(), FULL_BATCH_COUNT);
+}
+
+#[test]
+fn key_rotation_does_not_refill_the_bucket() {
+    let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
+    fixture.add_transactions(0, BURST_COUNT);
+    fixture.finalize_head(0);
+    Arc::make_mut(&mut fixture.registry.membership).validators[0].entry.key = PublicKey::ZERO;
+    fixture.lanes.finalize_tips(&fixture.registry);
+    assert_eq!(fixture.lanes.compute_intake_capacity(0), 0);
+}
+
+/// 30 minutes at 15,000/s through validator 0, which keeps what its headroom allows and forwards the rest.
+#[test]
+fn backlog_of_a_long_halt_is_accepted_and_drains_in_full_blocks() {
+    for validator_count in [4, 16, 320] {
+        let mut fixture = Fixture::new(validator_count, BACKLOG_LIMIT);
+        let mut lane_ids = (0..validator_count).cycle();
+        for _ in 0..1800 * 15_000 / 3000 {
+            fixture.advance_time(200);
+            assert!(fixture.lanes.compute_intake_capacity(0) >= 3000);
+            let lane = lane_ids.next().filter(|lane| fixture.lanes.accepts_forwards(Sender, *lane, 0));
+            fixture.add_transactions(lane.unwrap_or(0), 3000);
+        }
+        while fixture.lanes.get_backlog_count() > MAX_BLOCK_TRANSACTIONS as u64 {
+            assert!(fixture.lanes.may_fill_block());
+            assert!(fixture.finalize_block() > MAX_BLOCK_TRANSACTIONS as u64 - FULL_BATCH_COUNT);
+        }
+        fixture.finalize_block();
+        assert_eq!(fixture.lanes.get_backlog_count(), 0);
+    }
+}
+
+#[test]
+fn senders_stop_before_receivers_and_both_leave_headroom_for_clients() {
+    let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
+    for expected in [[true, true], [false, true], [false, false]] {
+        fixture.add_transactions(0, BURST_COUNT * 3 / 10);
+        assert_eq!([Sender, Receiver].map(|role| fixture.lanes.accepts_forwards(role, 0, 0)), expected);
+    }
+    assert!(fixture.lanes.compute_intake_capacity(0) > 0);
+}
+
+#[test]
+fn full_backlog_in_one_lane_does_not_stop_forwards_to_the_others() {
+    let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
+    fixture.add_transactions(0, BACKLOG_LIMIT);
+    assert_eq!([0, 1].map(|lane| fixture.lanes.accepts_forwards(Sender, lane, 0)), [false, true]);
+    assert!(!fixture.lanes.accepts_forwards(Receiver, 1, BACKLOG_LIMIT / 320));
+}
+
+#[test]
+fn forward_buckets_are_separate_for_each_peer_and_role() {
+    let mut buckets = ForwardBuckets::default();
+    let mut count_accepted =
+        |role, peer, now_ms| (0..1000).take_while(|_| buckets.try_charge_forward(role, peer, 100, now_ms, 100)).count();
+    assert_eq!([count_accepted(Sender, 1, 0), count_accepted(Receiver, 1, 0)], [30, 60]);
+    assert_eq!([count_accepted(Receiver, 1, 5000), count_accepted(Receiver, 2, 5000)], [5, 60]);
+}

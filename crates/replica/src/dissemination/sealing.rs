@@ -1,0 +1,120 @@
+//! Seals intake into the own lane, and forwards what exceeds that lane's rate (C26, C32).
+
+use std::sync::Arc;
+
+use qledger_mempool::ForwardRole;
+use qledger_types::{Batch, MAX_BATCH_TRANSACTIONS, Message, PublicKey, Transaction, ValidatorId};
+
+use super::ANNOUNCE_INTERVAL_MS;
+use crate::{Effect, Replica};
+
+/// A proposal counts as imminent from this long before the block is due: enough for a forward, a batch and a report.
+const SEAL_LEAD_MS: u64 = 240;
+/// The seal interval at other times. It also keeps a long halt's batch headers few.
+const RELAXED_SEAL_INTERVAL_MS: u64 = 250;
+/// Forwarding smaller parts would cost the receivers more messages than it saves.
+const MIN_FORWARD_COUNT: usize = 32;
+/// A validator that is more heights behind than this receives no forwards.
+const MAX_RECEIVER_LAG: u64 = 2;
+
+impl Replica {
+    pub(crate) fn compute_intake_capacity(&self) -> u64 {
+        let capacity = self.validator.map_or(0, |lane| self.lanes.compute_intake_capacity(lane));
+        capacity.saturating_sub(self.dissemination.intake.get_count())
+    }
+
+    pub(crate) fn receive_forward(&mut self, sender: ValidatorId, transactions: &[Transaction]) {
+        let unsealed_count = self.dissemination.intake.get_count();
+        if self.validator.is_some_and(|lane| self.lanes.accepts_forwards(ForwardRole::Receiver, lane, unsealed_count))
+            && self.try_charge_forward(ForwardRole::Receiver, sender, transactions.len())
+        {
+            self.dissemination.intake.add_forwarded(transactions);
+        }
+    }
+
+    pub(super) fn seal_intake(&mut self, lane: ValidatorId) {
+        if self.dissemination.intake.get_count() == 0 {
+            return;
+        }
+        let interval_ms = self.get_seal_interval_ms();
+        if !self.outbox.poll_timer(self.dissemination.intake.get_seal_time_ms(interval_ms)) {
+            return;
+        }
+        let bandwidth_rate =
+            self.settings.lane_bytes_per_second / (size_of::<Transaction>() as u64 * self.count_peers());
+        let lane_rate = bandwidth_rate.min(self.lanes.get_lane_rate());
+        // A lane that is short of headroom keeps the rest of it for what cannot be forwarded.
+        let kept_rate = if self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0) { lane_rate } else { 0 };
+        let mut drained = self.dissemination.intake.drain_transactions(self.now.monotonic_ms, kept_rate);
+
+        // Half of what a lane may seal in one interval.
+        let part_count = (lane_rate.saturating_mul(interval_ms) / 2000) as usize;
+        let part_count = part_count.clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS);
+        drained.to_seal.extend_from_slice(self.forward_transactions(&drained.to_forward, part_count));
+        drained.to_seal.chunks(MAX_BATCH_TRANSACTIONS).for_each(|transactions| self.seal_batch(lane, transactions));
+    }
+
+    /// Every seal costs one message per validator, and only the last one before a proposal affects latency. So the
+    /// lane seals often only while a proposal is imminent, and less often the more validators there are.
+    fn get_seal_interval_ms(&mut self) -> u64 {
+        let default_ms = (self.get_membership().validators.len() as u64 / 5).clamp(10, 60);
+        let interval_ms = self.settings.seal_interval_ms.unwrap_or(default_ms);
+        let is_imminent = self.ballot.get_proposal(self.machine.get_round()).is_none()
+            && !self.is_halted()
+            && self.outbox.poll_timer(self.machine.get_due_ms().saturating_sub(SEAL_LEAD_MS));
+        if is_imminent { interval_ms } else { interval_ms.max(RELAXED_SEAL_INTERVAL_MS) }
+    }
+
+    fn seal_batch(&mut self, lane: ValidatorId, transactions: &[Transaction]) {
+        let head = self.lanes.get_lane(lane).expect("every validator has a lane").get_head();
+        let batch = Arc::new(Batch::seal(&self.chain_id, &self.key, lane, head, transactions.into()));
+        // `None` means that this very batch is already held from before a restart.
+        if let Some(ordinal) = self.lanes.admit_batch(batch.get_header(), true) {
+            self.outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
+        }
+        self.outbox.broadcast_message(Message::Batch(batch));
+        self.dissemination.next_announcement_ms = self.now.monotonic_ms + ANNOUNCE_INTERVAL_MS;
+    }
+
+    /// Forwards up to `part_count` transactions to each receiver in turn, and returns those that no quota allows.
+    fn forward_transactions<'a>(&mut self, mut remaining: &'a [Transaction], part_count: usize) -> &'a [Transaction] {
+        let mut receivers = if remaining.is_empty() { Vec::new() } else { self.list_receivers() };
+        while !remaining.is_empty()
+            && let Some(receiver) = self.peers.select_peer(&receivers)
+        {
+            let (part, rest) = remaining.split_at(part_count.min(remaining.len()));
+            let id = self.peers.get_validator_id(&receiver).expect("receivers are validators");
+            if self.try_charge_forward(ForwardRole::Sender, id, part.len()) {
+                self.outbox.send_message(receiver, Message::Forward(part.into()));
+                remaining = rest;
+            } else {
+                receivers.retain(|other| *other != receiver);
+            }
+        }
+        remaining
+    }
+
+    fn list_receivers(&self) -> Vec<PublicKey> {
+        (self.peers.list_validators())
+            .filter(|(_, _, peer)| peer.finalized_height.saturating_add(MAX_RECEIVER_LAG) >= self.tip.height)
+            .filter_map(|(key, lane, _)| self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0).then_some(key))
+            .collect()
+    }
+
+    fn try_charge_forward(&mut self, role: ForwardRole, peer: ValidatorId, count: usize) -> bool {
+        let total_rate = self.settings.forward_transactions_per_second.max(self.lanes.get_lane_rate());
+        let pair_rate = total_rate.div_ceil(self.count_peers());
+        self.dissemination.forward_buckets.try_charge_forward(
+            role,
+            peer,
+            pair_rate,
+            self.now.monotonic_ms,
+            count as u64,
+        )
+    }
+
+    /// The other active validators, but at least 1.
+    fn count_peers(&self) -> u64 {
+        (self.lanes.get_active_count() - 1).max(1)
+    }
+}
