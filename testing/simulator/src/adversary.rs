@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qledger_registry::build_header;
+use qledger_replica::Event;
 use qledger_types::{
     Batch, Block, Choice, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message, Outputs, PeerStatus,
     Phase, Proposal, Records, RecoveryAnswer, Round, Signable, ValidatorId, Vote,
@@ -17,6 +18,8 @@ use crate::{Behavior, Counter, Scenario};
 
 const ALL_IMPLEMENTATIONS: ImplementationSet = ImplementationSet((1 << IMPLEMENTATION_COUNT) - 1);
 const FLOOD_VOTE_COUNT: Round = 12;
+const FLOOD_INTAKE_COUNT: usize = 300;
+const FLOOD_FORWARD_COUNT: usize = 100;
 
 pub struct Adversary {
     behaviors: Vec<Behavior>,
@@ -83,6 +86,19 @@ impl World {
         }
         if self.adversary.has_behavior(Behavior::Flood) {
             self.list_byzantine_nodes().into_iter().for_each(|node| self.flood_future_rounds(node));
+        }
+        if self.adversary.has_behavior(Behavior::FloodLanes) {
+            self.list_byzantine_nodes().into_iter().for_each(|node| self.flood_lanes(node));
+        }
+    }
+
+    fn flood_lanes(&mut self, node: NodeIndex) {
+        self.coverage.increment_count(Counter::LaneFlood);
+        let intake = self.clients.build_flood(FLOOD_INTAKE_COUNT);
+        self.schedule_event(node, 1, Event::Intake(intake));
+        for receiver in 0..self.nodes.len() {
+            let forward = Rc::new(Message::Forward(self.clients.build_flood(FLOOD_FORWARD_COUNT)));
+            self.transmit_message(node, receiver, &forward);
         }
     }
 

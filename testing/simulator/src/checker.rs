@@ -9,6 +9,7 @@ use qledger_types::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::clients::FLOOD_AMOUNT;
 use crate::node::NodeIndex;
 use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
 use crate::world::World;
@@ -140,7 +141,10 @@ impl World {
     fn count_block(&mut self, finalized: &FinalizedBlock, mut supporters: Supporters) -> Checked {
         let (round, coverage) = (finalized.certificate.round, &mut self.coverage);
         coverage.increment_count(Counter::FinalizedBlocks);
-        coverage.add_count(Counter::FinalizedTransactions, finalized.outputs.get_receipts().len() as u64);
+        let receipts = finalized.outputs.get_receipts();
+        let flood_count = receipts.iter().filter(|receipt| receipt.amount.get() == FLOOD_AMOUNT).count();
+        coverage.add_count(Counter::FinalizedTransactions, (receipts.len() - flood_count) as u64);
+        coverage.add_count(Counter::FinalizedFloodTransactions, flood_count as u64);
         coverage.add_count(Counter::FinalizedAfterRoundZero, round > 0);
         coverage.add_count(Counter::FinalizedInRotationRound, round >= qledger_registry::WEIGHTED_ROUND_COUNT);
         coverage.add_count(Counter::FinalizedWithDeclaration, supporters.values().any(|vote| vote.declared.is_some()));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qledger_replica::Event;
-use qledger_types::{Action, PublicKey, Reference, Signature, Transaction, TransactionBody, TransactionId};
+use qledger_types::{Action, PublicKey, Records, Reference, Signature, Transaction, TransactionBody, TransactionId};
 
 use crate::Checked;
 use crate::node::NodeIndex;
@@ -13,6 +13,8 @@ const MAX_SUBMISSION_GAP_MS: u64 = 500;
 const RETRY_DELAY_MS: u64 = 2000;
 /// New transfers keep arriving for this long after the heal time.
 const TRAILING_LOAD_MS: u64 = 500;
+/// Distinguishes the transfers of a flood. All others have the amount 1.
+pub const FLOOD_AMOUNT: u64 = 2;
 
 struct Submission {
     transaction: Transaction,
@@ -32,9 +34,17 @@ pub struct Clients {
 
 impl Clients {
     pub fn build_transaction(&mut self) -> Transaction {
+        self.build_transfer(1)
+    }
+
+    pub fn build_flood(&mut self, transaction_count: usize) -> Records<Transaction> {
+        (0..transaction_count).map(|_| self.build_transfer(FLOOD_AMOUNT)).collect()
+    }
+
+    fn build_transfer(&mut self, amount: u64) -> Transaction {
         self.transaction_count += 1;
         let reference = Reference(u128::from(self.transaction_count).to_be_bytes());
-        let body = TransactionBody::new(0, PublicKey::ZERO, Action::Transfer { to: 1, amount: 1 }, reference, 1024);
+        let body = TransactionBody::new(0, PublicKey::ZERO, Action::Transfer { to: 1, amount }, reference, 1024);
         // Transaction signatures are verified before the replica, which never reads them.
         Transaction { body, signature: Signature::ZERO }
     }

@@ -24,14 +24,14 @@ define_counters! {
     ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated,
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
-    WithheldCutProposed, FutureRoundFlood, ForgedBlock, FalseRecoveryAnswer,
+    WithheldCutProposed, FutureRoundFlood, LaneFlood, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
     // Protocol branches.
     RoundFailed, RoundDisputed, FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration,
     FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,
     FailedPrevote, EnlargedVote, LockRestored, Abstained, Rejoined, DoubleSignAfterDiskLoss, Diverged,
     DoubleProposalExposed, DoubleProposalRecorded, DoubleVoteRecorded, LateProposalRelayed, StoredProposalCompared,
     InvalidInputRejected, BlockFetched, BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
-    DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug,
+    DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -276,6 +276,7 @@ impl World {
     }
 
     fn finish_step(&mut self, node: NodeIndex, effects: Vec<Effect>) -> Checked {
+        self.check_block_times(node, &effects, self.read_clocks(node).unix_ms)?;
         let process = self.nodes[node].get_process();
         process.effects.extend(effects);
         let deadline_ms = process.replica.get_deadline_ms();

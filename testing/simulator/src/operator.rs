@@ -197,10 +197,9 @@ impl World {
         self.operator.declarations.retain(|id, declaration| {
             membership.get_active(*id).is_some_and(|member| member.declaration_sequence < declaration.sequence)
         });
-        self.operator.rotations.retain(|id, _| membership.get_active(*id).is_some());
-        self.operator
-            .rotations
-            .retain(|id, (_, sequence)| membership.validators[usize::from(*id)].rotation_count < *sequence);
+        self.operator.rotations.retain(|id, (_, sequence)| {
+            membership.get_active(*id).is_some_and(|member| member.rotation_count < *sequence)
+        });
     }
 
     /// Restarts nodes with the keys of the latest membership that an honest node shows to clients.

@@ -10,6 +10,8 @@ pub const IMPLEMENTATION_COUNT: ImplementationId = 4;
 /// Every seed with this remainder modulo this period has 320 validators.
 const FULL_SIZE_PERIOD: u64 = 10_000;
 const FULL_SIZE_REMAINDER: u64 = 5000;
+/// The last seed of each such period has small quotas. The generator is not used, so other seeds keep their scenarios.
+const SMALL_QUOTA_PERIOD: u64 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
@@ -59,12 +61,15 @@ pub enum Behavior {
     /// Only one side receives batches, requests for them are ignored, and proposals include them anyway.
     WithholdLane,
     Flood,
+    /// Transactions beyond every quota enter the own lane and are forwarded to all others.
+    FloodLanes,
     /// Fetched blocks are forged, and recovery answers hide heights, locks and votes.
     Lie,
 }
 
 impl Behavior {
-    const ALL: [Self; 7] =
+    /// [`Self::FloodLanes`] needs small quotas, so it is added with them.
+    const DRAWN: [Self; 7] =
         [Self::Twins, Self::Equivocate, Self::Collude, Self::ForkLane, Self::WithholdLane, Self::Flood, Self::Lie];
 }
 
@@ -183,12 +188,23 @@ impl Scenario {
         if !scenario.byzantine.is_empty() && scenario.faults.contains(&Fault::MembershipChange) && rng.bool() {
             scenario.byzantine.insert(validator_count as ValidatorId);
         }
+        if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
+            scenario.use_small_quotas();
+            scenario.behaviors.push(Behavior::FloodLanes);
+        }
         scenario
     }
 
+    /// Quotas that the clients stay under and that a flood exceeds.
+    pub fn use_small_quotas(&mut self) {
+        self.settings.backlog_limit = 400;
+        self.settings.network_transactions_per_second = 30 * self.stakes.len() as u64;
+        self.settings.forward_transactions_per_second = 0;
+    }
+
     fn add_adversary(&mut self, rng: &mut Rng) {
-        self.behaviors = Behavior::ALL.into_iter().filter(|_| rng.u8(..3) == 0).collect();
-        self.behaviors.push(select_item(rng, &Behavior::ALL));
+        self.behaviors = Behavior::DRAWN.into_iter().filter(|_| rng.u8(..3) == 0).collect();
+        self.behaviors.push(select_item(rng, &Behavior::DRAWN));
         if rng.u8(..5) == 0 {
             self.byzantine_implementation = Some(rng.u8(..IMPLEMENTATION_COUNT));
             // S3 promises only agreement, and assumes a fixed membership without swaps. A third of the stake can

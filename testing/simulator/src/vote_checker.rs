@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use qledger_replica::Effect;
 use qledger_types::{
     Block, Choice, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal, Round, Signed,
     ValidatorId, Value, Vote,
@@ -10,7 +11,7 @@ use qledger_types::{
 use rustc_hash::FxHashMap;
 
 use crate::node::NodeIndex;
-use crate::quorum_oracle::{Support, Supporters, is_quorum};
+use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
 use crate::world::World;
 use crate::{Checked, Counter, require};
 
@@ -21,6 +22,8 @@ pub struct VoteChecker {
     votes: BTreeMap<(ValidatorId, Height, Round, Phase), Vote>,
     /// Everyone who prevoted each value, Byzantine validators included.
     prevotes: BTreeMap<(Height, Value), BTreeMap<Round, Supporters>>,
+    /// Everyone who prevoted on each block, with any result or none.
+    block_prevoters: FxHashMap<Hash, BTreeSet<ValidatorId>>,
     /// Each validator's latest precommit for a value.
     locks: BTreeMap<(ValidatorId, Height), Lock>,
     /// The highest height at which each validator has sent a signed message.
@@ -35,6 +38,9 @@ pub struct VoteChecker {
 
 impl VoteChecker {
     pub fn note_prevote(&mut self, vote: &Vote) {
+        if let (Phase::Prevote, Some(block_hash)) = (vote.phase, vote.choice.get_block_hash()) {
+            self.block_prevoters.entry(block_hash).or_default().insert(vote.validator);
+        }
         if let (Phase::Prevote, Choice::Value(value)) = (vote.phase, vote.choice) {
             let supporters = self.prevotes.entry((vote.height, value)).or_default().entry(vote.round).or_default();
             supporters.entry(vote.validator).or_insert(Support::from(vote)).attested |= vote.attested.0;
@@ -101,7 +107,6 @@ impl World {
     pub fn inspect_message(&mut self, node: NodeIndex, message: &Message) -> Checked {
         match message {
             Message::Proposal { proposal, block, justification } => {
-                self.note_block(proposal.block_hash, block);
                 self.coverage.add_count(Counter::ValidBlockReproposed, justification.is_some());
                 let is_disputed = justification.is_none() && block.header.round < proposal.round;
                 self.coverage.add_count(Counter::DisputedBlockReproposed, is_disputed);
@@ -126,6 +131,39 @@ impl World {
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// C8. Called with the effects and the clock of one step, because a message may leave the node much later.
+    pub fn check_block_times(&mut self, node: NodeIndex, effects: &[Effect], unix_ms: u64) -> Checked {
+        for effect in effects {
+            match effect {
+                Effect::Broadcast(Message::Proposal { proposal, block, .. }) => {
+                    self.note_block(proposal.block_hash, block);
+                }
+                Effect::Broadcast(Message::Vote { vote, .. }) if vote.phase == Phase::Prevote => {
+                    self.check_block_time(node, vote, unix_ms)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn check_block_time(&mut self, node: NodeIndex, prevote: &Vote, unix_ms: u64) -> Checked {
+        let Some(block_hash) = prevote.choice.get_block_hash() else { return Ok(()) };
+        let offset_ms = self.vote_checker.blocks[&block_hash].header.time_ms.abs_diff(unix_ms);
+        let prevoters = self.vote_checker.block_prevoters.entry(block_hash).or_default();
+        // A repeated prevote was checked when it was first cast.
+        if offset_ms > self.scenario.settings.clock_tolerance_ms && !prevoters.contains(&prevote.validator) {
+            let membership = &self.checker.get_tip_at(prevote.height - 1).registry.membership;
+            require!(
+                !is_under_one_third(membership, |id| prevoters.contains(&id)),
+                "C8: node {node} prevoted on a block {offset_ms} ms from its clock, after only {prevoters:?}"
+            );
+            self.coverage.increment_count(Counter::PrevoteBeyondClockTolerance);
+        }
+        prevoters.insert(prevote.validator);
         Ok(())
     }
 

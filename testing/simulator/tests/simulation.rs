@@ -31,6 +31,23 @@ fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
     }
 }
 
+/// The run fails unless every client's transfer is finalized, and only those at the flooding node are ever resent.
+#[test]
+fn flooding_validator_is_limited_to_its_quotas_while_transfers_settle() {
+    let mut scenario = Scenario::build_fault_free(0, DEFAULT_STAKES.into());
+    scenario.use_small_quotas();
+    (scenario.byzantine, scenario.behaviors) = ([3].into(), vec![Behavior::FloodLanes]);
+    (scenario.heal_ms, scenario.mean_fault_gap_ms) = (120_000, 250);
+    let outcome = run_scenario(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    let get_count = |counter| outcome.coverage.get_count(counter);
+    // The lane rate and the forward rate are each 30 per block. The own bucket holds 400, the receivers' 60 s.
+    let quota_count = 2 * 30 * get_count(Counter::FinalizedBlocks) + 400 + 60 * 30;
+    let flood_count = get_count(Counter::FinalizedFloodTransactions);
+    assert!((quota_count / 2..quota_count).contains(&flood_count), "{flood_count} of {quota_count}");
+    assert!(get_count(Counter::FinalizedTransactions) > 800, "{:?}", outcome.coverage);
+}
+
 #[test]
 fn checker_reports_a_fork_beyond_the_fault_budget() {
     let summary = run_seeds(0..20, |seed| {
