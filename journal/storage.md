@@ -60,3 +60,20 @@ These figures flatter a real node. The state has 16 accounts, so write sets, the
 almost nothing. Account postings arrive nearly sorted. The index figure includes only the first merge level, and not the
 insertions into the admission table. Lookups ask for 1,000 ids at a time, and hits ask for adjacent receipts. A restart with
 40M accounts, and anything with a cold page cache, was not measured here.
+
+## Writeback of index merges
+
+A merge first left runs of 16 heights to the kernel, and started the writeback of larger ones without waiting. The guess
+was that small runs are deleted before they reach the disk. That holds only for runs of one height: a run of 16 lives for
+128 s on average, and Linux writes dirty pages after 30 s by default. At 300,000/s it has 230 MB.
+
+Measured with a script on the same machine (ext4, load average about 50): four processes each write 230 MB in steps of
+2 MiB, while a fifth appends 4 KiB and calls `fdatasync`. Three alternating runs.
+
+| After each step | Slowest sync of the fifth process | Time for all four |
+|---|---|---|
+| Nothing; one flush at the end, in place of the kernel's | 352 to 436 ms | 0.9 to 1.7 s |
+| `sync_file_range(WRITE)` | 131 to 213 ms | 0.4 to 0.5 s |
+| **`sync_file_range(WAIT_BEFORE, WRITE)`** | **12 to 15 ms** | 0.4 to 1.1 s |
+
+The effect on a node's p99 was not measured. Deleting the four files delayed no sync by more than 15 ms.

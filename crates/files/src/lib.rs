@@ -35,12 +35,32 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// to the end of the file.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn start_writeback(file: &File, offset: usize, length: usize) {
-    // SAFETY: the descriptor is open and no memory is passed. Without a WAIT flag the call consumes no I/O error,
-    // so the next sync still reports it.
+    // Without a WAIT flag the call consumes no I/O error, so the next sync still reports it.
     #[cfg(target_os = "linux")]
-    unsafe {
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
-        libc::sync_file_range(descriptor, offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE);
+    let _ = sync_file_range(file, offset, length, libc::SYNC_FILE_RANGE_WRITE);
+}
+
+/// Waits for the file's previous writeback, and starts the next. Another file's sync then queues behind no more than
+/// what was written between two calls. Makes nothing durable.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn throttle_writeback(file: &File) -> io::Result<()> {
+    // The wait consumes an I/O error, which no later sync would report. Other errors mean that the call is unsupported.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = sync_file_range(file, 0, 0, libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE)
+        && matches!(error.raw_os_error(), Some(libc::EIO | libc::ENOSPC | libc::EDQUOT))
+    {
+        return Err(error);
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn sync_file_range(file: &File, offset: usize, length: usize, flags: libc::c_uint) -> io::Result<()> {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
+    // SAFETY: the descriptor is open and no memory is passed.
+    match unsafe { libc::sync_file_range(descriptor, offset as _, length as _, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

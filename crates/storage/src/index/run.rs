@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use qledger_files::start_writeback;
+use qledger_files::throttle_writeback;
 use qledger_types::Height;
 
 use super::posting::Posting;
@@ -22,9 +22,10 @@ const PAGE_POSTINGS: u64 = 256;
 const POSTING_BYTES: usize = size_of::<Posting>();
 const PAGE_BYTES: u64 = 4 + PAGE_POSTINGS * POSTING_BYTES as u64;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
-/// Smaller runs are neither synced nor written back early: most are merged and deleted before they reach the disk,
-/// and a lost one is quickly rebuilt.
+/// Smaller runs are not synced: a lost one is quickly rebuilt.
 const MIN_DURABLE_HEIGHTS: u64 = 256;
+/// A merge writes back every 2 MiB. Left to the kernel, a whole run would queue ahead of the logs' syncs. A run of one
+/// height is exempt, because it is usually merged and deleted before the kernel writes it.
 const WRITEBACK_PAGES: u64 = 512;
 
 pub struct Run {
@@ -88,7 +89,7 @@ impl Run {
         self.mark_obsolete();
         let file = File::create(&self.path).map_write_error(&self.path)?;
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file);
-        let (is_durable, mut page) = (self.count_heights() >= MIN_DURABLE_HEIGHTS, Vec::new());
+        let mut page = Vec::new();
         for page_index in 0..self.count_pages() {
             if monitor.is_stopping() {
                 return Err(monitor.build_stop_error());
@@ -99,12 +100,12 @@ impl Run {
             }
             page.extend(self.compute_page_checksum(page_index, &page));
             writer.write_all(&page).map_write_error(&self.path)?;
-            if is_durable && page_index % WRITEBACK_PAGES == 0 {
-                start_writeback(&file, 0, 0);
+            if self.count_heights() > 1 && (page_index + 1) % WRITEBACK_PAGES == 0 {
+                throttle_writeback(&file).map_write_error(&self.path)?;
             }
         }
         writer.flush().map_write_error(&self.path)?;
-        if is_durable {
+        if self.count_heights() >= MIN_DURABLE_HEIGHTS {
             file.sync_data().map_write_error(&self.path)?;
         }
         *self.is_obsolete.get_mut() = false;
