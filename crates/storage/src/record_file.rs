@@ -5,6 +5,7 @@
 //! invalid sector: the newest value may be lost, so neither slot is trusted).
 
 use std::fs::{self, File};
+use std::io;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -50,6 +51,11 @@ fn decode_slot(slot: &[Sector]) -> Option<(u64, Vec<u8>)> {
     is_complete.then(|| (generation.get(), sectors.iter().flat_map(|sector| sector.data).take(value_length).collect()))
 }
 
+fn write_durably(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    file.write_all_at(bytes, offset)?;
+    file.sync_data()
+}
+
 pub struct RecordFile<T> {
     path: PathBuf,
     /// `None` while the file is missing or damaged.
@@ -76,8 +82,9 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
         let Some(bytes) = bytes else { return Ok((record, None)) };
         let value = record.decode_file(&bytes);
         match value {
-            // The value may be only in the page cache, left by a process that was killed before its sync.
-            Some(_) => record.open_file()?.sync_data().map_write_error(&record.path)?,
+            // The value may be only in the page cache. After a failed sync Linux marks those pages as clean, so a sync
+            // alone would not store it.
+            Some(_) => write_durably(record.open_file()?, &bytes, 0).map_write_error(&record.path)?,
             None => tracing::warn!(path = %record.path.display(), "ignoring a damaged record"),
         }
         Ok((record, value))
@@ -123,7 +130,7 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
             let first_index = self.current_slot * self.slot_sector_count;
             let sectors = self.encode_sectors(value, first_index, sector_count);
             let offset = (first_index * size_of::<Sector>()) as u64;
-            return file.write_all_at(&sectors, offset).and_then(|()| file.sync_data()).map_write_error(&self.path);
+            return write_durably(file, &sectors, offset).map_write_error(&self.path);
         }
         self.slot_sector_count = (2 * sector_count).next_power_of_two().max(MIN_SLOT_SECTORS);
         self.current_slot = 0;

@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 
@@ -69,16 +70,19 @@ impl State {
     /// Returns whether the sync succeeds.
     fn record_sync(&mut self, path: &Path) -> bool {
         self.previous.push(self.current.clone());
+        let Entry { inode, is_directory } = self.open_entry(path).unwrap();
+        // Linux marks the pages of a failed sync as clean, so a later sync stores nothing unless they are written again.
+        // Here, the modification time holds that mark.
         if self.failing_sync_index == Some(self.previous.len() - 1) {
+            self.open_files[&inode].set_modified(UNIX_EPOCH).unwrap();
             return false;
         }
-        let Entry { inode, is_directory } = self.open_entry(path).unwrap();
         if is_directory {
             let entries = fs::read_dir(path).unwrap().map(Result::unwrap);
             let entries = entries.filter_map(|entry| Some((entry.file_name(), self.open_entry(&entry.path())?)));
             let entries = entries.collect();
             self.current.directories.insert(inode, entries);
-        } else if !self.ignores_file_syncs {
+        } else if !self.ignores_file_syncs && path.metadata().unwrap().modified().unwrap() != UNIX_EPOCH {
             self.current.files.insert(inode, fs::read(path).unwrap().into());
         }
         true
@@ -98,6 +102,11 @@ impl Disk {
         let disk = Arc::new(Self { root: root.canonicalize().unwrap(), state });
         DISKS.lock().push(Arc::downgrade(&disk));
         disk
+    }
+
+    pub fn fail_next_sync(&self) {
+        let mut state = self.state.lock();
+        state.failing_sync_index = Some(state.previous.len());
     }
 
     pub fn record_report(&self, report: Report) {

@@ -248,3 +248,19 @@ fn a_restart_syncs_what_a_killed_process_left_in_the_page_cache() {
     disk.record_report(Report::BlockBatches(5));
     scenario.check_images(1);
 }
+
+#[test]
+fn a_restart_writes_a_signing_record_again_whose_sync_failed() {
+    let chain = build_chain(0);
+    let scenario = Scenario::new(&chain, None);
+    let directory = scenario.build_options().unwrap().directory;
+    let (mut signing_file, _) = directory.open_signing_record().unwrap();
+    signing_file.write_value(&SigningRecord::default()).unwrap();
+    scenario.disk.fail_next_sync();
+    signing_file.write_value(&SigningRecord { height: 1, ..SigningRecord::default() }).unwrap_err();
+
+    let record = directory.open_signing_record().unwrap().1.unwrap();
+    assert_eq!(record.height, 1, "the page cache holds the record");
+    scenario.disk.record_report(Report::SigningRecord(record));
+    scenario.check_images(1);
+}
