@@ -41,9 +41,13 @@ of the file, and exclude opening the state and importing it into an executor.
 - **Waiting for a source to return.** The first version waited indefinitely for a disconnected source. One peer that
   offered a real checkpoint and left could then hold back a validator whose vote a halted chain needs. Review found this.
   A node that has a state now falls back to block catch-up.
+- **A timeout per request alone.** A peer that alone offered the newest checkpoint could answer each request just within
+  it: 6 chunks per 10 s, or 34 minutes for 40M accounts (calculated). A plain minimum rate would restart a download over a
+  slow link forever. The node therefore leaves a slow checkpoint only for one with twice as many sources as it ever had.
 
 ## Limits
 
-- A peer that alone offers the newest checkpoint can serve it just under the timeout, until another peer offers it too.
+- Peers that alone offer the newest checkpoint can serve it at 16 MB/s: 130 s for 40M accounts (calculated). Each further
+  key can cause one more such attempt.
 - A suspended liar is tried again, at the cost of one request per suspension.
 - A quorum of a former membership's keys could sign another history (Y4).

@@ -19,6 +19,8 @@ const QUERY_INTERVAL_MS: u64 = 1000;
 const QUERY_RETRY_MS: u64 = 200;
 /// A download moves to a newer checkpoint by choice only while under this share of it is done.
 const UPGRADE_LIMIT_PERCENT: usize = 10;
+/// A download is slow once it has taken `request_timeout_ms` plus this much per verified chunk: below 16 MB/s.
+const SLOW_CHUNK_MS: u64 = 100;
 
 /// One attempt to download one checkpoint. Results of an earlier attempt add no progress.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,6 +109,9 @@ pub(crate) struct Machine {
     /// When the current checkpoint last had a source, or the node had no peer at all.
     last_source_ms: u64,
     attempt_count: u64,
+    attempt_start_ms: u64,
+    /// The most sources that the current attempt has had at once.
+    max_source_count: usize,
     stage: Stage,
     actions: Vec<Action>,
 }
@@ -131,6 +136,8 @@ impl Machine {
             first_answer_ms: None,
             last_source_ms: 0,
             attempt_count: 0,
+            attempt_start_ms: 0,
+            max_source_count: 0,
             stage: Stage::Deciding(Probe::default()),
             actions: Vec::new(),
         }
@@ -350,20 +357,21 @@ impl Machine {
             }
         }
         let resume_height = self.resume_height.take().filter(|height| self.count_sources(now_ms, *height) > 0);
-        self.start_attempt(resume_height.unwrap_or(best_height));
+        self.start_attempt(now_ms, resume_height.unwrap_or(best_height));
     }
 
-    fn start_attempt(&mut self, height: Height) {
+    fn start_attempt(&mut self, now_ms: u64, height: Height) {
         self.attempt_count += 1;
-        self.downloaded = None;
+        (self.attempt_start_ms, self.max_source_count, self.downloaded) = (now_ms, 0, None);
         let attempt = Attempt { number: self.attempt_count, height };
         self.stage = Stage::FetchingManifest { attempt, pending: BTreeSet::new() };
     }
 
     /// Ends a complete download, and replaces one that cannot or should not go on.
     fn review_attempt(&mut self, now_ms: u64, attempt: Attempt) {
-        let height = attempt.height;
-        if self.count_sources(now_ms, height) > 0 || !self.peers.values().any(|peer| peer.is_connected) {
+        let (height, source_count) = (attempt.height, self.count_sources(now_ms, attempt.height));
+        self.max_source_count = self.max_source_count.max(source_count);
+        if source_count > 0 || !self.peers.values().any(|peer| peer.is_connected) {
             self.last_source_ms = now_ms;
         }
         match &self.stage {
@@ -382,8 +390,15 @@ impl Machine {
             _ => {}
         }
         let (chunk_count, verified_count) = self.count_chunks();
-        let replacement = if self.count_sources(now_ms, height) == 0 {
+        let replacement = if source_count == 0 {
             self.find_best_height(now_ms, |_| true)
+        } else if let Some(other_height) = self.find_alternative_if_slow(now_ms, verified_count) {
+            let duration_ms = now_ms - self.attempt_start_ms;
+            for peer in self.peers.values_mut().filter(|peer| peer.is_source(now_ms, height)) {
+                let reason = format!("it is slow: {verified_count} chunks of height {height} took {duration_ms} ms");
+                peer.record_fault(now_ms, &self.settings, reason);
+            }
+            Some(other_height)
         } else if verified_count * 100 <= chunk_count * UPGRADE_LIMIT_PERCENT {
             // Only peers that answered first may hold this one, and serve it as slowly as the timeout allows.
             let lacks_checkpoint = |peer: &Peer| peer.fault.is_none() && !peer.offered_heights.contains(&height);
@@ -392,13 +407,27 @@ impl Machine {
             None
         };
         match replacement {
-            Some(height) => self.start_attempt(height),
+            Some(height) => self.start_attempt(now_ms, height),
             // Waiting for a source could hold back a validator whose vote the chain needs.
             None if self.local_height.is_some() && self.is_abandoned(now_ms, height) => {
                 self.actions.push(Action::Finish(None))
             }
             None => {}
         }
+    }
+
+    /// The checkpoint with the most sources, if the attempt is slow and has never had more than half as many. Comparing
+    /// with its maximum keeps a node on a slow link from starting again whenever most peers rotate their checkpoints.
+    fn find_alternative_if_slow(&self, now_ms: u64, verified_count: usize) -> Option<Height> {
+        let allowed_ms = self.settings.request_timeout_ms.saturating_add(verified_count as u64 * SLOW_CHUNK_MS);
+        if now_ms - self.attempt_start_ms <= allowed_ms {
+            return None;
+        }
+        let mut source_counts = BTreeMap::<Height, usize>::new();
+        let peers = self.peers.values().filter(|peer| peer.is_usable(now_ms));
+        peers.flat_map(|peer| &peer.offered_heights).for_each(|height| *source_counts.entry(*height).or_default() += 1);
+        let (source_count, height) = source_counts.into_iter().map(|(height, count)| (count, height)).max()?;
+        (source_count >= 2 * self.max_source_count).then_some(height)
     }
 
     /// Whether the checkpoint has no source, and none is likely to return. A node that is cut off keeps waiting.

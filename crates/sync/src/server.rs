@@ -1,18 +1,22 @@
 //! Answers peers' requests from the ledger.
 
 use std::cmp::Reverse;
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use qledger_state::Checkpoint;
 use qledger_storage::{Ledger, ServedCheckpoint, StorageError};
 use qledger_types::{Batch, Hash, Height, encode};
+use tokio::time::Instant;
 
 use crate::protocol::{LIST_TARGET_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_response};
+use crate::transport::run_blocking;
 
 /// How long after its last request a checkpoint is still served, although the ledger has replaced it.
 const LEASE_DURATION: Duration = Duration::from_secs(30);
+const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the disk space that joiners can keep in use.
 const MAX_LEASES: usize = 2;
 
@@ -43,7 +47,16 @@ impl Server {
         }
     }
 
-    /// Lets the ledger delete checkpoints that no joiner reads any more. Call it every few seconds; it may block.
+    /// Runs until it is dropped. Without it, a checkpoint that a joiner has read stays on disk until the next request.
+    pub async fn run_release_timer(self: &Arc<Self>) -> Infallible {
+        loop {
+            tokio::time::sleep(RELEASE_INTERVAL).await;
+            let server = Arc::clone(self);
+            run_blocking(move || server.release_idle_checkpoints()).await;
+        }
+    }
+
+    /// Lets the ledger delete checkpoints that no joiner reads any more. May block.
     pub fn release_idle_checkpoints(&self) {
         let is_idle = |(_, last_use): &mut (ServedCheckpoint, Instant)| last_use.elapsed() >= LEASE_DURATION;
         let idle: Vec<_> = self.leases.lock().extract_if(.., is_idle).collect();

@@ -16,7 +16,7 @@ pub struct SyncSettings {
     pub request_timeout_ms: u64,
     /// Once every chunk is requested, one that is this late is requested from another peer too.
     pub hedge_delay_ms: u64,
-    /// How long a peer that lied or stalled is not asked.
+    /// How long a peer that lied, stalled or was replaced as slow is not asked.
     pub suspension_ms: u64,
     /// Chunk requests in flight. Each takes up to 1.5 MiB of memory.
     pub max_requests: usize,

@@ -219,6 +219,8 @@ pub fn build_peer_key(index: u8) -> PublicKey {
 #[derive(Default)]
 pub struct MockTransport {
     responders: Mutex<BTreeMap<PublicKey, Responder>>,
+    /// How long each peer takes to answer a chunk request.
+    pub chunk_delays: Mutex<BTreeMap<PublicKey, Duration>>,
     pub requests: Mutex<Vec<Request>>,
     pub latest_epoch: AtomicU64,
 }
@@ -251,6 +253,10 @@ impl Transport for MockTransport {
         let request = Request::decode_bytes(&request)?;
         self.requests.lock().push(request);
         let responder = self.responders.lock().get(&peer).cloned().ok_or("the peer is not connected")?;
+        let chunk_delay = self.chunk_delays.lock().get(&peer).copied();
+        if let (Request::Chunk { .. }, Some(delay)) = (request, chunk_delay) {
+            tokio::time::sleep(delay).await;
+        }
         match responder(request) {
             Some(response) => Ok(response.into()),
             None => std::future::pending().await,

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use qledger_sync::protocol::{Failure, Offer, Request, Status, encode_response};
 use qledger_sync::{Server, SyncPhase, fetch_block};
@@ -134,6 +135,63 @@ async fn stalling_holder_of_the_newest_checkpoint_is_replaced_after_its_timeout(
     transport.connect_peer(1, lagging);
     chain.install_synced(sync.wait_for_result().await, 4);
     assert!(sync.get_progress().faults[0].reason.contains("no response within 2000 ms"));
+}
+
+/// Syncs on a paused clock. The first `slow_peer_count` peers answer chunk requests just within the timeout.
+async fn sync_from_slow_peers(chain: &TestChain, transport: &Arc<MockTransport>, slow_peer_count: u8) -> RunningSync {
+    let options = chain.build_sync_options(None);
+    let delay = Duration::from_millis(options.settings.request_timeout_ms - 100);
+    transport.chunk_delays.lock().extend((0..slow_peer_count).map(|index| (build_peer_key(index), delay)));
+    tokio::time::pause();
+    let sync = RunningSync::start(transport, options);
+    wait_until(|| sync.get_progress().verified_chunk_count > 0).await;
+    sync
+}
+
+#[tokio::test]
+async fn slow_holder_of_the_newest_checkpoint_is_replaced_by_more_peers() {
+    let chain = TestChain::new(8);
+    let servers = [chain.open_server(8).await, chain.open_server(5).await];
+    let transport = MockTransport::new([0, 1, 1].map(|index| build_honest_responder(&servers[index])));
+    let mut sync = sync_from_slow_peers(&chain, &transport, 1).await;
+    chain.install_synced(sync.wait_for_result().await, 4);
+    let faults = sync.get_progress().faults;
+    assert!(matches!(&faults[..], [fault] if fault.peer == build_peer_key(0) && fault.reason.contains("slow")));
+}
+
+#[tokio::test]
+async fn slow_link_keeps_a_checkpoint_that_every_peer_has_offered() {
+    let chain = TestChain::new(16);
+    let (server, rotated_server) = (chain.open_server(4).await, chain.open_server(16).await);
+    let transport = MockTransport::new([(); 3].map(|()| build_honest_responder(&server)));
+    let mut sync = sync_from_slow_peers(&chain, &transport, 3).await;
+    [1, 2].into_iter().for_each(|index| transport.connect_peer(index, build_honest_responder(&rotated_server)));
+    chain.install_synced(sync.wait_for_result().await, 4);
+    assert_eq!(sync.get_progress().faults, []);
+}
+
+#[tokio::test]
+async fn release_timer_deletes_a_replaced_checkpoint_30_seconds_after_its_last_request() {
+    let chain = TestChain::new(13);
+    let ledger = chain.open_ledger(4).await;
+    let server = Arc::new(Server::new(Arc::clone(&ledger)));
+    let (request, checkpoint) = (Request::Manifest { height: 4 }, ledger.list_checkpoints().remove(0).checkpoint);
+    let (path, mapping) = (checkpoint.get_path().to_owned(), Arc::downgrade(&checkpoint));
+    chain.advance_ledger(&ledger, 8, true).await;
+    drop(checkpoint);
+    request.open_response(&server.serve_request(&request.encode_bytes()).into()).unwrap();
+    chain.advance_ledger(&ledger, 12, true).await;
+
+    tokio::time::pause();
+    request.open_response(&server.serve_request(&request.encode_bytes()).into()).unwrap();
+    let run_timer = |seconds| tokio::time::timeout(Duration::from_secs(seconds), server.run_release_timer());
+    let Err(_) = run_timer(29).await;
+    assert!(mapping.strong_count() > 0 && path.exists());
+    let Err(_) = run_timer(6).await;
+    tokio::time::resume();
+    wait_until(|| mapping.strong_count() == 0).await;
+    chain.advance_ledger(&ledger, 13, true).await;
+    wait_until(|| !path.exists()).await;
 }
 
 #[tokio::test]
