@@ -38,7 +38,11 @@ impl Manifest {
         let name = path.display();
         let bytes = fs::read(path).with_context(|| format!("cannot read {name}; has the devnet finalized a block?"))?;
         let manifest: Self = serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {name}"))?;
-        ensure!(manifest.version == MANIFEST_VERSION, "{name} has version {}, expected 1", manifest.version);
+        ensure!(
+            manifest.version == MANIFEST_VERSION,
+            "{name} has version {}, expected {MANIFEST_VERSION}",
+            manifest.version
+        );
         Ok(manifest)
     }
 }

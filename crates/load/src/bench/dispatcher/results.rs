@@ -1,0 +1,138 @@
+//! Records each row's result, from a node's answer or from the certified blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use qledger_client::{BatchOutcomes, ClientError};
+use qledger_schema::{Outcome, Refusal};
+use qledger_types::{Action, Height, MAX_BLOCK_TRANSACTIONS, Receipt};
+
+use super::{Dispatcher, Submission};
+use crate::bench::signer::parse_reference;
+use crate::bench::{BlockRecord, Execution, Transfer, TransferResult};
+
+impl Dispatcher {
+    pub(super) fn handle_answer(&mut self, submission: Arc<Submission>, answer: Result<BatchOutcomes, ClientError>) {
+        let Submission { id, node_index, is_waiting, .. } = *submission;
+        self.nodes[node_index].waiting_request_count -= usize::from(is_waiting);
+        self.nodes[node_index].immediate_request_count -= usize::from(!is_waiting);
+        self.waiting_request_count -= usize::from(is_waiting);
+        // An untracked submission was rerouted already. Its results are still recorded and compared.
+        let is_tracked = self.submissions.remove(&id).is_some();
+        let (mut pending_rows, failed_rows) = match answer {
+            Ok(answer) => self.record_outcomes(&submission, answer.outcomes),
+            Err(error) => {
+                self.counters.failed_request_count += 1;
+                self.counters.last_error = Some(error.to_string());
+                (Vec::new(), submission.rows.clone())
+            }
+        };
+        if !is_tracked {
+            return;
+        }
+        if !failed_rows.is_empty() {
+            self.nodes[node_index].is_refusing = true;
+            self.reroute_rows(&failed_rows, node_index);
+        }
+        pending_rows.retain(|row| !self.resolve_from_blocks(*row));
+        if !pending_rows.is_empty() {
+            self.unawaited_retries
+                .extend(pending_rows.iter().filter(|row| self.transfers[**row].original_row != **row));
+            self.submissions.insert(id, Arc::new(Submission { rows: pending_rows, ..*submission }));
+        }
+    }
+
+    /// Returns the rows that are pending at the node, and the rows that another node must get.
+    fn record_outcomes(&mut self, submission: &Submission, outcomes: Vec<Outcome>) -> (Vec<usize>, Vec<usize>) {
+        let (mut pending_rows, mut failed_rows) = (Vec::new(), Vec::new());
+        let node = Some(submission.node_index as u32);
+        for (row, outcome) in submission.rows.iter().copied().zip(outcomes) {
+            match outcome {
+                Outcome::Executed { height, index, status } => {
+                    self.record_result(row, TransferResult::Executed(Execution { height, index, status }), node);
+                }
+                Outcome::Expired => self.record_result(row, TransferResult::Expired, node),
+                Outcome::Pending => pending_rows.push(row),
+                Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
+                    failed_rows.push(row)
+                }
+                Outcome::Refused(refusal) => self.record_result(row, TransferResult::Refused(refusal), node),
+            }
+        }
+        (pending_rows, failed_rows)
+    }
+
+    pub(super) fn handle_receipt(&mut self, height: Height, index: u32, receipt: &Receipt) {
+        let Some(row) = parse_reference(self.run.id, receipt.reference) else { return };
+        let matches_receipt = |transfer: &Transfer| {
+            let body = &transfer.transaction.body;
+            let action = Action::Transfer { to: receipt.to.get(), amount: receipt.amount.get() };
+            transfer.id == receipt.id && body.from == receipt.from && body.parse_action() == Ok(action)
+        };
+        if row >= self.transfers.count_rows() || !matches_receipt(&self.transfers[row]) {
+            return self.run.record_violation(|| format!("receipt {index} of block {height} differs from row {row}"));
+        }
+        let transfer = &mut self.transfers[row];
+        if let Some(earlier) = transfer.certified {
+            return self.run.record_violation(|| format!("row {row} executed at {earlier:?} and in block {height}"));
+        }
+        transfer.certified = Some(Execution { height, index, status: receipt.status });
+        if !transfer.is_awaited {
+            self.resolve_from_blocks(row);
+        }
+    }
+
+    pub(super) fn handle_block_end(&mut self, block: BlockRecord) {
+        self.counters.followed_height = block.height;
+        let network_height = self.run.network_height.fetch_max(block.height, Ordering::Relaxed);
+        let previous_block_us = std::mem::replace(&mut self.last_block_us, self.now_us);
+        if block.height <= self.answered_height {
+            self.last_activity_us = self.now_us;
+        }
+        let mut retries = std::mem::take(&mut self.unawaited_retries);
+        retries.retain(|row| !self.resolve_from_blocks(*row));
+        self.unawaited_retries = retries;
+        // While a backlog drains, or this client lags, a missing receipt does not mean that the transfer was lost.
+        let is_draining = self.backlog_count > 2 * MAX_BLOCK_TRANSACTIONS as u64
+            || block.receipt_count > MAX_BLOCK_TRANSACTIONS * 7 / 8;
+        if !is_draining && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
+            self.reroute_overdue(previous_block_us, block.receipt_count);
+        }
+    }
+
+    /// Stops relying on a waiting request for the row, and returns whether the row is now resolved.
+    pub(super) fn resolve_from_blocks(&mut self, row: usize) -> bool {
+        self.transfers[row].is_awaited = false;
+        let transfer = &self.transfers[row];
+        if transfer.is_resolved() {
+            return true;
+        }
+        let result = match self.transfers[transfer.original_row].certified {
+            Some(execution) => TransferResult::Executed(execution),
+            None if transfer.id.get_expiry_height() <= self.counters.followed_height => TransferResult::Expired,
+            None => return false,
+        };
+        self.record_result(row, result, None);
+        true
+    }
+
+    fn record_result(&mut self, row: usize, result: TransferResult, answering_node: Option<u32>) {
+        let transfer = &mut self.transfers[row];
+        if transfer.is_resolved() {
+            let first = transfer.result;
+            if first != result && !matches!(result, TransferResult::Refused(_)) {
+                self.run.record_violation(|| format!("row {row} was {first:?}, then {result:?} at {answering_node:?}"));
+            }
+            return;
+        }
+        (transfer.result, transfer.resolved_us, transfer.answering_node) = (result, self.now_us, answering_node);
+        self.answered_height = self.answered_height.max(match result {
+            TransferResult::Executed(execution) => execution.height,
+            TransferResult::Expired => transfer.id.get_expiry_height(),
+            _ => 0,
+        });
+        self.resolved_count += 1;
+        self.last_activity_us = self.now_us;
+    }
+}

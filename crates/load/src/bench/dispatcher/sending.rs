@@ -1,0 +1,112 @@
+//! Queues the rows that are due, and sends each node's queue as one request.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
+use tokio::sync::mpsc::{self, error::TryRecvError};
+
+use super::{Dispatcher, Event, Submission};
+use crate::bench::Transfer;
+
+/// How long a request waits at the node. Afterwards its rows get their results from the certified blocks.
+const WAIT_DURATION: Duration = Duration::from_secs(10);
+const MAX_WAITING_REQUESTS_PER_NODE: usize = 320;
+/// Requests per node that do not wait. Beyond it, rows accumulate into larger requests.
+const MAX_IMMEDIATE_REQUESTS_PER_NODE: usize = 8;
+/// Without a block for this many intervals, the chain counts as halted.
+const HALT_INTERVAL_COUNT: u32 = 4;
+/// Larger groups during a halt keep the number of tracked submissions small.
+const HALT_GROUP_INTERVAL_US: u64 = 100_000;
+
+impl Dispatcher {
+    /// Returns false after the last row.
+    pub(super) fn admit_due_rows(
+        &mut self,
+        signed: &mut VecDeque<Transfer>,
+        slices: &mut mpsc::Receiver<Vec<Transfer>>,
+    ) -> bool {
+        let mut fallback_index = None;
+        loop {
+            while let Some(mut transfer) = signed.pop_front_if(|transfer| transfer.scheduled_us <= self.now_us) {
+                let (row, mut node_index) = (self.transfers.count_rows(), Some(transfer.entry_node as usize));
+                if transfer.original_row != row {
+                    let Transfer { transaction, id, original_row, .. } = self.transfers[transfer.original_row];
+                    transfer = Transfer { transaction, id, original_row, ..transfer };
+                }
+                if !self.nodes[transfer.entry_node as usize].is_accepting() {
+                    node_index = *fallback_index.get_or_insert_with(|| self.select_fallback());
+                }
+                match node_index {
+                    Some(node_index) => self.nodes[node_index].queue.push(row),
+                    None => self.overflow.push_back(row),
+                }
+                self.counters.max_lateness_us = self.counters.max_lateness_us.max(self.now_us - transfer.scheduled_us);
+                self.transfers.push_transfer(transfer);
+                self.last_activity_us = self.now_us;
+            }
+            if !signed.is_empty() {
+                return true;
+            }
+            match slices.try_recv() {
+                Ok(slice) => *signed = slice.into(),
+                Err(error) => return error == TryRecvError::Empty,
+            }
+        }
+    }
+
+    pub(super) fn flush_queues(&mut self) {
+        let since_block = Duration::from_micros(self.now_us - self.last_block_us);
+        let is_halted = since_block > self.run.get_block_interval() * HALT_INTERVAL_COUNT;
+        if is_halted && self.now_us - self.last_flush_us < HALT_GROUP_INTERVAL_US {
+            return;
+        }
+        self.last_flush_us = self.now_us;
+        for node_index in 0..self.nodes.len() {
+            let node = &mut self.nodes[node_index];
+            if !node.is_accepting() {
+                let rows = std::mem::take(&mut node.queue);
+                self.reroute_rows(&rows, node_index);
+                continue;
+            }
+            let room = MAX_SUBMISSION_TRANSACTIONS.saturating_sub(node.queue.len());
+            let overflow_count = self.overflow.len().min(node.overflow_credit).min(room);
+            node.overflow_credit -= overflow_count;
+            node.queue.extend(self.overflow.drain(..overflow_count));
+            // Catching up on a long queue must be paced by the node's answers, which waiting requests are not.
+            let is_current = !is_halted && overflow_count == 0 && room > 0;
+            let is_waiting = is_current
+                && self.waiting_request_count < self.run.options.max_waiting_requests
+                && node.waiting_request_count < MAX_WAITING_REQUESTS_PER_NODE;
+            if !node.queue.is_empty() && (is_waiting || node.immediate_request_count < MAX_IMMEDIATE_REQUESTS_PER_NODE)
+            {
+                let rows = node.queue.drain(..node.queue.len().min(MAX_SUBMISSION_TRANSACTIONS)).collect();
+                self.send_submission(node_index, rows, is_waiting);
+            }
+        }
+    }
+
+    fn send_submission(&mut self, node_index: usize, rows: Vec<usize>, is_waiting: bool) {
+        let mut transactions = Vec::with_capacity(rows.len());
+        for row in &rows {
+            let transfer = &mut self.transfers[*row];
+            transfer.submission_count = transfer.submission_count.saturating_add(1);
+            transfer.is_awaited = is_waiting;
+            transactions.push(transfer.transaction);
+        }
+        self.nodes[node_index].waiting_request_count += usize::from(is_waiting);
+        self.nodes[node_index].immediate_request_count += usize::from(!is_waiting);
+        self.waiting_request_count += usize::from(is_waiting);
+        self.counters.request_count += 1;
+        let id = self.counters.request_count;
+        let submission = Arc::new(Submission { id, node_index, sent_us: self.now_us, is_waiting, rows });
+        self.submissions.insert(id, submission.clone());
+        let (run, events) = (self.run.clone(), self.events.clone());
+        tokio::spawn(async move {
+            let wait = if is_waiting { WAIT_DURATION } else { Duration::ZERO };
+            let answer = run.nodes.get_node(node_index).client.submit_batch(&run.chain_id, &transactions, wait).await;
+            let _ = events.send(Event::Answer { submission, answer }).await;
+        });
+    }
+}
