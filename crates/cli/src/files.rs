@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use qledger_types::Genesis;
+use anyhow::{Context, Result, ensure};
+use qledger_types::{Genesis, Hash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,4 +20,14 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
     qledger_node::Config::new(path.into(), Default::default()).load_genesis()
+}
+
+pub fn check_version(path: &Path, actual: u32, expected: u32) -> Result<()> {
+    ensure!(actual == expected, "{} has version {actual}, expected {expected}", path.display());
+    Ok(())
+}
+
+pub fn check_chain_id(path: &Path, actual: Hash, expected: Hash) -> Result<()> {
+    ensure!(actual == expected, "{} is for chain {actual}, expected {expected}", path.display());
+    Ok(())
 }

@@ -5,6 +5,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 
+/// The exit status when a transaction or an operation may still take effect.
+/// A definite failure is 1, and a usage error 2.
+pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
+
 /// Like `println!`, but a closed pipe (`qledger status | head -1`) is not a panic.
 macro_rules! print_line {
     ($($argument:tt)*) => {{

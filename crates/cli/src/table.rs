@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -18,6 +18,9 @@ const WORKBOOK_SIGNATURES: [&[u8; 4]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 
 pub struct Table {
     reader: Reader<Box<dyn Read>>,
+    /// The same text again, because `reader` does not tell which fields were quoted.
+    raw_reader: BufReader<Box<dyn Read>>,
+    delimiter: u8,
     /// In lower case.
     column_names: Vec<String>,
 }
@@ -26,6 +29,9 @@ pub struct Row<'a> {
     /// Counted from 1.
     pub line: u64,
     record: &'a ByteRecord,
+    /// With its quotes, and after any empty lines.
+    raw_bytes: &'a [u8],
+    delimiter: u8,
     column_names: &'a [String],
 }
 
@@ -59,13 +65,12 @@ impl Table {
     }
 
     fn read_header(path: &Path, terminator: u8, delimiter: u8) -> Result<Self> {
-        let decoder = encoding_rs_io::DecodeReaderBytesBuilder::new().strip_bom(true).build(File::open(path)?);
         let mut reader = ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
             .delimiter(delimiter)
             .terminator(Terminator::Any(terminator))
-            .from_reader(Box::new(decoder.chain(&b"\n"[..])) as Box<dyn Read>);
+            .from_reader(open_text(path)?);
         let mut column_names = Vec::new();
         for record in reader.byte_records().take(MAX_TITLE_ROWS + 1) {
             let names: Vec<_> = record?.iter().map(|field| decode_field(field).to_lowercase()).collect();
@@ -75,7 +80,9 @@ impl Table {
                 break;
             }
         }
-        Ok(Self { reader, column_names })
+        let mut raw_reader = BufReader::new(open_text(path)?);
+        std::io::copy(&mut raw_reader.by_ref().take(reader.position().byte()), &mut std::io::sink())?;
+        Ok(Self { reader, raw_reader, delimiter, column_names })
     }
 
     pub fn has_column(&self, name: &str) -> bool {
@@ -89,22 +96,49 @@ impl Table {
 
     /// Calls `visit` for each row that is not empty. The error lists the first rows that failed, by line.
     pub fn visit_rows(mut self, mut visit: impl FnMut(&Row) -> Result<()>) -> Result<()> {
-        let (mut record, mut errors) = (ByteRecord::new(), Vec::new());
+        let (mut record, mut raw_bytes, mut errors) = (ByteRecord::new(), Vec::new(), Vec::new());
+        let mut offset = self.reader.position().byte();
         while errors.len() < MAX_REPORTED_ERRORS && self.reader.read_byte_record(&mut record)? {
+            let position = self.reader.position();
+            raw_bytes.resize((position.byte() - std::mem::replace(&mut offset, position.byte())) as usize, 0);
+            self.raw_reader.read_exact(&mut raw_bytes)?;
             if record.iter().all(|field| decode_field(field).is_empty()) {
                 continue;
             }
             // The parser counts only `\n`, so a file with `\r` terminators is numbered by record.
-            let position = self.reader.position();
             let newline_count = record.as_slice().iter().filter(|byte| **byte == b'\n').count() as u64;
             let line = (position.line() - newline_count).saturating_sub(1).max(position.record());
-            let row = Row { line, record: &record, column_names: &self.column_names };
+            let row = Row {
+                line,
+                record: &record,
+                raw_bytes: &raw_bytes,
+                delimiter: self.delimiter,
+                column_names: &self.column_names,
+            };
             if let Err(error) = row.check_shape().and_then(|()| visit(&row)) {
                 errors.push(format!("\n  line {line}: {error:#}"));
             }
         }
         ensure!(errors.is_empty(), "invalid rows (at most {MAX_REPORTED_ERRORS} are listed):{}", errors.concat());
         Ok(())
+    }
+}
+
+/// Yields UTF-8 that ends with a line break.
+fn open_text(path: &Path) -> Result<Box<dyn Read>> {
+    let decoder = encoding_rs_io::DecodeReaderBytesBuilder::new().strip_bom(true).build(File::open(path)?);
+    Ok(Box::new(decoder.chain(&b"\n"[..])))
+}
+
+fn is_digits(field: &[u8]) -> bool {
+    !field.is_empty() && field.iter().all(u8::is_ascii_digit)
+}
+
+/// Whether `field` can follow a decimal comma or a thousands separator, as in `12,50`, `1,000` and `1,000.50`.
+fn is_number_suffix(field: &[u8]) -> bool {
+    match field.split_at_checked(3) {
+        Some((group, [b'.', decimals @ ..])) => is_digits(group) && is_digits(decimals),
+        _ => field.len() <= 3 && is_digits(field),
     }
 }
 
@@ -133,10 +167,13 @@ impl Row<'_> {
         }
     }
 
+    fn find_column(&self, column: &str) -> Option<usize> {
+        self.column_names.iter().position(|name| name == column)
+    }
+
     /// Empty if there is no such column.
     pub fn get_text(&self, column: &str) -> Cow<'_, str> {
-        let index = self.column_names.iter().position(|name| name == column);
-        index.and_then(|index| self.record.get(index)).map(decode_field).unwrap_or_default()
+        self.find_column(column).and_then(|index| self.record.get(index)).map(decode_field).unwrap_or_default()
     }
 
     /// Accepts only digits: `1.000` and `1,000` are each one or one thousand, depending on the locale.
@@ -151,6 +188,38 @@ impl Row<'_> {
         );
         let value = text.parse::<u64>().ok().and_then(|value| value.try_into().ok());
         value.ok_or_else(|| anyhow!("{column} {} is too large", truncate_text(&text)))
+    }
+
+    /// Like [`Self::parse_integer`], but also refuses an unquoted `1,000` or `12,50` in a row that has the expected
+    /// field count because it omits an optional field. Every row must fill those of `id_columns` that the header has.
+    pub fn parse_amount(&self, column: &str, id_columns: &[&str]) -> Result<u64> {
+        let amount = self.parse_integer(column)?;
+        if let Some(index) = self.find_column(column).filter(|index| self.may_be_split(*index, id_columns)) {
+            let (suffix, next_column) = (decode_field(&self.record[index + 1]), &self.column_names[index + 1]);
+            bail!(
+                "{amount},{suffix} is ambiguous: it is either {column} {amount} with {next_column} {suffix}, or one \
+                 number with a thousands separator or a decimal comma. For the first, write \"{suffix}\" in quotes, or \
+                 make {column} the last column. For the second, write {column} in digits only, in the smallest \
+                 currency unit, and give the row every field"
+            );
+        }
+        Ok(amount)
+    }
+
+    /// Whether the row is also valid if the fields at `index` and `index + 1` are one number.
+    fn may_be_split(&self, index: usize, id_columns: &[&str]) -> bool {
+        if self.delimiter != b','
+            || !self.record.get(index + 1).is_some_and(|field| is_number_suffix(field.trim_ascii_end()))
+        {
+            return false;
+        }
+        // In that reading, each column up to the omitted one takes the field of the next.
+        let is_optional = |other: &usize| !id_columns.contains(&self.column_names[*other].as_str());
+        let Some(omitted_index) = (index + 1..self.record.len()).find(is_optional) else { return false };
+        let has_ids = (index + 2..=omitted_index).all(|other| is_digits(self.record[other].trim_ascii()));
+        let quoted_comma_count = self.record.iter().take(index).flatten().filter(|byte| **byte == b',').count();
+        let raw_fields = self.raw_bytes.split(|byte| *byte == b',').skip(index + quoted_comma_count);
+        has_ids && raw_fields.take(2).all(|field| !field.contains(&b'"'))
     }
 
     pub fn parse_value<T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>>(
@@ -186,7 +255,7 @@ mod tests {
         let (file, mut rows) = (tempfile::NamedTempFile::new()?, Vec::new());
         std::fs::write(&file, content)?;
         Table::open(file.path(), &["to", "amount"])?.visit_rows(|row| {
-            rows.push((row.line, row.parse_integer("to")?, row.parse_integer("amount")?));
+            rows.push((row.line, row.parse_integer("to")?, row.parse_amount("amount", &["to"])?));
             Ok(())
         })?;
         Ok(rows)
@@ -215,6 +284,11 @@ mod tests {
             ("to;amount\r\n\r\n1;1,000", "line 3: amount is \"1,000\""),
             ("to,amount\n1,1,000", "line 2: the row has 3 fields"),
             ("to,amount,\n1,1,000", "\"000\" is in a column without a name"),
+            ("to,amount,reference\n7,1,000", "line 2: 1,000 is ambiguous: it is either amount 1 with reference 000"),
+            ("to,amount,reference\r\n1,2,\"a\"\r\n\r\n7,1250,50\r\n", "line 4: 1250,50 is ambiguous"),
+            ("to,amount,reference\r7,1,000.50", "1,000.50 is ambiguous"),
+            ("name,to,amount,reference,note\n\"a,\"\"b,\",7,12,5,\"c\"", "12,5 is ambiguous"),
+            ("amount,to,reference\n1,000,7", "either amount 1 with to 000"),
             ("to,amount\n1,1E+15", "\"1E+15\""),
             ("to,amount\n4294967296,1", "to 4294967296 is too large"),
             ("to,amount,name\n1,2,\"a\n3,4,b\n", "line 2: a field holds a line break"),
@@ -224,6 +298,24 @@ mod tests {
         ] {
             let message = format!("{:#}", read_rows(content.as_bytes()).unwrap_err());
             assert!(message.contains(expected), "{content:?}: {message}");
+        }
+    }
+
+    #[test]
+    fn digits_after_an_amount_are_accepted_if_they_cannot_continue_it() {
+        for content in [
+            "to,amount,reference\n7,1,\"000\"",
+            "\u{feff}name,to,amount,reference\r\n\"a,b,c\",7,\"1\",000\r\n",
+            "to;amount;reference\n7;1;000",
+            "to, amount, reference\n7, 1, 000",
+            "to,amount,reference\n7,1,2027",
+            "to,amount,reference\n7,1,13 January",
+            "to,reference,amount\n7,000,1",
+            "amount,to\n1,7",
+            "amount,to,reference\n1,7,rent",
+            "amount,to,reference\n1,7,",
+        ] {
+            assert_eq!(read_rows(content.as_bytes()).unwrap(), [(2, 7, 1)], "{content:?}");
         }
     }
 

@@ -9,9 +9,9 @@ use qledger_schema::Amount;
 use qledger_types::{AccountId, Action, PublicKey};
 
 use super::key::parse_public_key;
-use super::transfer::{UNKNOWN_OUTCOME_STATUS, print_receipt, sign_action, store_transaction, submit_stored};
+use super::transfer::{print_receipt, sign_action, store_transaction, submit_stored};
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{convert_to_exit_code, print_json, print_line};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use qledger_execution::{ExecutorProcess, Program};
+use qledger_execution::ExecutorProcess;
 use qledger_quorum::verify_finality;
 use qledger_registry::{build_tip, check_block};
 use qledger_storage::Archive;
@@ -15,7 +15,7 @@ use qledger_types::{
 };
 use rayon::prelude::*;
 
-use super::executor::resolve_program;
+use super::executor::{BuiltInExecutor, resolve_program};
 use super::genesis::accounts::{read_opening_balances, sum_balances};
 use super::genesis::locate_checkpoint;
 use crate::files::read_genesis;
@@ -36,13 +36,13 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
     /// The built-in executor that re-executes the blocks
-    #[arg(long, value_name = "NAME", default_value = "flat", value_parser = ["flat", "sharded", "paged", "tree"])]
-    executor: String,
+    #[arg(long, value_name = "NAME", default_value = "flat")]
+    executor: BuiltInExecutor,
     /// Any other executor program, instead of a built-in one
     #[arg(long, value_name = "PATH", conflicts_with = "executor")]
     program: Option<PathBuf>,
     /// The last height to audit. It is an error if the archive ends earlier [default: the last one stored]
-    #[arg(long, value_name = "HEIGHT")]
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     to_height: Option<Height>,
     /// How long to wait for a running node to fetch a missing block or batch, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
@@ -71,7 +71,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let balances = read_opening_balances(&genesis, &checkpoint_path)?;
     let program = match &arguments.program {
         Some(path) => resolve_program(path, Vec::new())?,
-        None => Program::from_binary(std::env::current_exe()?, &arguments.executor),
+        None => arguments.executor.build_program()?,
     };
     let thread_count = rayon::current_num_threads().min(MAX_EXECUTOR_THREADS);
     let mut executor = ExecutorProcess::start(&program, &chain_id, thread_count)?;

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use qledger_execution::{Program, check_conformance};
 
 use crate::output::{convert_to_exit_code, print_line};
@@ -22,12 +23,22 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, ValueEnum)]
 pub enum BuiltInExecutor {
     Flat,
     Sharded,
     Paged,
     Tree,
+}
+
+impl BuiltInExecutor {
+    pub fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is skipped").get_name().into()
+    }
+
+    pub fn build_program(self) -> Result<Program> {
+        Ok(Program::from_binary(std::env::current_exe()?, &self.get_name()))
+    }
 }
 
 /// Makes `path` absolute, because the node that runs it has another working directory.

@@ -8,10 +8,10 @@ use anyhow::{Result, bail};
 use qledger_client::TransactionOutcome;
 use qledger_types::TransactionId;
 
-use super::transfer::{UNKNOWN_OUTCOME_STATUS, save_proof};
+use super::transfer::save_proof;
 use super::verify::print_receipt_fields;
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{print_line, print_progress};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -12,12 +12,9 @@ use qledger_schema::{Amount, ReceiptView, TransactionRequest, TransactionState};
 use qledger_types::{AccountId, Action, PublicKey, Reference, Transaction, TransactionBody};
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::files::write_json;
-use crate::output::{convert_to_exit_code, print_json, print_line, print_progress};
+use crate::files::{check_chain_id, read_json, write_json};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line, print_progress};
 use crate::signals::Interrupts;
-
-/// The exit status when the transfer may still settle. A definite failure is 1, and a usage error 2.
-pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -82,7 +79,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     })
 }
 
-/// Submits the transaction that is stored at `path`. Returns `None`, and keeps the file, if the outcome is unknown.
+/// Submits the transaction that is stored at `path`. Returns `None` if the outcome is unknown. A temporary file is
+/// removed only after a proved outcome.
 pub async fn submit_stored(
     client: &Client,
     transaction: &Transaction,
@@ -96,7 +94,7 @@ pub async fn submit_stored(
         outcome = client.submit_transaction(transaction) => outcome,
         () = interrupts.wait_for_signal() => TransactionOutcome::Unknown { reason: "interrupted by a signal".into() },
     };
-    if is_temporary && !matches!(outcome, TransactionOutcome::Unknown { .. }) {
+    if is_temporary && matches!(outcome, TransactionOutcome::Executed(_) | TransactionOutcome::Expired) {
         // A leftover file is harmless, and must not hide the result.
         let _ = std::fs::remove_file(path);
     }
@@ -127,11 +125,16 @@ pub async fn sign_action(
     if let Some(path) = key_path {
         return Ok(client.sign_transaction(from, &read_key(path)?, action).await?);
     }
-    let network_name = &client.get_genesis().network_name;
-    ensure!(network_name == NETWORK_NAME, "--key FILE is required, because network {network_name:?} is no devnet");
+    require_test_keys(client)?;
     let expiry_height = client.get_latest_header().await?.height + DEFAULT_LIFETIME;
     let body = TransactionBody::new(from, PublicKey::ZERO, action, Reference(rand::random()), expiry_height);
     Ok(qledger_load::keys::sign_body(&client.get_chain_id(), body))
+}
+
+pub fn require_test_keys(client: &Client) -> Result<()> {
+    let network_name = &client.get_genesis().network_name;
+    ensure!(network_name == NETWORK_NAME, "--key FILE is required, because network {network_name:?} is no devnet");
+    Ok(())
 }
 
 /// Keeps the signed bytes until the outcome is known, so that an interrupted transfer can be sent again.
@@ -141,13 +144,13 @@ pub fn store_transaction(client: &Client, transaction: &Transaction) -> Result<P
     serde_json::to_writer(&file, &TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
     let (file, path) = file.keep()?;
     file.sync_all()?;
+    qledger_files::sync_parent(&path)?;
     Ok(path)
 }
 
 fn load_transaction(client: &Client, path: &Path) -> Result<Transaction> {
-    let request: TransactionRequest = crate::files::read_json(path)?;
-    let (actual, expected) = (request.chain_id, client.get_chain_id());
-    ensure!(actual == expected, "{} is signed for chain {actual}, expected {expected}", path.display());
+    let request: TransactionRequest = read_json(path)?;
+    check_chain_id(path, request.chain_id, client.get_chain_id())?;
     Ok(request.to_transaction()?)
 }
 

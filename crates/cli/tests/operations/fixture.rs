@@ -6,8 +6,8 @@ use qledger_devnet::{Devnet, LaunchOptions, NetworkOptions};
 use qledger_types::Parameters;
 use serde_json::Value;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_qledger");
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_qledger");
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A working directory whose `devnet` subdirectory is the default network of every command.
 pub struct Workspace(tempfile::TempDir);
@@ -42,6 +42,7 @@ impl Workspace {
         let mut command = Command::new(PROGRAM);
         command.current_dir(&self.0).args(command_line.split_whitespace());
         command.env("QLEDGER_DEVNET", "devnet").env("QLEDGER_GENESIS", "devnet/genesis.json");
+        command.env("TMPDIR", self.0.path());
         command
     }
 
@@ -58,14 +59,16 @@ impl Workspace {
         serde_json::from_str(&self.run_command(&format!("{command_line} --json"))).unwrap()
     }
 
+    /// Returns standard output and standard error.
     #[track_caller]
-    pub fn assert_failure(&self, command_line: &str, expected_code: i32, expected_text: &str) {
+    pub fn assert_failure(&self, command_line: &str, expected_code: i32, expected_text: &str) -> String {
         let Output { status, stdout, stderr } = self.build_command(command_line).output().unwrap();
         let text = String::from_utf8([stdout, stderr].concat()).unwrap();
         assert!(
             status.code() == Some(expected_code) && text.contains(expected_text),
             "{command_line}: {status}: {text}"
         );
+        text
     }
 }
 

@@ -1,7 +1,10 @@
 //! The member, operator and auditor commands, on real processes.
 
+mod audit;
+mod end_to_end;
 mod fixture;
 mod genesis;
 mod membership;
 mod mistakes;
 mod pay;
+mod swap;

@@ -88,3 +88,26 @@ fn recorded_evidence_verifies_offline_and_its_offender_is_unjailed() {
     apply_change(&workspace, "unjail 2");
     assert!(!workspace.run_command("membership list").contains("JAILED"));
 }
+
+#[test]
+fn wrong_keys_are_refused_offline_or_ignored_at_submission() {
+    let workspace = Workspace::create();
+    let _devnet = workspace.start_devnet();
+    let foreign_key = workspace.run_command("key generate foreign.key");
+    let approve = "membership approve change.json --operator-key";
+    workspace.run_command("membership propose implementation fifth --output change.json");
+    workspace.assert_failure(&format!("{approve} foreign.key"), 1, "belongs to no operator of this network");
+    apply_change(&workspace, "implementation fifth");
+
+    workspace.run_command("membership propose implementation sixth --output change.json");
+    workspace.assert_failure(&format!("{approve} devnet/nodes/0/validator.key"), 1, "holds the validator key of");
+    workspace.run_command(&format!("{approve} foreign.key"));
+    workspace.run_command(&format!("{approve} devnet/operators/0.key"));
+    let warning = format!("ignoring the approval by key {}", foreign_key.trim());
+    workspace.assert_failure(&format!("{SUBMIT} change.json"), 1, &warning);
+    workspace.run_command(&format!("{approve} devnet/operators/1.key"));
+    workspace.run_command(&format!("{SUBMIT} change.json"));
+
+    let rotate = "membership rotate 0 --validator-key devnet/operators/0.key --operator-key devnet/operators/0.key";
+    workspace.assert_failure(&format!("{rotate} --output rotation.json"), 1, "which the node must not hold");
+}

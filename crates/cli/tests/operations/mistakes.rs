@@ -39,7 +39,7 @@ fn interrupted_transfer_reports_an_unknown_outcome_and_settles_once() {
     wait_until(|| get_status()["state"] == "halted");
 
     let mut command = workspace.build_command("transfer --from 1 --to 2 --amount 5");
-    let process = command.env("TMPDIR", workspace.get_path("")).stderr(Stdio::piped()).spawn().unwrap();
+    let process = command.stderr(Stdio::piped()).spawn().unwrap();
     wait_until(|| get_status()["backlog_count"] != 0);
     assert!(Command::new("sh").args(["-c", &format!("kill -INT {}", process.id())]).status().unwrap().success());
     let output = process.wait_with_output().unwrap();
@@ -47,7 +47,7 @@ fn interrupted_transfer_reports_an_unknown_outcome_and_settles_once() {
     assert!(output.status.code() == Some(3) && message.contains("interrupted"), "{}: {message}", output.status);
 
     devnet.start_all().unwrap();
-    workspace.run_command(message.split('`').nth(1).unwrap().trim_start_matches("qledger "));
+    workspace.run_command(extract_suggested_command(&message));
     assert_eq!(workspace.run_for_json("balance 2")["balance"], "1000000005");
 }
 
@@ -58,4 +58,18 @@ fn new_network_logs_no_warning_about_signing_records() {
     workspace.run_command("transfer --from 1 --to 2 --amount 5");
     let log = workspace.read_file("devnet/nodes/0/node.log");
     assert!(log.contains("cast the first vote") && !log.contains("old signing record"), "{log}");
+}
+
+#[test]
+fn refused_transfer_keeps_the_file_that_its_message_names() {
+    let workspace = Workspace::create();
+    let _devnet = workspace.start_devnet();
+    workspace.run_command("key generate new.key");
+    workspace.run_command("account rotate-key 1 --new-key new.key");
+    let message = workspace.assert_failure("transfer --from 1 --to 2 --amount 5", 1, "was refused");
+    workspace.assert_failure(extract_suggested_command(&message), 1, "was refused");
+}
+
+fn extract_suggested_command(message: &str) -> &str {
+    message.split_once("`qledger ").unwrap().1.split_once('`').unwrap().0
 }

@@ -69,6 +69,8 @@ fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
     workspace.write_file("batch.csv", &original.replace("500", "3"));
     workspace.run_command("pay batch.csv");
 
+    workspace.write_file("batch.csv.pay-journal", "");
+    workspace.assert_failure("pay batch.csv", 1, "Restore the journal");
     std::fs::remove_file(workspace.get_path("batch.csv.pay-journal")).unwrap();
     workspace.assert_failure("pay batch.csv", 1, "Restore the journal");
     assert_received(&workspace, 2, 10);
@@ -90,4 +92,13 @@ fn expired_row_is_signed_again() {
     wait_until(|| read_height() > expiry_height);
     assert!(workspace.run_command("pay batch.csv --key new.key").contains("2 settled;"));
     assert_received(&workspace, 2, 30);
+}
+
+#[test]
+fn amount_that_may_continue_in_the_next_field_is_refused() {
+    let workspace = Workspace::create();
+    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,1,000\n");
+    workspace.assert_failure("pay batch.csv --from 1 --dry-run", 1, "line 3: 1,000 is ambiguous");
+    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,1,\"000\"\n");
+    assert!(workspace.run_command("pay batch.csv --from 1 --dry-run").contains("total amount 6,"));
 }

@@ -37,9 +37,9 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let (binary, mut programs) = (std::env::current_exe()?, BTreeMap::new());
-    for value in BuiltInExecutor::value_variants().iter().filter_map(ValueEnum::to_possible_value) {
-        programs.insert(value.get_name().to_owned(), Program::from_binary(binary.clone(), value.get_name()));
+    let mut programs = BTreeMap::new();
+    for executor in BuiltInExecutor::value_variants() {
+        programs.insert(executor.get_name(), executor.build_program()?);
     }
     if let Some(path) = &arguments.config {
         programs.extend(export_block(&[AdminClient::new(Config::load(path)?.data_dir)], &arguments.directory)?);

@@ -7,7 +7,7 @@ use qledger_execution::{ExecutorProcess, Program};
 use qledger_node::admin::{ADMIN_VERSION, DisputeExport};
 use qledger_types::{ExecutionResult, Outputs, Records, Transaction};
 
-use crate::files::read_json;
+use crate::files::{check_version, read_json};
 
 const THREAD_COUNT: usize = 4;
 
@@ -19,12 +19,9 @@ pub struct SavedBlock {
 
 impl SavedBlock {
     pub fn load(directory: &Path) -> Result<Self> {
-        let export: DisputeExport = read_json(&directory.join("dispute.json"))?;
-        ensure!(
-            export.version == ADMIN_VERSION,
-            "dispute.json has version {}, expected {ADMIN_VERSION}",
-            export.version
-        );
+        let path = directory.join("dispute.json");
+        let export: DisputeExport = read_json(&path)?;
+        check_version(&path, export.version, ADMIN_VERSION)?;
         let transactions = Records::from_bytes(read_file(&directory.join(&export.transactions_path))?)?;
         Ok(Self { directory: std::path::absolute(directory)?, export, transactions })
     }

@@ -21,7 +21,7 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
             row_count += 1;
             let id = if has_ids { row.parse_integer("id")? } else { expected_id };
             ensure!(id == expected_id, "id is {id}, expected {expected_id}: ids count the rows from 0");
-            let balance = row.parse_integer("balance")?;
+            let balance = row.parse_amount("balance", &["id"])?;
             supply = supply.checked_add(balance).context("the sum of the balances exceeds 2^64 - 1")?;
             accounts.push(Account { key: row.parse_value("key")?, balance: balance.into(), entry_count: 0.into() });
             if accounts.len() >= ACCOUNTS_PER_WRITE {
@@ -36,7 +36,7 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
     convert().with_context(|| format!("cannot use accounts {}", csv_path.display()))
 }
 
-/// Checks the checkpoint against `genesis`, and returns the balances by account id.
+/// Fails unless the checkpoint is the state of `genesis`.
 pub fn open_genesis_checkpoint(genesis: &Genesis, checkpoint_path: &Path) -> Result<Checkpoint> {
     let checkpoint = Checkpoint::open(checkpoint_path, &genesis.state_root, rayon::current_num_threads())?;
     let StateSummary { height, account_count, .. } = checkpoint.get_summary();
@@ -48,6 +48,7 @@ pub fn open_genesis_checkpoint(genesis: &Genesis, checkpoint_path: &Path) -> Res
     Ok(checkpoint)
 }
 
+/// Returns the balances by account id.
 pub fn read_opening_balances(genesis: &Genesis, checkpoint_path: &Path) -> Result<Vec<u64>> {
     let checkpoint = open_genesis_checkpoint(genesis, checkpoint_path)?;
     Ok(checkpoint.get_accounts(0..usize::MAX).iter().map(|account| account.balance.get()).collect())

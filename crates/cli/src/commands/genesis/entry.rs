@@ -9,7 +9,7 @@ use qledger_types::{ChainVerifier, Hash, HashTag, PublicKey, Signable, Signed, V
 use serde::{Deserialize, Serialize};
 
 use crate::commands::key::parse_public_key;
-use crate::files::{read_json, write_json};
+use crate::files::{check_version, read_json, write_json};
 use crate::output::print_line;
 
 const ENTRY_FILE_VERSION: u32 = 1;
@@ -73,8 +73,8 @@ pub fn write_entry(arguments: Arguments) -> Result<()> {
 /// Verifies the entry, and gives it the id that its implementation has in `implementations`.
 pub fn read_entry(path: &Path, network_name: &str, implementations: &[String]) -> Result<ValidatorEntry> {
     let file: EntryFile = read_json(path)?;
+    check_version(path, file.version, ENTRY_FILE_VERSION)?;
     let check_file = || {
-        ensure!(file.version == ENTRY_FILE_VERSION, "version is {}, expected {ENTRY_FILE_VERSION}", file.version);
         ensure!(
             file.network_name == network_name,
             "it is for network {:?}, expected {network_name:?}",

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use qledger_types::{ChangeAction, Hash, Operation, ValidatorEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::quorum::format_policy;
-use crate::files::{read_json, write_json};
+use crate::files::{check_chain_id, check_version, read_json, write_json};
 
 const OPERATION_FILE_VERSION: u32 = 1;
 
@@ -24,9 +24,9 @@ pub fn write_operation(path: &Path, chain_id: Hash, operation: Operation) -> Res
 }
 
 pub fn read_operation(path: &Path, expected_chain_id: Hash) -> Result<Operation> {
-    let (OperationFile { version, chain_id, operation }, name) = (read_json(path)?, path.display());
-    ensure!(version == OPERATION_FILE_VERSION, "{name} has version {version}, expected {OPERATION_FILE_VERSION}");
-    ensure!(chain_id == expected_chain_id, "{name} is for chain {chain_id}, expected {expected_chain_id}");
+    let OperationFile { version, chain_id, operation } = read_json(path)?;
+    check_version(path, version, OPERATION_FILE_VERSION)?;
+    check_chain_id(path, chain_id, expected_chain_id)?;
     Ok(operation)
 }
 

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use qledger_node::key_file::read_key;
 use qledger_registry::{apply_operation, preview_change};
 use qledger_types::{
@@ -23,7 +23,7 @@ use super::key::parse_public_key;
 use super::quorum::{PolicyArguments, format_policy, print_analysis};
 use crate::connection::{NetworkArguments, run_async};
 use crate::files::read_genesis;
-use crate::output::{format_share, print_json, print_line};
+use crate::output::{format_share, print_json, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -200,6 +200,7 @@ fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<(
     let Operation::Change(mut approved) = read_operation(path, chain_id)? else {
         bail!("{} holds no change from `membership propose`", path.display());
     };
+    check_approver(&genesis, &approved.change, operator_key, key_path)?;
     approved.approvals.retain(|approval| approval.operator_key != operator_key);
     approved
         .approvals
@@ -212,11 +213,28 @@ fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<(
     Ok(())
 }
 
+/// Offline, only the genesis is known. It lists every operator until a change is recorded.
+fn check_approver(genesis: &Genesis, change: &Change, key: PublicKey, key_path: &Path) -> Result<()> {
+    if genesis.validators.iter().any(|validator| validator.operator_key == key) {
+        return Ok(());
+    }
+    let name = key_path.display();
+    if let Some(validator) = genesis.validators.iter().find(|validator| validator.key == key) {
+        bail!("--operator-key {name} holds the validator key of {:?}, expected an operator key", validator.name);
+    }
+    ensure!(change.sequence > 1, "--operator-key {name} holds key {key}, which belongs to no operator of this network");
+    print_progress!(
+        "warning: key {key} belongs to no operator in genesis; it counts only if its operator joined later"
+    );
+    Ok(())
+}
+
 fn sign_rotation(arguments: RotateArguments) -> Result<()> {
     let RotateArguments { validator, validator_key, address, operator_key, destination } = arguments;
     let (genesis, membership) = fetch_membership(&destination.network)?;
     let current = membership.get_active(validator).with_context(|| format!("validator {validator} is not active"))?;
     let (key, address) = (validator_key.unwrap_or(current.key), address.unwrap_or_else(|| current.address.clone()));
+    ensure!(key != current.operator_key, "--validator-key is the operator key, which the node must not hold");
     let description = format!("validator {validator} gets key {key} and address {address}");
     let (chain_id, rotation) =
         (genesis.compute_chain_id(), Rotation { validator, sequence: current.rotation_count + 1, key, address });

@@ -11,8 +11,7 @@ use qledger_schema::NodeState;
 use qledger_types::{ChangeAction, Hash, Membership, Operation};
 
 use super::file::read_operation;
-use crate::commands::transfer::UNKNOWN_OUTCOME_STATUS;
-use crate::output::{print_line, print_progress};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -32,7 +31,7 @@ pub struct Arguments {
 pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
     let admin = AdminClient::new(Config::load(&arguments.config)?.data_dir);
     let mut status = admin.get_status()?;
-    let operation = merge_files(&arguments.files, status.chain_id)?;
+    let mut operation = merge_files(&arguments.files, status.chain_id)?;
     let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
     // A node that is catching up would check the operation against an old membership.
     while status.state == NodeState::Syncing {
@@ -41,6 +40,7 @@ pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
         status = admin.get_status()?;
     }
     if !is_sequence_used(&status.membership, &operation) {
+        remove_foreign_approvals(&status.membership, &mut operation);
         admin.submit_operation(operation.clone())?;
     }
     while !is_sequence_used(&status.membership, &operation) {
@@ -82,6 +82,16 @@ fn merge_files(paths: &[PathBuf], chain_id: Hash) -> Result<Operation> {
         _ => bail!("{} holds neither a change nor a rotation", paths[0].display()),
     }
     Ok(merged)
+}
+
+/// `approve` cannot always tell a wrong key offline, and one such approval would make the node refuse the change.
+fn remove_foreign_approvals(membership: &Membership, operation: &mut Operation) {
+    let Operation::Change(approved) = operation else { return };
+    let is_operator_key = |key| membership.list_active().any(|(_, validator)| validator.operator_key == key);
+    for approval in approved.approvals.extract_if(.., |approval| !is_operator_key(approval.operator_key)) {
+        let key = approval.operator_key;
+        print_progress!("warning: ignoring the approval by key {key}, which belongs to no active validator's operator");
+    }
 }
 
 fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {

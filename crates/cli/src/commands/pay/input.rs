@@ -56,7 +56,8 @@ fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<Payment
     };
     let sender = default_sender.unwrap_or(from);
     ensure!(from == sender, "from is {from}, but --from is {sender}");
-    let (to, amount) = (row.parse_integer("to")?, row.parse_integer("amount")?);
+    // With --from, a from field that is part of the amount fails the comparison above.
+    let (to, amount) = (row.parse_integer("to")?, row.parse_amount("amount", &["from", "to"])?);
     ensure!(to != from, "from and to are both {to}");
     ensure!(amount > 0, "amount is 0, expected at least 1");
     let reference = Some(row.get_text("reference")).filter(|text| text.len() <= MAX_REFERENCE_BYTES);

@@ -23,9 +23,8 @@ use self::matching::{JOURNAL_SUFFIX, check_sibling_journals, match_attempts};
 use self::report::{Status, write_results};
 use self::sender::Sender;
 use self::signer::Signer;
-use super::transfer::UNKNOWN_OUTCOME_STATUS;
 use crate::connection::NetworkArguments;
-use crate::output::{convert_to_exit_code, format_variant, print_line, print_progress};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,15 +74,17 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let result_path = resolve_path(arguments.result.as_deref(), &input_path, ".result.csv")?;
     let distinct_paths = BTreeSet::from([&input_path, &journal_path, &result_path]);
     ensure!(distinct_paths.len() == 3, "the payment file, --journal and --result must be three different files");
+    // An empty file, such as a failed copy, is a lost journal.
+    let has_journal = journal_path.metadata().is_ok_and(|metadata| metadata.len() > 0);
     ensure!(
-        journal_path.exists() || !result_path.exists(),
-        "{} exists, but its journal {} does not. Nothing was sent. Restore the journal, or, to pay every row as new, \
-         remove the result file",
+        has_journal || !result_path.exists(),
+        "{} exists, but its journal {} is missing or empty. Nothing was sent. Restore the journal, or, to pay every \
+         row as new, remove the result file",
         result_path.display(),
         journal_path.display()
     );
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
-    if !arguments.new_batch && !journal_path.exists() {
+    if !arguments.new_batch && !has_journal {
         check_sibling_journals(&journal_path, client.get_chain_id(), &rows)?;
     }
     let journal = Journal::open(&journal_path, client.get_chain_id());

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use qledger_client::Client;
-use qledger_devnet::NETWORK_NAME;
 use qledger_node::key_file::read_key;
 use qledger_types::{AccountId, Action, Hash, Height, PublicKey, Reference, SecretKey, Transaction, TransactionBody};
 
 use super::input::Payment;
+use crate::commands::transfer::require_test_keys;
 
 pub enum Signer {
     TestKeys,
@@ -23,8 +23,7 @@ impl Signer {
         if key_paths.is_empty() {
             // Account ids are dense, so the highest one covers the others.
             if let Some(id) = senders.last() {
-                let name = &client.get_genesis().network_name;
-                ensure!(name == NETWORK_NAME, "--key FILE is required, because network {name:?} is no devnet");
+                require_test_keys(client)?;
                 let is_test_key = get_account(*id).await?.key == qledger_load::keys::derive_public_key(*id);
                 ensure!(is_test_key, "--key FILE is required, because account {id} does not have its test key");
             }

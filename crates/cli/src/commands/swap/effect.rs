@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_node::admin::AdminStatus;
-use qledger_quorum::{Evaluation, Voter, evaluate_quorum};
+use anyhow::{Result, ensure};
+use qledger_quorum::{Voter, can_form_quorum, evaluate_quorum, list_implementation_stakes};
 use qledger_types::{ImplementationId, Membership, ValidatorId};
 
-use crate::output::{format_share, print_line};
+use crate::output::{format_share, print_line, print_progress};
 
 /// The new implementation of each swapped validator.
 pub type Targets = BTreeMap<ValidatorId, ImplementationId>;
 
-fn apply_targets(membership: &Membership, targets: &Targets) -> Membership {
+pub fn apply_targets(membership: &Membership, targets: &Targets) -> Membership {
     let mut membership = membership.clone();
     for (id, validator) in (0..).zip(&mut membership.validators) {
         validator.entry.implementation = targets.get(&id).copied().unwrap_or(validator.implementation);
@@ -19,37 +19,46 @@ fn apply_targets(membership: &Membership, targets: &Targets) -> Membership {
     membership
 }
 
-fn evaluate_voters(membership: &Membership, voters: &BTreeSet<ValidatorId>) -> Evaluation {
-    evaluate_quorum(membership, voters.iter().copied().map(Voter::assume_best_case))
+/// Whether all validators together would be a quorum.
+fn is_quorum_possible(membership: &Membership) -> bool {
+    can_form_quorum(membership, membership.list_active().map(|(id, _)| id))
 }
 
-fn list_stakes(membership: &Membership) -> Vec<u64> {
-    evaluate_quorum(membership, []).implementations.iter().map(|tally| tally.registered_stake).collect()
+/// Refuses the swap that makes a quorum impossible. Once it is impossible, any swap may be a step of the recovery.
+pub fn check_quorum_remains(current: &Membership, targets: &Targets, allow_no_quorum: bool) -> Result<()> {
+    if is_quorum_possible(&apply_targets(current, targets)) {
+        return Ok(());
+    }
+    let count = current.parameters.min_implementations;
+    let problem =
+        format!("this swap leaves no possible quorum: {count} implementations must each hold 2% of all stake");
+    ensure!(
+        allow_no_quorum || !is_quorum_possible(current),
+        "{problem}. Nothing was swapped. Choose another --to or fewer validators, or add --allow-no-quorum to halt \
+         finality until a further swap"
+    );
+    print_progress!("warning: {problem}. Finality halts until a further swap");
+    Ok(())
 }
 
 /// The connected validators that are swapped or already run an implementation that nobody leaves.
-fn list_agreeing_voters(status: &AdminStatus, current: &Membership, targets: &Targets) -> BTreeSet<ValidatorId> {
+fn list_agreeing_voters(current: &Membership, connected: &[ValidatorId], targets: &Targets) -> BTreeSet<ValidatorId> {
     let get_implementation = |id: &ValidatorId| current.get_active(*id).map(|validator| validator.implementation);
     let abandoned: BTreeSet<_> = targets.keys().map(get_implementation).collect();
-    let connected = status.connected_validators.iter().copied();
+    let connected = connected.iter().copied();
     connected.filter(|id| !abandoned.contains(&get_implementation(id))).chain(targets.keys().copied()).collect()
 }
 
-pub fn print_effect(status: &AdminStatus, targets: &Targets, suggested: &Targets) {
-    let mut declarations = status.declarations.clone();
-    declarations.sort_by_key(|declaration| declaration.sequence);
-    let declared = declarations.iter().map(|declaration| (declaration.validator, declaration.implementation));
-    let current = apply_targets(&status.membership, &declared.collect());
-    let (swapped, total_stake) = (apply_targets(&current, targets), current.sum_stake());
-
+pub fn print_effect(current: &Membership, connected: &[ValidatorId], targets: &Targets, suggested: &Targets) {
+    let (swapped, total_stake) = (apply_targets(current, targets), current.sum_stake());
+    let [stakes_before, stakes_after] = [current, &swapped].map(list_implementation_stakes);
     print_line!("implementation  stake now  after the swap");
-    for ((name, before), after) in current.implementations.iter().zip(list_stakes(&current)).zip(list_stakes(&swapped))
-    {
+    for ((name, before), after) in current.implementations.iter().zip(stakes_before).zip(stakes_after) {
         print_line!("{name:<14}  {:>9}  {:>14}", format_share(before, total_stake), format_share(after, total_stake));
     }
 
-    let voters = list_agreeing_voters(status, &current, targets);
-    let evaluation = evaluate_voters(&swapped, &voters);
+    let voters = list_agreeing_voters(current, connected, targets);
+    let evaluation = evaluate_quorum(&swapped, voters.into_iter().map(Voter::assume_best_case));
     let format_verdict = |holds| if holds { "holds" } else { "FAILS" };
     print_line!("\nIf the swapped validators agree with the connected validators of the other implementations:");
     print_line!(
@@ -70,18 +79,22 @@ pub fn print_effect(status: &AdminStatus, targets: &Targets, suggested: &Targets
         format_share(evaluation.voted_stake - largest_voted, total_stake),
         format_share(evaluation.voted_stake, total_stake)
     );
-    print_suggestion(&current, targets, suggested);
+    print_suggestion(current, targets, suggested);
 }
 
-/// The most diverse choice is the one that leaves the smallest largest implementation.
+/// The most diverse choice leaves a possible quorum, and the smallest largest implementation.
 fn print_suggestion(current: &Membership, targets: &Targets, suggested: &Targets) {
-    let find_largest_stake = |targets: &Targets| list_stakes(&apply_targets(current, targets)).into_iter().max();
+    let find_largest_stake = |targets: &Targets| {
+        let swapped = Some(apply_targets(current, targets)).filter(is_quorum_possible)?;
+        list_implementation_stakes(&swapped).into_iter().max()
+    };
     let is_abandoned = |id| targets.keys().any(|key| current.validators[usize::from(*key)].implementation == id);
     let single_targets = (0..).zip(&current.implementations).filter(|(id, _)| !is_abandoned(*id)).map(|(id, name)| {
         (format!("--to {name}"), find_largest_stake(&targets.keys().map(|validator| (*validator, id)).collect()))
     });
     let spread = ("each validator's cross-check (omit --to)".to_owned(), find_largest_stake(suggested));
-    if let Some((choice, Some(stake))) = single_targets.chain([spread]).min_by_key(|(_, stake)| *stake) {
+    let choices = single_targets.chain([spread]).filter_map(|(choice, stake)| Some((choice, stake?)));
+    if let Some((choice, stake)) = choices.min_by_key(|(_, stake)| *stake) {
         let share = format_share(stake, current.sum_stake());
         print_line!("\nMost diverse target: {choice}, which leaves no implementation above {share}.");
     }

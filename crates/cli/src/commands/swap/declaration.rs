@@ -1,0 +1,66 @@
+//! Declarations that are signed offline, for use during a later halt.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use qledger_node::key_file::read_key;
+use qledger_types::{Declaration, Hash, Signable, Signed, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+use super::find_implementation;
+use super::nodes::Node;
+use crate::files::{check_chain_id, check_version, read_genesis, read_json, write_json};
+use crate::output::print_line;
+
+const DECLARATION_FILE_VERSION: u32 = 1;
+
+#[derive(clap::Args)]
+pub struct SignArguments {
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    #[arg(long, value_name = "ID")]
+    validator: ValidatorId,
+    /// The new implementation: a name from genesis, or the id of one that was added later
+    #[arg(long, value_name = "NAME")]
+    to: String,
+    /// Must exceed the sequence number of the validator's last swap
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    sequence: u64,
+    #[arg(long, value_name = "FILE")]
+    operator_key: PathBuf,
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeclarationFile {
+    version: u32,
+    chain_id: Hash,
+    declaration: Signed<Declaration>,
+}
+
+pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>> {
+    let DeclarationFile { version, chain_id, declaration } = read_json(path)?;
+    check_version(path, version, DECLARATION_FILE_VERSION)?;
+    check_chain_id(path, chain_id, node.status.chain_id)?;
+    let (actual, expected) = (declaration.validator, node.validator);
+    ensure!(actual == expected, "{} is for validator {actual}, expected {expected}", path.display());
+    node.verify_declaration(declaration)
+}
+
+pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
+    let SignArguments { validator, sequence, ref to, .. } = *arguments;
+    let (genesis, key) = (read_genesis(&arguments.genesis)?, read_key(&arguments.operator_key)?);
+    // A validator that joined later is not in genesis, so only the node can check its operator key.
+    let entry = genesis.validators.get(usize::from(validator));
+    let is_operator = entry.is_none_or(|entry| entry.operator_key == key.get_public_key());
+    ensure!(is_operator, "{} is not the operator key of validator {validator}", arguments.operator_key.display());
+    let implementation =
+        find_implementation(&genesis.implementations, to).or_else(|error| to.parse().or(Err(error)))?;
+    let chain_id = genesis.compute_chain_id();
+    let declaration = Declaration { validator, implementation, sequence }.sign(&chain_id, &key);
+    write_json(&arguments.output, &DeclarationFile { version: DECLARATION_FILE_VERSION, chain_id, declaration })?;
+    print_line!("Signed: validator {validator} swaps to {to}, with sequence number {sequence}.");
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! Finds the running validators to swap.
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use qledger_devnet::Layout;
+use qledger_node::Config;
+use qledger_node::admin::{AdminClient, AdminStatus};
+use qledger_node::key_file::read_key;
+use qledger_quorum::{plan_cross_checks, verify_declaration};
+use qledger_schema::ExecutorState;
+use qledger_types::{ChainVerifier, Declaration, ImplementationId, Membership, Signable, Signed, ValidatorId};
+
+use super::effect::apply_targets;
+use super::{Arguments, find_implementation};
+use crate::output::print_progress;
+
+/// A node that is slower than this does not delay the swap of the others.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A running validator that may be swapped.
+pub struct Node {
+    pub admin: AdminClient,
+    operator_key_path: Option<PathBuf>,
+    pub status: AdminStatus,
+    pub validator: ValidatorId,
+    pub implementation: ImplementationId,
+}
+
+impl Node {
+    /// Returns `None` for an observer.
+    fn new(admin: AdminClient, operator_key_path: Option<PathBuf>, status: AdminStatus) -> Option<Self> {
+        let (validator, implementation) = status.validator.zip(status.implementation)?;
+        Some(Self { admin, operator_key_path, status, validator, implementation })
+    }
+
+    /// The best ready cross-check executor, which a swap promotes without an import; else the best candidate.
+    pub fn suggest_target(&self) -> Result<ImplementationId> {
+        let mut candidates = plan_cross_checks(&self.status.membership, self.validator).candidates;
+        candidates.retain(|candidate| *candidate != self.implementation);
+        let is_warm = |candidate: &&ImplementationId| {
+            let mut executors = self.status.executors.iter();
+            executors.any(|executor| executor.implementation == **candidate && executor.state == ExecutorState::Ready)
+        };
+        candidates.iter().find(is_warm).or(candidates.first()).copied().context("there is no other implementation")
+    }
+
+    pub fn sign_declaration(&self, implementation: ImplementationId) -> Result<Signed<Declaration>> {
+        let path = self.operator_key_path.as_ref().context("--operator-key or --declaration is required")?;
+        let recorded = self.status.membership.validators[usize::from(self.validator)].declaration_sequence;
+        let pending = self.status.declarations.iter().filter(|declaration| declaration.validator == self.validator);
+        let latest = pending.map(|declaration| declaration.sequence).fold(recorded, u64::max);
+        let sequence = latest.checked_add(1).context("the declaration sequence is exhausted")?;
+        let declaration = Declaration { validator: self.validator, implementation, sequence };
+        self.verify_declaration(declaration.sign(&self.status.chain_id, &read_key(path)?))
+    }
+
+    pub fn verify_declaration(&self, declaration: Signed<Declaration>) -> Result<Signed<Declaration>> {
+        verify_declaration(&self.status.membership, &ChainVerifier(self.status.chain_id), &declaration)?;
+        Ok(declaration)
+    }
+}
+
+pub struct Selection {
+    /// Not empty.
+    pub nodes: Vec<Node>,
+    /// The selected validators that did not answer.
+    pub unreachable_count: usize,
+    /// Includes the swaps that are not yet recorded on chain.
+    pub membership: Membership,
+}
+
+pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
+    let mut nodes = match (&arguments.devnet, &arguments.config) {
+        (Some(directory), _) => query_devnet(&Layout::open(directory)?),
+        (None, config_path) => {
+            let config = Config::load(config_path.as_deref().context("--devnet or --config is required")?)?;
+            let admin = AdminClient::new(config.data_dir);
+            let status = admin.get_status()?;
+            vec![Node::new(admin, arguments.operator_key.clone(), status).context("the node is no validator")?]
+        }
+    };
+    let membership = build_current_membership(&nodes)?;
+    let from =
+        arguments.from.as_deref().map(|name| find_implementation(&membership.implementations, name)).transpose()?;
+    if let Some(id) = arguments.validators.iter().find(|id| membership.get_active(**id).is_none()) {
+        bail!("--validators names {id}, which is no active validator");
+    }
+    let is_selected = |id: ValidatorId, implementation| {
+        from.is_none_or(|from| from == implementation)
+            && (arguments.validators.is_empty() || arguments.validators.contains(&id))
+    };
+    let mut unreachable_count = 0;
+    for (id, validator) in membership.list_active().filter(|_| arguments.devnet.is_some()) {
+        if is_selected(id, validator.implementation) && nodes.iter().all(|node| node.validator != id) {
+            print_progress!("error: validator {id} did not answer, and is not swapped");
+            unreachable_count += 1;
+        }
+    }
+    nodes.retain(|node| is_selected(node.validator, node.implementation));
+    ensure!(!nodes.is_empty(), "no running validator matches --from and --validators");
+    Ok(Selection { nodes, unreachable_count, membership })
+}
+
+/// A node knows its own swap before any vote carries it to the others.
+fn build_current_membership(nodes: &[Node]) -> Result<Membership> {
+    let latest = nodes.iter().max_by_key(|node| node.status.height).context("no validator answered; is it running?")?;
+    let mut declarations = latest.status.declarations.clone();
+    declarations.sort_by_key(|declaration| declaration.sequence);
+    let declared = declarations.iter().map(|declaration| (declaration.validator, declaration.implementation));
+    let reported = nodes.iter().map(|node| (node.validator, node.implementation));
+    Ok(apply_targets(&latest.status.membership, &declared.chain(reported).collect()))
+}
+
+fn query_devnet(layout: &Layout) -> Vec<Node> {
+    let (sender, receiver) = mpsc::channel();
+    for node_index in 0..layout.count_nodes() {
+        let (admin, key_path) = (layout.build_admin_client(node_index), layout.get_operator_key_path(node_index));
+        let sender = sender.clone();
+        std::thread::spawn(move || {
+            let node = admin.get_status().ok().and_then(|status| Node::new(admin, Some(key_path), status));
+            let _ = sender.send(node);
+        });
+    }
+    drop(sender);
+    let deadline = Instant::now() + STATUS_TIMEOUT;
+    let answers = std::iter::from_fn(|| receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok());
+    answers.flatten().collect()
+}
