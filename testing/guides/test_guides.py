@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-BINARY_DIRECTORY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "release"
+from devnet_process import REPOSITORY, find_program
+
 FAULTY_EXECUTOR = Path(__file__).resolve().with_name("faulty_executor.py")
 BLOCK_PATTERN = re.compile(r"^```sh\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", re.MULTILINE | re.DOTALL)
 BLOCK_SEPARATOR = "--- end of block ---"
@@ -61,9 +61,9 @@ def read_runbook_section(title: str) -> str:
 
 def run_script(script: str, directory: Path) -> str:
     """Returns the standard output, after stopping every process that `script` started."""
-    assert (BINARY_DIRECTORY / "qledger").exists(), "run `cargo build --release` first"
+    binary_directory = find_program("qledger").resolve().parent
     environment = {name: value for name, value in os.environ.items() if not name.startswith("QLEDGER_")}
-    environment |= {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}", "TMPDIR": str(directory)}
+    environment |= {"PATH": f"{binary_directory}:{os.environ['PATH']}", "TMPDIR": str(directory)}
     # Concurrent test runs get distinct loopback addresses.
     script = script.replace("127.0.1.", f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.")
     script = "set -euxo pipefail\ntrap 'kill $(jobs -p) || true; wait' EXIT\n" + script
