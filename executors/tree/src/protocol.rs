@@ -169,7 +169,8 @@ fn handle_import(connection: &mut Connection) -> Result<State> {
     let mut path = vec![0; length as usize];
     connection.input.read_exact(&mut path).context("cannot read the checkpoint path")?;
     let path = String::from_utf8(path).context("the checkpoint path is not UTF-8")?;
-    let (state, state_root) = import_checkpoint(&path).with_context(|| format!("cannot import {path:.1024}"))?;
+    // 512 characters are at most 2,048 bytes, so the cause fits within `MAX_MESSAGE_BYTES` (X2).
+    let (state, state_root) = import_checkpoint(&path).with_context(|| format!("cannot import {path:.512}"))?;
     connection.write_reply(IMPORT, &[&state_root])?;
     Ok(state)
 }

@@ -1,4 +1,4 @@
-//! Replays the conformance vectors of the specification.
+//! Replays the conformance vectors of the specification, and tests import paths, which they do not cover.
 
 mod common;
 
@@ -32,4 +32,15 @@ fn replies_match_conformance_vectors() {
         replay_vector(&path, 1);
         replay_vector(&path, 4);
     }
+}
+
+#[test]
+fn import_failure_names_cause_for_maximum_length_path() {
+    const IMPORT: u8 = 2;
+    let path = "\u{10000}".repeat(1024); // 4,096 bytes, the limit of both a path and a failure message.
+    let expected_cause = std::fs::metadata(&path).unwrap_err().to_string();
+    let mut executor = Executor::start_process(&[0; 32], 1);
+    assert_eq!(executor.send_request(IMPORT, path.as_bytes()), None);
+    assert!(executor.failure_message.ends_with(&expected_cause), "the message omits {expected_cause:?}");
+    executor.assert_exit(false);
 }

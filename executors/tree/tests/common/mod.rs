@@ -7,6 +7,8 @@ const FAILURE: u8 = 255;
 
 pub struct Executor {
     child: Child,
+    /// The payload of the failure reply; empty until one is received.
+    pub failure_message: String,
 }
 
 impl Executor {
@@ -14,7 +16,7 @@ impl Executor {
     pub fn start_process(chain_id: &[u8], thread_count: u32) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_qledger-executor-tree"));
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let mut executor = Self { child };
+        let mut executor = Self { child, failure_message: String::new() };
         let hello = [&1u32.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
         assert_eq!(executor.send_request(1, &hello).unwrap(), b"\x01\0\0\0tree");
         executor
@@ -31,7 +33,8 @@ impl Executor {
         let mut reply = vec![0; u64::from_le_bytes(length) as usize];
         stdout.read_exact(&mut reply).unwrap();
         if reply_type == FAILURE {
-            assert!((1..=4096).contains(&String::from_utf8(reply).unwrap().len()));
+            self.failure_message = String::from_utf8(reply).unwrap();
+            assert!((1..=4096).contains(&self.failure_message.len()));
             return None;
         }
         assert_eq!(reply_type, request_type);
