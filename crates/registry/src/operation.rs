@@ -59,16 +59,8 @@ pub fn verify_evidence(
     let validator =
         membership.validators.get(usize::from(offender)).ok_or(VerificationError::UnknownValidator(offender))?;
     let conflicts = match evidence {
-        Evidence::DoubleProposal { first, second } => {
-            (first.height, first.round, first.proposer) == (second.height, second.round, second.proposer)
-                && first.block_hash != second.block_hash
-        }
-        // A larger attested set for the same choice is not a conflict.
-        Evidence::DoubleVote { first, second } => {
-            (first.height, first.round, first.phase, first.validator)
-                == (second.height, second.round, second.phase, second.validator)
-                && first.choice != second.choice
-        }
+        Evidence::DoubleProposal { first, second } => first.conflicts_with(second),
+        Evidence::DoubleVote { first, second } => first.conflicts_with(second),
     };
     if !conflicts {
         return Err(OperationError::NoConflict);
@@ -137,18 +129,23 @@ fn record_evidence(
     if evidence_height > height {
         return Err(OperationError::EarlyEvidence { evidence_height, height });
     }
-    verify_evidence(membership, verifier, evidence)?;
     let offender = evidence.get_offender();
-    let validator = &mut membership.validators[usize::from(offender)];
-    let is_recorded = match evidence {
-        Evidence::DoubleProposal { .. } => &mut validator.has_double_proposal,
-        Evidence::DoubleVote { .. } => &mut validator.has_double_vote,
-    };
-    if *is_recorded || evidence_height <= validator.pardoned_height {
+    let validator =
+        membership.validators.get_mut(usize::from(offender)).ok_or(VerificationError::UnknownValidator(offender))?;
+    // Checked before the signatures, because an offender can repeat a recorded offence at any rate.
+    if *get_offence_flag(validator, evidence) || evidence_height <= validator.pardoned_height {
         return Err(OperationError::StaleEvidence(offender));
     }
-    *is_recorded = true;
+    verify_evidence(membership, verifier, evidence)?;
+    *get_offence_flag(&mut membership.validators[usize::from(offender)], evidence) = true;
     Ok(())
+}
+
+fn get_offence_flag<'a>(validator: &'a mut Validator, evidence: &Evidence) -> &'a mut bool {
+    match evidence {
+        Evidence::DoubleProposal { .. } => &mut validator.has_double_proposal,
+        Evidence::DoubleVote { .. } => &mut validator.has_double_vote,
+    }
 }
 
 fn build_rotated(

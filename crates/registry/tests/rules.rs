@@ -119,3 +119,36 @@ fn one_operator_cannot_start_an_epoch_in_every_block() {
     chain.tip.height = 16_383;
     assert_eq!(chain.append_block(0, operations.into()), Ok(()));
 }
+
+#[test]
+fn key_rotations_stop_at_the_limit_but_address_changes_do_not() {
+    let mut chain = Chain::new();
+    let (chain_id, operator_key) = (chain.id, derive_operator_key(1));
+    let build_rotation = |sequence: u16, key_index: u16| {
+        let (key, address) = (derive_validator_key(100 + key_index).get_public_key(), format!("localhost:{sequence}"));
+        let rotation = Rotation { validator: 1, sequence: sequence.into(), key, address };
+        Operation::Rotation(rotation.sign(&chain_id, &operator_key))
+    };
+    chain.append_block(0, (1..=63).map(|index| build_rotation(index, index)).collect()).unwrap();
+    assert!(matches!(chain.record_operation(build_rotation(64, 1)), Err(OperationError::Membership(_))));
+    assert_eq!(chain.record_operation(build_rotation(64, 64)), Ok(()));
+    assert_eq!(chain.record_operation(build_rotation(65, 65)), Err(OperationError::RotationLimit(1)));
+    assert_eq!(chain.record_operation(build_rotation(65, 64)), Ok(()));
+    let validator = &chain.tip.registry.membership.validators[1];
+    assert_eq!((validator.former_keys.len(), validator.address.as_str()), (64, "localhost:65"));
+}
+
+#[test]
+fn recorded_evidence_is_refused_without_a_signature_check() {
+    struct UnusedVerifier;
+    impl SignatureVerifier for UnusedVerifier {
+        fn verify(&self, _: &PublicKey, domain: Domain, _: &[u8], _: &Signature) -> bool {
+            panic!("unexpected signature check in domain {domain:?}")
+        }
+    }
+    let mut chain = Chain::new();
+    let evidence = chain.build_evidence(1, [1, 2]);
+    chain.record_operation(evidence.clone()).unwrap();
+    let membership = Arc::make_mut(&mut chain.tip.registry.membership);
+    assert_eq!(apply_operation(membership, &UnusedVerifier, 2, &evidence), Err(OperationError::StaleEvidence(1)));
+}

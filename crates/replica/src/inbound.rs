@@ -7,8 +7,8 @@ use qledger_mempool::{Lane, Lanes};
 use qledger_quorum::{verify_certificate, verify_vote};
 use qledger_registry::{check_block, select_proposer};
 use qledger_types::{
-    Block, Certificate, Height, LaneTip, Lock, MAX_VALIDATORS, Message, PeerStatus, Phase, Proposal, PublicKey, Round,
-    Signed, ValidBlock, ValidatorId, Vote,
+    Block, Certificate, Height, LaneTip, Lock, MAX_VALIDATORS, Membership, Message, Operation, PeerStatus, Phase,
+    Proposal, PublicKey, Round, Signed, ValidBlock, ValidatorId, Vote,
 };
 
 use crate::{Replica, Report, Stage};
@@ -18,6 +18,7 @@ pub(crate) type Checked = Result<(), Box<dyn std::error::Error>>;
 
 /// Steps of a walk through a lane's detached batches that cost one work unit.
 const WALK_STEPS_PER_UNIT: usize = 64;
+const SIGNATURE_CHECK_UNITS: u32 = 2;
 
 /// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
 fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
@@ -26,7 +27,7 @@ fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
 }
 
 /// Work units charged to the sender, where one unit is about 25 µs.
-fn estimate_cost(lanes: &Lanes, sender: Option<ValidatorId>, message: &Message) -> u32 {
+fn estimate_cost(membership: &Membership, lanes: &Lanes, sender: Option<ValidatorId>, message: &Message) -> u32 {
     match message {
         Message::Status(status) => estimate_walk_cost(sender.and_then(|id| lanes.get_lane(id)), status.lane_head),
         Message::Batch(batch) => {
@@ -35,6 +36,10 @@ fn estimate_cost(lanes: &Lanes, sender: Option<ValidatorId>, message: &Message) 
             estimate_walk_cost(lanes.get_lane(header.lane), parent)
         }
         Message::Valid(_) | Message::RecoveryQuery { .. } => 256,
+        Message::Operation(Operation::Evidence(evidence)) => {
+            let offender = membership.validators.get(usize::from(evidence.get_offender()));
+            32 + SIGNATURE_CHECK_UNITS * offender.map_or(0, |offender| offender.former_keys.len() as u32)
+        }
         Message::LateProposal(_) | Message::Operation(_) => 32,
         Message::BatchRequest(request) => 4 + request.batch_count.min(64),
         _ => 0,
@@ -44,7 +49,7 @@ fn estimate_cost(lanes: &Lanes, sender: Option<ValidatorId>, message: &Message) 
 impl Replica {
     pub(crate) fn receive_message(&mut self, peer: PublicKey, message: Message) {
         let now_ms = self.now.monotonic_ms;
-        let cost = estimate_cost(&self.lanes, self.peers.get_validator_id(&peer), &message);
+        let cost = estimate_cost(self.get_membership(), &self.lanes, self.peers.get_validator_id(&peer), &message);
         // Bulk messages have their own connection, and may outlive the control connection.
         let is_allowed = match self.peers.get_mut(&peer) {
             Some(state) => state.charge_cost(cost, now_ms),
@@ -79,7 +84,7 @@ impl Replica {
                 self.peers.note_vote(vote);
             }
             // C4: nothing is allocated for a slot that this node may never reach.
-            if (height, round) > (self.get_height(), self.machine.get_round().saturating_add(1)) {
+            if self.is_future_slot(height, round) {
                 if let Some(state) = self.peers.get_mut(&peer).filter(|_| sender.is_some()) {
                     state.defer_message(message);
                 }
@@ -97,7 +102,7 @@ impl Replica {
                 return self.receive_proposal(sender, proposal, block, justification);
             }
             (Message::Vote { vote, proposal }, Some(sender)) => return self.receive_vote(sender, vote, proposal),
-            (Message::LateProposal(proposal), _) => return self.inspect_proposal(&proposal),
+            (Message::LateProposal(proposal), _) => return self.inspect_proposal(&proposal).map(drop),
             (Message::Valid(valid), _) => return self.receive_valid(valid),
             (Message::RecoveryAnswer(answer), _) => self.receive_recovery_answer(peer, *answer),
             (Message::HeldTips(tips), Some(sender)) => {
@@ -133,7 +138,13 @@ impl Replica {
         }
     }
 
-    fn is_forgotten(&self, height: Height, round: Round) -> bool {
+    /// C4: whether the slot lies beyond the next round.
+    pub(crate) fn is_future_slot(&self, height: Height, round: Round) -> bool {
+        (height, round) > (self.get_height(), self.machine.get_round().saturating_add(1))
+    }
+
+    /// C4: whether the slot lies before the retained rounds.
+    fn is_past_slot(&self, height: Height, round: Round) -> bool {
         (height, round) < (self.get_height(), self.machine.get_round().saturating_sub(RETAINED_ROUND_COUNT))
     }
 
@@ -148,7 +159,7 @@ impl Replica {
         if proposer != sender {
             return Err(format!("validator {sender} sent a proposal of validator {proposer}").into());
         }
-        if self.is_forgotten(height, round) {
+        if self.is_past_slot(height, round) {
             return self.receive_late_proposal(proposal);
         }
         if proposer != select_proposer(&self.tip.registry, height, round) {
@@ -225,9 +236,9 @@ impl Replica {
             self.inspect_proposal(&proposal)?;
         }
         let is_current = vote.height == self.get_height();
-        let is_forgotten = self.is_forgotten(vote.height, vote.round);
+        let is_past = self.is_past_slot(vote.height, vote.round);
         let ballot = match &mut self.previous_ballot {
-            _ if !is_forgotten => &mut self.ballot,
+            _ if !is_past => &mut self.ballot,
             // A wrong result often arrives after finality, and must still be reported.
             Some(previous) if previous.get_height() == vote.height => previous,
             _ => return Ok(()),

@@ -130,7 +130,7 @@ impl Replica {
             Event::Message { peer, message } => self.receive_message(peer, message),
             Event::Intake(transactions) => self.dissemination.intake.add_local(&transactions),
             Event::BlockFetched { peer, height, finalized } => self.receive_fetched_block(peer, height, finalized),
-            Event::ProposalLoaded { stored, received } => self.compare_proposals(&stored, &received),
+            Event::ProposalLoaded { stored, received } => self.compare_stored_proposal(stored, received),
             Event::BatchesSynced { ordinal } => self.candidates.note_synced(ordinal),
             Event::Committed { height } => self.durable_height = self.durable_height.max(height),
             Event::ExecutorReady(executor) => self.executors.note_ready(executor),

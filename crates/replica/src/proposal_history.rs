@@ -1,76 +1,119 @@
 //! Remembers signed proposals, so that a second one for the same slot becomes evidence (C21).
 
 use std::collections::BTreeMap;
+use std::error::Error;
 
 use qledger_registry::select_proposer;
-use qledger_types::{Evidence, Height, Message, Proposal, Round, Signed, ValidatorId};
+use qledger_types::{Evidence, Height, Message, Proposal, PublicKey, Round, Signed, ValidatorId};
 
 use crate::inbound::Checked;
 use crate::{Effect, Replica};
 
 /// Slots kept in memory. Older heights are compared with the proposal stored beside their block.
 const MAX_SLOT_COUNT: usize = 16_384;
+const RELAY_INTERVAL_MS: u64 = 250;
+/// Former keys tried per second for proposals whose slot is not in memory. The limit is for all peers together,
+/// because honest peers relay such proposals too.
+const MAX_FORMER_KEY_CHECKS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct ProposalHistory {
-    /// Only proposals of the scheduled proposer of a reached slot, so nobody can flood it to evict its own.
-    proposals: BTreeMap<(Height, Round), Signed<Proposal>>,
+    /// Each proposal with the key that signed it. Only proposals of the scheduled proposer of a reached slot, so
+    /// nobody can flood it to evict its own.
+    proposals: BTreeMap<(Height, Round), (Signed<Proposal>, PublicKey)>,
     /// When a late proposal of each validator was last passed on.
     relay_times_ms: BTreeMap<ValidatorId, u64>,
+    /// The second of the monotonic clock that `former_key_check_count` belongs to.
+    budget_second: u64,
+    former_key_check_count: usize,
 }
 
 impl ProposalHistory {
-    pub fn insert_proposal(&mut self, proposal: &Signed<Proposal>) {
-        self.proposals.insert((proposal.height, proposal.round), proposal.clone());
+    pub fn insert_proposal(&mut self, proposal: &Signed<Proposal>, signer: PublicKey) {
+        self.proposals.insert((proposal.height, proposal.round), (proposal.clone(), signer));
         if self.proposals.len() > MAX_SLOT_COUNT {
             self.proposals.pop_first();
         }
     }
 
     pub fn get_proposal(&self, height: Height, round: Round) -> Option<&Signed<Proposal>> {
-        self.proposals.get(&(height, round))
+        self.proposals.get(&(height, round)).map(|(proposal, _)| proposal)
+    }
+
+    /// The key that signed the known proposal with the slot and proposer of `proposal`.
+    fn get_known_signer(&self, proposal: &Proposal) -> Option<PublicKey> {
+        let (known, signer) = self.proposals.get(&(proposal.height, proposal.round))?;
+        (known.proposer == proposal.proposer).then_some(*signer)
+    }
+
+    /// Returns whether `key_count` more former keys may be tried in this second.
+    fn charge_former_keys(&mut self, key_count: usize, now_ms: u64) -> bool {
+        if self.budget_second != now_ms / 1000 {
+            (self.budget_second, self.former_key_check_count) = (now_ms / 1000, 0);
+        }
+        self.former_key_check_count += key_count;
+        key_count == 0 || self.former_key_check_count <= MAX_FORMER_KEY_CHECKS
     }
 }
 
-const RELAY_INTERVAL_MS: u64 = 250;
-
 impl Replica {
-    /// Verifies a proposal from any source, and compares it with the one known for its slot.
-    pub(crate) fn inspect_proposal(&mut self, proposal: &Signed<Proposal>) -> Checked {
+    /// Returns the key that signed `proposal`, or `None` if the search would exceed `MAX_FORMER_KEY_CHECKS`.
+    fn find_signer(&mut self, proposal: &Signed<Proposal>) -> Result<Option<PublicKey>, Box<dyn Error>> {
+        let Proposal { height, proposer, .. } = proposal.content;
+        let validator = self.tip.registry.membership.validators.get(usize::from(proposer));
+        let validator = validator.ok_or_else(|| format!("a proposal names the unknown validator {proposer}"))?;
+        let has_signed = |key: &PublicKey| proposal.is_signed_by(key, &*self.verifier);
+        let known_signer = self.proposal_history.get_known_signer(proposal).filter(|key| *key != validator.key);
+        if let Some(signer) = known_signer.into_iter().chain([validator.key]).find(has_signed) {
+            return Ok(Some(signer));
+        }
+        let former_keys = if height <= self.tip.height { validator.former_keys.as_slice() } else { &[] };
+        if !self.proposal_history.charge_former_keys(former_keys.len(), self.now.monotonic_ms) {
+            return Ok(None);
+        }
+        match former_keys.iter().copied().rfind(has_signed) {
+            Some(signer) => Ok(Some(signer)),
+            None => Err(format!("the signature on a proposal of validator {proposer} is invalid").into()),
+        }
+    }
+
+    /// Verifies a proposal from any source, and compares it with the one known for its slot. Returns whether it
+    /// verified the signature, which it always does for an unknown proposal of the current height's reached rounds.
+    pub(crate) fn inspect_proposal(&mut self, proposal: &Signed<Proposal>) -> Result<bool, Box<dyn Error>> {
         let Proposal { height, round, proposer, .. } = proposal.content;
         let known = self.proposal_history.get_proposal(height, round).cloned();
-        let is_reached = (height, round) <= (self.get_height(), self.machine.get_round().saturating_add(1));
-        if known.as_ref() == Some(proposal) || !is_reached {
-            return Ok(());
+        if known.as_ref() == Some(proposal) || self.is_future_slot(height, round) {
+            return Ok(false);
         }
-        let validator = self.get_membership().validators.get(usize::from(proposer)).ok_or("unknown proposer")?;
-        let former_keys = validator.former_keys.iter().filter(|_| height < self.get_height());
-        if !std::iter::once(&validator.key).chain(former_keys).any(|key| proposal.is_signed_by(key, &*self.verifier)) {
-            return Err(format!("the signature on a proposal of validator {proposer} is invalid").into());
-        }
+        let Some(signer) = self.find_signer(proposal)? else { return Ok(false) };
         match known {
-            Some(known) => self.compare_proposals(&known, proposal),
+            Some(known) => {
+                if known.conflicts_with(proposal) && self.proposal_history.get_known_signer(proposal) == Some(signer) {
+                    self.publish_double_proposal(known, proposal.clone());
+                }
+            }
             None if height < self.get_height() => {
-                // Late prevotes of the previous height repeat their proposal; one look-up is enough for all of them.
+                // This process stored the previous height's block, with no proposal that it lacks in memory.
                 let is_previous = self.previous_ballot.as_ref().is_some_and(|previous| previous.get_height() == height);
                 if !is_previous {
                     self.outbox.push_effect(Effect::LoadProposal(proposal.clone()));
                 }
             }
             None if proposer == select_proposer(&self.tip.registry, height, round) => {
-                self.proposal_history.insert_proposal(proposal);
+                self.proposal_history.insert_proposal(proposal, signer);
             }
             None => {}
         }
-        Ok(())
+        Ok(true)
     }
 
     /// A proposer sent a proposal for a past slot. If this node cannot compare it, another node may.
     pub(crate) fn receive_late_proposal(&mut self, proposal: Signed<Proposal>) -> Checked {
-        self.inspect_proposal(&proposal)?;
+        let is_verified = self.inspect_proposal(&proposal)?;
         let now_ms = self.now.monotonic_ms;
         let history = &mut self.proposal_history;
-        if history.get_proposal(proposal.height, proposal.round).is_none()
+        if is_verified
+            && history.get_proposal(proposal.height, proposal.round).is_none()
             && history.relay_times_ms.get(&proposal.proposer).is_none_or(|last| now_ms >= last + RELAY_INTERVAL_MS)
         {
             history.relay_times_ms.insert(proposal.proposer, now_ms);
@@ -79,10 +122,17 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn compare_proposals(&mut self, first: &Signed<Proposal>, second: &Signed<Proposal>) {
-        if (first.round, first.proposer) == (second.round, second.proposer) && first.block_hash != second.block_hash {
-            let (first, second) = (Box::new(first.clone()), Box::new(second.clone()));
-            self.publish_evidence(Evidence::DoubleProposal { first, second });
+    /// Proposals of two different keys are no evidence, and refusing them as such would try every former key.
+    pub(crate) fn compare_stored_proposal(&mut self, stored: Signed<Proposal>, received: Signed<Proposal>) {
+        if stored.conflicts_with(&received)
+            && let Ok(Some(signer)) = self.find_signer(&stored)
+            && received.is_signed_by(&signer, &*self.verifier)
+        {
+            self.publish_double_proposal(stored, received);
         }
+    }
+
+    fn publish_double_proposal(&mut self, first: Signed<Proposal>, second: Signed<Proposal>) {
+        self.publish_evidence(Evidence::DoubleProposal { first: Box::new(first), second: Box::new(second) });
     }
 }

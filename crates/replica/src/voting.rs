@@ -153,7 +153,7 @@ impl Replica {
         let guarded = self.guard.sign_proposal(Proposal { height, round, proposer, block_hash });
         let proposal = self.release_message(guarded);
         let justification = self.ballot.get_valid().map(|valid| valid.certificate.clone());
-        self.proposal_history.insert_proposal(&proposal);
+        self.proposal_history.insert_proposal(&proposal, self.public_key);
         self.ballot.add_proposal(proposal.clone(), Some(Arc::clone(&block)), justification.as_ref().map(Lock::from));
         let message = Message::Proposal { proposal, block, justification };
         self.outbox.broadcast_message(message.clone());

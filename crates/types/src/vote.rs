@@ -73,6 +73,14 @@ pub struct Proposal {
     pub block_hash: Hash,
 }
 
+impl Proposal {
+    /// Whether one proposer names two blocks for one slot.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        (self.height, self.round, self.proposer) == (other.height, other.round, other.proposer)
+            && self.block_hash != other.block_hash
+    }
+}
+
 impl Signable for Proposal {
     const DOMAIN: Domain = Domain::Proposal;
 }
@@ -159,6 +167,15 @@ pub struct Vote {
     pub attested: ImplementationSet,
     /// The voter's swap, until a block records it.
     pub declaration: Option<Signed<Declaration>>,
+}
+
+impl Vote {
+    /// Whether one validator makes two choices in one slot and phase. A larger attested set is no conflict (C12).
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        (self.height, self.round, self.phase, self.validator)
+            == (other.height, other.round, other.phase, other.validator)
+            && self.choice != other.choice
+    }
 }
 
 impl Signable for Vote {

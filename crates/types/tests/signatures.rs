@@ -1,10 +1,15 @@
 //! Both signature libraries, batched and single, must accept exactly the same transactions.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use qledger_types::*;
+use sha2::{Digest, Sha512};
 use zerocopy::IntoBytes;
 
 const CHAIN_ID: Hash = Hash([7; 32]);
+const LIBRARIES: [SignatureLibrary; 3] =
+    [SignatureLibrary::Auto, SignatureLibrary::Commonware, SignatureLibrary::Zebra];
 
 fn sign_transfer(index: u8) -> Transaction {
     let key = SecretKey::from_seed(&[index; 32]);
@@ -18,7 +23,7 @@ fn verify_everywhere(candidate: Transaction) -> bool {
     let expected = ChainVerifier(CHAIN_ID).verify(&body.key, Domain::Transaction, body.as_bytes(), &signature);
     static VALID: std::sync::LazyLock<Vec<Transaction>> =
         std::sync::LazyLock::new(|| (0..40).map(sign_transfer).collect());
-    for library in [SignatureLibrary::Auto, SignatureLibrary::Commonware, SignatureLibrary::Zebra] {
+    for library in LIBRARIES {
         for valid_count in [0, 7, 40] {
             let batch = VALID[..valid_count].iter().chain([&candidate]);
             assert_eq!(library.verify_transactions(&CHAIN_ID, batch), expected, "{library:?}, {candidate:?}");
@@ -46,6 +51,9 @@ fn small_order_points_are_accepted_as_zip_215_requires() {
         (encoding[0], encoding[31]) = (first_byte, last_byte);
         encodings.push(encoding);
     }
+    let mut negative_identity = encodings[0];
+    negative_identity[31] |= 0x80;
+    encodings.push(negative_identity);
     for (key, commitment) in encodings.iter().flat_map(|key| encodings.iter().map(move |point| (key, point))) {
         let mut transaction = sign_transfer(200);
         (transaction.body.key, transaction.signature) = (PublicKey(*key), Signature::ZERO);
@@ -68,7 +76,62 @@ fn a_non_canonical_scalar_is_refused() {
 
 #[test]
 fn another_chain_is_refused() {
-    for library in [SignatureLibrary::Commonware, SignatureLibrary::Zebra] {
+    for library in LIBRARIES {
         assert!(!library.verify_transactions(&Hash::ZERO, [&sign_transfer(1)]));
+    }
+}
+
+/// Signs with `key_torsion` added to the key and `commitment_torsion` added to `R`.
+fn sign_with_torsion(key_torsion: &EdwardsPoint, commitment_torsion: &EdwardsPoint) -> Transaction {
+    let [secret, nonce] = [3, 5].map(|byte| Scalar::from_bytes_mod_order([byte; 32]));
+    let mut transaction = sign_transfer(200);
+    transaction.body.key = PublicKey((EdwardsPoint::mul_base(&secret) + key_torsion).compress().0);
+    let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion).compress().0;
+    let message = Domain::Transaction.build_message(&CHAIN_ID, transaction.body.as_bytes());
+    let digest = Sha512::digest([&commitment[..], &transaction.body.key.0, &message].concat());
+    let response = nonce + Scalar::from_bytes_mod_order_wide(&digest.into()) * secret;
+    transaction.signature.0.copy_from_slice(&[commitment, response.to_bytes()].concat());
+    transaction
+}
+
+#[test]
+fn mixed_order_points_are_accepted_by_the_cofactored_equation() {
+    for key_torsion in &EIGHT_TORSION {
+        for commitment_torsion in &EIGHT_TORSION {
+            assert!(verify_everywhere(sign_with_torsion(key_torsion, commitment_torsion)));
+        }
+    }
+}
+
+/// Commonware substitutes the identity for a point that does not decode, and the equation then holds.
+#[test]
+fn an_encoding_that_is_no_point_is_refused() {
+    let (identity, mut invalid) = (EIGHT_TORSION[0].compress().0, [0; 32]);
+    invalid[0] = 2;
+    assert_eq!(CompressedEdwardsY(invalid).decompress(), None);
+    for (key, commitment) in [(identity, invalid), (invalid, identity)] {
+        let mut transaction = sign_transfer(200);
+        (transaction.body.key, transaction.signature) = (PublicKey(key), Signature::ZERO);
+        transaction.signature.0[..32].copy_from_slice(&commitment);
+        assert!(!verify_everywhere(transaction));
+    }
+}
+
+/// The libraries choose their algorithm by batch size, and merge the terms of a repeated key.
+#[test]
+fn two_errors_that_cancel_are_refused_at_every_batch_size() {
+    let mut distinct: Vec<Transaction> = (0..=u8::MAX).map(sign_transfer).collect();
+    distinct[1] = sign_with_torsion(&EIGHT_TORSION[1], &EIGHT_TORSION[3]);
+    for batch_size in [2, 9, 100, 257, 1000, MAX_BATCH_TRANSACTIONS] {
+        let valid: Vec<Transaction> = distinct.iter().copied().cycle().take(batch_size).collect();
+        let mut forged = valid.clone();
+        for (index, error) in [(0, Scalar::ONE), (batch_size - 1, -Scalar::ONE)] {
+            let response = forged[index].signature.0.last_chunk_mut().unwrap();
+            *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+        }
+        for library in LIBRARIES {
+            let verdicts = [&valid, &forged].map(|batch| library.verify_transactions(&CHAIN_ID, batch));
+            assert_eq!(verdicts, [true, false], "{library:?}, batch size {batch_size}");
+        }
     }
 }

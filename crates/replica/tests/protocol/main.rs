@@ -1,0 +1,10 @@
+//! Drives one replica with scripted events, for rules that the simulator does not assert or rarely reaches.
+
+mod catch_up;
+mod fixture;
+mod former_keys;
+mod operator_commands;
+mod proposals;
+mod regressions;
+mod restart_in_dispute;
+mod status;

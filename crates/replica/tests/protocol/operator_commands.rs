@@ -1,0 +1,57 @@
+//! A swap or rejoin needs the signature of this validator's operator, on this chain (C20, C24).
+
+use qledger_replica::{Effect, Event};
+use qledger_types::testing::{derive_operator_key, derive_validator_key};
+use qledger_types::{Declaration, Hash, Rejoin, Signable, Signed, ValidatorId};
+
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_answer};
+
+const VALIDATOR: ValidatorId = 1;
+const OTHER_VALIDATOR: ValidatorId = 2;
+
+/// Commands that the operator of `VALIDATOR` did not sign for it on this chain.
+fn list_unauthorized<T: Signable>(build_command: impl Fn(ValidatorId) -> T) -> Vec<Signed<T>> {
+    vec![
+        build_command(VALIDATOR).sign(&CHAIN_ID, &derive_validator_key(VALIDATOR)),
+        build_command(VALIDATOR).sign(&CHAIN_ID, &derive_operator_key(OTHER_VALIDATOR)),
+        build_command(VALIDATOR).sign(&Hash::ZERO, &derive_operator_key(VALIDATOR)),
+        build_command(OTHER_VALIDATOR).sign(&CHAIN_ID, &derive_operator_key(OTHER_VALIDATOR)),
+        build_command(OTHER_VALIDATOR).sign(&CHAIN_ID, &derive_operator_key(VALIDATOR)),
+    ]
+}
+
+fn count_persisted_records(fixture: &mut Fixture) -> usize {
+    fixture.take_effects(|effect| matches!(effect, Effect::Persist(_)).then_some(())).len()
+}
+
+#[test]
+fn swap_requires_the_operator_signature() {
+    let mut fixture = Fixture::boot_validator(VALIDATOR, Options::default());
+    let build_declaration = |validator| Declaration { validator, implementation: 3, sequence: 1 };
+    for declaration in list_unauthorized(build_declaration) {
+        assert!(fixture.replica.check_declaration(&declaration).is_err(), "{declaration:?}");
+        fixture.deliver_event(Event::Swap(declaration));
+        assert_eq!((fixture.get_status().implementation, count_persisted_records(&mut fixture)), (Some(1), 0));
+    }
+    fixture.deliver_event(Event::Swap(build_declaration(VALIDATOR).sign(&CHAIN_ID, &derive_operator_key(VALIDATOR))));
+    assert_eq!((fixture.get_status().implementation, count_persisted_records(&mut fixture)), (Some(3), 1));
+}
+
+#[test]
+fn rejoin_requires_the_operator_signature_and_the_current_height() {
+    let mut fixture = Fixture::boot_validator(VALIDATOR, Options { signing_record: None, ..Options::default() });
+    // Validator 3 does not answer, and validators 0 and 2 are no quorum.
+    for peer_id in [0, 2] {
+        fixture.deliver_answer(peer_id, build_answer(0, 0));
+    }
+    assert!(fixture.get_status().is_caught_up);
+    let sign_rejoin = |height| Rejoin { validator: VALIDATOR, height }.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR));
+    let unauthorized = list_unauthorized(|validator| Rejoin { validator, height: 1 });
+    for rejoin in unauthorized.into_iter().chain([0, 2].map(sign_rejoin)) {
+        assert!(fixture.replica.check_rejoin(&rejoin).is_err(), "{rejoin:?}");
+        fixture.deliver_event(Event::Rejoin(rejoin));
+        assert!(fixture.get_status().is_abstaining);
+    }
+    fixture.deliver_event(Event::Rejoin(sign_rejoin(1)));
+    assert!(!fixture.get_status().is_abstaining);
+}

@@ -1,0 +1,51 @@
+//! The state that a node reports after a restart.
+
+use qledger_replica::NodeState;
+use qledger_types::ChainTip;
+
+use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_empty_block, build_genesis_tip};
+
+const HALT_AGE_MS: u64 = 3500;
+
+fn restart_validator(tip_age_ms: u64) -> Fixture {
+    let tip = ChainTip { height: 5, time_ms: BOOT_UNIX_MS - tip_age_ms, ..build_genesis_tip() };
+    Fixture::boot_validator(1, Options { tip, ..Options::default() })
+}
+
+#[test]
+fn restart_during_a_halt_reports_halted_until_the_next_block() {
+    let mut fixture = restart_validator(60_000);
+    assert_eq!(fixture.get_status().state, NodeState::Syncing);
+    fixture.complete_recovery();
+    assert_eq!((fixture.get_status().state, fixture.get_status().finality_age_ms), (NodeState::Halted, 60_000));
+
+    // The disputed block that ends a halt is as old as the halt.
+    fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.tip.time_ms + 1));
+    assert_eq!((fixture.get_status().state, fixture.get_status().finality_age_ms), (NodeState::Live, 0));
+}
+
+#[test]
+fn blocks_fetched_before_catching_up_do_not_hide_a_halt() {
+    let mut fixture = restart_validator(60_000);
+    fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.tip.time_ms + 1));
+    fixture.complete_recovery();
+    assert_eq!(fixture.get_status().state, NodeState::Halted);
+}
+
+#[test]
+fn restart_with_a_recent_tip_reports_live_until_the_halt_age() {
+    let mut fixture = restart_validator(HALT_AGE_MS - 1);
+    fixture.complete_recovery();
+    assert_eq!(fixture.get_status().state, NodeState::Live);
+    fixture.advance_time(1);
+    assert_eq!(fixture.get_status().state, NodeState::Halted);
+}
+
+#[test]
+fn old_genesis_time_is_no_halt() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.complete_recovery();
+    assert_eq!(fixture.get_status().state, NodeState::Live);
+    fixture.advance_time(HALT_AGE_MS);
+    assert_eq!(fixture.get_status().state, NodeState::Halted);
+}
