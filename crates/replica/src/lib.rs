@@ -183,12 +183,13 @@ impl Replica {
         self.tip.height + 1
     }
 
-    fn get_halt_time_ms(&self) -> u64 {
-        let interval_ms = u64::from(self.get_membership().parameters.block_interval_ms);
-        self.finalized_at_ms + HALT_INTERVAL_COUNT * interval_ms + HALT_MARGIN_MS
+    /// The time without a block from which finality counts as halted.
+    fn get_halt_age_ms(&self) -> u64 {
+        HALT_INTERVAL_COUNT * u64::from(self.get_membership().parameters.block_interval_ms) + HALT_MARGIN_MS
     }
 
+    /// Uses only the monotonic clock, so that a wrong wall clock cannot cause a rejoin (C20).
     fn is_halted(&self) -> bool {
-        self.now.monotonic_ms >= self.get_halt_time_ms()
+        self.now.monotonic_ms >= self.finalized_at_ms + self.get_halt_age_ms()
     }
 }

@@ -26,7 +26,8 @@ pub(crate) struct Recovery {
     next_query_ms: u64,
     grace_until_ms: Option<u64>,
     has_record: bool,
-    is_caught_up: bool,
+    /// The finalized height at which this process caught up.
+    caught_up_height: Option<Height>,
     /// The height at which this validator signs although its record says to abstain.
     rejoined_height: Option<Height>,
     /// The height of the operator's `rejoin`.
@@ -46,7 +47,7 @@ impl Recovery {
             next_query_ms: 0,
             grace_until_ms: None,
             has_record,
-            is_caught_up: false,
+            caught_up_height: None,
             rejoined_height: None,
             permitted_height: None,
             reported_dispute: None,
@@ -59,7 +60,11 @@ impl Recovery {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.is_caught_up
+        self.caught_up_height.is_some()
+    }
+
+    pub fn get_caught_up_height(&self) -> Option<Height> {
+        self.caught_up_height
     }
 
     /// The report is unproven, so it serves for one proposal only.
@@ -73,7 +78,7 @@ impl Recovery {
 
     pub fn start_height(&mut self) {
         (self.is_dirty, self.reported_dispute, self.confirmed_dispute_hash) = (true, None, None);
-        if self.is_caught_up {
+        if self.is_caught_up() {
             // Rejoining at this height needs the peers' rounds and locks of this height.
             (self.nonce, self.next_query_ms) = (self.nonce.wrapping_add(1), 0);
             self.answers.clear();
@@ -89,7 +94,7 @@ impl Replica {
     }
 
     fn needs_answers(&self) -> bool {
-        !self.recovery.is_caught_up || (self.validator.is_some() && self.is_abstaining())
+        !self.recovery.is_caught_up() || (self.validator.is_some() && self.is_abstaining())
     }
 
     pub(crate) fn build_recovery_query(&self) -> Option<Message> {
@@ -157,10 +162,10 @@ impl Replica {
             }
         }
         if std::mem::take(&mut self.recovery.is_dirty) {
-            if !self.recovery.is_caught_up && self.knows_tip() {
+            if !self.recovery.is_caught_up() && self.knows_tip() {
                 self.finish_catch_up();
             }
-            if self.recovery.is_caught_up && self.validator.is_some() && self.is_abstaining() && self.must_rejoin() {
+            if self.recovery.is_caught_up() && self.validator.is_some() && self.is_abstaining() && self.must_rejoin() {
                 self.recovery.rejoined_height = Some(self.get_height());
                 self.resume_signing();
                 self.outbox
@@ -224,7 +229,7 @@ impl Replica {
             let record = self.guard.extend_abstention(signed_height.max(network_height + UNSEEN_HEIGHT_COUNT));
             self.outbox.push_effect(Effect::Persist(record));
         }
-        (self.recovery.has_record, self.recovery.is_caught_up) = (true, true);
+        (self.recovery.has_record, self.recovery.caught_up_height) = (true, Some(self.tip.height));
         let abstain_through = self.guard.get_record().abstain_through;
         self.outbox.push_report(Report::CaughtUp { height: self.tip.height, abstain_through });
         if self.validator.is_some() && !self.is_abstaining() && network_height == self.tip.height {

@@ -14,16 +14,24 @@ use crate::{NodeState, Now, Replica, ReplicaStatus, ResultSupport, VoteSummary};
 const SYNCING_LAG: u64 = 3;
 
 impl Replica {
+    fn compute_finality_age_ms(&self, now: Now) -> u64 {
+        let observed_age_ms = now.monotonic_ms.saturating_sub(self.finalized_at_ms);
+        // This process did not see when its first tip was finalized. The genesis time may be long before the launch.
+        let is_first_tip = self.recovery.get_caught_up_height() == Some(self.tip.height) && self.tip.height > 0;
+        if is_first_tip { observed_age_ms.max(now.unix_ms.saturating_sub(self.tip.time_ms)) } else { observed_age_ms }
+    }
+
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let membership = Arc::clone(self.get_membership());
         let network_height = self.peers.compute_network_height(&membership).max(self.tip.height);
+        let finality_age_ms = self.compute_finality_age_ms(now);
         let state = if !self.recovery.is_caught_up() {
             NodeState::Syncing
         } else if self.executors.is_diverged() {
             NodeState::Diverged
         } else if network_height - self.tip.height >= SYNCING_LAG {
             NodeState::Syncing
-        } else if now.monotonic_ms >= self.get_halt_time_ms() {
+        } else if finality_age_ms >= self.get_halt_age_ms() {
             NodeState::Halted
         } else {
             NodeState::Live
@@ -39,7 +47,7 @@ impl Replica {
             network_height,
             is_history_unavailable: self.is_history_unavailable(),
             round: self.machine.get_round(),
-            finality_age_ms: now.monotonic_ms.saturating_sub(self.finalized_at_ms),
+            finality_age_ms,
             validator: self.validator,
             implementation: self.executors.get_primary(),
             is_abstaining: self.validator.is_some() && self.is_abstaining(),

@@ -74,7 +74,8 @@ pub struct ReplicaStatus {
     /// Peers with a third of the stake failed to serve the next block, so only state sync may help.
     pub is_history_unavailable: bool,
     pub round: Round,
-    /// Milliseconds since this process last finalized a block, or started.
+    /// Milliseconds since this process last finalized a block, or started. From catching up until the next block, it
+    /// is at least the age of the last block's time.
     pub finality_age_ms: u64,
     pub membership: Arc<Membership>,
     /// `None` for an observer.
