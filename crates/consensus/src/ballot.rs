@@ -11,7 +11,7 @@ use qledger_types::{
 
 use crate::Tally;
 
-/// Earlier rounds are forgotten, so that a long halt needs constant memory. Their quorums survive in `valid`.
+/// Earlier rounds are pruned, so that a long halt needs constant memory. Their quorums survive in `valid`.
 pub const RETAINED_ROUND_COUNT: Round = 4;
 
 #[derive(Debug, Default)]
@@ -105,7 +105,7 @@ impl Ballot {
         if votes.proposal.is_none() {
             (votes.proposal, votes.justification) = (Some(proposal), justification);
             self.blocks.extend(block.map(|block| (block_hash, block)));
-            self.review_prevotes(round, block_hash);
+            self.update_valid_and_disputed(round, block_hash);
         }
     }
 
@@ -122,7 +122,7 @@ impl Ballot {
             self.decision = votes.precommits.get_certificate().cloned();
         }
         if let (Phase::Prevote, Some(block_hash)) = (phase, block_hash) {
-            self.review_prevotes(round, block_hash);
+            self.update_valid_and_disputed(round, block_hash);
         }
     }
 
@@ -134,7 +134,7 @@ impl Ballot {
         }
     }
 
-    fn review_prevotes(&mut self, round: Round, block_hash: Hash) {
+    fn update_valid_and_disputed(&mut self, round: Round, block_hash: Hash) {
         let (Some(votes), Some(block)) = (self.rounds.get(&round), self.blocks.get(&block_hash)) else { return };
         if is_supermajority(votes.prevotes.sum_block_stake(&block_hash), self.total_stake) {
             self.disputed = self.disputed.max(Some((round, block_hash)));
@@ -167,7 +167,7 @@ impl Ballot {
     }
 
     /// C8: whether an honest validator has already accepted this block's time.
-    pub fn is_vouched_for(&self, block_hash: &Hash) -> bool {
+    pub fn has_honest_prevote(&self, block_hash: &Hash) -> bool {
         let voters = self.latest_prevotes.values().filter(|vote| vote.choice.get_block_hash() == Some(*block_hash));
         self.valid.as_ref().is_some_and(|valid| valid.certificate.value.block_hash == *block_hash)
             || self.disputed.is_some_and(|(_, disputed)| disputed == *block_hash)
@@ -198,7 +198,7 @@ impl Ballot {
         find_highest_of_one_third(claims, 0, self.total_stake).max(valid_round)
     }
 
-    /// Whether over two thirds are done with this phase, and whether over two thirds are done without a block.
+    /// C13: a validator that has left `round` without a vote counts as `nil`.
     pub(crate) fn count_phase(&self, round: Round, phase: Phase) -> PhaseCount {
         let tally = self.get_tally(round, phase);
         let skipped_stake: u64 = (self.validator_rounds.iter())
@@ -226,7 +226,7 @@ impl Ballot {
     }
 
     /// Drops the rounds and blocks that a validator in `round` no longer needs.
-    pub fn forget_before(&mut self, round: Round) {
+    pub fn prune_rounds(&mut self, round: Round) {
         self.rounds = self.rounds.split_off(&round.saturating_sub(RETAINED_ROUND_COUNT));
         let proposed = self.rounds.values().filter_map(|votes| Some(votes.proposal.as_ref()?.block_hash));
         let certificates = self.valid.iter().map(|valid| &valid.certificate).chain(&self.decision);

@@ -49,7 +49,7 @@ impl SigningGuard {
     }
 
     /// Returns the slot's contents, and whether the record changed. Panics unless [`Self::can_sign`].
-    fn open(&mut self, height: Height, round: Round) -> (&mut SlotContents, bool) {
+    fn enter_slot(&mut self, height: Height, round: Round) -> (&mut SlotContents, bool) {
         assert!(self.can_sign(height, round), "refusing to sign at height {height}, round {round}");
         let is_new = (height, round) > (self.record.height, self.record.round);
         if is_new {
@@ -67,14 +67,14 @@ impl SigningGuard {
 
     /// Panics rather than equivocate.
     pub fn sign_proposal(&mut self, proposal: Proposal) -> Guarded<Proposal> {
-        let (slot, has_changed) = self.open(proposal.height, proposal.round);
+        let (slot, has_changed) = self.enter_slot(proposal.height, proposal.round);
         assert_eq!(*slot.proposal.get_or_insert(proposal.block_hash), proposal.block_hash, "double proposal");
         self.sign_message(proposal, has_changed)
     }
 
     /// A precommit for a value locks it, and stores `valid`, its prevote quorum. Panics rather than equivocate.
     pub fn sign_vote(&mut self, vote: Vote, valid: Option<&ValidBlock>) -> Guarded<Vote> {
-        let (slot, mut has_changed) = self.open(vote.height, vote.round);
+        let (slot, mut has_changed) = self.enter_slot(vote.height, vote.round);
         let signed_choice = match vote.phase {
             Phase::Prevote => &mut slot.prevote,
             Phase::Precommit => &mut slot.precommit,

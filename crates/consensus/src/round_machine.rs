@@ -53,11 +53,11 @@ pub struct Timeouts {
     pub max_ms: u64,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Copy)]
 pub struct RoundMachine {
     timeouts: Timeouts,
     /// How often the timeouts have grown.
-    growth: u64,
+    growth_count: u64,
     /// When the height's block is due.
     due_ms: u64,
     round: Round,
@@ -71,7 +71,7 @@ impl RoundMachine {
     pub fn new(timeouts: Timeouts, now_ms: u64) -> Self {
         Self {
             timeouts,
-            growth: 0,
+            growth_count: 0,
             due_ms: now_ms,
             round: 0,
             round_start_ms: now_ms,
@@ -83,12 +83,17 @@ impl RoundMachine {
 
     /// Timeouts shrink by one step per height, so that a slow network does not relearn them for every block.
     pub fn start_height(&mut self, now_ms: u64, due_ms: u64) {
-        *self = Self { growth: self.growth.saturating_sub(1), due_ms, ..Self::new(self.timeouts, now_ms) };
+        *self = Self { growth_count: self.growth_count.saturating_sub(1), due_ms, ..Self::new(self.timeouts, now_ms) };
     }
 
     pub fn enter_round(&mut self, round: Round, now_ms: u64) {
         if round > self.round {
-            *self = Self { growth: self.growth, due_ms: self.due_ms, round, ..Self::new(self.timeouts, now_ms) };
+            *self = Self {
+                growth_count: self.growth_count,
+                due_ms: self.due_ms,
+                round,
+                ..Self::new(self.timeouts, now_ms)
+            };
         }
     }
 
@@ -105,11 +110,18 @@ impl RoundMachine {
     }
 
     fn get_timeout_ms(&self) -> u64 {
-        (self.timeouts.base_ms + self.growth * self.timeouts.base_ms / 2).min(self.timeouts.max_ms)
+        (self.timeouts.base_ms + self.growth_count * self.timeouts.base_ms / 2).min(self.timeouts.max_ms)
     }
 
-    /// Call until it returns [`Instruction::Wait`], carrying out each instruction in between.
-    pub fn poll_instruction(&mut self, ballot: &Ballot, environment: &impl Environment, now_ms: u64) -> Instruction {
+    /// Returns the next state and its instruction. Repeat until [`Instruction::Wait`], carrying out each instruction
+    /// in between.
+    #[must_use]
+    pub fn poll_instruction(
+        mut self,
+        ballot: &Ballot,
+        environment: &impl Environment,
+        now_ms: u64,
+    ) -> (Self, Instruction) {
         let mut deadline_ms = u64::MAX;
         let mut has_expired = |at_ms: u64| {
             if now_ms < at_ms {
@@ -121,9 +133,8 @@ impl RoundMachine {
             Some(signer) => self.poll_votes(ballot, environment, signer, now_ms, &mut has_expired),
             None => None,
         };
-        instruction
-            .or_else(|| self.poll_round_change(ballot, environment, now_ms, &mut has_expired))
-            .unwrap_or(Instruction::Wait { deadline_ms })
+        let instruction = instruction.or_else(|| self.poll_round_change(ballot, environment, now_ms, &mut has_expired));
+        (self, instruction.unwrap_or(Instruction::Wait { deadline_ms }))
     }
 
     fn poll_votes(
@@ -251,7 +262,7 @@ impl RoundMachine {
             environment.is_available(validator) && !ballot.has_left_round(validator, failed_round)
         });
         let can_grow = self.get_timeout_ms() < self.timeouts.max_ms;
-        self.growth += u64::from((self.has_timed_out || has_expired) && !is_disputed && can_grow);
+        self.growth_count += u64::from((self.has_timed_out || has_expired) && !is_disputed && can_grow);
         self.enter_round(round, now_ms);
         Some(Instruction::RoundChanged { failed_round, is_disputed })
     }

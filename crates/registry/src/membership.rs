@@ -29,9 +29,6 @@ pub fn check_genesis(genesis: &Genesis) -> Result<(), MembershipError> {
     require_condition(genesis.version == PROTOCOL_VERSION, || {
         format!("genesis version is {}, expected {PROTOCOL_VERSION}", genesis.version)
     })?;
-    require_condition(genesis.validators.len() <= MAX_VALIDATORS, || {
-        format!("there are over {MAX_VALIDATORS} validators")
-    })?;
     check_text("network_name", &genesis.network_name, MAX_NAME_BYTES)?;
     check_membership(&genesis.build_membership())
 }
@@ -49,7 +46,7 @@ pub fn check_membership(membership: &Membership) -> Result<(), MembershipError> 
     check_parameters(membership)?;
     check_implementations(&membership.implementations)?;
     require_condition(membership.validators.len() <= MAX_VALIDATORS, || {
-        format!("there are over {MAX_VALIDATORS} validators")
+        format!("there are {} validators, expected at most {MAX_VALIDATORS}", membership.validators.len())
     })?;
     let mut keys = BTreeSet::new();
     for validator in &membership.validators {
@@ -89,7 +86,7 @@ fn check_parameters(membership: &Membership) -> Result<(), MembershipError> {
 
 fn check_implementations(names: &[String]) -> Result<(), MembershipError> {
     require_condition(names.len() <= MAX_IMPLEMENTATIONS, || {
-        format!("there are over {MAX_IMPLEMENTATIONS} implementations")
+        format!("there are {} implementations, expected at most {MAX_IMPLEMENTATIONS}", names.len())
     })?;
     require_condition(names.iter().collect::<BTreeSet<_>>().len() == names.len(), || {
         "an implementation is named twice".into()

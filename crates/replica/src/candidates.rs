@@ -125,7 +125,7 @@ impl Replica {
     /// C8: `time_ms` is within `clock_tolerance_ms` of the local clock, or an honest validator has accepted it.
     pub(crate) fn is_block_time_acceptable(&self, block_hash: &Hash, time_ms: u64) -> bool {
         time_ms.abs_diff(self.now.unix_ms) <= self.settings.clock_tolerance_ms
-            || self.ballot.is_vouched_for(block_hash)
+            || self.ballot.has_honest_prevote(block_hash)
             || self.recovery.is_confirmed_dispute(block_hash)
     }
 }

@@ -50,7 +50,7 @@ impl CatchUp {
 }
 
 impl Replica {
-    fn back_off(&mut self, peer: &PublicKey, delay_ms: u64) {
+    fn start_fetch_backoff(&mut self, peer: &PublicKey, delay_ms: u64) {
         if let Some(state) = self.peers.get_mut(peer) {
             state.fetch_backoff_until_ms = self.now.monotonic_ms + delay_ms;
         }
@@ -72,9 +72,9 @@ impl Replica {
             }
             None if self.peers.get_peer(&peer).is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) => {
                 self.catch_up.unavailable.extend(self.peers.get_validator_id(&peer).map(|_| peer));
-                self.back_off(&peer, STALE_CLAIM_BACKOFF_MS);
+                self.start_fetch_backoff(&peer, STALE_CLAIM_BACKOFF_MS);
             }
-            None => self.back_off(&peer, UNAVAILABLE_BACKOFF_MS),
+            None => self.start_fetch_backoff(&peer, UNAVAILABLE_BACKOFF_MS),
         }
     }
 
@@ -86,7 +86,7 @@ impl Replica {
                 Some((*finalized, registry))
             }
             Err(reason) => {
-                self.back_off(&peer, INVALID_BACKOFF_MS);
+                self.start_fetch_backoff(&peer, INVALID_BACKOFF_MS);
                 self.reject_input(peer, &format!("finalized block {} is invalid: {reason}", self.get_height()));
                 None
             }
@@ -149,40 +149,44 @@ impl Replica {
             return;
         }
         self.catch_up.stalled.extend(requests.keys().filter(|key| self.peers.get_validator_id(key).is_some()));
+        // A later height's reply is buffered unverified, at up to 128 MiB.
+        let may_ask_observer = requests.keys().all(|key| self.peers.get_validator_id(key).is_some())
+            && (self.validator.is_none() || height == self.tip.height + 1);
+        let (holders, are_validators) = self.list_preferred_holders(height);
+        if let Some(peer) = self.peers.select_peer(&holders).filter(|_| are_validators || may_ask_observer) {
+            self.catch_up.requests.entry(height).or_default().insert(peer, self.now.monotonic_ms);
+            self.outbox.start_timer(HEDGE_DELAY_MS);
+            self.outbox.push_effect(Effect::FetchBlock { peer, height });
+        }
+    }
+
+    /// The peers to ask next for the block at `height`, and whether they are validators or observers.
+    fn list_preferred_holders(&mut self, height: Height) -> (Vec<PublicKey>, bool) {
         // The signers of a certificate are about to hold its block, although they have not said so yet.
         let decision = self.ballot.get_decision().filter(|decision| decision.height == height);
         let is_signer = |id| {
             decision
                 .is_some_and(|decision| decision.endorsements.binary_search_by_key(&id, |vote| vote.validator).is_ok())
         };
-        let mut holders = Vec::new();
+        let requests = self.catch_up.requests.get(&height);
+        let (mut validators, mut observers) = (Vec::new(), Vec::new());
         // One false claim makes this run in every step, so the other peers are skipped without a lookup.
         let claimants = self.peers.list_all().filter(|(_, peer)| peer.finalized_height >= height || decision.is_some());
-        for (key, peer) in claimants.filter(|(key, _)| !requests.contains_key(key)) {
+        for (key, peer) in claimants.filter(|(key, _)| requests.is_none_or(|requests| !requests.contains_key(key))) {
             let validator = self.peers.get_validator_id(key);
             if (peer.finalized_height >= height || validator.is_some_and(is_signer))
                 && self.outbox.poll_timer(peer.fetch_backoff_until_ms)
             {
-                holders.push((validator.is_some(), *key));
+                let holders = if validator.is_some() { &mut validators } else { &mut observers };
+                holders.push(*key);
             }
         }
         // Anyone can connect as an observer and claim a height, so observers are asked only when no validator can be.
-        let has_validator = holders.iter().any(|(is_validator, _)| *is_validator);
-        let mut holders: Vec<_> = holders
-            .into_iter()
-            .filter(|(is_validator, _)| *is_validator == has_validator)
-            .map(|(_, key)| key)
-            .collect();
+        let are_validators = !validators.is_empty();
+        let mut holders = if are_validators { validators } else { observers };
         if holders.iter().any(|key| !self.catch_up.stalled.contains(key)) {
             holders.retain(|key| !self.catch_up.stalled.contains(key));
         }
-        let observer_count = requests.keys().filter(|key| self.peers.get_validator_id(key).is_none()).count();
-        // A later height's reply is buffered unverified, at up to 128 MiB.
-        let may_ask_observer = observer_count == 0 && (self.validator.is_none() || height == self.tip.height + 1);
-        if let Some(peer) = self.peers.select_peer(&holders).filter(|_| has_validator || may_ask_observer) {
-            requests.insert(peer, self.now.monotonic_ms);
-            self.outbox.start_timer(HEDGE_DELAY_MS);
-            self.outbox.push_effect(Effect::FetchBlock { peer, height });
-        }
+        (holders, are_validators)
     }
 }

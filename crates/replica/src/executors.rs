@@ -158,13 +158,11 @@ impl Executors {
         match primary {
             Some(primary) if !self.slots.contains_key(&primary) => self.start_executor(primary, membership, outbox),
             Some(_) => {}
-            None => self
-                .slots
-                .keys()
-                .copied()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|id| self.remove_executor(id, outbox)),
+            None => {
+                while let Some(implementation) = self.slots.keys().next().copied() {
+                    self.remove_executor(implementation, outbox);
+                }
+            }
         }
     }
 

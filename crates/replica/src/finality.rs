@@ -96,6 +96,7 @@ impl Replica {
                 self.ballot.note_round(validator, peer.round);
             }
         }
+        self.voting.reported_stages.clear();
         self.catch_up.start_height(self.get_height());
         self.recovery.start_height();
         self.start_round();

@@ -125,7 +125,10 @@ impl Replica {
         self.now = now;
         match event {
             Event::Tick => {}
-            Event::PeerConnected(peer) => self.greet_peer(peer),
+            Event::PeerConnected(peer) => {
+                self.peers.connect_peer(peer);
+                self.send_initial_messages(peer);
+            }
             Event::PeerDisconnected(peer) => self.peers.disconnect_peer(&peer),
             Event::Message { peer, message } => self.receive_message(peer, message),
             Event::Intake(transactions) => self.dissemination.intake.add_local(&transactions),

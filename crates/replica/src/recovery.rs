@@ -162,7 +162,7 @@ impl Replica {
             }
         }
         if std::mem::take(&mut self.recovery.is_dirty) {
-            if !self.recovery.is_caught_up() && self.knows_tip() {
+            if !self.recovery.is_caught_up() && self.is_tip_confirmed() {
                 self.finish_catch_up();
             }
             if self.recovery.is_caught_up() && self.validator.is_some() && self.is_abstaining() && self.must_rejoin() {
@@ -191,13 +191,13 @@ impl Replica {
     }
 
     /// C18: the responders with intact disks are a supermajority with this node, and no quorum avoids them.
-    fn knows_tip(&mut self) -> bool {
+    fn is_tip_confirmed(&mut self) -> bool {
         let membership = &self.tip.registry.membership;
-        let mut witnesses: Vec<ValidatorId> =
+        let mut intact_ids: Vec<ValidatorId> =
             self.list_responders().filter(|(_, answer)| answer.has_record).map(|(id, _)| id).collect();
-        witnesses.sort_unstable();
-        let others = membership.list_active().map(|(id, _)| id).filter(|id| witnesses.binary_search(id).is_err());
-        let stake = membership.sum_validator_stakes(witnesses.iter().copied().chain(self.validator));
+        intact_ids.sort_unstable();
+        let others = membership.list_active().map(|(id, _)| id).filter(|id| intact_ids.binary_search(id).is_err());
+        let stake = membership.sum_validator_stakes(intact_ids.iter().copied().chain(self.validator));
         let is_enough = is_supermajority(stake, membership.sum_stake()) && !can_form_quorum(membership, others);
         if !is_enough && !self.has_final_answers() {
             return false;
@@ -261,24 +261,27 @@ impl Replica {
             .map(|(stake, block)| (stake, Arc::clone(block)))
     }
 
-    /// Adopts the highest lock, and moves to a round in which no earlier process can have signed.
-    fn resume_signing(&mut self) {
+    /// C18: the highest round of the current height in which an earlier process can have signed.
+    fn compute_closed_round(&self) -> Round {
         let (height, membership) = (self.get_height(), self.get_membership());
         let at_this_height = self.list_responders().filter(|(_, answer)| answer.finalized_height == self.tip.height);
-        let rounds: Vec<_> = at_this_height
-            .map(|(id, answer)| (answer.round, self.get_membership().sum_validator_stakes([id])))
-            .collect();
+        let rounds: Vec<_> =
+            at_this_height.map(|(id, answer)| (answer.round, membership.sum_validator_stakes([id]))).collect();
         let find_round = |own_stake| find_highest_of_one_third(rounds.clone(), own_stake, membership.sum_stake());
         let own_round = self.find_latest_own_slot().filter(|slot| slot.0 == height).map_or(0, |(_, round)| round);
         // With the own stake counted, a third need not include an honest peer. An unbounded claim could then close
         // every round of this height.
         let proven_round = find_round(0).unwrap_or(0).max(own_round).max(self.machine.get_round());
-        let claimed_round = find_round(self.get_membership().sum_validator_stakes(self.validator)).unwrap_or(0);
+        let claimed_round = find_round(membership.sum_validator_stakes(self.validator)).unwrap_or(0);
         let peer_round = claimed_round.min(proven_round.saturating_add(MAX_UNPROVEN_ROUND_COUNT));
-        let closed_round = peer_round.saturating_add(1).max(own_round);
+        peer_round.saturating_add(1).max(own_round)
+    }
 
+    /// Adopts the highest lock, and moves to a round in which no earlier process can have signed.
+    fn resume_signing(&mut self) {
+        let (closed_round, total_stake) = (self.compute_closed_round(), self.get_membership().sum_stake());
         let report = self.select_reported_dispute(closed_round);
-        let confirmed = report.as_ref().filter(|(stake, _)| is_at_least_one_third(*stake, membership.sum_stake()));
+        let confirmed = report.as_ref().filter(|(stake, _)| is_at_least_one_third(*stake, total_stake));
         self.recovery.confirmed_dispute_hash = confirmed.map(|(_, block)| block.header.compute_hash());
         self.recovery.reported_dispute = report.map(|(_, block)| block);
         let answers = std::mem::take(&mut self.recovery.answers);
@@ -290,7 +293,7 @@ impl Replica {
                 self.reject_input(peer, &reason.to_string());
             }
         }
-        let record = self.guard.resume_after(height, closed_round, self.ballot.get_valid());
+        let record = self.guard.resume_after(self.get_height(), closed_round, self.ballot.get_valid());
         let round = record.round.saturating_add(1);
         self.outbox.push_effect(Effect::Persist(record));
         if round > self.machine.get_round() {

@@ -28,7 +28,7 @@ pub enum ExecutorState {
     Ready,
     /// Crashed or hung, and about to be restarted.
     Failed,
-    /// Contradicted a certificate. Stays stopped until a swap.
+    /// Contradicted a certificate. Stays stopped until a swap or a replaced program.
     Contradicted,
 }
 

@@ -26,7 +26,8 @@ pub(crate) struct Voting {
     own_proposal: Option<Message>,
     next_cut_check_ms: u64,
     next_repeat_ms: u64,
-    reported_stages: BTreeSet<Stage>,
+    /// The stages of the current height that were reported.
+    pub reported_stages: BTreeSet<Stage>,
     has_voted: bool,
     was_diverged: bool,
 }
@@ -71,8 +72,7 @@ impl Replica {
         if self.propose_when_due() {
             return true;
         }
-        let mut machine = self.machine.clone();
-        let instruction = machine.poll_instruction(&self.ballot, self, self.now.monotonic_ms);
+        let (machine, instruction) = self.machine.poll_instruction(&self.ballot, self, self.now.monotonic_ms);
         self.machine = machine;
         match instruction {
             Instruction::Vote { phase, choice, attested } => self.cast_vote(phase, choice, attested),
@@ -96,10 +96,7 @@ impl Replica {
     /// Sets up the round that the machine has entered.
     pub(crate) fn start_round(&mut self) {
         let (height, round) = (self.get_height(), self.machine.get_round());
-        if round == 0 {
-            self.voting.reported_stages.clear();
-        }
-        self.ballot.forget_before(round);
+        self.ballot.prune_rounds(round);
         self.candidates.retain_blocks(|block_hash| self.ballot.get_block(block_hash).is_some());
         if let Some(validator) = self.validator {
             self.ballot.note_round(validator, round);
@@ -250,8 +247,7 @@ impl Replica {
             .collect()
     }
 
-    pub(crate) fn greet_peer(&mut self, peer: PublicKey) {
-        self.peers.connect_peer(peer);
+    pub(crate) fn send_initial_messages(&mut self, peer: PublicKey) {
         let mut messages = vec![self.build_status_message()];
         if self.peers.get_validator_id(&peer).is_some() {
             messages = self.list_round_messages();
