@@ -77,8 +77,8 @@ impl Replica {
         }
     }
 
-    /// Verifies a proposal from any source, and compares it with the one known for its slot. Returns whether it
-    /// verified the signature, which it always does for an unknown proposal of the current height's reached rounds.
+    /// Verifies a proposal from any source, and compares it with the one known for its slot. Returns false if
+    /// it skipped the signature: for a duplicate, a future slot, or a past height beyond `MAX_FORMER_KEY_CHECKS`.
     pub(crate) fn inspect_proposal(&mut self, proposal: &Signed<Proposal>) -> Result<bool, Box<dyn Error>> {
         let Proposal { height, round, proposer, .. } = proposal.content;
         let known = self.proposal_history.get_proposal(height, round).cloned();
@@ -86,11 +86,10 @@ impl Replica {
             return Ok(false);
         }
         let Some(signer) = self.find_signer(proposal)? else { return Ok(false) };
+        let is_same_signer = self.proposal_history.get_known_signer(proposal) == Some(signer);
         match known {
-            Some(known) => {
-                if known.conflicts_with(proposal) && self.proposal_history.get_known_signer(proposal) == Some(signer) {
-                    self.publish_double_proposal(known, proposal.clone());
-                }
+            Some(known) if known.conflicts_with(proposal) && is_same_signer => {
+                self.publish_double_proposal(known, proposal.clone());
             }
             None if height < self.get_height() => {
                 // This process stored the previous height's block, with no proposal that it lacks in memory.
@@ -102,7 +101,7 @@ impl Replica {
             None if proposer == select_proposer(&self.tip.registry, height, round) => {
                 self.proposal_history.insert_proposal(proposal, signer);
             }
-            None => {}
+            _ => {}
         }
         Ok(true)
     }
