@@ -6,8 +6,8 @@ use std::sync::Arc;
 use qledger_consensus::{Environment, Guarded, Instruction, Verdict};
 use qledger_registry::{build_header, select_proposer};
 use qledger_types::{
-    Block, Body, Choice, Hash, ImplementationSet, LaneTip, Lock, MAX_BLOCK_TRANSACTIONS, Message, PeerStatus, Phase,
-    Proposal, PublicKey, Signed, ValidatorId, Vote,
+    Block, Body, Choice, Hash, ImplementationSet, LaneTip, Lock, Message, PeerStatus, Phase, Proposal, PublicKey,
+    Signed, ValidatorId, Vote,
 };
 
 use crate::{Effect, Replica, Report, Stage};
@@ -164,8 +164,7 @@ impl Replica {
         let now_ms = self.now.monotonic_ms;
         let is_due = self.outbox.poll_timer(self.machine.get_due_ms());
         if !is_due {
-            let may_be_full = self.lanes.get_backlog_count() > MAX_BLOCK_TRANSACTIONS as u64;
-            if !may_be_full || !self.outbox.poll_timer(self.voting.next_cut_check_ms) {
+            if !self.lanes.may_fill_block() || !self.outbox.poll_timer(self.voting.next_cut_check_ms) {
                 return None;
             }
             self.voting.next_cut_check_ms = self.outbox.start_timer(FULL_CUT_INTERVAL_MS);
