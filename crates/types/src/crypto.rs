@@ -139,6 +139,26 @@ impl Domain {
     }
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum UnusableKey {
+    #[error("key {0} is not an Ed25519 public key, so nobody could sign for it")]
+    NotAPoint(PublicKey),
+    #[error("key {0} has small order, so anyone could sign for it")]
+    SmallOrder(PublicKey),
+}
+
+impl PublicKey {
+    /// For tools that put a key into a transaction or membership. The ledger's own rules accept any 32 bytes.
+    pub fn check_usable(&self) -> Result<(), UnusableKey> {
+        let key = ed25519_zebra::VerificationKey::try_from(self.0).map_err(|_| UnusableKey::NotAPoint(*self))?;
+        // The all-zero signature has `s = 0` and an `R` of small order, so it is valid exactly for keys of small order.
+        match key.verify(&ed25519_zebra::Signature::from_bytes(&Signature::ZERO.0), &[]) {
+            Ok(()) => Err(UnusableKey::SmallOrder(*self)),
+            Err(_) => Ok(()),
+        }
+    }
+}
+
 /// An Ed25519 signing key. Its `Debug` output shows only the public key.
 #[derive(Clone)]
 pub struct SecretKey(ed25519_zebra::SigningKey);

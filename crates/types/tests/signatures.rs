@@ -54,6 +54,10 @@ fn small_order_points_are_accepted_as_zip_215_requires() {
     let mut negative_identity = encodings[0];
     negative_identity[31] |= 0x80;
     encodings.push(negative_identity);
+    assert!(encodings.contains(&PublicKey::ZERO.0));
+    for key in encodings.iter().copied().map(PublicKey) {
+        assert_eq!(key.check_usable(), Err(UnusableKey::SmallOrder(key)));
+    }
     for (key, commitment) in encodings.iter().flat_map(|key| encodings.iter().map(move |point| (key, point))) {
         let mut transaction = sign_transfer(200);
         (transaction.body.key, transaction.signature) = (PublicKey(*key), Signature::ZERO);
@@ -109,6 +113,8 @@ fn an_encoding_that_is_no_point_is_refused() {
     let (identity, mut invalid) = (EIGHT_TORSION[0].compress().0, [0; 32]);
     invalid[0] = 2;
     assert_eq!(CompressedEdwardsY(invalid).decompress(), None);
+    assert_eq!(PublicKey(invalid).check_usable(), Err(UnusableKey::NotAPoint(PublicKey(invalid))));
+    assert_eq!(sign_transfer(200).body.key.check_usable(), Ok(()));
     for (key, commitment) in [(identity, invalid), (invalid, identity)] {
         let mut transaction = sign_transfer(200);
         (transaction.body.key, transaction.signature) = (PublicKey(key), Signature::ZERO);
