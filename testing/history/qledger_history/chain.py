@@ -113,13 +113,16 @@ def check_certificates(chain: Chain, height: int, report: Report) -> None:
     report.summary["certificates"] += len(block.certificates)
 
 
-def check_read_back(history: History, report: Report) -> None:
+def check_availability(history: History, report: Report) -> None:
     """A node may lack a finalized block only if it could have skipped it in a state sync."""
     read_back_us = history.list_events("read_back")[0].time_us
     for exchange in history.exchanges:
-        if exchange.start_us >= read_back_us and exchange.split_path()[0] == "blocks":
-            if exchange.status == 404 or (exchange.status == 410 and not history.may_lack_history(exchange)):
-                report.add_violation("durability", f"{exchange.describe()}: {exchange.body!r}")
+        path, is_read_back = exchange.split_path(), exchange.start_us >= read_back_us
+        # A node that catches up from certified outputs fetches their transactions later (Y9).
+        may_await_backfill = path[0] == "blocks" and path[-1] == "transactions" and not is_read_back
+        is_unavailable = exchange.status == 410 and not may_await_backfill and not history.may_lack_history(exchange)
+        if is_unavailable or (exchange.status == 404 and is_read_back and path[0] == "blocks"):
+            report.add_violation("durability", f"{exchange.describe()}: {exchange.body!r}")
     for event in history.list_events("unreachable"):
         report.add_violation("recovery", f"node {event.value} served no new block after the faults were healed")
 
@@ -157,6 +160,6 @@ def build_chain(history: History, report: Report) -> Chain:
         check_link(chain.blocks[-1].view, block, memberships, report)
         chain.blocks.append(block)
         report.summary["block_reads"] += len(views[height])
-    check_read_back(history, report)
+    check_availability(history, report)
     report.summary["height"] = chain.get_height()
     return chain

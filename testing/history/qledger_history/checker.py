@@ -5,14 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import Any, TypeVar
 
 import numpy as np
 
 from .chain import Chain, build_chain
 from .documents import check_documents
-from .heights import check_heights, list_answers
+from .heights import Answer, check_heights, list_answers
 from .history import History
 from .replay import list_key_changes, replay_heights
 from .report import Report
@@ -43,6 +43,17 @@ def split_heights(chain: Chain, range_count: int) -> list[range]:
     return [range(start, end) for start, end in pairwise(sorted({1, *boundaries.tolist(), len(chain.blocks)}))]
 
 
+def check_coverage(history: History, answers: list[Answer], report: Report) -> None:
+    """A node that refuses every request of one kind would otherwise pass the checks of their answers."""
+    answered = {(exchange.node, exchange.split_path()[0]) for exchange, _ in answers}
+    for node, resource in product(range(history.node_count), ("accounts", "transactions")):
+        if (node, resource) not in answered:
+            report.add_violation("recovery", f"node {node} answered no request for /v1/{resource}")
+    for name in ("results_settled", "proofs"):
+        if report.summary[name] == 0:
+            report.add_violation("recovery", f"the count of {name} is 0")
+
+
 def check_history(history: History, job_count: int) -> Report:
     report = Report()
     chain = build_chain(history, report)
@@ -63,6 +74,5 @@ def check_history(history: History, job_count: int) -> Report:
     index_ranges = [range(start, start + TRANSACTIONS_PER_TASK) for start in starts]
     prefixes = map_in_parallel(partial(compute_hash_prefixes, history, chain.chain_id), index_ranges, job_count)
     ResultChecker(history, chain, key_changes, np.concatenate(prefixes), report).check_answers(answers)
-    if report.summary["results_settled"] == 0:
-        report.add_violation("recovery", "no client got a settled result")
+    check_coverage(history, answers, report)
     return report

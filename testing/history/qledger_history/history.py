@@ -3,6 +3,7 @@
 import gzip
 import json
 import struct
+import zlib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -85,6 +86,14 @@ class History:
     def list_events(self, name: str) -> list[Event]:
         return [event for event in self.events if event.name == name]
 
+    def build_sent_mask(self) -> Array:
+        """Whether a client submitted each of `transactions`. The others were only read from a block."""
+        is_sent = np.zeros(len(self.transactions), bool)
+        for exchange in self.exchanges:
+            for first, count in exchange.sent or []:
+                is_sent[first : first + count] = True
+        return is_sent
+
     def may_lack_history(self, exchange: Exchange) -> bool:
         """Whether the node may have lost its disk before it answered. Logged outages are too short for a state sync."""
         disk_losses = self.list_events("lose_disk")
@@ -131,5 +140,5 @@ def load_history(directory: Path) -> History:
             events=events,
             final_height=events[-1].value,
         )
-    except (OSError, EOFError, ValueError, KeyError, struct.error) as error:
+    except (OSError, EOFError, ValueError, KeyError, TypeError, struct.error, zlib.error) as error:
         raise HistoryError(f"cannot read the history in {directory}: {error!r}") from error

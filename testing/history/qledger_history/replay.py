@@ -30,6 +30,8 @@ CHECKPOINT_HEADER_BYTES = 4096
 STATE_ROOT_INTERVAL = 32
 # Every edge case's signature is verified, and one in this many of the others.
 SIGNATURE_SAMPLE_PERIOD = 1000
+# So are this many per block of those that the recorder did not send. Other clients may have sent any number.
+MAX_FOREIGN_SIGNATURES_PER_BLOCK = 100
 KIND_OFFSET = 1
 EDGE_CASE_FLAG_OFFSET = 32
 
@@ -94,9 +96,10 @@ def check_root(block: Block, name: str, expected: bytes, report: Report) -> None
         report.add_violation("execution", detail)
 
 
-def check_signatures(chain_id: bytes, height: int, transactions: Array, report: Report) -> None:
+def check_signatures(chain_id: bytes, height: int, transactions: Array, is_sent: Array, report: Report) -> None:
     is_sampled = view_bytes(transactions)[:, EDGE_CASE_FLAG_OFFSET] == 1
     is_sampled[::SIGNATURE_SAMPLE_PERIOD] = True
+    is_sampled[np.flatnonzero(~is_sent)[:MAX_FOREIGN_SIGNATURES_PER_BLOCK]] = True
     for index in np.flatnonzero(is_sampled):
         if not verify_transaction(chain_id, transactions[index].tobytes()):
             report.add_violation("signature", f"height {height}: transaction {index} has an invalid signature")
@@ -126,9 +129,14 @@ def replay_heights(
         report.add_violation("execution", f"a receipt below height {heights.start} names no account: {error}")
         return report
     check_root(chain.blocks[state.height], "state_root", state.compute_root(), report)
+    if state.height == 0:
+        for exchange in account_reads.get(0, []):
+            check_account_read(state, exchange, report)
+    is_sent = history.build_sent_mask()
     for height in heights:
         block = chain.blocks[height]
-        transactions = history.transactions[expand_ranges(block.transaction_ranges)]
+        indexes = expand_ranges(block.transaction_ranges)
+        transactions = history.transactions[indexes]
         outputs = execute_block(state, chain.chain_id, height, block.view["time_ms"], transactions["body"].tolist())
         receipts = [receipt.encode() for receipt in outputs.receipts]
         if b"".join(receipts) != block.receipts.tobytes():
@@ -141,7 +149,7 @@ def replay_heights(
             report.summary["state_roots"] += 1
         for exchange in account_reads.get(height, []):
             check_account_read(state, exchange, report)
-        check_signatures(chain.chain_id, height, transactions, report)
+        check_signatures(chain.chain_id, height, transactions, is_sent[indexes], report)
         check_certificates(chain, height, report)
         report.summary["skipped"] += len(transactions) - len(receipts)
     return report

@@ -90,10 +90,7 @@ class ResultChecker:
         paths = ((answer, answer.exchange.split_path()) for answer in answers)
         self._check_lookups([answer for answer, path in paths if path[0] == "transactions" and path[-1] != "batch"])
 
-        is_sent = np.zeros_like(self._is_resolved)
-        for exchange in self._history.exchanges:
-            for first, count in exchange.sent or []:
-                is_sent[first : first + count] = True
+        is_sent = self._history.build_sent_mask()
         for index in np.flatnonzero(is_sent & ~self._is_resolved):
             self._report.add_violation("unresolved", f"transaction {index} got no terminal result")
         self._report.summary["transactions_sent"] = int(is_sent.sum())

@@ -145,6 +145,32 @@ def return_internal_error(history: History) -> None:
     exchange.status, exchange.body = 500, b'{"error": {"code": "internal"}}'
 
 
+def mint_at_genesis(history: History) -> None:
+    view = {"id": 0, "key": OTHER_HASH, "balance": "1", "entry_count": 0, "height": 0}
+    history.exchanges.append(Exchange(0, "/v1/accounts/0", 0, 1, 200, json.dumps(view).encode()))
+
+
+def lose_block_temporarily(history: History) -> None:
+    history.exchanges.append(Exchange(0, "/v1/blocks/1", 0, 1, 410, b'{"error": {"code": "history_unavailable"}}'))
+
+
+def refuse_account_reads(history: History) -> None:
+    for exchange in history.exchanges:
+        if exchange.node == 1 and exchange.split_path()[0] == "accounts":
+            exchange.status, exchange.body = 503, b'{"error": {"code": "overloaded"}}'
+
+
+def finalize_unsent_forgery(history: History) -> None:
+    """A block holds a forged transaction that no client sent, is no edge case and is not in the periodic sample."""
+    reads = list_exchanges(history, "blocks/*/transactions")
+    ranges = next(each.transactions for each in reads if len(expand_ranges(each.transactions or [])) > 1)
+    forged = np.frombuffer(bytes([2]) * history.transactions.itemsize, history.transactions.dtype)
+    history.transactions = np.concatenate([history.transactions, forged])
+    for exchange in history.exchanges:
+        if exchange.transactions == ranges:
+            exchange.transactions = [*(ranges or []), [len(history.transactions) - 1, 1]]
+
+
 def has_receipt(view: Json) -> bool:
     return bool(view["receipt"])
 
@@ -173,17 +199,20 @@ DOCTORS: list[tuple[str, Doctor]] = [
     ("execution", mint_in_receipt),
     ("durability", lose_block_everywhere),
     ("durability", lose_block_on_one_node),
+    ("durability", lose_block_temporarily),
     ("receipt", edit_result(Outcome.SETTLED, height=1)),
     ("receipt", edit_result(Outcome.EXPIRED, outcome=Outcome.SETTLED)),
     ("receipt", edit_result(Outcome.REJECTED, outcome=Outcome.SETTLED, reason=0)),
     ("receipt", edit_json("transactions/*", lambda view: view["receipt"].update(amount="123456789012"), has_receipt)),
     ("finalized_read", edit_json("accounts/*", lambda view: view.update(balance=str(int(view["balance"]) + 1)))),
     ("finalized_read", edit_json("transactions/*", lambda view: view.update(height=0), has_receipt)),
+    ("finalized_read", mint_at_genesis),
     ("min_height", ignore_min_height),
     ("monotonic_node", replay_old_answer),
     ("restart_freshness", replay_old_answer),
     ("false_dispute", edit_json("status", lambda view: view.update(state="diverged"))),
     ("recovery", lambda history: history.events.append(Event("unreachable", 1, 0))),
+    ("recovery", refuse_account_reads),
     ("false_accusation", edit_json("evidence", lambda view: view["evidence"].append({"offender": 1}))),
     ("false_accusation", edit_block(lambda view: view["body"]["operations"].append({"evidence": {}}))),
     ("exactly_once", repeat_receipt),
@@ -194,6 +223,7 @@ DOCTORS: list[tuple[str, Doctor]] = [
     ("unknown", edit_result(Outcome.SETTLED, outcome=Outcome.UNKNOWN)),
     ("unresolved", drop_results),
     ("signature", flip_transaction_bit(150)),
+    ("signature", finalize_unsent_forgery),
     ("refusal", edit_result(Outcome.SETTLED, outcome=Outcome.REFUSED, reason=Refusal.INVALID_SIGNATURE)),
     ("refusal", edit_result(Outcome.SETTLED, outcome=Outcome.REFUSED, reason=Refusal.UNKNOWN_SENDER)),
     ("proof", edit_json("accounts/*", lambda view: view["proof"].update(window_root=OTHER_HASH), has_proof)),
@@ -222,8 +252,11 @@ def test_every_check_has_a_doctored_history() -> None:
     assert {check for check, _ in DOCTORS} == set(PROMISE_BY_CHECK)
 
 
-def test_truncated_log_is_unreadable(directory: Path) -> None:
+@pytest.mark.parametrize(
+    "damage", [lambda log: log[:-1000], lambda log: log[:10] + b"\xff" + log[11:]], ids=["truncated", "corrupt"]
+)
+def test_damaged_log_is_unreadable(directory: Path, damage: Callable[[bytes], bytes]) -> None:
     log_path = directory / "log.gz"
-    log_path.write_bytes(log_path.read_bytes()[:-1000])
+    log_path.write_bytes(damage(log_path.read_bytes()))
     with pytest.raises(HistoryError):
         load_history(directory)
