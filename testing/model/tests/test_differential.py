@@ -8,11 +8,11 @@ from pathlib import Path
 
 import pytest
 
+from devnet_process import find_program
 from qledger_model.differential.replay import MismatchError, Step, replay_conversation
 from qledger_model.protocol import HELLO, encode_frame, encode_hello
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
-RELEASE_DIRECTORY = Path(__file__).parents[3] / "target" / "release"
 EXECUTOR_NAMES = ("flat", "sharded", "paged", "tree")
 
 # Each defect is a statement that patches the model before it serves requests.
@@ -64,8 +64,6 @@ def test_missing_executor_is_a_usage_error(tmp_path: Path) -> None:
 
 
 def test_release_executors_match_model() -> None:
-    paths = [RELEASE_DIRECTORY / f"qledger-executor-{name}" for name in EXECUTOR_NAMES]
-    missing_paths = [str(path) for path in paths if not path.is_file()]
-    assert not missing_paths, f"missing executors {missing_paths}: build them with `cargo build --release`"
+    paths = [find_program(f"qledger-executor-{name}") for name in EXECUTOR_NAMES]
     result = run_differential("--seeds", "8", *(shlex.quote(str(path)) for path in paths))
     assert result.returncode == 0, result.stderr
