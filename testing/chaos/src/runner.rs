@@ -6,12 +6,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use tempfile::TempDir;
 
 use crate::harness::{Harness, Promise, Summary, TimelineEntry, Violation};
 use crate::options::Options;
 use crate::scenarios::Scenario;
 
-pub const BROKEN_PROMISE_STATUS: u8 = 1;
+const BROKEN_PROMISE_STATUS: u8 = 1;
 /// Status 2 is the argument parser's.
 pub const FAILURE_STATUS: u8 = 3;
 pub const REPORT_VERSION: u32 = 1;
@@ -37,6 +38,22 @@ struct Report {
     timeline: Vec<TimelineEntry>,
 }
 
+pub fn select_exit_code(has_broken_promise: bool, has_failure: bool) -> ExitCode {
+    ExitCode::from(match (has_broken_promise, has_failure) {
+        (true, _) => BROKEN_PROMISE_STATUS,
+        (false, true) => FAILURE_STATUS,
+        (false, false) => 0,
+    })
+}
+
+/// A new directory below `--dir`, or else below the temporary directory.
+pub fn create_run_directory(scenario_name: &str, options: &Options) -> Result<TempDir> {
+    let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
+    std::fs::create_dir_all(&parent)
+        .and_then(|()| tempfile::Builder::new().prefix(&format!("qledger-{scenario_name}-")).tempdir_in(&parent))
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
 pub fn run_scenario(scenario: &Scenario, options: &Options) -> Result<ExitCode> {
     let mut cases = (scenario.list_cases)();
     match options.case.as_deref() {
@@ -55,11 +72,7 @@ pub fn run_scenario(scenario: &Scenario, options: &Options) -> Result<ExitCode> 
             print_verdict(&report);
         }
     }
-    Ok(ExitCode::from(match (has_broken_promise, has_failure) {
-        (true, _) => BROKEN_PROMISE_STATUS,
-        (false, true) => FAILURE_STATUS,
-        (false, false) => 0,
-    }))
+    Ok(select_exit_code(has_broken_promise, has_failure))
 }
 
 fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report> {
@@ -69,10 +82,7 @@ fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report
         scenario.name
     );
     let plan = (scenario.plan_network)(case, options)?;
-    let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let directory = std::fs::create_dir_all(&parent)
-        .and_then(|()| tempfile::Builder::new().prefix(&format!("qledger-{}-", scenario.name)).tempdir_in(&parent))
-        .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+    let directory = create_run_directory(scenario.name, options)?;
     let mut harness = Harness::create(directory.path(), plan, options)?;
     harness.log(format!("{} ({case}), seed {}", scenario.name, options.seed));
 
@@ -80,6 +90,10 @@ fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report
     let mut errors = Vec::from_iter(outcome.err().map(|error| format!("{error:#}")));
     let summary =
         harness.check_history().map_err(|error| errors.push(format!("the checker did not finish: {error:#}"))).ok();
+    if errors.is_empty() {
+        errors
+            .extend(summary.as_ref().and_then(|summary| summary.check_coverage().err()).map(|error| error.to_string()));
+    }
     let broken_promises = harness.history.lock().violations.clone();
     let passed = errors.is_empty() && broken_promises.is_empty();
     let mut report = Report {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use qledger_client::{ClientError, RawClient};
@@ -15,7 +15,7 @@ use qledger_replica::NodeState;
 use qledger_schema::{AccountView, BlockView, ErrorCode, Outcome};
 use qledger_types::{
     AccountId, Block, ChainTip, ChainVerifier, ExecutionResult, Genesis, Hash, Height, Operation, Outputs, Receipt,
-    Transaction,
+    Transaction, ValidatorId,
 };
 use serde::Serialize;
 use tokio::runtime::Runtime;
@@ -31,6 +31,8 @@ const REPLAY_THREAD_COUNT: usize = 2;
 pub struct Summary {
     pub height: Height,
     pub checked_node_count: usize,
+    /// The honest nodes that did not serve their chain at the end, and so were not checked.
+    pub unchecked_nodes: Vec<usize>,
     pub sent: u64,
     pub settled: u64,
     pub rejected: u64,
@@ -62,6 +64,20 @@ pub(super) struct Checker<'a> {
     /// The balance and entry count, at `tip`, of each account that was read.
     read_accounts: HashMap<AccountId, (u64, u64)>,
     summary: Summary,
+}
+
+impl Summary {
+    /// Fails if a check had no input, so that its success would mean nothing.
+    pub fn check_coverage(&self) -> Result<()> {
+        ensure!(
+            self.unchecked_nodes.is_empty(),
+            "the honest nodes {:?} did not answer the checker",
+            self.unchecked_nodes
+        );
+        ensure!(self.settled > 0, "no transfer settled");
+        ensure!(self.account_read_count > 0, "no account read was answered");
+        Ok(())
+    }
 }
 
 impl<'a> Checker<'a> {
@@ -112,6 +128,8 @@ impl<'a> Checker<'a> {
             self.check_reads();
         }
         self.check_missing_receipts();
+        self.check_unknown_outcomes();
+        self.check_stored_evidence(&sources)?;
         if let Some((height, _)) = self.reads_by_height.first_key_value() {
             self.add_violation(Promise::Reads, format!("a read showed height {height}, which no node has now"));
         }
@@ -122,17 +140,18 @@ impl<'a> Checker<'a> {
         self.history.lock().add_violation(promise, detail);
     }
 
-    fn list_sources(&self) -> Vec<Source> {
+    fn list_sources(&mut self) -> Vec<Source> {
         let clients: Vec<_> = {
             let history = self.history.lock();
             let honest = history.nodes.iter().enumerate().filter(|(_, node)| !node.is_byzantine);
             honest.map(|(node_index, node)| (node_index, node.client.clone())).collect()
         };
         let requests = clients.into_iter().map(async |(node_index, client)| {
-            let height = client.get_status().await.ok().filter(|status| status.state != NodeState::Syncing)?.height;
-            Some(Source { node_index, client, height })
+            let status = client.get_status().await.ok().filter(|status| status.state != NodeState::Syncing);
+            status.map(|status| Source { node_index, client, height: status.height }).ok_or(node_index)
         });
-        self.run_requests(requests).into_iter().flatten().collect()
+        let answers = self.run_requests(requests).into_iter();
+        answers.filter_map(|answer| answer.map_err(|index| self.summary.unchecked_nodes.push(index)).ok()).collect()
     }
 
     fn run_requests<T>(&self, requests: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
@@ -156,11 +175,28 @@ impl<'a> Checker<'a> {
         Ok(answers)
     }
 
+    /// Like [`Self::fetch_all`], for data of `height` that every node with a complete history must store.
+    fn fetch_durable<T>(
+        &self,
+        sources: &[Source],
+        height: Height,
+        fetch: impl AsyncFn(&RawClient) -> Result<T, ClientError>,
+    ) -> Result<Vec<(usize, T)>> {
+        let answers = self.fetch_all(sources, fetch)?;
+        let mut history = self.history.lock();
+        for &Source { node_index, .. } in sources {
+            if !history.nodes[node_index].may_lack_history && answers.iter().all(|(index, _)| *index != node_index) {
+                history.add_violation(Promise::Finality, format!("node {node_index} has lost block {height}"));
+            }
+        }
+        Ok(answers)
+    }
+
     fn check_block(&mut self, sources: &[Source], height: Height) -> Result<()> {
         let mut sources: Vec<_> = sources.iter().filter(|source| source.height >= height).cloned().collect();
         let rotation = height as usize * SAMPLED_NODE_COUNT % sources.len();
         sources.rotate_left(rotation);
-        let views = self.fetch_all(&sources, async |client| client.get_block(height).await)?;
+        let views = self.fetch_durable(&sources, height, async |client| client.get_block(height).await)?;
         for (node_index, view) in &views {
             self.history.lock().record_block(*node_index, height, view.hash, view.state_root);
         }
@@ -172,7 +208,11 @@ impl<'a> Checker<'a> {
             next_tip.get_or_insert(verified);
         }
         let next_tip = next_tip.context("no node stores the block")?;
-        self.check_accusations(&views[0].1);
+        for operation in views[0].1.body.iter().flat_map(|body| &body.operations) {
+            if let Operation::Evidence(evidence) = operation {
+                self.check_accusation(evidence.get_offender(), &format!("block {height}"));
+            }
+        }
 
         let transactions = self.fetch_transactions(&sources, height)?;
         let (result, outputs) = self.replay.execute_block(height, next_tip.time_ms, &[&transactions], true)?;
@@ -188,7 +228,7 @@ impl<'a> Checker<'a> {
         let sampled = &sources[..sources.len().min(SAMPLED_NODE_COUNT)];
         let chain_id = self.chain_id;
         for (node_index, receipts) in
-            self.fetch_all(sampled, async |client| client.get_block_receipts(&chain_id, height).await)?
+            self.fetch_durable(sampled, height, async |client| client.get_block_receipts(&chain_id, height).await)?
         {
             if receipts != outputs.get_receipts() {
                 self.add_violation(Promise::Receipts, format!("node {node_index} has other receipts at {height}"));
@@ -209,7 +249,7 @@ impl<'a> Checker<'a> {
         let registry = check_block(&self.tip, &verifier, &Block { header: header.clone(), body: body.clone() })?;
         verify_finality(&self.tip.registry.membership, &verifier, header, certificate)?;
         let is_certified = (view.hash, get_result(view)) == (certificate.value.block_hash, certificate.value.result);
-        anyhow::ensure!(is_certified, "the hash or the roots are not those of the certificate");
+        ensure!(is_certified, "the hash or the roots are not those of the certificate");
         Ok(build_tip(header, certificate.value.result, registry))
     }
 
@@ -224,16 +264,22 @@ impl<'a> Checker<'a> {
         Err(anyhow!("no node stores the block's transactions"))
     }
 
-    fn check_accusations(&self, view: &BlockView) {
-        for operation in view.body.iter().flat_map(|body| &body.operations) {
-            let Operation::Evidence(evidence) = operation else { continue };
-            let offender = evidence.get_offender();
-            let mut history = self.history.lock();
-            if !history.former_byzantine_nodes.contains(&usize::from(offender)) {
-                let detail = format!("height {} records evidence against validator {offender}", view.height);
-                history.add_violation(Promise::NoFalseAccusation, detail);
-            }
+    fn check_accusation(&self, offender: ValidatorId, location: &str) {
+        let mut history = self.history.lock();
+        if !history.former_byzantine_nodes.contains(&usize::from(offender)) {
+            history.add_violation(
+                Promise::NoFalseAccusation,
+                format!("{location} has evidence against validator {offender}"),
+            );
         }
+    }
+
+    /// Also covers the evidence that no block has recorded yet.
+    fn check_stored_evidence(&self, sources: &[Source]) -> Result<()> {
+        for (node_index, list) in self.fetch_all(sources, async |client| client.get_evidence().await)? {
+            list.evidence.iter().for_each(|entry| self.check_accusation(entry.offender, &format!("node {node_index}")));
+        }
+        Ok(())
     }
 
     fn check_outputs(&mut self, outputs: &Outputs) {
@@ -275,6 +321,16 @@ impl<'a> Checker<'a> {
                 let detail =
                     format!("node {node_index} served {view:?}, expected balance and entry count {expected:?}");
                 self.add_violation(Promise::Reads, detail);
+            }
+        }
+    }
+
+    fn check_unknown_outcomes(&self) {
+        let mut history = self.history.lock();
+        for node_index in history.nodes_with_unknown_outcome.clone() {
+            if !history.nodes[node_index].may_lack_history {
+                let detail = format!("node {node_index} answered `unknown`, although it has the whole history");
+                history.add_violation(Promise::Receipts, detail);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use qledger_client::RawClient;
+use qledger_client::{BatchOutcomes, RawClient};
 use qledger_replica::NodeState;
 use qledger_schema::{AccountView, Outcome, Refusal, Status};
 use qledger_types::{Hash, Height, Reference, Transaction};
@@ -39,7 +39,7 @@ impl Promise {
         match self {
             Self::Agreement => "one block and one root per height, over all nodes",
             Self::Validity => "every finalized result equals a replay with an unpatched executor",
-            Self::Finality => "every block extends its parent and has a verified certificate",
+            Self::Finality => "every block is still stored, extends its parent and has a verified certificate",
             Self::Receipts => "every receipt is unchanged and in a finalized block",
             Self::ExactlyOnce => "every transaction has exactly one result",
             Self::Reads => "reads show finalized state, and heights never decrease",
@@ -60,12 +60,14 @@ pub struct NodeRecord {
     pub is_byzantine: bool,
     /// The latest answer, or `None` after a failed request.
     pub status: Option<Status>,
+    /// Only such a node may answer `unknown` or `history_unavailable`.
+    pub may_lack_history: bool,
     highest_height: Height,
 }
 
 impl NodeRecord {
     pub fn new(client: RawClient) -> Self {
-        Self { client, is_byzantine: false, status: None, highest_height: 0 }
+        Self { client, is_byzantine: false, status: None, may_lack_history: false, highest_height: 0 }
     }
 
     /// The status of an honest node that answers clients.
@@ -114,6 +116,8 @@ pub struct History {
     pub violations: Vec<Violation>,
     /// The nodes that were Byzantine at any time, which evidence may name.
     pub former_byzantine_nodes: BTreeSet<usize>,
+    /// The nodes that answered `unknown` for a transaction.
+    pub nodes_with_unknown_outcome: BTreeSet<usize>,
     pub sent_count: u64,
     pub unresolved_count: u64,
     /// Counts each refusal of a transaction, also if it was admitted later.
@@ -193,15 +197,30 @@ impl History {
     }
 
     /// Returns whether the node admitted or resolved every transaction.
-    pub fn record_outcomes(&mut self, submission_index: usize, node_index: usize, outcomes: &[Outcome]) -> bool {
+    pub fn record_outcomes(&mut self, submission_index: usize, node_index: usize, answer: &BatchOutcomes) -> bool {
         let mut is_acknowledged = true;
-        for (offset, &outcome) in outcomes.iter().enumerate() {
+        for (offset, &outcome) in answer.outcomes.iter().enumerate() {
             let first = self.submissions[submission_index].outcomes[offset];
-            let describe = || format!("node {node_index} answered {outcome:?} for {submission_index}/{offset}");
+            let describe = || {
+                format!(
+                    "node {node_index} answered {outcome:?} for {submission_index}/{offset} at height {}",
+                    answer.height
+                )
+            };
+            if matches!(outcome, Outcome::Executed { height, .. } if height > answer.height) {
+                self.add_violation(Promise::Reads, describe());
+            }
+            let is_executed_at_node = matches!(first, Outcome::Executed { height, .. } if height <= answer.height);
             match outcome {
-                // A node that lags may not know a result yet.
+                // Only a node that lags may not know a result yet.
+                Outcome::Pending | Outcome::Refused(_) if is_executed_at_node => {
+                    self.add_violation(Promise::Receipts, format!("{}, after {first:?}", describe()));
+                }
                 Outcome::Pending => {}
-                Outcome::Unknown => is_acknowledged = false,
+                Outcome::Unknown => {
+                    self.nodes_with_unknown_outcome.insert(node_index);
+                    is_acknowledged = false;
+                }
                 Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
                     self.refused_count += 1;
                     is_acknowledged = false;
@@ -247,19 +266,41 @@ mod tests {
         assert_eq!(list_broken(&history), [Promise::Agreement]);
     }
 
-    #[test]
-    fn changed_outcome_breaks_receipts() {
+    /// A history of one transaction, and these answers for it, each with the node's height.
+    fn record_answers(answers: &[(Height, Outcome)]) -> History {
         let action = Action::Transfer { to: 1, amount: 1 };
-        let body = TransactionBody::new(0, PublicKey::ZERO, action, encode_reference(7, 3), 9);
-        assert_eq!(decode_reference(&body.reference), (7, 3));
+        let body = TransactionBody::new(0, PublicKey::ZERO, action, encode_reference(0, 0), 9);
         let mut history = History::default();
         history.add_submission(vec![Transaction { body, signature: Signature::ZERO }]);
-        let executed = Outcome::Executed { height: 4, index: 0, status: 0 };
-        for outcome in [Outcome::Pending, executed, Outcome::Pending, executed] {
-            assert!(history.record_outcomes(0, 0, &[outcome]));
+        for &(height, outcome) in answers {
+            history.record_outcomes(0, 0, &BatchOutcomes { height, outcomes: vec![outcome] });
         }
+        history
+    }
+
+    const EXECUTED: Outcome = Outcome::Executed { height: 4, index: 0, status: 0 };
+
+    #[test]
+    fn reference_names_its_transaction() {
+        assert_eq!(decode_reference(&encode_reference(7, 3)), (7, 3));
+    }
+
+    #[test]
+    fn lagging_node_may_answer_pending() {
+        let history = record_answers(&[(3, Outcome::Pending), (4, EXECUTED), (3, Outcome::Pending), (5, EXECUTED)]);
         assert_eq!((list_broken(&history), history.unresolved_count), (vec![], 0));
-        history.record_outcomes(0, 1, &[Outcome::Expired]);
-        assert_eq!(list_broken(&history), [Promise::Receipts]);
+    }
+
+    #[test]
+    fn changed_outcome_breaks_receipts() {
+        for outcome in [Outcome::Expired, Outcome::Pending, Outcome::Refused(Refusal::BacklogFull)] {
+            let history = record_answers(&[(4, EXECUTED), (4, outcome)]);
+            assert_eq!(list_broken(&history), [Promise::Receipts], "{outcome:?}");
+        }
+    }
+
+    #[test]
+    fn receipt_above_the_answers_height_breaks_reads() {
+        assert_eq!(list_broken(&record_answers(&[(3, EXECUTED)])), [Promise::Reads]);
     }
 }

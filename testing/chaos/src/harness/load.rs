@@ -144,7 +144,7 @@ impl Load {
         if let Some((node_index, client)) = node {
             let wait = if is_first_attempt { RESULT_WAIT } else { Duration::ZERO };
             if let Ok(answer) = client.submit_batch(&self.chain_id, &transactions, wait).await {
-                is_acknowledged = self.history.lock().record_outcomes(submission_index, node_index, &answer.outcomes);
+                is_acknowledged = self.history.lock().record_outcomes(submission_index, node_index, &answer);
             }
         }
         let (is_resolved, height) = {

@@ -8,6 +8,7 @@ mod history;
 mod load;
 mod observer;
 mod plan;
+mod processes;
 mod timeline;
 mod waiting;
 
@@ -23,10 +24,13 @@ pub use history::*;
 pub use load::Load;
 use parking_lot::Mutex;
 pub use plan::*;
+pub use processes::*;
 use qledger_bugs::RESERVED_ACCOUNT_COUNT;
 use qledger_client::{ConnectionOptions, RawClient};
 use qledger_devnet::{Devnet, LaunchOptions, NetworkOptions};
 use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
+use qledger_node::Config;
+use qledger_schema::Outcome;
 pub use timeline::*;
 use tokio::runtime::Runtime;
 pub use waiting::find_highest_height;
@@ -34,6 +38,10 @@ pub use waiting::find_highest_height;
 use crate::byzantine::Behavior;
 use crate::options::Options;
 
+/// A node logs this at the end of a state sync.
+pub const STATE_INSTALLED_MESSAGE: &str = "installed the synced state";
+/// The limit on a node's resident memory without mapped files, in the scenarios that sample it.
+pub const MAX_MEMORY_BYTES: u64 = 1536 << 20;
 const MAX_CLIENT_THREAD_COUNT: usize = 4;
 /// Blocks under load before a scenario goes on.
 const WARM_UP_BLOCK_COUNT: u64 = 2;
@@ -124,6 +132,12 @@ impl Harness {
         Ok(node_index)
     }
 
+    /// Each node reads its configuration at its next start.
+    pub fn edit_all_configs(&self, edit: impl Fn(&mut Config)) -> Result<()> {
+        (0..self.devnet.count_nodes())
+            .try_for_each(|node_index| self.devnet.get_layout().edit_config(node_index, &edit))
+    }
+
     pub fn log(&self, message: impl Into<String>) {
         self.timeline.log(message.into());
     }
@@ -157,6 +171,18 @@ impl Harness {
 
     pub fn get_height(&self) -> u64 {
         self.history.lock().get_height()
+    }
+
+    /// Sends a submission again, to a node that must first reach the highest height seen, and records the answer.
+    pub fn resend_submission(&mut self, submission_index: usize, node_index: usize) -> Result<Vec<Outcome>> {
+        let height = self.get_height();
+        self.wait_for_statuses(&format!("it serves height {height}"), &[node_index], |status| status.height >= height)?;
+        let (client, chain_id) = (self.get_client(node_index), self.devnet.get_genesis().compute_chain_id());
+        let transactions = Arc::clone(&self.history.lock().submissions[submission_index].transactions);
+        let client = client.with_min_height(height);
+        let answer = self.runtime.block_on(client.submit_batch(&chain_id, &transactions, Duration::ZERO))?;
+        self.history.lock().record_outcomes(submission_index, node_index, &answer);
+        Ok(answer.outcomes)
     }
 
     /// From its next start the node follows `behavior`, or is the production binary again if that is `None`.
@@ -215,9 +241,23 @@ impl Harness {
         self.wait_until_converged()
     }
 
+    /// Marks the nodes that prune their history or have skipped part of it in a state sync.
+    fn mark_incomplete_histories(&self) -> Result<()> {
+        let layout = self.devnet.get_layout();
+        for node_index in 0..self.devnet.count_nodes() {
+            // A node that was never started has no log.
+            let log = std::fs::read(layout.get_log_path(node_index)).unwrap_or_default();
+            let has_synced_state = String::from_utf8_lossy(&log).contains(STATE_INSTALLED_MESSAGE);
+            let is_pruning = layout.load_config(node_index)?.storage.retain_heights.is_some();
+            self.history.lock().nodes[node_index].may_lack_history |= has_synced_state || is_pruning;
+        }
+        Ok(())
+    }
+
     /// Stops the load and checks everything so far. Violations are added to the history.
     pub fn check_history(&self) -> Result<Summary> {
         self.load.set_rate(0);
+        self.mark_incomplete_histories()?;
         let checkpoint_path = self.devnet.get_layout().load_config(0)?.genesis_checkpoint_path;
         let checkpoint_path = checkpoint_path.context("node 0 has no genesis_checkpoint_path")?;
         let (genesis, unpatched) = (self.devnet.get_genesis(), build_unpatched_program("flat")?);

@@ -7,7 +7,7 @@ use qledger_replica::NodeState;
 use qledger_schema::{HaltReport, Outcome, Status};
 use qledger_types::Height;
 
-use super::Harness;
+use super::{Harness, check_no_exit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Timeouts grow by their base value for this many validators on one machine, and for this many accounts.
@@ -22,11 +22,8 @@ impl Harness {
     }
 
     fn check_health(&mut self) -> Result<()> {
-        if !self.is_exit_expected
-            && let Some((node_index, status)) = self.devnet.reap_exited()?.first()
-        {
-            let log_tail = self.devnet.get_layout().read_log_tail(*node_index);
-            bail!("node {node_index} exited ({status}). Its log ends with:\n{log_tail}");
+        if !self.is_exit_expected {
+            check_no_exit(&mut self.devnet)?;
         }
         ensure!(self.history.lock().violations.is_empty(), "the scenario stopped at a broken promise");
         Ok(())

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use qledger_client::{ClientError, ConnectionOptions, RawClient};
 use qledger_devnet::Devnet;
@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 
 use super::proxy::{Link, Links};
 use super::schedule::{Episode, Fault, FaultKind};
-use crate::harness::Timeline;
+use crate::harness::{Timeline, check_no_exit, pause_and_wait};
 use crate::recorder::Recorder;
 
 /// Detects a stuck network; it is no performance target.
@@ -47,10 +47,7 @@ impl Injector<'_> {
     }
 
     fn check_health(&mut self) -> Result<()> {
-        if let Some((node_index, status)) = self.devnet.reap_exited()?.first() {
-            let log_tail = self.devnet.get_layout().read_log_tail(*node_index);
-            bail!("node {node_index} exited ({status}). Its log ends with:\n{log_tail}");
-        }
+        check_no_exit(self.devnet)?;
         ensure!(!self.recorder.is_stopping(), "the recorder stopped");
         Ok(())
     }
@@ -135,9 +132,7 @@ impl Injector<'_> {
         match kind {
             FaultKind::KillOne | FaultKind::KillSeveral | FaultKind::KillAll => self.kill_nodes(node_indexes)?,
             FaultKind::Pause => {
-                node_indexes.iter().try_for_each(|node_index| self.devnet.pause_node(*node_index))?;
-                // SIGSTOP reaches a process's threads asynchronously.
-                sleep(POLL_INTERVAL);
+                node_indexes.iter().try_for_each(|node_index| pause_and_wait(self.devnet, *node_index))?;
                 self.assert_silent(node_indexes)?;
             }
             FaultKind::Partition | FaultKind::OneWayPartition => {

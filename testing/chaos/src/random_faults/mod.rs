@@ -20,10 +20,10 @@ use self::schedule::{FaultKind, Schedule};
 use crate::harness::{Timeline, find_binary};
 use crate::options::Options;
 use crate::recorder::{Recorder, RecorderOptions};
-use crate::runner::{BROKEN_PROMISE_STATUS, FAILURE_STATUS, REPORT_VERSION};
+use crate::runner::{REPORT_VERSION, create_run_directory, select_exit_code};
 
 pub const NAME: &str = "random-faults";
-pub const DESCRIPTION: &str = "Kills, pauses, partitions, slow nodes and lost disks, verified by the history checker";
+pub const DESCRIPTION: &str = "kills, pauses, partitions, slow nodes and lost disks, verified by the history checker";
 /// The fewest with which finality survives the loss of any one validator.
 const DEFAULT_VALIDATOR_COUNT: usize = 5;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -127,11 +127,7 @@ pub fn run_scenario(options: &Options) -> Result<ExitCode> {
     let has_checker = build_checker_command()?.arg("--help").output().is_ok_and(|output| output.status.success());
     ensure!(has_checker, "cannot run `python3 -m qledger_history`; it needs Python 3.11, numpy and cryptography");
     let timeline = Timeline::new(options.json);
-    let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let directory = std::fs::create_dir_all(&parent)
-        .and_then(|()| tempfile::Builder::new().prefix(&format!("qledger-{NAME}-")).tempdir_in(&parent))
-        .with_context(|| format!("cannot create a directory in {}", parent.display()))?
-        .keep();
+    let directory = create_run_directory(NAME, options)?.keep();
     let history_directory = options.history.clone().unwrap_or_else(|| directory.join("history"));
     timeline.log(format!("the network's files and logs are in {}", directory.display()));
 
@@ -158,9 +154,5 @@ pub fn run_scenario(options: &Options) -> Result<ExitCode> {
     if !keeps_directory {
         std::fs::remove_dir_all(&directory)?;
     }
-    Ok(ExitCode::from(match (violations.is_empty(), passed) {
-        (false, _) => BROKEN_PROMISE_STATUS,
-        (true, false) => FAILURE_STATUS,
-        (true, true) => 0,
-    }))
+    Ok(select_exit_code(!violations.is_empty(), !passed))
 }

@@ -1,6 +1,5 @@
 //! Random subsets of the nodes, or all, are killed under load, also during their recovery.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -31,10 +30,8 @@ const MAX_RECOVERY_DELAY_EXPONENT: f64 = 9.0;
 
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     if case == RANDOM {
-        for node_index in 0..harness.devnet.count_nodes() {
-            // So that kills also interrupt checkpoints, and restarts load them.
-            harness.devnet.get_layout().edit_config(node_index, |config| config.storage.checkpoint_interval = 1)?;
-        }
+        // So that kills also interrupt checkpoints, and restarts load them.
+        harness.edit_all_configs(|config| config.storage.checkpoint_interval = 1)?;
     }
     harness.start_network()?;
     if case == RANDOM {
@@ -81,7 +78,7 @@ fn crash_repeatedly(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Target T9, for one validator of each implementation.
+/// Restarts one validator of each implementation, and times its first vote.
 fn measure_restarts(harness: &mut Harness) -> Result<()> {
     let mut times = Map::new();
     for implementation in harness.devnet.get_genesis().implementations.clone() {
@@ -103,22 +100,15 @@ fn measure_restarts(harness: &mut Harness) -> Result<()> {
 
 /// Sends every transfer again. The history compares the answers, and the checker finds any second receipt.
 fn resend_all(harness: &mut Harness) -> Result<()> {
-    let chain_id = harness.devnet.get_genesis().compute_chain_id();
-    let height = harness.get_height();
     let submission_count = harness.history.lock().submissions.len();
     for submission_index in 0..submission_count {
-        let transactions = Arc::clone(&harness.history.lock().submissions[submission_index].transactions);
         let mut cursor = submission_index;
+        // A node that skipped a block in a state sync answers `unknown`.
         harness.wait_until("a node repeats the results", harness.scale_timeout(30), |harness| {
             cursor += 1;
-            let Some((node_index, client)) = harness.history.lock().select_serving_node(cursor) else {
-                return Ok(None);
-            };
-            let client = client.with_min_height(height);
-            let answer = harness.runtime.block_on(client.submit_batch(&chain_id, &transactions, Duration::ZERO))?;
-            harness.history.lock().record_outcomes(submission_index, node_index, &answer.outcomes);
+            let Some((node_index, _)) = harness.history.lock().select_serving_node(cursor) else { return Ok(None) };
             let is_final = |outcome: &Outcome| matches!(outcome, Outcome::Executed { .. } | Outcome::Expired);
-            Ok(answer.outcomes.iter().all(is_final).then_some(()))
+            Ok(harness.resend_submission(submission_index, node_index)?.iter().all(is_final).then_some(()))
         })?;
     }
     harness.log(format!("sent all {} transfers again", harness.history.lock().sent_count));

@@ -1,4 +1,4 @@
-//! The next proposer, or a tenth of the stake, is killed under load (target T2).
+//! The next proposer, or a tenth of the stake, is killed under load.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -79,9 +79,10 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         let percent = harness.compute_stake_percent(victims.iter().copied());
         harness.log(format!("height {}: killed nodes {victims:?} with {percent:.0}% of the stake", tip.height));
         harness.wait_while_checking(duration, |_| Ok(()))?;
-        harness.wait_until("a killed validator has missed its proposal", harness.scale_timeout(60), |harness| {
-            total_miss_count += advance_tip(harness, &mut tip, &victims)?;
-            Ok((total_miss_count > 0).then_some(()))
+        // The penalty for the previous window's misses lasts about as long as that window did (C5).
+        let timeout = harness.scale_timeout(60) + 2 * duration;
+        total_miss_count += harness.wait_until("a killed validator has missed its proposal", timeout, |harness| {
+            Ok(Some(advance_tip(harness, &mut tip, &victims)?).filter(|miss_count| *miss_count > 0))
         })?;
         restart_until_voting(harness, &victims)?;
     }

@@ -87,7 +87,8 @@ impl Halt {
 
     /// Calls `repair`, waits for the backlog to drain, settles the load and records the recovery times.
     ///
-    /// With `is_backlog_kept`, clients must not have sent admitted transactions again, and every one must settle.
+    /// With `is_backlog_kept`, no node has restarted and clients have not sent admitted transactions again. The disputed
+    /// block must then be the next one (C7), and every admitted transaction must settle.
     pub fn resume_finality(
         self,
         harness: &mut Harness,
@@ -102,6 +103,15 @@ impl Halt {
         let resumed_at = harness.history.lock().find_observation_time(self.height + 1).context("no next block")?;
         let resume_time = resumed_at - repaired_at;
         harness.log(format!("RESUMED: height {} is finalized after {resume_time:.2?}", self.height + 1));
+        if is_backlog_kept {
+            let client = harness.select_client()?.with_min_height(self.height + 1);
+            let actual = harness.runtime.block_on(client.get_block(self.height + 1))?.hash;
+            let expected = self.disputed_block_hash;
+            ensure!(
+                actual == expected,
+                "the halt ended with block {actual:?}, expected the disputed block {expected:?}"
+            );
+        }
 
         let timeout = harness.scale_timeout(30) + Duration::from_micros(50 * backlog_count);
         harness

@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use qledger_replica::NodeState;
 use qledger_types::Transaction;
 
 use super::dispute::{Halt, find_bug, halt_on_bug};
+use super::outage::kill_nodes;
 use super::{Scenario, build_cases};
-use crate::harness::{Harness, NetworkPlan, SwapTarget};
+use crate::harness::{Harness, MAX_MEMORY_BYTES, NetworkPlan, SwapTarget, read_anonymous_bytes};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "long-halt",
@@ -19,19 +20,10 @@ pub const SCENARIO: Scenario = Scenario {
 };
 
 const MIB: u64 = 1 << 20;
-/// A node's resident memory without mapped files.
-const MAX_MEMORY_BYTES: u64 = 1536 * MIB;
 /// The growth allowed after the first quarter of the halt. The 176 bytes of each pending transfer must be on disk.
 const MAX_GROWTH_BYTES: u64 = 64 * MIB;
 const MAX_GROWTH_BYTES_PER_TRANSFER: u64 = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-
-pub fn read_anonymous_bytes(harness: &Harness, node_index: usize) -> Result<u64> {
-    let pid = harness.devnet.get_pid(node_index).with_context(|| format!("node {node_index} is not running"))?;
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).context("no RssAnon in /proc")?;
-    Ok(line.trim_end_matches("kB").trim().parse::<u64>()? * 1024)
-}
 
 /// Holds the halt for `duration`, and returns the largest memory use of any node.
 fn sample_memory(harness: &mut Harness, halt: &Halt, duration: Duration) -> Result<u64> {
@@ -39,7 +31,7 @@ fn sample_memory(harness: &mut Harness, halt: &Halt, duration: Duration) -> Resu
     loop {
         halt.check_for_duration(harness, SAMPLE_INTERVAL)?;
         for node_index in 0..harness.devnet.count_nodes() {
-            peak_bytes = read_anonymous_bytes(harness, node_index)?.max(peak_bytes);
+            peak_bytes = read_anonymous_bytes(&harness.devnet, node_index)?.max(peak_bytes);
         }
         if Instant::now() >= deadline {
             let backlog_count = harness.history.lock().get_backlog_count();
@@ -52,12 +44,10 @@ fn sample_memory(harness: &mut Harness, halt: &Halt, duration: Duration) -> Resu
 /// Shrinks the bounded caches, if needed, so that they are full after `transfer_count` transfers. Growth after that
 /// is then unbounded growth, also in a short run. A 30-minute halt at 15,000/s keeps the defaults.
 fn limit_caches(harness: &Harness, transfer_count: u64) -> Result<()> {
-    (0..harness.devnet.count_nodes()).try_for_each(|node_index| {
-        harness.devnet.get_layout().edit_config(node_index, |config| {
-            let (storage, limits) = (&mut config.storage, &mut config.api.limits);
-            storage.batch_cache_bytes = storage.batch_cache_bytes.min(transfer_count * size_of::<Transaction>() as u64);
-            limits.max_recent_admissions = u64::from(limits.max_recent_admissions).min(transfer_count) as u32;
-        })
+    harness.edit_all_configs(|config| {
+        let (storage, limits) = (&mut config.storage, &mut config.api.limits);
+        storage.batch_cache_bytes = storage.batch_cache_bytes.min(transfer_count * size_of::<Transaction>() as u64);
+        limits.max_recent_admissions = u64::from(limits.max_recent_admissions).min(transfer_count) as u32;
     })
 }
 
@@ -65,10 +55,7 @@ fn restart_node(harness: &mut Harness, halt: &Halt, implementation: &str) -> Res
     let candidates = harness.devnet.list_nodes_of(implementation);
     let node_index = candidates[harness.options.seed as usize % candidates.len()];
     let backlog_count = harness.history.lock().get_backlog_count();
-    harness.devnet.kill_node(node_index)?;
-    harness.wait_until("the killed node stops answering", harness.scale_timeout(30), |harness| {
-        Ok(harness.history.lock().nodes[node_index].status.is_none().then_some(()))
-    })?;
+    kill_nodes(harness, &[node_index])?;
     let restarted_at = Instant::now();
     harness.devnet.start_node(node_index)?;
     harness.wait_for_statuses("it reports the halt with the whole backlog", &[node_index], |status| {

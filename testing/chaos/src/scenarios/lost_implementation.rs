@@ -27,9 +27,7 @@ fn count_ready_executors(status: &Status) -> usize {
 
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let is_warm = case == "warm";
-    for node_index in 0..harness.devnet.count_nodes() {
-        harness.devnet.get_layout().edit_config(node_index, |config| config.replica.warm_cross_checks = is_warm)?;
-    }
+    harness.edit_all_configs(|config| config.replica.warm_cross_checks = is_warm)?;
     harness.start_network()?;
     let mut pauses = Map::new();
     for implementation in MINORITIES {

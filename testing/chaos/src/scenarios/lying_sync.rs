@@ -10,7 +10,7 @@ use super::outage::{
 };
 use super::{Scenario, build_cases};
 use crate::byzantine::{Behavior, SYNC_LIE_MESSAGE, SyncLie};
-use crate::harness::{Harness, NetworkPlan, SwapTarget};
+use crate::harness::{Harness, NetworkPlan, STATE_INSTALLED_MESSAGE, SwapTarget, pause_and_wait};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "lying-sync",
@@ -36,7 +36,6 @@ const WRONG_IMPORT: &str = "wrong-import";
 const LIES: [SyncLie; 5] = [SyncLie::Wrong, SyncLie::Stalled, SyncLie::WrongRoot, SyncLie::Truncated, SyncLie::Stale];
 /// A smaller state gets frequent checkpoints, so that the run is short.
 const MIN_ACCOUNTS_FOR_DEFAULT_INTERVAL: u32 = 1_000_000;
-const INSTALL_MESSAGE: &str = "installed the synced state";
 
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (joiner, honest) = (harness.list_group("joiner")[0], harness.list_group("honest")[0]);
@@ -51,9 +50,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         history.former_byzantine_nodes.clear();
     }
     if harness.options.accounts < MIN_ACCOUNTS_FOR_DEFAULT_INTERVAL {
-        for node_index in 0..harness.devnet.count_nodes() {
-            harness.devnet.get_layout().edit_config(node_index, |config| config.storage.checkpoint_interval = 1)?;
-        }
+        harness.edit_all_configs(|config| config.storage.checkpoint_interval = 1)?;
     }
     harness.start_network()?;
     kill_nodes(harness, &[joiner])?;
@@ -72,7 +69,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let byzantine_logs =
         Vec::from_iter(byzantine_nodes.iter().map(|(node_index, _)| LogReader::new(harness, *node_index)));
     if case == HONEST_PEER_PAUSED {
-        harness.devnet.pause_node(honest)?;
+        pause_and_wait(&harness.devnet, honest)?;
     }
     harness.log(format!(
         "height {}: node {joiner} starts with an empty disk; {byzantine_nodes:?} lie",
@@ -81,11 +78,14 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let restart = Restart::start(harness, joiner)?;
     if case == HONEST_PEER_PAUSED {
         byzantine_logs.iter().try_for_each(|log| log.wait_for_text(harness, SYNC_LIE_MESSAGE))?;
-        ensure!(!restart.log.contains_text(INSTALL_MESSAGE)?, "the joiner installed a state without an honest peer");
+        ensure!(
+            !restart.log.contains_text(STATE_INSTALLED_MESSAGE)?,
+            "the joiner installed a state without an honest peer"
+        );
         harness.log("every other peer has lied; the honest peer resumes");
         harness.devnet.resume_node(honest)?;
     }
-    restart.log.wait_for_text(harness, INSTALL_MESSAGE)?;
+    restart.log.wait_for_text(harness, STATE_INSTALLED_MESSAGE)?;
     harness.record_measurement("empty_disk_to_state_ms", convert_to_ms(restart.started_at.elapsed()));
     if case == WRONG_IMPORT {
         expect_no_vote(harness, joiner, &restart)?;

@@ -13,11 +13,10 @@ use qledger_load::keys::sign_bodies;
 use qledger_schema::{ErrorCode, Outcome, Refusal};
 use qledger_types::{Action, Hash, MAX_LIFETIME, PublicKey, Transaction, TransactionBody};
 
-use super::long_halt::read_anonymous_bytes;
 use super::outage::{compute_percentile, convert_to_ms, find_longest_block_interval, read_metric};
 use super::{Scenario, build_cases};
 use crate::byzantine::Behavior;
-use crate::harness::{Harness, NetworkPlan, encode_reference};
+use crate::harness::{Harness, MAX_MEMORY_BYTES, NetworkPlan, encode_reference, read_anonymous_bytes};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "overload",
@@ -34,8 +33,6 @@ const SIGNING_THREAD_COUNT: usize = 4;
 /// Keeps the backlog, which must settle before the run ends, to a few seconds.
 const BACKLOG_LIMIT: u64 = 100_000;
 const SLOW_READERS_PER_NODE: usize = 64;
-/// Target T10: a node's resident memory without mapped files.
-const MAX_MEMORY_BYTES: u64 = 1536 << 20;
 const MAX_REFUSAL_P99: Duration = Duration::from_secs(3);
 
 /// A submission in the history that the load does not send, so that a refused one is never retried.
@@ -121,7 +118,7 @@ fn offer_requests(
     let timeout = harness.scale_timeout(60) + harness.options.get_fault_duration(15, 4);
     harness.wait_until("every request is answered", timeout, |harness| {
         for node_index in nodes {
-            peak_bytes = read_anonymous_bytes(harness, *node_index)?.max(peak_bytes);
+            peak_bytes = read_anonymous_bytes(&harness.devnet, *node_index)?.max(peak_bytes);
         }
         Ok(tasks.iter().all(|task| task.is_finished()).then_some(()))
     })?;
@@ -131,6 +128,7 @@ fn offer_requests(
 
 /// Waits for the receipt of each request's last transaction, without sending anything again.
 fn wait_for_receipts(harness: &mut Harness, node_index: usize, requests: &[&Request]) -> Result<()> {
+    ensure!(!requests.is_empty(), "no request was admitted");
     let (client, chain_id) = (harness.get_client(node_index), harness.devnet.get_genesis().compute_chain_id());
     for (submission_index, transactions) in requests {
         let id = transactions.last().context("the request is empty")?.body.compute_id(&chain_id);
@@ -142,6 +140,19 @@ fn wait_for_receipts(harness: &mut Harness, node_index: usize, requests: &[&Requ
                 Ok(status.ok().and_then(|status| status.receipt).map(drop))
             },
         )?;
+    }
+    Ok(())
+}
+
+/// Fails unless every transaction of `requests` has executed by the time that the backlog is empty.
+fn check_all_executed(harness: &mut Harness, nodes: &[usize], requests: &[&Request]) -> Result<()> {
+    harness.settle_load()?;
+    harness.wait_for_statuses("their backlog is empty", nodes, |status| status.backlog_count == 0)?;
+    for (submission_index, transactions) in requests {
+        harness.history.lock().unresolved_count += transactions.len() as u64;
+        let outcomes = harness.resend_submission(*submission_index, nodes[submission_index % nodes.len()])?;
+        let lost_count = outcomes.iter().filter(|outcome| !matches!(outcome, Outcome::Executed { .. })).count();
+        ensure!(lost_count == 0, "{lost_count} admitted transfers of submission {submission_index} never executed");
     }
     Ok(())
 }
@@ -170,12 +181,10 @@ fn has_unread_response(reader: &TcpStream) -> bool {
 }
 
 fn run(harness: &mut Harness, _case: &str) -> Result<()> {
-    let (layout, flooder) = (harness.devnet.get_layout().clone(), harness.devnet.list_nodes_of("tree")[0]);
-    let signal_path = layout.get_directory().join("flood");
+    let flooder = harness.devnet.list_nodes_of("tree")[0];
+    let signal_path = harness.devnet.get_layout().get_directory().join("flood");
     harness.set_behavior(flooder, Some(&Behavior::Flood { signal_path: signal_path.clone() }))?;
-    for node_index in 0..harness.devnet.count_nodes() {
-        layout.edit_config(node_index, |config| config.replica.backlog_limit = BACKLOG_LIMIT)?;
-    }
+    harness.edit_all_configs(|config| config.replica.backlog_limit = BACKLOG_LIMIT)?;
     harness.start_network()?;
     let nodes = harness.list_running_honest_nodes();
 
@@ -215,7 +224,8 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
     ensure!(block_count > 0, "no block was finalized during the overload");
     ensure!(peak_bytes <= MAX_MEMORY_BYTES, "a node used {peak_bytes} bytes, expected at most {MAX_MEMORY_BYTES}");
     ensure!(refusal_p99 <= MAX_REFUSAL_P99, "p99 of refusals is {refusal_p99:?}, expected at most {MAX_REFUSAL_P99:?}");
-    Ok(())
+    drop(readers);
+    check_all_executed(harness, &nodes, &admitted)
 }
 
 fn select_admitted<'a>(requests: &'a [Request], answers: &[(Answer, Duration)]) -> Vec<&'a Request> {

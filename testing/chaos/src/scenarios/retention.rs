@@ -4,12 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use qledger_schema::ErrorCode;
+use qledger_schema::{ErrorCode, Outcome};
 use qledger_types::Parameters;
 
 use super::outage::{Restart, read_metric};
 use super::{Scenario, build_cases};
-use crate::harness::{Harness, NetworkPlan};
+use crate::harness::{Harness, NetworkPlan, STATE_INSTALLED_MESSAGE};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "retention",
@@ -53,11 +53,14 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
     let code =
         harness.runtime.block_on(harness.get_client(pruning).get_block(1)).err().and_then(|error| error.get_code());
     ensure!(code == Some(ErrorCode::HistoryUnavailable), "block 1 of the pruning node gave {code:?}");
+    let outcomes = harness.resend_submission(0, pruning)?;
+    let is_unknown = outcomes.iter().all(|outcome| *outcome == Outcome::Unknown);
+    ensure!(is_unknown, "the pruning node answered {outcomes:?} for the first transfers, expected `unknown`");
 
     let archive = harness.add_node()?;
     layout.edit_config(archive, |config| config.archive = true)?;
     let restart = Restart::start(harness, archive)?;
-    restart.log.wait_for_text(harness, "installed the synced state")?;
+    restart.log.wait_for_text(harness, STATE_INSTALLED_MESSAGE)?;
     harness.wait_until_converged()?;
     let (height, chain_id) = (harness.get_height(), harness.devnet.get_genesis().compute_chain_id());
     let clients = [archive, 0].map(|node_index| harness.get_client(node_index).with_min_height(height));

@@ -11,7 +11,7 @@ use serde_json::Map;
 use super::dispute::{find_bug, halt_on_bug};
 use super::outage::{Restart, convert_to_ms, erase_disk, kill_nodes};
 use super::{Scenario, build_cases};
-use crate::harness::{Harness, NetworkPlan, Promise, SwapTarget};
+use crate::harness::{Harness, NetworkPlan, Promise, SwapTarget, pause_and_wait};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "stale-disk",
@@ -43,7 +43,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let majority = harness.devnet.list_nodes_of("flat");
     let victims = if case == VOTE_NEEDED { majority.clone() } else { harness.devnet.list_nodes_of("sharded") };
     for &node_index in &victims {
-        harness.devnet.pause_node(node_index)?;
+        pause_and_wait(&harness.devnet, node_index)?;
         copy_directory(&harness.devnet.get_layout().get_data_dir(node_index), &get_backup_path(harness, node_index))?;
         harness.devnet.resume_node(node_index)?;
     }
@@ -117,6 +117,7 @@ fn damage_disk(harness: &Harness, node_index: usize, damage: Damage, served_heig
             fs::rename(get_backup_path(harness, node_index), &path)?;
         }
         Damage::TornLog => {
+            harness.history.lock().nodes[node_index].may_lack_history = true;
             truncate_last_file(&path.join("batches"))?;
             while read_stored_height()? >= served_height {
                 truncate_last_file(&path.join("blocks"))?;
