@@ -28,3 +28,71 @@ every signature check between the proposal and the vote. A halt's backlog would 
 - **The batch log is synced on demand,** once per block and in parallel with execution, not once per batch.
 
 `scaling.md` has the measurements of the sealing interval and of forwarding.
+
+## Rate quota (C31, C32)
+
+Lanes had a backlog quota but no rate quota. One validator could fill every block, and 1,024 full blocks put 537 million ids of 24 bytes into
+the replay window: 12.9 GB in every process. The fix could change no validity rule and no format. Figures are calculated unless labelled.
+
+| Option | Verdict |
+|---|---|
+| A per-lane limit as a validity rule | The only option that also binds Byzantine proposers, but it splits a released network |
+| Prevote `nil` on a block that exceeds a quota, as C8 does for time | Not built. Buckets differ between nodes after a restart, and that would then fail rounds. It would remove the proposal term below |
+| A fixed count per lane and block | Full blocks follow each other at once, and a halt's backlog would drain at the quota's rate |
+| Limit a lane only while others compete | An idle network still gets full blocks |
+| Receivers refuse batches beyond the quota | Gaps are fetched newest first, so a refused parent could block an honest lane until C30 |
+| Shares by stake | A lane's load follows its uplink and its forwards, which are equal for all. A small validator's lane would be too slow |
+| A bucket of `backlog_limit` for every lane | Needs no change to forwarding, but grants 30 million ids instead of 2.8 million, again after each restart |
+| Refill by block time | Equivalent in a halt, but the entry node needs a clock between blocks, and a proposer can shift block time by 10 s |
+| **A bucket of 30 minutes per lane, on the monotonic clock, applied by proposers; a bucket per pair for forwards** | Chosen |
+
+Charging a forward to its sender's lane would need the sender's name in the batch, which is a format change. So both ends keep a bucket for the
+pair. A dropped forward is lost until the client resends, so each of the sender's limits is stricter than the receiver's.
+
+Forwarding used to stop at half of `backlog_limit`. A 30-minute halt at 15,000/s through one of 320 nodes would then have put 13 million
+transactions into a lane whose bucket holds 2.8 million. It now stops at 90%. A throttled lane can also keep the backlog full for ever, so a lane under half of its equal
+share always takes forwards, and a proposer's test for a full block counts only transactions that have credit.
+
+### Honest load
+
+| Validators | Lane rate | Bucket | Sustained through one entry node |
+|--:|--:|--:|--:|
+| 4 | 125,000/s | 30,000,000 | 250,000/s |
+| 16 | 31,250/s | 30,000,000 | 81,000/s |
+| 64 | 7,812/s | 14,061,600 | 57,000/s |
+| 320 | 1,562/s | 2,811,600 | 51,000/s |
+
+Above that rate an entry node uses 30 s of forward credit and its own bucket, and then refuses with `backlog_full`. A halt's backlog of 27 million
+through one node is accepted and drains in full blocks at 4, 16 and 320 validators (`crates/mempool/tests/rate_quota.rs`).
+
+Measured once each, on 32 cores that ran other work at a load average of 60 to 90, with `qledger bench --shape one-entry`:
+
+| Network | Offered | Result |
+|---|---|---|
+| 4 validators, defaults | 120,000/s for 15 s | All settled, p99 4.7 s on the saturated machine. Too short to reach a quota |
+| 8 validators, 6,000/s allowed per entry node, `backlog_limit` 40,000 | 5,500/s for 80 s | All settled, p99 1.11 s, maximum 1.36 s |
+| The same | 12,000/s for 40 s | All settled, p99 1.12 s, maximum 2.04 s. The load generator resent 5,500 and can fail over to other nodes |
+
+### What a flood still achieves
+
+Ids in a window of 1,024 one-second blocks, with equal stakes:
+
+| Byzantine | Own lanes | Forwards | Own proposals | Replay window |
+|---|--:|--:|--:|--:|
+| 1 of 320 | 4.4M | 54.3M | 1.7M | **1.45 GB** |
+| 1 of 320, `forward_transactions_per_second = 15000` | 4.4M | 16.6M | 1.7M | 0.54 GB |
+| 9 of 320 | 40M | 489M | 15M | 12.9 GB, the block limit |
+| A third of 320 | 468M | the rest | 178M | **12.9 GB, as before** |
+| A third of 320, `network_transactions_per_second = 100000` | 282M together | | 178M | 11.0 GB once, then 6.7 GB |
+| 1 of 4 | 158M | 136M | 134M | 10.3 GB |
+
+A validator that forwards 50,000/s cannot be told from a busy entry node, so the bound is the load that one entry node must carry.
+A proposer is bound only by the block limit, which gives it its share of the stake times 12.9 GB. Slower blocks lengthen the window and raise the first two terms.
+
+- While a flood uses up the other lanes' headroom, honest nodes stop forwarding. Each still accepts the lane rate from its own clients, and refuses the rest.
+- Buckets are not stored. A restarted proposer grants a flooding lane one more bucket. A restarted owner whose bucket was empty accepts up to one bucket too much,
+  which is delayed by up to 30 minutes and may expire.
+- A flooding validator can still occupy the shared part of the backlog, which leaves each other lane its equal share.
+
+Simulated: one of four validators floods for 120 s, with quotas that allow it 9,520 transactions. The test passes with both limits. It gets 152,055 finalized
+without the limit on cuts, and 15,203 without the receivers' limit on forwards. Seeds 0 to 19,999 pass, an eighth of them with small quotas.
