@@ -8,6 +8,7 @@ import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import httpx
 import pytest
@@ -56,6 +57,10 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
         yield devnet
 
 
+def fetch_json(devnet: Devnet, path: str) -> Any:
+    return httpx.get(f"{devnet.urls[0]}/v1/{path}", trust_env=False).json()
+
+
 def submit_lookup(page: Page, text: str) -> None:
     page.fill("#lookup", text)
     page.press("#lookup", "Enter")
@@ -86,7 +91,7 @@ def test_live_figures_and_lookup(page: Page, devnet: Devnet) -> None:
 
 
 def test_evidence_is_text_and_request_failure_is_shown(page: Page, devnet: Devnet) -> None:
-    membership = httpx.get(f"{devnet.urls[0]}/v1/membership", trust_env=False).json()
+    membership = fetch_json(devnet, "membership")
     membership["membership"]["validators"][1]["entry"]["operator"] = MARKUP
     proposal = {"content": {"height": 7, "round": 2}}
     entry = {"offender": 1, "recorded_height": 9, "evidence": {"double_proposal": {"first": proposal}}}
@@ -103,6 +108,30 @@ def test_evidence_is_text_and_request_failure_is_shown(page: Page, devnet: Devne
     expect(page.locator("#state")).to_have_text("no answer")
     page.unroute("**/v1/status")
     expect(page.locator("#state")).to_have_text("live")
+
+
+def test_state_sync_progress_is_shown_without_a_halt_report(page: Page, devnet: Devnet) -> None:
+    sync = {"phase": "fetching chunks", "completed_chunk_count": 3, "total_chunk_count": 8, "rejected_peers": [MARKUP]}
+    status = fetch_json(devnet, "status") | {"state": "syncing", "sync": sync, "network_name": MARKUP}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.route("**/v1/halt", lambda route: route.fulfill(status=503, json={"error": {"code": "syncing"}}))
+    page.goto(devnet.urls[0])
+    expect(page.locator("#state")).to_have_text("syncing")
+    expect(page.locator("#notice")).to_contain_text("fetching chunks, 3 of 8 chunks")
+    expect(page.locator("#notice-items li")).to_have_text(MARKUP)
+    expect(page.locator("#identity")).to_contain_text(MARKUP)
+
+
+def test_dispute_names_only_the_implementations_of_each_result(page: Page, devnet: Devnet) -> None:
+    halt = fetch_json(devnet, "halt") | {"total_stake": 100}
+    results = [
+        {"stake": sum(stakes), "stake_by_implementation": dict(zip(halt["implementations"], stakes, strict=True))}
+        for stakes in [(62, 20, 11, 0), (0, 0, 0, 7)]
+    ]
+    halt["disputes"] = [{"height": 5, "results": results}]
+    page.route("**/v1/halt", lambda route: route.fulfill(json=halt))
+    page.goto(devnet.urls[0])
+    expect(page.locator("#disputes td").last).to_have_text("flat + sharded + paged (93%) against tree (7%)")
 
 
 def test_token_is_requested_and_not_stored(page: Page, tmp_path: Path) -> None:

@@ -73,7 +73,7 @@ function renderMetrics(status, isHalted) {
 
 // Returns [class name, title, text, list items], or null if nothing needs attention.
 function describeProblem(status, halt) {
-  if (halt.is_halted) {
+  if (halt?.is_halted) {
     const cause = halt.cause === "dispute" ? "executors disagree on" : "too few validators vote on";
     const text = `Nothing has been confirmed for ${formatDuration(halt.finality_age_ms)}. Submissions stay pending, and reads `
       + `answer from height ${formatInteger(halt.height)}.`;
@@ -121,8 +121,18 @@ function renderState(state, className) {
   document.title = `qledger: ${state}`;
 }
 
+// Returns null during state sync, when the node does not follow consensus.
+async function fetchHaltReport() {
+  try {
+    return await fetchJson("halt");
+  } catch (error) {
+    if (error.code === "syncing") return null;
+    throw error;
+  }
+}
+
 async function refreshPage() {
-  const [status, halt] = await Promise.all([fetchJson("status"), fetchJson("halt")]);
+  const [status, halt] = await Promise.all([fetchJson("status"), fetchHaltReport()]);
   recordLatency(status);
   if (status.state !== "syncing") {
     if (membership?.epoch !== status.membership_epoch) membership = (await fetchJson("membership")).membership;
@@ -133,8 +143,8 @@ async function refreshPage() {
   const role = status.validator === null ? "observer" : `validator ${status.validator}`;
   setText("identity", `${status.network_name} · chain ${status.chain_id.slice(0, 12)} · ${role} · version ${status.software_version}`);
   renderNotice(describeProblem(status, halt));
-  renderMetrics(status, halt.is_halted);
-  if (membership) renderVotes(halt, membership);
+  renderMetrics(status, halt?.is_halted);
+  if (halt && membership) renderVotes(halt, membership);
   const executors = status.executors.map((executor) => [
     executor.implementation,
     executor.is_primary ? "primary" : "cross-check",

@@ -77,7 +77,8 @@ export function renderVotes(halt, membership) {
   const formatStake = ({ stake }) => formatShare(stake, halt.total_stake);
   const missing = votes.missing_operators.map((entry) => `${entry.operator} (${formatStake(entry)})`);
   setText("missing-operators", missing.length > 0 ? `No vote seen from ${missing.join(", ")}.` : "");
-  const formatResult = (report) => `${Object.keys(report.stake_by_implementation).join(" + ")} (${formatStake(report)})`;
+  const listVoters = (report) => halt.implementations.filter((name) => report.stake_by_implementation[name] > 0);
+  const formatResult = (report) => `${listVoters(report).join(" + ")} (${formatStake(report)})`;
   const disputes = halt.disputes.map(({ height, results }) => [formatInteger(height), results.map(formatResult).join(" against ")]);
   setChildren("disputes", [createTable(["Height", "Results"], disputes, "None at a finalized height.")]);
 }
