@@ -35,8 +35,8 @@ __all__ = [
     "TransportError",
     "UnavailableError",
     "VerificationError",
-    "WrongChainError",
     "VerifiedHeader",
+    "WrongChainError",
     "read_genesis",
     "sign_transaction",
 ]

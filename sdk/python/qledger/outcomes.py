@@ -26,7 +26,10 @@ class Expired:
 
 @dataclass(frozen=True, slots=True)
 class Refused:
-    """Nodes report that they did not admit it during this call. This is not proved: a copy may still execute."""
+    """Nodes report that they did not admit it during this call.
+
+    That is not proved, and says nothing about an earlier copy: sign a replacement only after Expired.
+    """
 
     code: str
     message: str

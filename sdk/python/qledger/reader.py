@@ -48,7 +48,8 @@ class BlockReceipts:
 class Reader:
     def __init__(self, chain: VerifiedChain) -> None:
         self.chain = chain
-        self._blocks: dict[int, BlockReceipts] = {}
+        # Keyed by header, so that a list is never returned for another header of its height.
+        self._blocks: dict[VerifiedHeader, BlockReceipts] = {}
         self._lock = threading.Lock()
 
     def fetch_latest_header(self, node: Node) -> VerifiedHeader:
@@ -83,13 +84,22 @@ class Reader:
     def _verify_block(self, node: Node, block: BlockView) -> VerifiedHeader:
         if block.header is None or block.certificate is None:
             return self.chain.genesis_header
-        while (epoch := self.chain.get_latest_epoch()) < block.header.membership_epoch:
+        epoch = block.header.membership_epoch
+        self._fetch_transitions(node, epoch)
+        header = self.chain.verify_header(block.header, block.certificate)
+        # The transition records the end of the epoch, so that its membership certifies no later height.
+        if self.chain.is_epoch_end(block.header):
+            self._fetch_transitions(node, epoch + 1)
+        self.chain.insert_header(header, epoch)
+        return header
+
+    def _fetch_transitions(self, node: Node, target_epoch: int) -> None:
+        while (epoch := self.chain.get_latest_epoch()) < target_epoch:
             page = node.fetch_json("membership/transitions", {"after_epoch": epoch}, TransitionPage)
             for transition in page.transitions:
                 self.chain.append_transition(transition)
             if self.chain.get_latest_epoch() == epoch:
-                break
-        return self.chain.verify_header(block.header, block.certificate)
+                raise VerificationError(f"no transition follows membership epoch {epoch}")
 
     def fetch_account(self, node: Node, account: int) -> Account:
         min_height = self.chain.height
@@ -102,12 +112,12 @@ class Reader:
         return Account(account, view.height, *ACCOUNT.unpack(record))
 
     def fetch_block_receipts(self, node: Node, height: int) -> BlockReceipts:
-        if (block := self._blocks.get(height)) is None:
-            header = self.fetch_header(node, height)
+        header = self.fetch_header(node, height)
+        if (block := self._blocks.get(header)) is None:
             data = node.fetch_bytes(f"blocks/{height}/receipts", {"min_height": height})
             block = BlockReceipts(header, decode_records(b"QLRC", self.chain.chain_id, RECEIPT.size, data)[1])
             with self._lock:
-                self._blocks[height] = block
+                self._blocks[header] = block
                 if len(self._blocks) > MAX_CACHED_BLOCKS:
                     del self._blocks[next(iter(self._blocks))]
         return block
@@ -117,7 +127,7 @@ class Reader:
         receipts: list[Receipt] = []
         for height, iterator in groupby(positions, lambda position: position.height):
             group = list(iterator)
-            if len(group) > MAX_SINGLE_PROOFS or height in self._blocks:
+            if len(group) > MAX_SINGLE_PROOFS or self.chain.get_header(height) in self._blocks:
                 block = self.fetch_block_receipts(node, height)
                 receipts += (block.get_receipt(position.index) for position in group)
             else:

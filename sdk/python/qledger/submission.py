@@ -11,7 +11,7 @@ from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, convert_receipt
 from .reader import Reader, check_min_height
 from .schema import ReceiptPosition, TransactionStatus
 from .transactions import MAX_LIFETIME, Transaction, get_expiry_height
-from .transport import Node, NodeSet, decode_records, encode_records, format_timeout, record_error
+from .transport import Node, NodeSet, decode_records, encode_records, format_timeout
 
 # How long one node may keep a transaction pending before the next node gets it too.
 ATTEMPT_WAIT_S = 4.0
@@ -54,8 +54,9 @@ class Submitter:
                 self._query_node(node, unresolved, min(ATTEMPT_WAIT_S, timeout_s / 2, node.request_timeout_s / 2))
                 errors.pop(node.url, None)
             except QledgerError as error:
-                record_error(errors, node, error)
-            if attempt_count % len(self.nodes.urls) == 0:
+                self.nodes.record_error(errors, node, error)
+            # After each pass, because a node may still supply the receipt, and at the timeout.
+            if attempt_count % len(self.nodes.urls) == 0 or time.monotonic() >= deadline:
                 try:
                     self._prove_expiries(unresolved, timeout_s)
                 except QledgerError as error:

@@ -41,12 +41,18 @@ def decode_records(magic: bytes, chain_id: bytes, record_size: int, data: bytes)
     return height, data[LIST_HEADER.size :]
 
 
+def sanitize_text(text: str, max_length: int) -> str:
+    """Bound a node's text and replace its control characters, because callers print errors to terminals and logs."""
+    return "".join(character if character.isprintable() else " " for character in text[:max_length])
+
+
 def parse_api_error(http_status: int, body: bytes) -> QledgerError:
     try:
         detail = decode_json(body, ErrorResponse).error
     except VerificationError:
         return TransportError(f"HTTP status {http_status} without an API error")
-    return ApiError(http_status, detail.code[:64], detail.message[:512], detail.retry_after_ms / 1000)
+    code, message = sanitize_text(detail.code, 64), sanitize_text(detail.message, 512)
+    return ApiError(http_status, code, message, detail.retry_after_ms / 1000)
 
 
 @dataclass(frozen=True, slots=True)
@@ -145,6 +151,13 @@ class NodeSet:
             hints = [error.retry_after_s for error in errors.values() if isinstance(error, ApiError)]
             time.sleep(max(0, min(max([RETRY_DELAY_S, *hints]), MAX_RETRY_DELAY_S, deadline - time.monotonic())))
 
+    def record_error(self, errors: dict[str, QledgerError], node: Node, error: QledgerError) -> None:
+        """Also start the next call at the next node, in case this node used up the whole timeout."""
+        self.preferred_index = (self.urls.index(node.url) + 1) % len(self.urls)
+        # A request that the call's own deadline interrupted says less than the node's earlier error.
+        if node.url not in errors or time.monotonic() < node.deadline:
+            errors[node.url] = error
+
     def run_with_failover(self, deadline: float, attempt: Callable[[Node], T]) -> T:
         """Return the first successful attempt. Raise a non-retryable error only if every node gives one."""
         errors: dict[str, QledgerError] = {}
@@ -152,7 +165,7 @@ class NodeSet:
             try:
                 return attempt(node)
             except QledgerError as error:
-                record_error(errors, node, error)
+                self.record_error(errors, node, error)
                 if sum(map(is_permanent_error, errors.values())) == len(self.urls):
                     raise
         raise UnavailableError(format_timeout(errors))
@@ -160,12 +173,6 @@ class NodeSet:
 
 def is_permanent_error(error: QledgerError) -> bool:
     return isinstance(error, WrongChainError) or (isinstance(error, ApiError) and not error.is_retryable)
-
-
-def record_error(errors: dict[str, QledgerError], node: Node, error: QledgerError) -> None:
-    """Keep a node's earlier error if the call's own deadline interrupted this request."""
-    if node.url not in errors or time.monotonic() < node.deadline:
-        errors[node.url] = error
 
 
 def format_timeout(errors: Mapping[str, QledgerError]) -> str:

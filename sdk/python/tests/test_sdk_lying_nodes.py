@@ -22,6 +22,7 @@ from qledger import (
     schema,
 )
 from qledger.submission import EXPIRED, REFUSED, SETTLED
+from qledger.transport import parse_api_error
 
 SHORT_TIMEOUT_S = 1.0
 
@@ -131,6 +132,60 @@ def test_stalled_node_causes_failover(network: Network) -> None:
     client = network.create_client(lambda _: release.wait(), network.honest_handler, request_timeout_s=0.5)
     assert isinstance(client.submit_transaction(transaction), Settled)
     release.set()
+
+
+def test_call_after_a_timeout_starts_at_the_next_node(network: Network) -> None:
+    transaction, release = network.chain.sign_transfer(), threading.Event()
+    network.chain.append_block([transaction])
+    reader, sender = (
+        network.create_client(lambda _: release.wait(), network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
+        for _ in range(2)
+    )
+    with pytest.raises(UnavailableError):
+        reader.get_account(0)
+    assert reader.get_account(0).entry_count == 1
+    assert isinstance(sender.submit_transaction(transaction), OutcomeUnknown)
+    assert isinstance(sender.submit_transaction(transaction), Settled)
+    release.set()
+
+
+def test_expiry_is_proved_if_the_timeout_ends_a_pass_over_the_nodes(network: Network) -> None:
+    transaction, release = network.chain.sign_transfer(expiry_height=1), threading.Event()
+    network.chain.append_block()
+    handlers: list[Handler] = [network.override_result(EXPIRED), lambda _: release.wait(), network.honest_handler]
+    assert network.create_client(*handlers, timeout_s=SHORT_TIMEOUT_S).submit_transaction(transaction) == Expired()
+    release.set()
+
+
+def test_last_header_of_an_epoch_ends_that_epoch(network: Network) -> None:
+    forked_chain, chains = MockChain(), [network.chain]
+    network.chain.rotate_keys()
+    forked_chain.append_block()
+    forked_chain.append_block()
+    client = network.create_client(lambda request: chains[-1].handle_request(request), timeout_s=SHORT_TIMEOUT_S)
+    assert client.get_latest_header().height == 1
+    chains.append(forked_chain)
+    with pytest.raises(UnavailableError, match="outside membership epoch 0"):
+        client.get_latest_header()
+
+
+def test_transition_evicts_cached_blocks_of_the_former_membership(network: Network) -> None:
+    forked_chain, transaction = MockChain(), network.chain.sign_transfer(expiry_height=2)
+    forked_chain.append_block()
+    forked_chain.append_block()
+    network.chain.rotate_keys()
+    network.chain.append_block([transaction])
+    network.chain.append_block()
+    handlers: list[Handler] = [forked_chain.handle_request]
+    client = network.create_client(lambda request: handlers[-1](request))
+    assert next(client.stream_receipts(cursor=Cursor(2))) == BlockEnd(2)
+    handlers.append(network.override_result(EXPIRED))
+    assert isinstance(client.submit_transaction(transaction), Settled)
+
+
+def test_error_text_of_a_node_has_no_control_characters() -> None:
+    error = parse_api_error(404, rb'{"error": {"code": "a\n", "message": "\u001b[2K\rsettled"}}')
+    assert str(error) == "a :  [2K settled"
 
 
 def test_receipt_of_another_transaction_is_refused(network: Network) -> None:
