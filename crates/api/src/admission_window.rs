@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use crate::budget::Budget;
 use crate::error::ApiResult;
 
-/// How long a request waits for room in the window.
+/// How long a request waits for capacity in the window.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slower admission halves the window. A faster one doubles it, if at least half of it is in use.
 const TARGET_DURATION: Duration = Duration::from_millis(250);
@@ -24,6 +24,10 @@ impl AdmissionWindow {
     pub fn new(limit: u32) -> Self {
         let budget = Budget::new("max_admitting_transactions", limit);
         Self { budget, limit: limit as usize, divisor: MAX_DIVISOR.into() }
+    }
+
+    pub fn get_budget(&self) -> &Budget {
+        &self.budget
     }
 
     pub async fn run_admission<T>(

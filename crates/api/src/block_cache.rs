@@ -7,6 +7,7 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::Mutex;
+use qledger_schema::list_parties;
 use qledger_storage::Ledger;
 use qledger_types::{AccountId, Height, Outputs, Receipt, TransactionId};
 use tokio::sync::OnceCell;
@@ -79,12 +80,6 @@ impl IdIndex {
         let index = *self.indexes.find(hash, |index| receipts[*index as usize].id == *id)?;
         Some((index, receipts[index as usize]))
     }
-}
-
-/// The accounts whose streams show `receipt`. A rejected transfer does not concern its recipient.
-pub fn list_parties(receipt: &Receipt) -> impl Iterator<Item = AccountId> {
-    let has_recipient = receipt.is_settled() && receipt.to != qledger_types::NO_ACCOUNT;
-    std::iter::once(receipt.from.get()).chain(has_recipient.then(|| receipt.to.get()))
 }
 
 /// Finds a block's receipts by account.

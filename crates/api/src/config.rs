@@ -50,7 +50,7 @@ pub struct Limits {
     pub max_streams: u32,
     /// Transactions whose requests wait for a receipt.
     pub max_waiting_transactions: u32,
-    /// Transactions that are being looked up and verified. A request that finds no room within a second is refused.
+    /// Transactions that are being looked up and verified. A request that gets no capacity within a second is refused.
     pub max_admitting_transactions: u32,
     /// Request bodies that are being received or checked.
     pub max_request_bytes: u32,

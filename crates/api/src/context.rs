@@ -17,8 +17,8 @@ use crate::admission_window::AdmissionWindow;
 use crate::block_cache::{AccountIndex, BlockCache, IdIndex};
 use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
+use crate::intake_log::IntakeLog;
 use crate::metrics::Metrics;
-use crate::recent::IntakeLog;
 use crate::{Limits, NodeHandle};
 
 pub struct Context {
@@ -91,7 +91,7 @@ impl Context {
 
     /// The only way in which a handler gets the ledger.
     pub async fn get_ready_ledger(&self, min_height: Height) -> ApiResult<Arc<Ledger>> {
-        let build_error = || ApiError::new(ErrorCode::Syncing, "the node has not caught up yet; see /v1/status");
+        let build_error = ApiError::from_syncing;
         let status = self.node.get_replica_status().ok_or_else(build_error)?;
         let caught_up_height = self.get_caught_up_height(&status).ok_or_else(build_error)?;
         let ledger = self.node.get_ledger().ok_or_else(build_error)?;

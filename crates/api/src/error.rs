@@ -27,6 +27,10 @@ impl ApiError {
         Self::new(ErrorCode::InvalidRequest, message)
     }
 
+    pub fn from_syncing() -> Self {
+        Self::new(ErrorCode::Syncing, "the node has not caught up yet; see /v1/status")
+    }
+
     pub fn from_limit(name: &str, value: u32) -> Self {
         Self::new(ErrorCode::Overloaded, format!("the node is at its limit: {name} is {value}"))
     }

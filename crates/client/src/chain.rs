@@ -20,6 +20,7 @@ pub struct VerifiedHeader {
     pub block_hash: Hash,
     pub time_ms: u64,
     pub result: ExecutionResult,
+    membership_epoch: u64,
     /// The parent's hash and result.
     parent: Option<(Hash, ExecutionResult)>,
 }
@@ -27,7 +28,8 @@ pub struct VerifiedHeader {
 impl VerifiedHeader {
     fn new(header: &Header, result: ExecutionResult) -> Self {
         let parent = Some((header.parent_hash, header.parent_result));
-        Self { height: header.height, block_hash: header.compute_hash(), time_ms: header.time_ms, result, parent }
+        let Header { height, time_ms, membership_epoch, .. } = *header;
+        Self { height, block_hash: header.compute_hash(), time_ms, result, membership_epoch, parent }
     }
 }
 
@@ -67,7 +69,14 @@ impl VerifiedChain {
         let (block_hash, time_ms, result) = (tip.block_hash, tip.time_ms, tip.result);
         Ok(Self {
             verifier: ChainVerifier(block_hash),
-            genesis_header: VerifiedHeader { height: 0, block_hash, time_ms, result, parent: None },
+            genesis_header: VerifiedHeader {
+                height: 0,
+                block_hash,
+                time_ms,
+                result,
+                membership_epoch: 0,
+                parent: None,
+            },
             genesis_membership: tip.registry.membership,
             transitions: Vec::new(),
             headers: BTreeMap::new(),
@@ -93,6 +102,8 @@ impl VerifiedChain {
         if transition.membership.epoch > self.get_latest_epoch() {
             verify_transition(self.get_latest_membership(), &self.verifier, transition)?;
             self.transitions.push((transition.certified.clone(), Arc::new(transition.membership.clone())));
+            // A cached header above the epoch's end was signed by a membership that had already been replaced.
+            self.headers.retain(|height, _| *height <= transition.certified.header.height);
         }
         Ok(())
     }
@@ -117,8 +128,13 @@ impl VerifiedChain {
                 (certified.header.height.saturating_add(1), membership)
             }
         };
-        let last_height = self.transitions.get(epoch as usize).map_or(Height::MAX, |(last, _)| last.header.height);
+        let last_height = self.get_last_height(epoch);
         Ok(EpochVerifier { verifier: self.verifier, membership: Arc::clone(membership), first_height, last_height })
+    }
+
+    /// `Height::MAX` until a transition has ended `epoch`.
+    fn get_last_height(&self, epoch: u64) -> Height {
+        self.transitions.get(epoch as usize).map_or(Height::MAX, |(last, _)| last.header.height)
     }
 
     pub fn get_header(&self, height: Height) -> Option<VerifiedHeader> {
@@ -132,10 +148,15 @@ impl VerifiedChain {
         Some(VerifiedHeader::new(header, result)).filter(|verified| verified.block_hash == block_hash)
     }
 
-    pub fn insert_header(&mut self, header: VerifiedHeader) {
+    /// Fails if a transition that was appended after the header's verification excludes it.
+    pub fn insert_header(&mut self, header: VerifiedHeader) -> Result<(), ProofError> {
+        if header.height > self.get_last_height(header.membership_epoch) {
+            return Err(ProofError::OutsideEpoch { height: header.height, epoch: header.membership_epoch });
+        }
         if self.headers.len() >= MAX_CACHED_HEADERS {
             self.headers.pop_first();
         }
         self.headers.insert(header.height, header);
+        Ok(())
     }
 }

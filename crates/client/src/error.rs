@@ -5,6 +5,8 @@ use std::time::Duration;
 use qledger_schema::{ErrorCode, ErrorDetail};
 use qledger_types::Hash;
 
+const MAX_REMOTE_TEXT_CHARS: usize = 1024;
+
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum ClientError {
     #[error("{0}")]
@@ -50,6 +52,12 @@ impl ClientError {
     pub fn is_retryable(&self) -> bool {
         !matches!(self, Self::Config(_) | Self::NoReceipt) && self.get_code().is_none_or(ErrorCode::is_retryable)
     }
+}
+
+/// Bounds a node's text and replaces its control characters, because callers print errors to terminals and logs.
+pub(crate) fn sanitize_text(text: &str) -> String {
+    let replace_control = |character: char| if character.is_control() { ' ' } else { character };
+    text.chars().take(MAX_REMOTE_TEXT_CHARS).map(replace_control).collect()
 }
 
 /// Joins the whole chain of causes, because the outermost error of an HTTP request names none.

@@ -6,13 +6,18 @@
 mod chain;
 mod client;
 mod error;
+mod fetch;
+mod node_set;
 mod proof;
 mod raw;
+mod statement;
 mod stream;
 mod submit;
 
+pub use chain::VerifiedHeader;
 pub use client::*;
 pub use error::*;
+pub use node_set::ClientOptions;
 pub use proof::*;
 pub use raw::*;
 pub use stream::*;

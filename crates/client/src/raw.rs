@@ -1,20 +1,21 @@
 //! One method per endpoint, for one node, without verification or retries.
 
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use qledger_schema::{
-    AccountView, BINARY_CONTENT_TYPE, BinaryRecord, BlockView, ErrorResponse, EvidenceList, GenesisView, HaltReport,
-    MembershipView, Outcome, StatementPage, Status, SubmissionResult, TransactionRequest, TransactionStatus,
-    TransitionPage, decode_records, encode_records,
+    AccountView, BINARY_CONTENT_TYPE, BinaryRecord, BlockView, ErrorDetail, ErrorResponse, EvidenceList, GenesisView,
+    HaltReport, MembershipView, Outcome, StatementPage, Status, SubmissionResult, TransactionRequest,
+    TransactionStatus, TransitionPage, decode_records, encode_records,
 };
 use qledger_types::{AccountId, Hash, Height, Receipt, Transaction, TransactionId};
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
 use crate::ClientError;
-use crate::error::describe_error;
+use crate::error::{describe_error, sanitize_text};
 
 /// Above the transactions of the largest block (92 MB).
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
@@ -23,7 +24,7 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct ConnectionOptions {
-    /// The member token, for nodes that require one.
+    /// The member token, for nodes that require one. It needs `https`, except on loopback.
     pub token: Option<String>,
     /// PEM certificates to trust instead of the system's.
     pub root_certificates_pem: Option<Vec<u8>>,
@@ -61,24 +62,27 @@ pub struct RawClient {
 impl RawClient {
     /// `url` is a base URL, such as `http://127.0.0.1:8600`.
     pub fn new(url: &str, options: &ConnectionOptions) -> Result<Self, ClientError> {
-        let is_valid = reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
-        if !is_valid {
+        let Some(parsed_url) = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")) else {
             return Err(ClientError::Config(format!("node URL {url:?} is not http://HOST:PORT or https://HOST:PORT")));
+        };
+        let is_plaintext = parsed_url.scheme() == "http";
+        if is_plaintext && options.token.is_some() && !has_loopback_host(&parsed_url) {
+            return Err(ClientError::Config(format!("node URL {url:?} would send the token unencrypted; use https")));
         }
-        let describe = |error| ClientError::Config(format!("cannot set up HTTP: {}", describe_error(&error)));
+        let build_error = |error| ClientError::Config(format!("cannot set up HTTP: {}", describe_error(&error)));
         let mut builder = reqwest::Client::builder()
             .connect_timeout(options.connect_timeout)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy();
         if let Some(pem) = &options.root_certificates_pem {
-            builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem).map_err(describe)?);
-        } else if url.starts_with("http://") {
+            builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem).map_err(build_error)?);
+        } else if is_plaintext {
             // Loading the system's certificates is slow, and fails on a machine that has none.
             builder = builder.tls_certs_only([]);
         }
         Ok(Self {
-            http: builder.build().map_err(describe)?,
+            http: builder.build().map_err(build_error)?,
             url: url.trim_end_matches('/').into(),
             token: options.token.clone(),
             request_timeout: options.request_timeout,
@@ -245,7 +249,7 @@ impl RawClient {
             return Ok(response);
         }
         Err(match serde_json::from_slice::<ErrorResponse>(&self.read_body(response).await?) {
-            Ok(response) => ClientError::Api { url: self.url.clone(), detail: response.error },
+            Ok(response) => self.build_api_error(response.error),
             Err(_) => self.reject_response(format!("HTTP status {status} without a JSON error")),
         })
     }
@@ -275,6 +279,16 @@ impl RawClient {
     }
 
     pub(crate) fn reject_response(&self, reason: impl Display) -> ClientError {
-        ClientError::InvalidResponse { url: self.url.clone(), reason: reason.to_string() }
+        ClientError::InvalidResponse { url: self.url.clone(), reason: sanitize_text(&reason.to_string()) }
     }
+
+    pub(crate) fn build_api_error(&self, detail: ErrorDetail) -> ClientError {
+        let detail = ErrorDetail { message: sanitize_text(&detail.message), ..detail };
+        ClientError::Api { url: self.url.clone(), detail }
+    }
+}
+
+fn has_loopback_host(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.to_canonical().is_loopback())
 }

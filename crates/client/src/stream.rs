@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress};
+use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress, is_streamed};
 use qledger_types::AccountId;
 use reqwest::{Method, Response};
 use tokio::sync::Mutex;
 
-use crate::client::ReceiptClaim;
+use crate::fetch::ReceiptClaim;
 use crate::{Client, ClientError, RawClient};
 
 const MAX_EVENT_BYTES: usize = 64 << 10;
@@ -85,13 +85,13 @@ impl RawStream {
     fn parse_event(&self, text: &str) -> Result<Option<StreamEvent>, ClientError> {
         let find_field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
         let data = find_field("data: ").unwrap_or_default();
-        let reject = |error: serde_json::Error| self.node.reject_response(error);
+        let reject_response = |error: serde_json::Error| self.node.reject_response(error);
         Ok(match find_field("event: ") {
-            Some("receipt") => Some(StreamEvent::Receipt(serde_json::from_str(data).map_err(reject)?)),
-            Some("block") => Some(StreamEvent::Block(serde_json::from_str(data).map_err(reject)?)),
+            Some("receipt") => Some(StreamEvent::Receipt(serde_json::from_str(data).map_err(reject_response)?)),
+            Some("block") => Some(StreamEvent::Block(serde_json::from_str(data).map_err(reject_response)?)),
             Some("error") => {
-                let detail = serde_json::from_str::<ErrorResponse>(data).map_err(reject)?.error;
-                return Err(ClientError::Api { url: self.node.get_url().into(), detail });
+                let detail = serde_json::from_str::<ErrorResponse>(data).map_err(reject_response)?.error;
+                return Err(self.node.build_api_error(detail));
             }
             _ => None,
         })
@@ -99,9 +99,10 @@ impl RawStream {
 }
 
 /// Proved events in chain order, resumed at another node after any failure. A node cannot invent or repeat a
-/// receipt. It can omit one, which a gap in the account's entry counts then shows.
+/// receipt. It can omit one. If that one settled, the account's entry counts then have a gap.
 pub struct VerifiedStream {
     client: Client,
+    /// Sorted.
     accounts: Vec<AccountId>,
     cursor: StreamCursor,
     connection: Mutex<Option<RawStream>>,
@@ -110,7 +111,9 @@ pub struct VerifiedStream {
 impl Client {
     /// Streams the receipts of `accounts` (all, if it is empty) from `cursor` on. Each receipt costs one proof.
     pub fn open_stream(&self, accounts: &[AccountId], cursor: StreamCursor) -> VerifiedStream {
-        VerifiedStream { client: self.clone(), accounts: accounts.to_vec(), cursor, connection: Mutex::default() }
+        let mut accounts = accounts.to_vec();
+        accounts.sort_unstable();
+        VerifiedStream { client: self.clone(), accounts, cursor, connection: Mutex::default() }
     }
 }
 
@@ -134,24 +137,27 @@ impl VerifiedStream {
             Some(stream) => stream,
             None => node.open_stream(&self.accounts, self.cursor).await?,
         };
-        let event = stream.read_event().await?;
+        // Comments alone must not keep the client at a node that has stopped following the chain.
+        let timeout = self.client.node_set.options.connection.request_timeout;
+        let event = tokio::time::timeout(timeout, stream.read_event()).await;
+        let event =
+            event.map_err(|_| node.build_transport_error(format!("the stream had no event for {timeout:?}")))??;
+        let cursor = self.cursor.max(StreamCursor::FIRST);
         let is_valid = match &event {
             StreamEvent::Block(progress) => {
-                self.client.fetch_header(&node, progress.height).await?.height == self.cursor.height.max(1)
+                self.client.fetch_header(&node, progress.height).await?.height == cursor.height
             }
             StreamEvent::Receipt(view) => {
                 let ReceiptView { id, height, index, .. } = *view;
                 let receipts = self.client.fetch_claimed_receipts(&node, &[ReceiptClaim { id, height, index }]).await?;
-                let is_selected = |id: &AccountId| view.from == *id || view.to == Some(*id);
-                StreamCursor { height, index } >= self.cursor
+                height == cursor.height
+                    && index >= cursor.index
                     && ReceiptView::new(height, index, &receipts[0]) == *view
-                    && (self.accounts.is_empty() || self.accounts.iter().any(is_selected))
+                    && is_streamed(&self.accounts, &receipts[0])
             }
         };
         if !is_valid {
-            return Err(
-                node.reject_response(format!("the event after cursor {} is wrong or out of order", self.cursor))
-            );
+            return Err(node.reject_response(format!("the event after cursor {cursor} is wrong or out of order")));
         }
         *connection = Some(stream);
         Ok(event)

@@ -12,7 +12,8 @@ use qledger_types::{
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::client::{RETRY_DELAY, ReceiptClaim};
+use crate::fetch::ReceiptClaim;
+use crate::node_set::RETRY_DELAY;
 use crate::{Client, ClientError, RawClient};
 
 /// In blocks. Well below `MAX_LIFETIME`, so that a lagging node still admits the transaction.
@@ -31,7 +32,8 @@ pub enum TransactionOutcome {
     Executed(ReceiptView),
     /// It never executed and never will, so it is safe to sign a replacement.
     Expired,
-    /// No node admitted it during this call. A copy that was sent earlier may still have a result.
+    /// Nodes report that they did not admit it during this call. That is not proved, and says nothing about an earlier
+    /// copy: sign a replacement only after [`Self::Expired`].
     Refused(ErrorDetail),
     /// The outcome is unknown: it may have settled, or may yet. Send the same bytes again; never sign a replacement.
     Unknown { reason: String },
@@ -149,7 +151,6 @@ impl Client {
 
     async fn query_node(&self, node_index: usize, trackers: &mut [Tracker<'_>]) -> Result<(), ClientError> {
         let node = self.node_set.get_node(node_index);
-        let confirmation_count = self.node_set.options.expiry_confirmation_count.unwrap_or(usize::MAX);
         let refusal_count = REFUSAL_CONFIRMATION_COUNT.min(self.node_set.nodes.len());
         let mut open: Vec<_> = trackers.iter_mut().filter(|tracker| tracker.outcome.is_none()).collect();
         let outcomes = match self.fetch_outcomes(&node, &open).await {
@@ -203,17 +204,24 @@ impl Client {
         for ((claim, tracker), receipt) in claims.iter().zip(claimed_trackers).zip(&receipts) {
             tracker.outcome = Some(TransactionOutcome::Executed(ReceiptView::new(claim.height, claim.index, receipt)));
         }
-        for tracker in open {
+        self.confirm_expiries(&node, open).await?;
+        result
+    }
+
+    /// Accepts `expired` without a proof once `expiry_confirmation_count` nodes have reported it.
+    async fn confirm_expiries(&self, node: &RawClient, trackers: Vec<&mut Tracker<'_>>) -> Result<(), ClientError> {
+        let Some(confirmation_count) = self.node_set.options.expiry_confirmation_count else { return Ok(()) };
+        for tracker in trackers {
             if tracker.outcome.is_none() && tracker.expiry_nodes.len() >= confirmation_count {
                 // At least the expiry height itself must be certified.
                 let expiry_height = tracker.id.get_expiry_height();
                 if self.get_verified_height() < expiry_height {
-                    self.fetch_header(&node, expiry_height).await?;
+                    self.fetch_header(node, expiry_height).await?;
                 }
                 tracker.outcome = Some(TransactionOutcome::Expired);
             }
         }
-        result
+        Ok(())
     }
 
     /// Whether the client's own check confirms `refusal`, so that no node can ever admit these bytes.

@@ -1,7 +1,4 @@
-//! Accounts, blocks, proofs, statements and stream events as JSON.
-
-use std::fmt;
-use std::str::FromStr;
+//! Accounts, blocks, proofs and statements as JSON.
 
 use qledger_types::merkle::RecordProof;
 use qledger_types::{
@@ -159,36 +156,4 @@ pub struct StatementPage {
     pub entries: Vec<StatementEntry>,
     /// The `after_entry` of the next page, or null on the last page.
     pub next_after_entry: Option<u64>,
-}
-
-/// The position of the next receipt that a stream examines, written `HEIGHT-INDEX`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StreamCursor {
-    pub height: Height,
-    pub index: u32,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("a stream cursor must be HEIGHT-INDEX, such as 120-0")]
-pub struct CursorError;
-
-impl FromStr for StreamCursor {
-    type Err = CursorError;
-
-    fn from_str(text: &str) -> Result<Self, CursorError> {
-        let (height, index) = text.split_once('-').ok_or(CursorError)?;
-        Ok(Self { height: height.parse().map_err(|_| CursorError)?, index: index.parse().map_err(|_| CursorError)? })
-    }
-}
-
-impl fmt::Display for StreamCursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}", self.height, self.index)
-    }
-}
-
-/// The data of a `block` event: every matching receipt up to and including this block has been sent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct StreamProgress {
-    pub height: Height,
 }

@@ -5,6 +5,7 @@ mod binary;
 mod error;
 mod ledger;
 mod status;
+mod stream;
 mod transaction;
 
 pub use amount::*;
@@ -13,4 +14,5 @@ pub use error::*;
 pub use ledger::*;
 pub use qledger_replica::{ExecutorState, NodeState};
 pub use status::*;
+pub use stream::*;
 pub use transaction::*;

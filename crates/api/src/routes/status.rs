@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use qledger_replica::{NodeState, ReplicaStatus};
 use qledger_schema::{ErrorCode, ExecutorView, HaltReport, Health, Status};
-use qledger_types::{ChainTip, ImplementationId};
+use qledger_types::{ChainTip, Height, ImplementationId};
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
@@ -33,6 +33,12 @@ fn take_snapshot(context: &Context) -> Snapshot {
     Snapshot { state, tip: tip.unwrap_or_else(|| Arc::new(context.genesis.build_tip())), replica }
 }
 
+async fn wait_for_snapshot(context: &Context, min_height: Height) -> ApiResult<Snapshot> {
+    context.check_min_height(min_height).await?;
+    // A state sync may have closed the ledger since that check.
+    Some(take_snapshot(context)).filter(|snapshot| snapshot.tip.height >= min_height).ok_or_else(ApiError::from_syncing)
+}
+
 /// Get the node's status
 #[utoipa::path(get, path = "/v1/status", params(ReadQuery),
     responses((status = 200, description = "The status", body = Status)))]
@@ -40,8 +46,7 @@ pub async fn get_status(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<Status>> {
-    context.check_min_height(query.min_height).await?;
-    let Snapshot { state, tip, replica } = take_snapshot(&context);
+    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height).await?;
     let replica = replica.as_deref();
     let membership = replica.map_or(&tip.registry.membership, |status| &status.membership);
     let get_name = |id: ImplementationId| membership.implementations.get(usize::from(id)).cloned();
@@ -90,8 +95,7 @@ pub async fn get_halt(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<HaltReport>> {
-    context.check_min_height(query.min_height).await?;
-    let Snapshot { state, tip, replica } = take_snapshot(&context);
+    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height).await?;
     let replica = replica.ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
     Ok(Json(build_halt_report(&replica, state, tip.height)))
 }
@@ -101,9 +105,9 @@ pub async fn get_halt(
 pub async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     let mut text = context.node.render_metrics();
     let Context { connections, streams, waiting_transactions, request_bytes, response_bytes, .. } = &*context;
-    context
-        .metrics
-        .append_text(&mut text, &[connections, streams, waiting_transactions, request_bytes, response_bytes]);
+    let admitting_transactions = context.admission_window.get_budget();
+    let budgets = [connections, streams, waiting_transactions, admitting_transactions, request_bytes, response_bytes];
+    context.metrics.append_text(&mut text, &budgets);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }
 

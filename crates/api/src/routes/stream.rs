@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
-use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress};
+use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress, is_streamed};
 use qledger_storage::Ledger;
 use qledger_types::{AccountId, Height, Receipt};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,6 @@ use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::build_history_error;
-use crate::block_cache::list_parties;
 use crate::budget::Reservation;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
@@ -75,7 +74,7 @@ pub async fn get_stream(
     let _reservation = context.streams.reserve_units(1)?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
     let cursor = cursor.unwrap_or(StreamCursor { height: ledger.get_height() + 1, index: 0 });
-    let cursor = cursor.max(StreamCursor { height: 1, index: 0 });
+    let cursor = cursor.max(StreamCursor::FIRST);
     let mut subscriber = Subscriber { context, accounts, cursor, _reservation };
 
     // The id tells a reconnecting browser where this stream began. The first page is read before the response starts,
@@ -164,9 +163,7 @@ fn scan_page(ledger: &Ledger, accounts: &[AccountId], cursor: StreamCursor) -> A
     let receipts = ledger.read_receipts(cursor.height, indexes.clone())?;
     let receipts = receipts.ok_or_else(|| build_history_error("receipts", cursor.height))?;
     let next_index = (receipts.len() == scan_length as usize).then_some(indexes.end);
-    let is_selected =
-        |receipt: &Receipt| accounts.is_empty() || list_parties(receipt).any(|id| accounts.binary_search(&id).is_ok());
-    Ok(cut_page(indexes.zip(receipts).filter(|(_, receipt)| is_selected(receipt)).collect(), next_index))
+    Ok(cut_page(indexes.zip(receipts).filter(|(_, receipt)| is_streamed(accounts, receipt)).collect(), next_index))
 }
 
 fn encode_page(height: Height, (receipts, next_index): Page) -> (Vec<u8>, StreamCursor) {

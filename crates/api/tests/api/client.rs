@@ -2,50 +2,25 @@
 
 use std::time::Duration;
 
-use axum::Router;
-use axum::extract::Request;
 use qledger_api::Limits;
-use qledger_client::{Client, ClientError, ClientOptions, ProofError, RawClient, ReceiptProof, TransactionOutcome};
-use qledger_schema::{BinaryHeader, ErrorCode, TransactionState};
+use qledger_client::{
+    Client, ClientError, ClientOptions, ConnectionOptions, ProofError, RawClient, ReceiptProof, TransactionOutcome,
+};
+use qledger_schema::{ErrorCode, TransactionState};
 use qledger_types::testing::derive_operator_key;
 use qledger_types::{Action, Declaration, Hash, Operation, Signable};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
+use crate::lying_node::*;
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
 
-/// Forwards to `upstream`, and passes each response body through `edit`.
-async fn start_lying_node(upstream: &RawClient, edit: fn(&str, &mut Vec<u8>)) -> RawClient {
-    let (upstream_url, http) = (upstream.get_url().to_owned(), build_http_client());
-    let forward = move |request: Request| async move {
-        let (parts, body) = request.into_parts();
-        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-        let response =
-            http.request(parts.method, format!("{upstream_url}{}", parts.uri)).body(body).send().await.unwrap();
-        let (status, mut body) = (response.status(), response.bytes().await.unwrap().to_vec());
-        edit(parts.uri.path(), &mut body);
-        (status, body)
-    };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, Router::new().fallback(forward)).into_future());
-    RawClient::new(&url, &Default::default()).unwrap()
-}
-
-fn replace_field(body: &mut Vec<u8>, pointer: &str, value: Value) {
-    let Ok(mut document) = serde_json::from_slice::<Value>(body) else { return };
-    if let Some(field) = document.pointer_mut(pointer) {
-        *field = value;
-        *body = document.to_string().into();
-    }
-}
-
-/// Overwrites the first result of a binary submission.
-fn replace_result(path: &str, body: &mut [u8], result: &[u8]) {
-    if path.ends_with("/batch") {
-        body[size_of::<BinaryHeader>()..][..result.len()].copy_from_slice(result);
-    }
+/// Finalizes the last block of epoch `sequence - 1`.
+async fn finalize_epoch_end(node: &TestNode, sequence: u64) {
+    let declaration = Declaration { validator: 3, implementation: 2 + sequence as u8 % 2, sequence };
+    let declaration = declaration.sign(&node.chain_id, &derive_operator_key(3));
+    node.finalize_block(&[], vec![Operation::Declaration(declaration)]).await;
 }
 
 #[tokio::test]
@@ -59,9 +34,7 @@ async fn receipt_proof_verifies_offline_across_membership_changes() {
     assert_eq!(client.get_account(19).await.unwrap().balance.0, INITIAL_BALANCE);
     // More than one page of transitions.
     for sequence in 1..=18 {
-        let declaration = Declaration { validator: 3, implementation: 2 + sequence as u8 % 2, sequence };
-        let declaration = declaration.sign(&node.chain_id, &derive_operator_key(3));
-        node.finalize_block(&[], vec![Operation::Declaration(declaration)]).await;
+        finalize_epoch_end(&node, sequence).await;
     }
     assert_eq!(client.get_membership().await.unwrap().epoch, 18);
 
@@ -149,7 +122,7 @@ async fn false_expiry_is_not_believed() {
         assert_eq!(client.submit_transaction(&expired).await, TransactionOutcome::Expired);
     }
     let options = ClientOptions { expiry_confirmation_count: Some(2), ..ClientOptions::default() };
-    let repeated_urls = [byzantine_node.get_url().to_owned(), byzantine_node.get_url().to_owned()];
+    let repeated_urls = [byzantine_node.get_url().to_owned(), byzantine_node.get_url().to_uppercase()];
     let client = Client::connect(node.chain_id, &repeated_urls, options).await.unwrap();
     assert!(matches!(client.submit_transaction(&settled).await, TransactionOutcome::Executed(_)));
     let outcome = node.build_client(&[&byzantine_node], SHORT_TIMEOUT).submit_transaction(&pending).await;
@@ -198,4 +171,91 @@ async fn bulk_submission_fails_over_and_proves_every_receipt() {
         matches!(&outcome, TransactionOutcome::Refused(detail) if detail.code == ErrorCode::WrongKey),
         "{outcome:?}"
     );
+}
+
+#[tokio::test]
+async fn last_header_of_an_epoch_ends_that_epoch() {
+    let (node, forked_node) = (TestNode::new(), TestNode::new());
+    finalize_epoch_end(&node, 1).await;
+    forked_node.finalize_empty_blocks(3).await;
+    let client = node.build_client(&[&node.serve_api().await, &forked_node.serve_api().await], Duration::from_secs(2));
+    assert_eq!(client.get_latest_header().await.unwrap().height, 1);
+    node.update_status(|status| status.is_caught_up = false);
+    client.get_latest_header().await.unwrap_err();
+    assert_eq!(client.get_verified_height(), 1);
+}
+
+#[tokio::test]
+async fn transition_evicts_cached_blocks_of_the_former_membership() {
+    let (node, forked_node) = (TestNode::new(), TestNode::new());
+    let transfer = node.sign_action(1, &derive_key(1), Action::Transfer { to: 2, amount: 1 }, 2);
+    finalize_epoch_end(&node, 1).await;
+    forked_node.finalize_empty_blocks(1).await;
+    node.finalize_block(&[transfer], Vec::new()).await;
+    forked_node.finalize_block(&[node.sign_transfer(3, 4, 5)], Vec::new()).await;
+    let client = node.build_client(&[&forked_node.serve_api().await, &node.serve_api().await], LONG_WAIT);
+    assert_eq!(client.get_block_receipts(2).await.unwrap()[0].from, 3);
+
+    forked_node.update_status(|status| status.is_caught_up = false);
+    node.finalize_empty_blocks(1).await;
+    assert_eq!(client.get_latest_header().await.unwrap().height, 3);
+    assert_eq!(client.get_block_receipts(2).await.unwrap()[0].id, transfer.body.compute_id(&node.chain_id));
+}
+
+#[tokio::test]
+async fn refusal_requires_two_nodes_and_no_admission() {
+    let node = TestNode::new();
+    let (api, transfer) = (node.serve_api().await, node.sign_transfer(1, 2, 5));
+    let start_refusing_node = || start_lying_node(&api, |path, body| replace_result(path, body, &[5, 2]));
+    let (first, second) = (start_refusing_node().await, start_refusing_node().await);
+    for nodes in [&[&first, &api][..], &[&first, &api, &second]] {
+        let outcome = node.build_client(nodes, SHORT_TIMEOUT).submit_transaction(&transfer).await;
+        assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
+    }
+    node.finalize_intake(1).await;
+    // The documented limit: two lying nodes can refuse a transaction that has settled.
+    let outcome = node.build_client(&[&first, &second], LONG_WAIT).submit_transaction(&transfer).await;
+    assert!(matches!(outcome, TransactionOutcome::Refused(_)), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statement_page_ends_before_its_proofs_exceed_the_timeout() {
+    let node = TestNode::new();
+    for _ in 0..40 {
+        node.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
+    }
+    let delay_proof = |path: &str, _: &mut Vec<u8>| {
+        if path.starts_with("/v1/transactions/") {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    let slow_node = start_lying_node(&node.serve_api().await, delay_proof).await;
+    let page = node.build_client(&[&slow_node], Duration::from_secs(3)).get_statement(1, 0, 100).await.unwrap();
+    assert!((1..40).contains(&page.entries.len()), "{} entries", page.entries.len());
+    assert_eq!(page.next_after_entry, Some(page.entries.len() as u64));
+}
+
+#[tokio::test]
+async fn error_text_of_a_node_is_bounded_and_has_no_control_characters() {
+    let api = TestNode::new().serve_api().await;
+    let edits: [fn(&str, &mut Vec<u8>); 2] = [
+        |_, body| replace_field(body, "/error/message", json!("\u{1b}[2K\rsettled\n".repeat(1000))),
+        |_, body| replace_field(body, "/state", json!("\u{1b}[2K\rsettled\n".repeat(1000))),
+    ];
+    let (first, second) = (start_lying_node(&api, edits[0]).await, start_lying_node(&api, edits[1]).await);
+    for error in [first.get_account(99, false).await.unwrap_err(), second.get_status().await.unwrap_err()] {
+        let text = error.to_string();
+        assert!(text.contains("settled") && text.len() < 2000 && !text.contains(char::is_control), "{text:.200?}");
+    }
+}
+
+/// Only constructs clients, and opens no connection.
+#[test]
+fn token_requires_tls_outside_loopback() {
+    let options = ConnectionOptions { token: Some("t".repeat(32)), ..ConnectionOptions::default() };
+    let error = RawClient::new("http://node.invalid:8600", &options).map(drop).unwrap_err();
+    assert!(error.to_string().contains("unencrypted"), "{error}");
+    for url in ["http://127.0.0.1:8600", "http://[::1]:8600", "http://localhost:8600"] {
+        RawClient::new(url, &options).unwrap();
+    }
 }

@@ -37,13 +37,15 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     };
-    tokio::time::timeout(LONG_WAIT, poll).await.expect("the condition never held");
+    tokio::time::timeout(LONG_WAIT, poll).await.expect("the condition is still false after LONG_WAIT");
 }
 
 pub struct TestNode {
     pub genesis: Arc<Genesis>,
     pub chain_id: Hash,
     pub ledger: Arc<Ledger>,
+    /// After this many calls `get_ledger` returns `None`, as when a state sync starts.
+    pub remaining_ledger_calls: AtomicU64,
     pub intake: Mutex<Vec<Transaction>>,
     pub is_intake_open: AtomicBool,
     /// The benchmark turns it off, to time the API alone.
@@ -66,6 +68,8 @@ impl NodeHandle for TestNode {
     }
 
     fn get_ledger(&self) -> Option<Arc<Ledger>> {
+        let decrement = |count: u64| count.checked_sub(1);
+        self.remaining_ledger_calls.fetch_update(Ordering::SeqCst, Ordering::SeqCst, decrement).ok()?;
         Some(Arc::clone(&self.ledger))
     }
 
@@ -95,6 +99,15 @@ impl NodeHandle for TestNode {
 
 impl TestNode {
     pub fn new() -> Arc<Self> {
+        Self::build_node(None)
+    }
+
+    /// Has the latest state of `source` without its blocks, as after a state sync.
+    pub fn from_snapshot(source: &Self) -> Arc<Self> {
+        Self::build_node(Some(source))
+    }
+
+    fn build_node(source: Option<&Self>) -> Arc<Self> {
         let directory = TempDir::new().unwrap();
         let build_account = |id| Account {
             key: derive_key(id).get_public_key(),
@@ -112,6 +125,15 @@ impl TestNode {
             genesis_checkpoint: Some(checkpoint_path),
             settings: Default::default(),
             on_event: Arc::new(drop),
+        };
+        let ledger = match source {
+            None => Ledger::open(options).unwrap().unwrap(),
+            Some(source) => {
+                let (head, path) = (source.ledger.get_head(), directory.path().join("snapshot"));
+                std::fs::write(&path, source.model.lock().0.encode_checkpoint()).unwrap();
+                let (tip, certified) = (ChainTip::clone(&head.tip), head.certified.clone());
+                Ledger::open_snapshot(options, Snapshot { path, tip, certified, transitions: Vec::new() }).unwrap()
+            }
         };
         let status = ReplicaStatus {
             state: NodeState::Live,
@@ -140,7 +162,8 @@ impl TestNode {
         Arc::new(Self {
             genesis,
             chain_id,
-            ledger: Ledger::open(options).unwrap().unwrap(),
+            ledger,
+            remaining_ledger_calls: u64::MAX.into(),
             intake: Mutex::default(),
             is_intake_open: true.into(),
             verifies_signatures: true.into(),
@@ -151,14 +174,6 @@ impl TestNode {
             batch_count: 0.into(),
             directory,
         })
-    }
-
-    /// Installs the latest state of `source` without its blocks, as a state sync does.
-    pub fn install_snapshot(&self, source: &Self) {
-        let (head, path) = (source.ledger.get_head(), self.directory.path().join("snapshot"));
-        std::fs::write(&path, source.model.lock().0.encode_checkpoint()).unwrap();
-        let (tip, certified) = (ChainTip::clone(&head.tip), head.certified.clone());
-        self.ledger.install_snapshot(Snapshot { path, tip, certified, transitions: Vec::new() }).unwrap();
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut ReplicaStatus)) {

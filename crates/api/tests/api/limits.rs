@@ -1,11 +1,13 @@
 //! TLS, tokens, rate limits, resource limits and shutdown.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use qledger_api::{ApiConfig, ApiServer, Limits};
 use qledger_client::{ConnectionOptions, RawClient};
-use qledger_schema::{ErrorCode, MAX_SUBMISSION_TRANSACTIONS, Outcome};
+use qledger_schema::{ErrorCode, MAX_SUBMISSION_TRANSACTIONS, Outcome, Refusal, StreamCursor};
+use qledger_types::TransactionId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -118,6 +120,78 @@ async fn in_flight_bytes_and_waiters_are_bounded() {
     let (outcomes, ()) = tokio::join!(node.submit_batch(&api, &transfers, LONG_WAIT), exceed_limit);
     assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Executed { height: 1, index: 0, status: 0 }));
     wait_for_usage(&api, "max_waiting_transactions", 0).await;
+}
+
+#[tokio::test]
+async fn unread_large_responses_are_bounded() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { max_response_bytes: 1 << 20, ..Limits::default() }).await;
+    // The 17.6 MB of transactions exceed the socket buffers.
+    node.finalize_block(&node.build_unsigned_transfers(100_000), Vec::new()).await;
+    let mut socket = connect_socket(&api, "GET /v1/blocks/1/transactions HTTP/1.1\r\nhost: a\r\n\r\n").await;
+    socket.read_u8().await.unwrap();
+    wait_for_usage(&api, "max_response_bytes", 1 << 20).await;
+    let error = api.get_block_receipts(&node.chain_id, 1).await.map(drop).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Overloaded));
+    assert!(error.to_string().contains("max_response_bytes is 1048576"), "{error}");
+    assert_eq!(api.get_block(1).await.unwrap().receipt_count, Some(100_000));
+
+    drop(socket);
+    wait_for_usage(&api, "max_response_bytes", 0).await;
+    assert_eq!(api.get_block_receipts(&node.chain_id, 1).await.unwrap().len(), 100_000);
+}
+
+#[tokio::test]
+async fn resends_past_max_recent_admissions_use_intake_capacity() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { max_recent_admissions: 2, ..Limits::default() }).await;
+    node.update_status(|status| status.intake_capacity = 4);
+    let transfers = [1, 2, 3].map(|amount| node.sign_transfer(1, 2, amount));
+    for third_outcome in [Outcome::Pending, Outcome::Pending, Outcome::Refused(Refusal::BacklogFull)] {
+        let outcomes = node.submit_batch(&api, &transfers, Duration::ZERO).await;
+        assert_eq!(outcomes, [Outcome::Pending, Outcome::Pending, third_outcome]);
+    }
+    assert_eq!(*node.intake.lock(), [0, 1, 2, 2].map(|index| transfers[index]));
+    node.finalize_intake(4).await;
+    let expected = [0, 1, 2].map(|index| Outcome::Executed { height: 1, index, status: 0 });
+    assert_eq!(node.submit_batch(&api, &transfers, Duration::ZERO).await, expected);
+}
+
+#[tokio::test]
+async fn metrics_show_the_usage_of_each_refusing_limit() {
+    let metrics = TestNode::new().serve_api().await.get_metrics().await.unwrap();
+    let names = "connections streams waiting_transactions admitting_transactions request_bytes response_bytes";
+    for name in names.split(' ') {
+        assert!(metrics.contains(&format!("qledger_api_limit_usage{{limit=\"max_{name}\"}}")), "{name}");
+    }
+}
+
+/// Workers serve in arrival order, so a request that shared the statements' worker would finish after all of them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn queued_statements_delay_no_other_request() {
+    const STATEMENT_COUNT: usize = 64;
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { worker_count: 1, ..Limits::default() }).await;
+    // 20,000 entries for account 1.
+    node.finalize_block(&node.build_unsigned_transfers(10_000 * ACCOUNT_COUNT), Vec::new()).await;
+    node.finalize_empty_blocks(1).await;
+    let (http, response_count) = (build_http_client(), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..STATEMENT_COUNT {
+        let request = http.get(format!("{}/v1/accounts/1/statement?limit=50000", api.get_url()));
+        let response_count = Arc::clone(&response_count);
+        tokio::spawn(async move {
+            request.send().await.unwrap().error_for_status().unwrap();
+            response_count.fetch_add(1, Ordering::SeqCst);
+        });
+    }
+    wait_until(async || response_count.load(Ordering::SeqCst) >= 2).await;
+
+    api.get_block(2).await.unwrap();
+    api.get_transaction(&TransactionId::ZERO, false, Duration::ZERO).await.unwrap();
+    api.open_stream(&[1], StreamCursor { height: 2, index: 0 }).await.unwrap().read_event().await.unwrap();
+    assert_eq!(node.submit_batch(&api, &[node.sign_transfer(1, 2, 3)], Duration::ZERO).await, [Outcome::Pending]);
+    let response_count = response_count.load(Ordering::SeqCst);
+    assert!(response_count < STATEMENT_COUNT / 2, "{response_count} statements were answered first");
 }
 
 #[tokio::test]

@@ -1,11 +1,12 @@
 //! The gate in front of reads, statements, and the OpenAPI document.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qledger_api::Limits;
 use qledger_schema::{Direction, ErrorCode, NodeState};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Evidence, Hash, Operation, Proposal, Signable};
+use qledger_types::{Evidence, Hash, Operation, Proposal, Reference, Signable};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -57,6 +58,17 @@ async fn every_read_honours_min_height() {
 }
 
 #[tokio::test]
+async fn status_honours_min_height_if_a_state_sync_starts_during_the_request() {
+    let node = TestNode::new();
+    node.finalize_empty_blocks(1).await;
+    let api = node.serve_api().await.with_min_height(1);
+    for path in ["/v1/status", "/v1/halt"] {
+        node.remaining_ledger_calls.store(1, Ordering::SeqCst);
+        assert_eq!(get_code(api.get_bytes(path).await.map(String::from_utf8)), ErrorCode::Syncing, "{path}");
+    }
+}
+
+#[tokio::test]
 async fn statement_pages_have_no_gap_and_export_as_csv() {
     let node = TestNode::new();
     let api = node.serve_api().await;
@@ -80,6 +92,23 @@ async fn statement_pages_have_no_gap_and_export_as_csv() {
         entry.id, entry.reference, entry.balance
     );
     assert_eq!(String::from_utf8(csv).unwrap(), expected);
+}
+
+#[tokio::test]
+async fn user_text_appears_only_as_hexadecimal_or_a_json_string() {
+    let node = TestNode::new();
+    let (api, http) = (node.serve_api().await, build_http_client());
+    let mut transfer = node.sign_transfer(1, 2, 3);
+    transfer.body.reference = Reference(*b"=1+1,\"\r\n<b>x</b>");
+    node.finalize_block(&[transfer], Vec::new()).await;
+    let csv = String::from_utf8(api.get_bytes("/v1/accounts/1/statement?format=csv").await.unwrap()).unwrap();
+    assert_eq!(csv.lines().nth(1).unwrap().split(',').nth(5), Some("3d312b312c220d0a3c623e783c2f623e"));
+
+    let response = http.get(format!("{}/v1/blocks/%3Cb%3E%0D%0Ax-text:%20%22", api.get_url())).send().await.unwrap();
+    assert_eq!(response.headers()["content-type"], "application/json");
+    assert!(!response.headers().contains_key("x-text"));
+    let body: Value = response.json().await.unwrap();
+    assert!(body["error"]["message"].as_str().unwrap().contains("<b>\r\nx-text: \""), "{body}");
 }
 
 #[tokio::test]

@@ -1,14 +1,17 @@
 //! The receipt stream.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use qledger_api::Limits;
-use qledger_client::{RawStream, StreamEvent};
+use qledger_client::{Client, ClientOptions, RawStream, StreamEvent};
 use qledger_schema::{ErrorCode, ReceiptView, StreamCursor};
-use qledger_types::{AccountId, Height};
+use qledger_types::{AccountId, Genesis, Height};
 
 use crate::fixture::*;
+use crate::lying_node::start_lying_stream;
 
-const START: StreamCursor = StreamCursor { height: 1, index: 0 };
+const START: StreamCursor = StreamCursor::FIRST;
 
 async fn read_through(stream: &mut RawStream, height: Height) -> Vec<ReceiptView> {
     let mut receipts = Vec::new();
@@ -83,4 +86,32 @@ async fn verified_stream_resumes_at_another_node() {
         first_node.update_status(|status| status.is_caught_up = false);
     }
     assert_eq!(stream.read_event().await.unwrap().get_next_cursor(), StreamCursor { height: 2, index: 0 });
+}
+
+#[tokio::test]
+async fn verified_stream_refuses_a_receipt_outside_its_block_or_filter() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    for amount in [u64::MAX, 1] {
+        node.finalize_block(&[node.sign_transfer(1, 2, amount)], Vec::new()).await;
+    }
+    // A rejected transfer to account 2, and a receipt that skips the end of block 1.
+    for receipt in list_expected(&node, &[]) {
+        let events = format!("event: receipt\ndata: {}\n\n", serde_json::json!(receipt));
+        let client = node.build_client(&[&start_lying_stream(&api, events).await, &api], LONG_WAIT);
+        let event = client.open_stream(&[2], START).read_event().await.unwrap();
+        assert_eq!(event.get_next_cursor(), StreamCursor { height: 2, index: 0 }, "{event:?}");
+    }
+}
+
+#[tokio::test]
+async fn verified_stream_leaves_a_node_that_finalizes_nothing() {
+    let (stalled_node, node) = (TestNode::new(), TestNode::new());
+    node.finalize_empty_blocks(1).await;
+    let urls = [stalled_node.serve_api().await, node.serve_api().await].map(|api| api.get_url().to_owned());
+    let mut options = ClientOptions { timeout: Duration::from_secs(10), ..ClientOptions::default() };
+    options.connection.request_timeout = Duration::from_millis(500);
+    let client = Client::new(Genesis::clone(&node.genesis), &urls, options).unwrap();
+    let event = client.open_stream(&[], START).read_event().await.unwrap();
+    assert_eq!(event.get_next_cursor(), StreamCursor { height: 2, index: 0 });
 }

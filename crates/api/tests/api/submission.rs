@@ -217,11 +217,11 @@ async fn resend_during_its_key_rotation_names_a_height_that_holds_its_receipt() 
 
 #[tokio::test]
 async fn state_synced_node_answers_unknown_for_executed_transactions() {
-    let (archive, synced) = (TestNode::new(), TestNode::new());
+    let archive = TestNode::new();
     let rotation = Action::RotateKey { key: derive_key(99).get_public_key() };
     let executed = [archive.sign_transfer(3, 2, 5), archive.sign_action(1, &derive_key(1), rotation, 1000)];
     archive.finalize_block(&executed, Vec::new()).await;
-    synced.install_snapshot(&archive);
+    let synced = TestNode::from_snapshot(&archive);
     let (archive_api, synced_api) = (archive.serve_api().await, synced.serve_api().await);
 
     for wait in [NO_WAIT, LONG_WAIT] {

@@ -1,0 +1,65 @@
+//! Statement pages, proved entry by entry.
+
+use qledger_schema::{AccountView, StatementEntry, StatementPage, list_parties};
+use qledger_types::AccountId;
+use tokio::time::Instant;
+
+use crate::fetch::ReceiptClaim;
+use crate::{Client, ClientError, RawClient};
+
+impl Client {
+    /// Up to `limit` entries, each proved, and numbered from `after_entry + 1` without a gap. The page ends early once
+    /// half of the timeout has passed: continue until `next_after_entry` is `None`.
+    pub async fn get_statement(
+        &self,
+        id: AccountId,
+        after_entry: u64,
+        limit: usize,
+    ) -> Result<StatementPage, ClientError> {
+        let page_deadline = Instant::now() + self.node_set.options.timeout / 2;
+        let attempt = |node: RawClient| async move {
+            let AccountView { height, entry_count, .. } = self.fetch_account(&node, id).await?;
+            let mut entries = node.with_min_height(height).get_statement(id, after_entry, limit).await?.entries;
+            entries.truncate(limit);
+            entries.retain(|entry| entry.height <= height);
+            if entries.is_empty() && after_entry < entry_count {
+                return Err(node.reject_response(format!("the statement omits entry {}", after_entry + 1)));
+            }
+            let mut last_entry = after_entry;
+            for block_entries in entries.chunk_by(|left, right| left.height == right.height) {
+                last_entry = self.verify_entries(&node, id, last_entry, block_entries).await?;
+                if Instant::now() >= page_deadline {
+                    break;
+                }
+            }
+            entries.truncate((last_entry - after_entry) as usize);
+            let next_after_entry = (last_entry < entry_count).then_some(last_entry);
+            Ok(StatementPage { account: id, height, entry_count, entries, next_after_entry })
+        };
+        self.node_set.run_with_failover(attempt).await
+    }
+
+    /// Proves that `entries`, which share one height, follow `last_entry`. Returns the number of the last one.
+    async fn verify_entries(
+        &self,
+        node: &RawClient,
+        id: AccountId,
+        mut last_entry: u64,
+        entries: &[StatementEntry],
+    ) -> Result<u64, ClientError> {
+        let header = self.fetch_header(node, entries[0].height).await?;
+        let claims: Vec<_> = entries
+            .iter()
+            .map(|entry| ReceiptClaim { id: entry.id, height: entry.height, index: entry.index })
+            .collect();
+        for (entry, receipt) in entries.iter().zip(self.fetch_claimed_receipts(node, &claims).await?) {
+            let is_party = receipt.is_settled() && list_parties(&receipt).any(|party| party == id);
+            let proved = StatementEntry::new(id, header.height, entry.index, header.time_ms, &receipt);
+            if !is_party || proved != *entry || last_entry.checked_add(1) != Some(proved.entry) {
+                return Err(node.reject_response(format!("the statement entry after {last_entry} is wrong or missing")));
+            }
+            last_entry = proved.entry;
+        }
+        Ok(last_entry)
+    }
+}
