@@ -88,7 +88,6 @@ fn run_node(arguments: &Arguments, index: u16) -> Result<(), Box<dyn Error>> {
         chain_id: Hash::ZERO,
         key: derive_key(index),
         listen_address: ([127, 0, 0, 1], 0).into(),
-        address_overrides: [].into(),
         seeds: Vec::new(),
         limits: Limits::default(),
     })?;

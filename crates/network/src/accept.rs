@@ -2,21 +2,27 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::time::Duration;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 
+use crate::Role;
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::handshake::{Connection, negotiate_session, write_hello};
 use crate::network::{Context, increase_counter};
 use crate::serve::serve_requests;
+use crate::socket::get_source;
 use crate::wire::{self, Purpose, Refusal};
 
 /// `accept` fails at once, and again, while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDSHAKES_PER_VALIDATOR: usize = 2;
+/// Per source. A handshake that proves a validator's or a seed's key is not counted.
+pub(crate) const HANDSHAKES_PER_SECOND: u32 = 100;
+/// Above the two handshakes each of 320 validators that start at once on one machine.
+pub(crate) const HANDSHAKE_BURST_COUNT: u32 = 1024;
 
 pub(crate) async fn accept_connections(context: Context, listener: std::net::TcpListener) {
     let shared = &context.shared;
@@ -34,6 +40,12 @@ pub(crate) async fn accept_connections(context: Context, listener: std::net::Tcp
                 continue;
             }
         };
+        let source = get_source(address);
+        if !shared.handshake_limiter.reserve_slot(source, Instant::now()).is_zero() {
+            shared.handshake_limiter.release_slot(&source);
+            increase_counter(&shared.counters.failed_handshakes, 1);
+            continue;
+        }
         pending.retain(|(_, task)| !task.is_finished());
         let reserved_count = HANDSHAKES_PER_VALIDATOR * shared.peers.read().validators.len();
         if pending.len() >= shared.config.limits.max_pending_handshakes + reserved_count
@@ -53,15 +65,7 @@ pub(crate) async fn accept_connections(context: Context, listener: std::net::Tcp
                 tracing::debug!(%address, "inbound handshake failed: {error}");
             }
         });
-        pending.push_back((group_source(address.ip()), task));
-    }
-}
-
-/// One IPv6 host usually controls a whole /64.
-fn group_source(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
+        pending.push_back((source, task));
     }
 }
 
@@ -82,6 +86,10 @@ async fn accept_connection(
 ) -> Result<(), ConnectionError> {
     let shared = &context.shared;
     let (mut stream, peer) = shared.tls.accept_connection(socket).await?;
+    let (role, source) = (shared.peers.read().get_role(&peer), get_source(remote_address));
+    if role != Role::Observer {
+        shared.handshake_limiter.release_slot(&source);
+    }
     let hello = match wire::read_hello(&mut stream, shared.config.chain_id).await {
         Err(error @ (ConnectionError::Version(_) | ConnectionError::Chain { .. })) => {
             // The reply shows the same mismatch to the dialer.
@@ -92,10 +100,10 @@ async fn accept_connection(
     };
     let purpose = hello.purpose.map_err(|_| ConnectionError::Protocol)?;
     let mut connection = Connection { stream, peer, hello, is_dialer: false, remote_address };
+    let check_admission = || shared.peers.read().check_admission(&peer, remote_address).map(drop);
     match purpose {
         Purpose::Control => {
-            let admission = shared.peers.read().check_admission(&peer);
-            send_reply(context, &mut connection, admission).await?;
+            send_reply(context, &mut connection, check_admission()).await?;
             negotiate_session(context, connection).await
         }
         Purpose::Bulk { session_number } => {
@@ -107,7 +115,9 @@ async fn accept_connection(
             sender.send(connection.stream).map_err(|_| ConnectionError::RefusedLocally(Refusal::UnknownSession))
         }
         Purpose::Request => {
-            let permit = shared.request_server.admit_connection(&shared.peers.read(), &peer);
+            let permit = check_admission().and_then(|()| {
+                shared.request_permits.admit_connection(peer, role, source).ok_or(Refusal::RequestLimit)
+            });
             let permit = send_reply(context, &mut connection, permit).await?;
             shared.spawn_task(serve_requests(context.clone(), connection, permit));
             Ok(())
@@ -132,7 +142,8 @@ mod tests {
 
     #[test]
     fn eviction_selects_the_oldest_handshake_of_the_largest_source() {
-        let select = |sources: &[&str]| select_eviction(sources.iter().map(|text| group_source(text.parse().unwrap())));
+        let parse_source = |text: &&str| get_source(SocketAddr::new(text.parse().unwrap(), 0));
+        let select = |sources: &[&str]| select_eviction(sources.iter().map(parse_source));
         assert_eq!(select(&["192.0.2.1", "192.0.2.2", "192.0.2.3"]), Some(0));
         assert_eq!(select(&["192.0.2.1", "192.0.2.2", "::ffff:192.0.2.2"]), Some(1));
         assert_eq!(select(&["192.0.2.1", "2001:db8:1::1", "2001:db8::1", "2001:db8::2"]), Some(2));

@@ -1,9 +1,8 @@
 //! Local settings. Peers need not agree on any of them except the chain id.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use qledger_types::{Hash, MAX_MESSAGE_BYTES, PublicKey, SecretKey};
+use qledger_types::{Hash, MAX_MESSAGE_BYTES, SecretKey};
 
 use crate::StartError;
 
@@ -16,8 +15,6 @@ pub struct Config {
     pub chain_id: Hash,
     pub key: SecretKey,
     pub listen_address: SocketAddr,
-    /// `host:port` to dial instead of the address given to [`crate::Network::set_validators`].
-    pub address_overrides: BTreeMap<PublicKey, String>,
     /// `host:port` of nodes to stay connected to, whichever key they have.
     pub seeds: Vec<String>,
     pub limits: Limits,
@@ -30,7 +27,7 @@ pub struct Limits {
     pub max_observers: usize,
     /// Inbound handshakes in progress, in addition to two for each validator.
     pub max_pending_handshakes: usize,
-    /// Validators' requests that are served at once.
+    /// Validators' and seeds' requests that are served at once, in addition to one each. Also their large responses.
     pub max_validator_requests: usize,
     /// Observers' requests that are served at once.
     pub max_observer_requests: usize,
@@ -64,27 +61,20 @@ impl Default for Limits {
     }
 }
 
-impl Config {
-    pub(crate) fn validate_limits(&self) -> Result<(), StartError> {
-        for address in self.seeds.iter().chain(self.address_overrides.values()) {
-            let parts = address.rsplit_once(':');
-            if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)) {
-                return Err(StartError::InvalidAddress(address.clone()));
-            }
-        }
-        let limits = &self.limits;
+impl Limits {
+    pub fn validate_values(&self) -> Result<(), StartError> {
         let queue_range = (2 * MAX_MESSAGE_BYTES as u64, 1 << 40);
         let timeout_range = (MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
         for (name, value, (minimum, maximum)) in [
-            ("max_pending_handshakes", limits.max_pending_handshakes as u64, (1, 1 << 20)),
-            ("max_validator_requests", limits.max_validator_requests as u64, (1, MAX_SERVED_REQUESTS as u64)),
-            ("max_observer_requests", limits.max_observer_requests as u64, (0, MAX_SERVED_REQUESTS as u64)),
-            ("control_queue_bytes", limits.control_queue_bytes as u64, queue_range),
-            ("bulk_queue_bytes", limits.bulk_queue_bytes as u64, queue_range),
-            ("observer_queue_bytes", limits.observer_queue_bytes as u64, queue_range),
-            ("silence_timeout_ms", limits.silence_timeout_ms, timeout_range),
-            ("stall_timeout_ms", limits.stall_timeout_ms, timeout_range),
-            ("handshake_timeout_ms", limits.handshake_timeout_ms, timeout_range),
+            ("max_pending_handshakes", self.max_pending_handshakes as u64, (1, 1 << 20)),
+            ("max_validator_requests", self.max_validator_requests as u64, (1, MAX_SERVED_REQUESTS as u64)),
+            ("max_observer_requests", self.max_observer_requests as u64, (0, MAX_SERVED_REQUESTS as u64)),
+            ("control_queue_bytes", self.control_queue_bytes as u64, queue_range),
+            ("bulk_queue_bytes", self.bulk_queue_bytes as u64, queue_range),
+            ("observer_queue_bytes", self.observer_queue_bytes as u64, queue_range),
+            ("silence_timeout_ms", self.silence_timeout_ms, timeout_range),
+            ("stall_timeout_ms", self.stall_timeout_ms, timeout_range),
+            ("handshake_timeout_ms", self.handshake_timeout_ms, timeout_range),
         ] {
             if !(minimum..=maximum).contains(&value) {
                 return Err(StartError::InvalidLimit { name, value, minimum, maximum });

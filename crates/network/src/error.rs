@@ -12,9 +12,7 @@ use crate::wire::{Refusal, WIRE_VERSION};
 pub enum StartError {
     #[error("cannot listen on {address}: {source}")]
     Bind { address: SocketAddr, source: io::Error },
-    #[error("peer address {0:?} is not of the form host:port")]
-    InvalidAddress(String),
-    #[error("network limit {name} is {value}, expected {minimum} to {maximum}")]
+    #[error("network.limits.{name} is {value}, expected {minimum} to {maximum}")]
     InvalidLimit { name: &'static str, value: u64, minimum: u64, maximum: u64 },
     #[error("cannot configure TLS: {0}")]
     Tls(#[from] rustls::Error),

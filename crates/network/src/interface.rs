@@ -15,6 +15,14 @@ pub enum Channel {
     Bulk,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Validator,
+    /// The key that answered at a configured seed address.
+    Seed,
+    Observer,
+}
+
 /// Receives everything inbound. Its methods run on tokio worker threads and must not block.
 pub trait Handler: Send + Sync + 'static {
     /// For one peer, this alternates with [`Self::handle_disconnected`], and control messages arrive only between

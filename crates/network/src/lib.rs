@@ -12,13 +12,16 @@ mod interface;
 mod monitor;
 mod network;
 mod peers;
-#[cfg(test)]
-mod protocol_tests;
+mod permits;
 mod queue;
+mod rate_limit;
 mod request;
+mod semaphore_map;
 mod serve;
 mod session;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod wire;
 
@@ -27,4 +30,6 @@ pub use error::{RequestError, StartError};
 pub use interface::*;
 pub use network::{Listener, Network};
 pub use qledger_types::MAX_MESSAGE_BYTES;
+pub use rate_limit::RateLimiter;
+pub use semaphore_map::SemaphoreMap;
 pub use wire::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, WIRE_VERSION};

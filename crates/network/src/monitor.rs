@@ -55,6 +55,7 @@ pub(crate) async fn monitor_connections(shared: Arc<Shared>) {
             check_liveness(&shared, session, &mut timers, delay);
         }
         shared.request_pool.close_idle_connections(POOL_IDLE_TIMEOUT);
+        shared.handshake_limiter.remove_idle_sources(previous_tick);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The public handle and the state that all tasks share.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,12 +12,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use crate::peers::{PeerTable, Role};
+use crate::peers::PeerTable;
+use crate::permits::RequestPermits;
 use crate::request::RequestPool;
-use crate::serve::RequestServer;
 use crate::session::Session;
 use crate::tls::Tls;
-use crate::{Channel, Config, Handler, PeerStatus, RequestError, StartError, Statistics};
+use crate::wire::MAX_RESPONSE_BYTES;
+use crate::{Channel, Config, Handler, PeerStatus, RateLimiter, RequestError, Role, StartError, Statistics};
 use crate::{accept, dial, monitor, request, socket};
 
 /// Each DNS lookup occupies a blocking thread.
@@ -43,7 +44,8 @@ pub(crate) struct Shared {
     pub peers: RwLock<PeerTable>,
     pub validators_changed: Notify,
     pub request_pool: RequestPool,
-    pub request_server: RequestServer,
+    pub request_permits: RequestPermits,
+    pub handshake_limiter: RateLimiter<IpAddr>,
     pub lookup_permits: Arc<Semaphore>,
     /// The decaying maximum of the monitor's wakeup latency.
     pub lag_ms: AtomicU64,
@@ -126,7 +128,7 @@ impl Shared {
 impl Network {
     /// Validates `config` and binds the listening socket. Nothing is accepted or dialed before [`Self::start_tasks`].
     pub fn bind(config: Config) -> Result<(Self, Listener), StartError> {
-        config.validate_limits()?;
+        config.limits.validate_values()?;
         let (local_address, listener) = socket::bind_listener(config.listen_address)
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|source| StartError::Bind { address: config.listen_address, source })?;
@@ -139,7 +141,8 @@ impl Network {
             peers: RwLock::new(PeerTable::new(own_key, config.limits.max_observers)),
             validators_changed: Notify::new(),
             request_pool: RequestPool::default(),
-            request_server: RequestServer::new(&config.limits),
+            request_permits: RequestPermits::new(&config.limits),
+            handshake_limiter: RateLimiter::new(accept::HANDSHAKES_PER_SECOND, accept::HANDSHAKE_BURST_COUNT),
             lookup_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS)),
             lag_ms: AtomicU64::new(0),
             counters: Counters::default(),
@@ -165,12 +168,13 @@ impl Network {
 
     /// Replaces the keys and `host:port` addresses to stay connected to. The own key is ignored.
     pub fn set_validators(&self, validators: impl IntoIterator<Item = (PublicKey, String)>) {
-        let overrides = &self.0.config.address_overrides;
-        let validators =
-            validators.into_iter().map(|(key, address)| (key, overrides.get(&key).cloned().unwrap_or(address)));
-        let validators = validators.collect();
+        let validators = validators.into_iter().collect();
         self.0.peers.write().set_validators(validators);
         self.0.validators_changed.notify_one();
+    }
+
+    pub fn get_role(&self, peer: &PublicKey) -> Role {
+        self.0.peers.read().get_role(peer)
     }
 
     /// Queues `message`. Returns false if `peer` has no session, the queue is full or the message is too large.
@@ -194,15 +198,18 @@ impl Network {
     }
 
     /// Sends `request` to a validator, a seed or a connected observer. `timeout` covers the whole exchange.
+    /// A response above `max_response_bytes` fails before it is buffered.
     /// The peer may receive a request twice, so requests must be idempotent.
     pub async fn send_request(
         &self,
         peer: &PublicKey,
         request: Bytes,
+        max_response_bytes: usize,
         timeout: Duration,
     ) -> Result<Bytes, RequestError> {
-        let exchange = tokio::time::timeout(timeout, Box::pin(request::send_request(&self.0, peer, request)));
-        match self.0.shutdown.run_until_cancelled(exchange).await {
+        let exchange =
+            Box::pin(request::send_request(&self.0, peer, request, max_response_bytes.min(MAX_RESPONSE_BYTES)));
+        match self.0.shutdown.run_until_cancelled(tokio::time::timeout(timeout, exchange)).await {
             Some(result) => result.unwrap_or(Err(RequestError::Timeout { timeout })),
             None => Err(RequestError::Connection("the network is shut down".into())),
         }

@@ -1,24 +1,20 @@
 //! The table of validators, seeds, suspensions and sessions, and the admission rules over it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use qledger_types::PublicKey;
 
+use crate::Role;
 use crate::session::Session;
+use crate::socket::get_source;
 use crate::wire::Refusal;
 
 /// Observers can generate keys at no cost, so their suspensions need a bound.
 const MAX_SUSPENSIONS: usize = 4096;
 const MAX_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
-    Validator,
-    Seed,
-    Observer,
-}
 
 pub(crate) struct PeerTable {
     own_key: PublicKey,
@@ -79,15 +75,25 @@ impl PeerTable {
         }
     }
 
-    /// Checks whether `key` may have a session.
-    pub(crate) fn check_admission(&self, key: &PublicKey) -> Result<(), Refusal> {
+    /// Checks whether `key` may have a session from `address`. Returns the session that it would replace (N16).
+    pub(crate) fn check_admission(&self, key: &PublicKey, address: SocketAddr) -> Result<Option<&Session>, Refusal> {
         self.check_key(key)?;
-        if self.get_role(key) == Role::Observer
-            && self.iterate_observers().filter(|session| session.peer != *key).count() >= self.max_observers
-        {
-            return Err(Refusal::ObserverLimit(self.max_observers as u64));
+        if self.get_role(key) != Role::Observer {
+            return Ok(None);
         }
-        Ok(())
+        let observers: Vec<_> = self.iterate_observers().filter(|session| session.peer != *key).collect();
+        if observers.len() < self.max_observers {
+            return Ok(None);
+        }
+        let mut by_source: HashMap<IpAddr, Vec<&Session>> = HashMap::new();
+        for session in observers {
+            by_source.entry(get_source(session.remote_address)).or_default().push(session);
+        }
+        // A difference of one would only move the larger count to the other source.
+        let min_count = by_source.get(&get_source(address)).map_or(0, Vec::len) + 2;
+        let largest = by_source.into_values().max_by_key(Vec::len).filter(|sessions| sessions.len() >= min_count);
+        let newest = largest.into_iter().flatten().max_by_key(|session| session.start_time);
+        newest.map(Some).ok_or(Refusal::ObserverLimit(self.max_observers as u64))
     }
 
     /// A removed validator stays connected as an observer if the limit allows it.

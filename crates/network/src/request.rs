@@ -14,7 +14,7 @@ use crate::dial::open_connection;
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::network::{Shared, increase_counter};
 use crate::tls::Stream;
-use crate::wire::{self, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Purpose, Refusal, ResponseHeader};
+use crate::wire::{self, MAX_REQUEST_BYTES, Purpose, Refusal, ResponseHeader};
 
 /// Further requests to the same peer wait, within their timeouts.
 pub(crate) const MAX_REQUESTS_PER_PEER: usize = 8;
@@ -46,7 +46,12 @@ impl RequestPool {
     }
 }
 
-pub(crate) async fn send_request(shared: &Shared, peer: &PublicKey, request: Bytes) -> Result<Bytes, RequestError> {
+pub(crate) async fn send_request(
+    shared: &Shared,
+    peer: &PublicKey,
+    request: Bytes,
+    max_response_bytes: usize,
+) -> Result<Bytes, RequestError> {
     if request.len() > MAX_REQUEST_BYTES {
         return Err(RequestError::TooLarge { length: request.len(), limit: MAX_REQUEST_BYTES });
     }
@@ -68,7 +73,7 @@ pub(crate) async fn send_request(shared: &Shared, peer: &PublicKey, request: Byt
             Some((_, stream)) => stream,
             None => open_connection(shared, &address, *peer, Purpose::Request).await.map_err(convert_error)?.stream,
         };
-        match exchange_request(shared, &mut stream, peer, &frame).await {
+        match exchange_request(shared, &mut stream, peer, &frame, max_response_bytes).await {
             Ok(response) => {
                 pool.idle_connections.lock().push((Instant::now(), stream));
                 return response;
@@ -86,12 +91,13 @@ async fn exchange_request(
     stream: &mut Stream,
     peer: &PublicKey,
     frame: &[u8],
+    max_response_bytes: usize,
 ) -> Result<Result<Bytes, RequestError>, ConnectionError> {
     run_with_timeout("request", shared.get_stall_timeout(), wire::write_and_flush(stream, frame)).await?;
     let length = loop {
         match run_with_timeout("response", shared.get_stall_timeout(), wire::read_record(stream)).await? {
             ResponseHeader::Pending => {}
-            ResponseHeader::Body(length) => break wire::check_length(length, MAX_RESPONSE_BYTES)?,
+            ResponseHeader::Body(length) => break wire::check_length(length, max_response_bytes)?,
             ResponseHeader::Refused(reason) => return Ok(Err(RequestError::Refused(reason))),
             ResponseHeader::Busy => return Ok(Err(RequestError::Busy { peer: *peer })),
         }

@@ -1,115 +1,116 @@
-//! The server side of requests. Validators and observers have separate limits.
+//! The server side of requests.
 
-use std::collections::HashMap;
-use std::pin::pin;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use bytes::Bytes;
 use qledger_types::PublicKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
-use crate::Limits;
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::handshake::Connection;
 use crate::monitor::compute_heartbeat_interval;
-use crate::network::{Context, increase_counter};
-use crate::peers::{PeerTable, Role};
-use crate::request::{MAX_REQUESTS_PER_PEER, POOL_IDLE_TIMEOUT, PROGRESS_BYTES};
-use crate::wire::{self, MAX_REASON_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Refusal, ResponseHeader};
+use crate::network::{Context, Shared, increase_counter};
+use crate::permits::{ConnectionPermit, RequestPermit, Transfer};
+use crate::request::{POOL_IDLE_TIMEOUT, PROGRESS_BYTES};
+use crate::socket::get_source;
+use crate::tls::Stream;
+use crate::wire::{self, MAX_REASON_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, ResponseHeader};
 
-/// Above the client's limit, because the server notices a cancelled request only at its next write.
-const MAX_CONNECTIONS_PER_PEER: usize = 2 * MAX_REQUESTS_PER_PEER;
-const MAX_OBSERVER_CONNECTIONS: usize = 128;
 /// How long a request waits for a permit before it is answered with `Busy`.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) struct RequestServer {
-    validator_requests: Semaphore,
-    observer_requests: Semaphore,
-    observer_connections: Arc<Semaphore>,
-    peer_connections: Mutex<HashMap<PublicKey, Arc<Semaphore>>>,
-}
-
-/// Held for the lifetime of a request connection.
-pub(crate) struct ConnectionPermit {
-    _peer_permit: OwnedSemaphorePermit,
-    _observer_permit: Option<OwnedSemaphorePermit>,
-}
-
-impl RequestServer {
-    pub(crate) fn new(limits: &Limits) -> Self {
-        Self {
-            validator_requests: Semaphore::new(limits.max_validator_requests),
-            observer_requests: Semaphore::new(limits.max_observer_requests),
-            observer_connections: Arc::new(Semaphore::new(MAX_OBSERVER_CONNECTIONS)),
-            peer_connections: Mutex::default(),
-        }
-    }
-
-    pub(crate) fn admit_connection(&self, peers: &PeerTable, peer: &PublicKey) -> Result<ConnectionPermit, Refusal> {
-        peers.check_admission(peer)?;
-        let acquire = |permits: &Arc<Semaphore>| permits.clone().try_acquire_owned().map_err(|_| Refusal::RequestLimit);
-        let is_observer = peers.get_role(peer) == Role::Observer;
-        let observer_permit = is_observer.then(|| acquire(&self.observer_connections)).transpose()?;
-        let mut connections = self.peer_connections.lock();
-        connections.retain(|_, permits| Arc::strong_count(permits) > 1);
-        let permits = connections.entry(*peer).or_insert_with(|| Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_PEER)));
-        Ok(ConnectionPermit { _peer_permit: acquire(permits)?, _observer_permit: observer_permit })
-    }
+struct Response {
+    body: Bytes,
+    transfer: Arc<Transfer>,
+    _permit: RequestPermit,
 }
 
 pub(crate) async fn serve_requests(context: Context, mut connection: Connection, _permit: ConnectionPermit) {
-    let error = loop {
-        if let Err(error) = serve_request(&context, &mut connection).await {
-            break error;
+    let (peer, eviction) = (connection.peer, CancellationToken::new());
+    let serve = async {
+        loop {
+            if let Err(error) = serve_request(&context, &mut connection, &eviction).await {
+                break error;
+            }
         }
     };
-    tracing::debug!(peer = ?connection.peer, "request connection closed: {error}");
+    match eviction.run_until_cancelled(serve).await {
+        Some(error) => tracing::debug!(?peer, "request connection closed: {error}"),
+        None => tracing::debug!(?peer, "request connection closed: it had the slowest large response"),
+    }
 }
 
-async fn serve_request(context: &Context, connection: &mut Connection) -> Result<(), ConnectionError> {
-    let (shared, peer, stream) = (&context.shared, connection.peer, &mut connection.stream);
+async fn serve_request(
+    context: &Context,
+    connection: &mut Connection,
+    eviction: &CancellationToken,
+) -> Result<(), ConnectionError> {
+    let (shared, peer, stream) = (&*context.shared, connection.peer, &mut connection.stream);
     let idle_timeout = POOL_IDLE_TIMEOUT + shared.get_stall_timeout();
     let request = run_with_timeout("request", idle_timeout, wire::read_frame(stream, MAX_REQUEST_BYTES)).await?;
     increase_counter(&shared.counters.received_bytes, request.len());
     shared.peers.read().check_key(&peer).map_err(ConnectionError::RefusedLocally)?;
-    let permits = match shared.peers.read().get_role(&peer) {
-        Role::Validator | Role::Seed => &shared.request_server.validator_requests,
-        Role::Observer => &shared.request_server.observer_requests,
+
+    let computed = Notify::new();
+    let compute = async {
+        let outcome = compute_response(context, peer, connection.remote_address, request, eviction).await;
+        computed.notify_one();
+        outcome
     };
-    let mut computation = pin!(async {
-        let permit = tokio::time::timeout(QUEUE_TIMEOUT, permits.acquire()).await.ok()?;
-        Some((permit, context.handler.handle_request(peer, request).await))
-    });
-    let heartbeat_interval = compute_heartbeat_interval(connection.hello.timeout_ms);
-    let outcome = loop {
-        if let Ok(outcome) = tokio::time::timeout(heartbeat_interval, &mut computation).await {
-            break outcome;
+    let send_heartbeats = async {
+        let interval = compute_heartbeat_interval(connection.hello.timeout_ms);
+        while timeout(interval, computed.notified()).await.is_err() {
+            write_chunk(shared, stream, &wire::encode_record(&ResponseHeader::Pending)).await?;
         }
-        let heartbeat = wire::encode_record(&ResponseHeader::Pending);
-        let write = wire::write_and_flush(stream, &heartbeat);
-        if let Err(error) = run_with_timeout("response", shared.get_stall_timeout(), write).await {
-            // Blocking work that the handler started cannot be cancelled, so the permit is held until it ends.
-            computation.await;
-            return Err(error);
-        }
+        Ok::<_, ConnectionError>(())
     };
-    // `outcome` holds the permit until the body is written, which bounds the memory of responses.
-    let (header, body) = match &outcome {
-        None => (ResponseHeader::Busy, &[][..]),
-        Some((_, Ok(body))) if body.len() <= MAX_RESPONSE_BYTES => (ResponseHeader::Body(body.len() as u32), &body[..]),
-        Some((_, Ok(body))) => {
-            let reason = format!("response has {} bytes, and the limit is {MAX_RESPONSE_BYTES}", body.len());
-            (ResponseHeader::Refused(reason), &[][..])
-        }
-        Some((_, Err(reason))) => {
-            (ResponseHeader::Refused(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].to_owned()), &[][..])
-        }
-    };
-    for chunk in std::iter::once(wire::encode_record(&header).as_slice()).chain(body.chunks(PROGRESS_BYTES)) {
-        run_with_timeout("response", shared.get_stall_timeout(), wire::write_and_flush(stream, chunk)).await?;
+    // Not `try_join`: blocking work that the handler started cannot be cancelled, so its permit is held until it ends.
+    let (outcome, heartbeat_result) = tokio::join!(compute, send_heartbeats);
+    heartbeat_result?;
+    match outcome {
+        Ok(response) => write_response(shared, stream, response).await,
+        Err(header) => write_chunk(shared, stream, &wire::encode_record(&header)).await,
     }
-    increase_counter(&shared.counters.sent_bytes, body.len());
+}
+
+/// The error is a header without a body.
+async fn compute_response(
+    context: &Context,
+    peer: PublicKey,
+    remote_address: SocketAddr,
+    request: Bytes,
+    eviction: &CancellationToken,
+) -> Result<Response, ResponseHeader> {
+    let (permits, role) = (&context.shared.request_permits, context.shared.peers.read().get_role(&peer));
+    let admission = timeout(QUEUE_TIMEOUT, permits.admit_request(peer, role, get_source(remote_address)));
+    let permit = admission.await.map_err(|_| ResponseHeader::Busy)?;
+    let body = context.handler.handle_request(peer, request).await.map_err(|mut reason| {
+        reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+        ResponseHeader::Refused(reason)
+    })?;
+    if body.len() > MAX_RESPONSE_BYTES {
+        let reason = format!("response has {} bytes, and the limit is {MAX_RESPONSE_BYTES}", body.len());
+        return Err(ResponseHeader::Refused(reason));
+    }
+    let transfer = permits.admit_response(&permit, body.len(), eviction.clone()).ok_or(ResponseHeader::Busy)?;
+    Ok(Response { body, transfer, _permit: permit })
+}
+
+async fn write_response(shared: &Shared, stream: &mut Stream, response: Response) -> Result<(), ConnectionError> {
+    write_chunk(shared, stream, &wire::encode_record(&ResponseHeader::Body(response.body.len() as u32))).await?;
+    for chunk in response.body.chunks(PROGRESS_BYTES) {
+        write_chunk(shared, stream, chunk).await?;
+        response.transfer.written_bytes.fetch_add(chunk.len(), Relaxed);
+        increase_counter(&shared.counters.sent_bytes, chunk.len());
+    }
     Ok(())
+}
+
+async fn write_chunk(shared: &Shared, stream: &mut Stream, chunk: &[u8]) -> Result<(), ConnectionError> {
+    run_with_timeout("response", shared.get_stall_timeout(), wire::write_and_flush(stream, chunk)).await
 }

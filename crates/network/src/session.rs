@@ -74,9 +74,10 @@ pub(crate) fn start_session(
     let shared = &context.shared;
     let Connection { stream, peer, hello, is_dialer, remote_address } = connection;
     let mut peers = shared.peers.write();
-    if let Err(refusal) = peers.check_admission(&peer) {
-        return Err((refusal, stream));
-    }
+    let evicted = match peers.check_admission(&peer, remote_address) {
+        Ok(evicted) => evicted,
+        Err(refusal) => return Err((refusal, stream)),
+    };
     let existing = peers.get_open_session(&peer).filter(|session| session.hello.incarnation == hello.incarnation);
     let is_duplicate = existing.is_some_and(|existing| match assigned_number {
         Some(number) => number <= existing.number,
@@ -85,6 +86,9 @@ pub(crate) fn start_session(
     });
     if is_duplicate {
         return Err((Refusal::Duplicate, stream));
+    }
+    if let Some(evicted) = evicted {
+        evicted.close_connections(&"max_observers is reached, and this address has the most sessions");
     }
     peers.last_session_number += 1;
     let (bulk_sender, bulk_receiver) = oneshot::channel();

@@ -1,7 +1,7 @@
 //! TCP sockets: listening, connecting and read-ahead.
 
 use std::io::{self, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,6 +25,14 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpList
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(socket.into())
+}
+
+/// What limits per address apply to: an IPv4 address or an IPv6 /64, because one host usually controls a whole /64.
+pub(crate) fn get_source(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 /// Returns the first connection to any of `addresses`. Another attempt starts after each `attempt_interval`,

@@ -63,6 +63,20 @@ pub struct NetworkConfig {
     pub limits: qledger_network::Limits,
 }
 
+impl NetworkConfig {
+    fn validate_values(&self) -> Result<()> {
+        // An override with port 0 keeps the node from reaching a validator, which can still dial it.
+        let overrides = self.address_overrides.values().map(|address| (address, 0));
+        for (address, min_port) in self.seeds.iter().map(|address| (address, 1)).chain(overrides) {
+            let port =
+                address.rsplit_once(':').filter(|(host, _)| !host.is_empty()).map(|(_, port)| port.parse::<u16>());
+            let is_valid = matches!(port, Some(Ok(port)) if port >= min_port);
+            ensure!(is_valid, "peer address {address:?} is not of the form host:port");
+        }
+        Ok(self.limits.validate_values()?)
+    }
+}
+
 impl Default for NetworkConfig {
     fn default() -> Self {
         Self {
@@ -198,12 +212,7 @@ impl Config {
             "archive is true, but storage.retain_heights is set"
         );
         self.storage.validate_values()?;
-        let seed_addresses = self.network.seeds.iter();
-        for address in seed_addresses.chain(self.network.address_overrides.values()) {
-            let is_valid =
-                address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-            ensure!(is_valid, "peer address {address:?} is not of the form host:port");
-        }
+        self.network.validate_values()?;
         tracing_subscriber::EnvFilter::try_new(&self.log.filter)
             .with_context(|| format!("log.filter {:?} is invalid", self.log.filter))?;
         Ok(())
@@ -261,6 +270,8 @@ mod tests {
             ("[threads]\nio = 0", "threads.io is 0"),
             ("[replica]\nbase_timeout_ms = 9000", "replica.base_timeout_ms is 9000"),
             ("[network.address_overrides]\nfirst = 'localhost'", "\"localhost\" is not of the form"),
+            ("[network]\nseeds = ['localhost:0']", "\"localhost:0\" is not of the form"),
+            ("[network.limits]\nsilence_timeout_ms = 0", "network.limits.silence_timeout_ms is 0"),
             ("[log]\nfilter = 'a=b=c'", "log.filter"),
         ] {
             let message = format!("{:#}", load_text(&format!("{MINIMAL}{addition}")).unwrap_err());

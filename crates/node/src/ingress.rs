@@ -1,20 +1,23 @@
-//! Decodes peers' messages and queues them, within a byte budget per peer and channel.
+//! Decodes peers' messages and queues them, within a byte budget per peer and channel and a control message rate.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qledger_network::{BoxFuture, Channel, Handler};
+use qledger_network::{BoxFuture, Channel, Handler, RateLimiter, Role};
 use qledger_replica::Event;
 use qledger_types::{MAX_MESSAGE_BYTES, Message, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::inbox::Input;
 use crate::node::Node;
-use crate::rate_limit::ControlRateLimiter;
 use crate::sync_server::SyncServer;
 
+/// Keeps a flood from occupying the replica thread. An honest validator sends at most a few hundred.
+const CONTROL_MESSAGES_PER_SECOND: u32 = 1000;
+const CONTROL_BURST_COUNT: u32 = 500;
 /// A peer has at most 32 control messages in the queue, so its flood delays other peers' votes very little.
 const CONTROL_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES;
 const MIN_CONTROL_COST_BYTES: usize = CONTROL_BUDGET_BYTES / 32;
@@ -27,12 +30,14 @@ pub struct Ingress {
     sync_server: SyncServer,
     /// By peer, and whether the channel is the bulk one. An entry outlives its connection while permits are out.
     budgets: Mutex<HashMap<(PublicKey, bool), Arc<Semaphore>>>,
-    control_limiter: ControlRateLimiter,
+    /// By validator. All observers share `None`, because anyone can create their keys.
+    control_limiter: RateLimiter<Option<PublicKey>>,
 }
 
 impl Ingress {
     pub fn new(node: Arc<Node>, sync_server: SyncServer) -> Self {
-        Self { node, sync_server, budgets: Mutex::default(), control_limiter: ControlRateLimiter::default() }
+        let control_limiter = RateLimiter::new(CONTROL_MESSAGES_PER_SECOND, CONTROL_BURST_COUNT);
+        Self { node, sync_server, budgets: Mutex::default(), control_limiter }
     }
 
     async fn reserve_budget(&self, peer: PublicKey, is_bulk: bool, length: usize) -> OwnedSemaphorePermit {
@@ -47,13 +52,16 @@ impl Ingress {
 
     async fn receive_message(&self, peer: PublicKey, is_bulk: bool, bytes: Bytes) {
         let node = &self.node;
-        let is_validator = node.validator_keys.read().contains(&peer);
+        let is_validator = node.network.get_role(&peer) == Role::Validator;
         // Anyone can create an observer's key, so only validators may use verification time.
         if is_bulk && (!is_validator || node.verification.is_penalized(&peer)) {
             return;
         }
         if !is_bulk {
-            self.control_limiter.wait_for_slot(is_validator.then_some(peer)).await;
+            let delay = self.control_limiter.reserve_slot(is_validator.then_some(peer), Instant::now());
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
         }
         let permit = self.reserve_budget(peer, is_bulk, bytes.len()).await;
         match borsh::from_slice::<Message>(&bytes) {

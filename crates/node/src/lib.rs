@@ -19,12 +19,14 @@ mod logging;
 mod metrics;
 mod node;
 mod programs;
-mod rate_limit;
 mod run;
 mod session;
 mod state_sync;
 mod status_metrics;
 mod sync_server;
+#[cfg(test)]
+mod tests;
+mod transport;
 mod verification;
 
 pub use config::Config;

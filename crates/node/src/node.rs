@@ -1,6 +1,5 @@
 //! What the node's threads and tasks share.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use qledger_network::Network;
 use qledger_replica::ReplicaStatus;
 use qledger_storage::{DataDirectory, Ledger};
-use qledger_types::{Genesis, Hash, Membership, PublicKey, SecretKey};
+use qledger_types::{Genesis, Hash, Membership, SecretKey};
 use tokio::sync::watch;
 
 use crate::inbox::Inbox;
@@ -33,7 +32,6 @@ pub struct Node {
     pub peer_log: PeerLog,
     pub interceptor: Arc<dyn Interceptor>,
     pub runtime: tokio::runtime::Handle,
-    pub validator_keys: RwLock<HashSet<PublicKey>>,
     pub ledger: RwLock<Option<Arc<Ledger>>>,
     /// Serves `ledger` to peers.
     pub sync_source: RwLock<Option<Arc<qledger_sync::Server>>>,
@@ -71,7 +69,6 @@ impl Node {
             let address = overrides.get(&validator.key.to_string()).or_else(|| overrides.get(&validator.name));
             (validator.key, address.unwrap_or(&validator.address).clone())
         });
-        *self.validator_keys.write() = validators.clone().map(|(key, _)| key).collect();
         self.network.set_validators(validators);
     }
 }

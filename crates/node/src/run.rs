@@ -90,7 +90,7 @@ async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result
 }
 
 /// Starts the mesh and the threads. The replica starts once [`supervise_ledger`] has a ledger for it.
-fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<Node>> {
+pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<Node>> {
     let genesis = Arc::new(config.load_genesis()?);
     let chain_id = genesis.compute_chain_id();
     let key = config.key_path.as_deref().map_or_else(|| Ok(SecretKey::generate()), read_key)?;
@@ -99,8 +99,6 @@ fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<N
         chain_id,
         key: key.clone(),
         listen_address: config.network.listen_address,
-        // `Node::connect_validators` applies the overrides, because they may name a validator.
-        address_overrides: Default::default(),
         seeds: config.network.seeds.clone(),
         limits: config.network.limits.clone(),
     })?;
@@ -121,7 +119,6 @@ fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<N
         metrics,
         interceptor,
         runtime: tokio::runtime::Handle::current(),
-        validator_keys: RwLock::default(),
         ledger: RwLock::default(),
         sync_source: RwLock::default(),
         status: RwLock::default(),

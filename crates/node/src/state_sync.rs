@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use bytes::Bytes;
 use qledger_replica::Event;
 use qledger_storage::{Ledger, LedgerOptions, Snapshot, StorageEvent};
-use qledger_sync::{SyncOptions, Transport};
-use qledger_types::{ChainVerifier, Height, Membership, PublicKey};
+use qledger_sync::SyncOptions;
+use qledger_types::{ChainVerifier, Height};
 use tokio::task::spawn_blocking;
 
 use crate::inbox::Input;
@@ -22,22 +21,6 @@ const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A backstop: `qledger_sync` applies shorter timeouts itself.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-
-impl Transport for Node {
-    fn list_peers(&self) -> Vec<PublicKey> {
-        self.network.get_peers().iter().map(|peer| peer.key).collect()
-    }
-
-    async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
-        self.network.send_request(&peer, request.into(), REQUEST_TIMEOUT).await.map_err(|error| error.to_string())
-    }
-
-    fn update_membership(&self, membership: &Membership) {
-        self.connect_validators(membership);
-    }
-}
 
 fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
     let weak_node = Arc::downgrade(node);

@@ -1,13 +1,12 @@
 //! Serves peers' sync requests on a few low-priority threads, so that a joiner cannot slow finality.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
-use parking_lot::Mutex;
+use qledger_network::SemaphoreMap;
 use qledger_types::PublicKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::node::Node;
 
@@ -15,7 +14,7 @@ const MAX_QUEUED_REQUESTS: usize = 512;
 /// A peer's further requests wait outside the shared queue, which keeps the queue fair.
 const MAX_QUEUED_REQUESTS_PER_PEER: usize = 2;
 /// A third of a normal thread's CPU share: enough for a lagging peer to catch up with a saturated node.
-const NICE_VALUE: libc::c_int = 5;
+const NICE_VALUE: i32 = 5;
 
 struct Request {
     peer: PublicKey,
@@ -26,7 +25,7 @@ struct Request {
 
 pub struct SyncServer {
     requests: Sender<Request>,
-    peer_permits: Mutex<HashMap<PublicKey, Arc<Semaphore>>>,
+    peer_permits: SemaphoreMap<PublicKey>,
 }
 
 impl SyncServer {
@@ -36,16 +35,11 @@ impl SyncServer {
             let (node, receiver) = (node.clone(), receiver.clone());
             std::thread::Builder::new().name("sync-server".into()).spawn(move || run_worker(&node, receiver))?;
         }
-        Ok(Self { requests, peer_permits: Mutex::default() })
+        Ok(Self { requests, peer_permits: SemaphoreMap::new(MAX_QUEUED_REQUESTS_PER_PEER) })
     }
 
     pub async fn serve_request(&self, peer: PublicKey, bytes: Bytes) -> Result<Bytes, String> {
-        let permits = {
-            let mut peer_permits = self.peer_permits.lock();
-            peer_permits.retain(|_, permits| Arc::strong_count(permits) > 1);
-            peer_permits.entry(peer).or_insert_with(|| Semaphore::new(MAX_QUEUED_REQUESTS_PER_PEER).into()).clone()
-        };
-        let _permit = permits.acquire_owned().await.expect("the semaphore is never closed");
+        let _permit = self.peer_permits.acquire_permit(peer).await;
         let (reply, receiver) = oneshot::channel();
         let queued = self.requests.try_send(Request { peer, bytes, reply, _permit });
         queued.map_err(|_| format!("{MAX_QUEUED_REQUESTS} sync requests are already queued"))?;
@@ -57,8 +51,7 @@ impl SyncServer {
 }
 
 fn run_worker(node: &Node, requests: Receiver<Request>) {
-    // SAFETY: `nice` takes an integer. On Linux it affects only the calling thread.
-    unsafe { libc::nice(NICE_VALUE) };
+    qledger_files::lower_thread_priority(NICE_VALUE);
     for request in requests.into_iter().filter(|request| !request.reply.is_closed()) {
         let server = node.sync_source.read().clone();
         let response = server.ok_or_else(|| "the node has no state yet".to_owned()).map(|server| {

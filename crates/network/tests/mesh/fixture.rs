@@ -1,6 +1,5 @@
 //! A node whose handler records its events.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -72,7 +71,6 @@ pub fn build_config(index: usize) -> Config {
         chain_id: Hash([1; 32]),
         key: keys.swap_remove(index),
         listen_address: ([127, 0, 0, 1], 0).into(),
-        address_overrides: BTreeMap::new(),
         seeds: Vec::new(),
         limits: Limits::default(),
     }

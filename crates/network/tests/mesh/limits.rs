@@ -46,7 +46,7 @@ async fn observers_are_limited_and_validators_are_not() {
     let [admitted, refused] = [0, 2].map(|index| Node::spawn(build_config(index)));
     admitted.connect_to(&node).await;
     refused.network.set_validators([node.get_entry()]);
-    let error = refused.network.send_request(&node.key, "1".into(), TIMEOUT).await.unwrap_err();
+    let error = refused.network.send_request(&node.key, "1".into(), 1, TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("max_observers (1)"), "{error}");
     wait_until("a refused session", || refused.network.get_statistics().failed_handshakes >= 2).await;
     assert_eq!(refused.get_events(&node), []);
@@ -85,7 +85,7 @@ async fn another_chain_is_refused_with_both_ids() {
     let node = Node::spawn(build_config(0));
     let peer = Node::spawn(Config { chain_id: Hash([2; 32]), ..build_config(1) });
     node.network.set_validators([peer.get_entry()]);
-    let error = node.network.send_request(&peer.key, "1".into(), TIMEOUT).await.unwrap_err().to_string();
+    let error = node.network.send_request(&peer.key, "1".into(), 1, TIMEOUT).await.unwrap_err().to_string();
     assert!(error.contains(&format!("chain {}, expected {}", Hash([2; 32]), Hash([1; 32]))), "{error}");
     wait_until("a refused session", || peer.network.get_statistics().failed_handshakes >= 2).await;
     assert_eq!((node.get_events(&peer), peer.get_events(&node)), (vec![], vec![]));
@@ -94,13 +94,8 @@ async fn another_chain_is_refused_with_both_ids() {
 #[test]
 fn invalid_configuration_names_the_value() {
     let get_error = |config| Network::bind(config).err().unwrap().to_string();
-    let seeds = vec!["localhost".to_owned()];
-    assert_eq!(
-        get_error(Config { seeds, ..build_config(0) }),
-        "peer address \"localhost\" is not of the form host:port"
-    );
     let limits = Limits { silence_timeout_ms: 0, ..Limits::default() };
-    let expected = "network limit silence_timeout_ms is 0, expected 100 to 3600000";
+    let expected = "network.limits.silence_timeout_ms is 0, expected 100 to 3600000";
     assert_eq!(get_error(Config { limits, ..build_config(0) }), expected);
     let node = Node::bind(build_config(0));
     let listen_address = node.network.get_local_address();

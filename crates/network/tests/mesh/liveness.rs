@@ -98,7 +98,7 @@ async fn a_suspended_peer_is_refused_until_the_deadline() {
     let (dialer, listener, _proxy) = connect_through_proxy(Limits::default()).await;
     let start_time = Instant::now();
     listener.network.suspend_peer(&dialer.key, Duration::from_secs(1));
-    let error = dialer.network.send_request(&listener.key, "1".into(), TIMEOUT).await.unwrap_err();
+    let error = dialer.network.send_request(&listener.key, "1".into(), 1, TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("suspended"), "{error}");
     wait_for_session(&dialer, &listener).await;
     assert!(start_time.elapsed() >= Duration::from_secs(1));

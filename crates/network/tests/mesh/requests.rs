@@ -12,7 +12,7 @@ use crate::proxy::Proxy;
 
 fn spawn_request(client: &Node, server: &Node, length: usize) -> JoinHandle<Result<Bytes, RequestError>> {
     let (network, peer) = (client.network.clone(), server.key);
-    tokio::spawn(async move { network.send_request(&peer, length.to_string().into(), TIMEOUT).await })
+    tokio::spawn(async move { network.send_request(&peer, length.to_string().into(), usize::MAX, TIMEOUT).await })
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -25,9 +25,12 @@ async fn sizes_are_accepted_up_to_their_limits() {
     }
     let error = spawn_request(&client, &server, MAX_RESPONSE_BYTES + 1).await.unwrap().unwrap_err();
     assert_eq!(error, RequestError::Refused("response has 167772161 bytes, and the limit is 167772160".into()));
-    let send_request = |length| client.network.send_request(&server.key, "x".repeat(length).into(), TIMEOUT);
+    let send_request =
+        |length| client.network.send_request(&server.key, "x".repeat(length).into(), usize::MAX, TIMEOUT);
     assert_eq!(send_request(MAX_REQUEST_BYTES).await, Err(RequestError::Refused("x".repeat(1024))));
     assert!(matches!(send_request(MAX_REQUEST_BYTES + 1).await, Err(RequestError::TooLarge { .. })));
+    let error = client.network.send_request(&server.key, "11".into(), 10, TIMEOUT).await.unwrap_err();
+    assert!(error.to_string().contains("11 bytes, and the limit is 10"), "{error}");
     // The server knows the client's address only from its hello.
     assert_eq!(spawn_request(&server, &client, 5).await.unwrap(), Ok(build_payload(5)));
 }
@@ -35,6 +38,8 @@ async fn sizes_are_accepted_up_to_their_limits() {
 #[tokio::test]
 async fn eight_requests_run_in_parallel_and_reuse_their_connections() {
     let (client, server) = (Node::spawn(build_config(1)), Node::spawn(build_config(0)));
+    // A validator, because one address gets only six of the observers' permits. The empty address cannot be dialed.
+    server.network.set_validators([(client.key, String::new())]);
     let proxy = Proxy::connect_nodes(&client, &server).await;
     let guard = server.recorder.request_lock.write().await;
     let requests: Vec<_> = (0..30).map(|length| spawn_request(&client, &server, length)).collect();
@@ -72,7 +77,7 @@ async fn the_stall_timeout_applies_to_the_connection_and_not_to_the_handler() {
     let timeout = Duration::from_millis(1500);
     wait_until("the request", || server.recorder.request_count.load(SeqCst) == 1).await;
     assert_eq!(
-        client.network.send_request(&server.key, "1".into(), timeout).await,
+        client.network.send_request(&server.key, "1".into(), 1, timeout).await,
         Err(RequestError::Timeout { timeout })
     );
     assert!(!request.is_finished());

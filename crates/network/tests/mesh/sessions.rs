@@ -64,22 +64,21 @@ async fn an_observer_gets_broadcasts_only_while_it_is_a_validator() {
 }
 
 #[tokio::test]
-async fn seeds_overrides_host_names_and_address_changes_are_dialed() {
-    let [seed, overridden, moved] = [0, 1, 2].map(|index| Node::spawn(build_config(index)));
+async fn seeds_host_names_and_address_changes_are_dialed() {
+    let [seed, removed, moved] = [0, 1, 2].map(|index| Node::spawn(build_config(index)));
     let mut config = build_config(3);
     config.seeds.push(format!("localhost:{}", seed.network.get_local_address().port()));
-    config.address_overrides.extend([overridden.get_entry()]);
     config.limits.max_observers = 0;
     let node = Node::spawn(config);
-    // The seed answers at both wrong addresses, with the wrong key.
-    node.network.set_validators([(overridden.key, seed.get_entry().1), (moved.key, seed.get_entry().1)]);
+    // The seed answers at the wrong address, with the wrong key.
+    node.network.set_validators([removed.get_entry(), (moved.key, seed.get_entry().1)]);
     wait_for_session(&node, &seed).await;
-    wait_for_session(&node, &overridden).await;
+    wait_for_session(&node, &removed).await;
     wait_until("a key mismatch", || node.network.get_statistics().failed_handshakes > 0).await;
     assert!(!node.is_connected(&moved));
     node.connect_to(&moved).await;
     assert!(node.is_connected(&seed));
-    assert!(!node.is_connected(&overridden), "a removed validator exceeds max_observers");
+    assert!(!node.is_connected(&removed), "a removed validator exceeds max_observers");
 }
 
 #[tokio::test]

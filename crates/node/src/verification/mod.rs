@@ -136,8 +136,7 @@ impl Drop for VerificationPool {
 }
 
 fn run_worker(shared: &Shared) {
-    // SAFETY: `nice` takes an integer. On Linux it affects only the calling thread.
-    unsafe { libc::nice(NICE_VALUE) };
+    qledger_files::lower_thread_priority(NICE_VALUE);
     let mut queue = shared.queue.lock();
     while !queue.is_closed {
         let Some(group) = queue.take_group() else {

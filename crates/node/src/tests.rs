@@ -1,0 +1,186 @@
+//! Tests of a node in this process, with its mesh and its admin socket but without a ledger.
+
+use std::fs::{self, Permissions};
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use qledger_network::{BoxFuture, Channel, Handler, Limits, Network};
+use qledger_sync::Transport;
+use qledger_sync::protocol::Request;
+use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
+use qledger_types::{Hash, PublicKey, SecretKey};
+use tempfile::TempDir;
+
+use crate::Config;
+use crate::admin::{AdminClient, AdminServer, SOCKET_NAME};
+use crate::config::ThreadConfig;
+use crate::interceptor::Identity;
+use crate::node::Node;
+use crate::run::start_node;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const OVERSIZED_BYTES: usize = (16 << 20) + 1;
+
+/// Answers every request with [`OVERSIZED_BYTES`].
+struct PeerHandler;
+
+impl Handler for PeerHandler {
+    fn handle_connected(&self, _peer: PublicKey) {}
+
+    fn handle_disconnected(&self, _peer: PublicKey) {}
+
+    fn handle_message(&self, _peer: PublicKey, _channel: Channel, _message: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn handle_request(&self, _peer: PublicKey, _request: Bytes) -> BoxFuture<'_, Result<Bytes, String>> {
+        Box::pin(async { Ok(vec![0; OVERSIZED_BYTES].into()) })
+    }
+}
+
+async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < TIMEOUT, "timed out after {TIMEOUT:?} waiting for {description}");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+struct Fixture {
+    node: Arc<Node>,
+    directory: TempDir,
+    /// The address of every validator but 0. It accepts nothing.
+    _idle_listener: TcpListener,
+    /// Validator 0.
+    validator: Network,
+}
+
+fn start_peer(chain_id: Hash, key: SecretKey, seeds: Vec<String>) -> Network {
+    let listen_address = ([127, 0, 0, 1], 0).into();
+    let config = qledger_network::Config { chain_id, key, listen_address, seeds, limits: Limits::default() };
+    let (network, listener) = Network::bind(config).unwrap();
+    network.start_tasks(listener, Arc::new(PeerHandler), &tokio::runtime::Handle::current());
+    network
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let (directory, idle_listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut genesis = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1);
+        for entry in &mut genesis.validators {
+            entry.address = idle_listener.local_addr().unwrap().to_string();
+        }
+        let validator = start_peer(genesis.compute_chain_id(), derive_validator_key(0), Vec::new());
+        let mut config = Config::new(directory.path().join("genesis.json"), directory.path().join("data"));
+        fs::write(&config.genesis_path, serde_json::to_vec(&genesis).unwrap()).unwrap();
+        config.threads = ThreadConfig::from_core_count(1);
+        config.network.listen_address.set_port(0);
+        let validator_address = validator.get_local_address().to_string();
+        config.network.address_overrides.insert(genesis.validators[0].name.clone(), validator_address);
+        let node = start_node(config, Arc::new(Identity)).unwrap();
+        wait_until("the validator's session", || !validator.get_peers().is_empty()).await;
+        Self { node, directory, _idle_listener: idle_listener, validator }
+    }
+
+    async fn connect_observer(&self) -> (Network, PublicKey) {
+        let (key, seeds) = (SecretKey::generate(), vec![self.node.network.get_local_address().to_string()]);
+        let (public_key, observer) = (key.get_public_key(), start_peer(self.node.chain_id, key, seeds));
+        let is_connected = || !observer.get_peers().is_empty() && self.node.list_peers().contains(&public_key);
+        wait_until("the observer's session", is_connected).await;
+        (observer, public_key)
+    }
+
+    /// Queues 20,000 malformed messages from each sender, and asserts that the node reads 500 at once and then 1,000
+    /// per second in total.
+    async fn assert_flood_is_limited(&self, senders: &[&Network]) {
+        let (start_time, target) = (Instant::now(), self.node.key.get_public_key());
+        for sender in senders {
+            assert!((0..20_000).all(|_| sender.send_message(&target, Channel::Control, Bytes::from_static(&[255]))));
+        }
+        wait_until("1,500 messages", || {
+            let count = self.node.metrics.invalid_inputs.get();
+            let elapsed_ms = start_time.elapsed().as_millis() as u64;
+            assert!(count <= 500 + elapsed_ms, "the node read {count} messages in {elapsed_ms} ms");
+            count >= 1500
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn validator_flood_is_limited_without_a_disconnection() {
+    let fixture = Fixture::start().await;
+    fixture.assert_flood_is_limited(&[&fixture.validator]).await;
+    assert_eq!(fixture.node.network.get_statistics().established_connections, 1);
+}
+
+#[tokio::test]
+async fn flooding_observers_share_one_limit() {
+    let fixture = Fixture::start().await;
+    let ((first, _), (second, _)) = (fixture.connect_observer().await, fixture.connect_observer().await);
+    fixture.assert_flood_is_limited(&[&first, &second]).await;
+}
+
+#[tokio::test]
+async fn only_a_block_may_be_large_and_from_an_observer_only_the_next_one() {
+    let fixture = Fixture::start().await;
+    let ((_network, observer), validator) =
+        (fixture.connect_observer().await, derive_validator_key(0).get_public_key());
+    // Without a state, height 0 is the next one.
+    for (peer, request, is_accepted) in [
+        (validator, Request::Block { height: 1 }, true),
+        (validator, Request::Offers { min_height: 0 }, false),
+        (observer, Request::Block { height: 0 }, true),
+        (observer, Request::Block { height: 1 }, false),
+    ] {
+        match fixture.node.request(peer, request.encode_bytes()).await {
+            Ok(response) => assert!(is_accepted && response.len() == OVERSIZED_BYTES, "{request:?}"),
+            Err(error) => assert!(!is_accepted && error.contains("the limit is 16777216"), "{request:?}: {error}"),
+        }
+    }
+}
+
+/// Returns the error of a status request from a thread whose effective user is `user_id`.
+async fn request_status_as(user_id: libc::uid_t, data_dir: &Path) -> anyhow::Error {
+    let (client, (sender, receiver)) = (AdminClient::new(data_dir), tokio::sync::oneshot::channel());
+    std::thread::spawn(move || {
+        // SAFETY: the call takes only integers. Unlike libc's wrapper, it changes only the calling thread.
+        let status = unsafe { libc::syscall(libc::SYS_setresuid, libc::uid_t::MAX, user_id, libc::uid_t::MAX) };
+        assert_eq!(status, 0);
+        sender.send(client.get_status().unwrap_err())
+    });
+    receiver.await.unwrap()
+}
+
+#[tokio::test]
+async fn admin_socket_serves_only_its_owner() {
+    const OTHER_USER_ID: libc::uid_t = 65534;
+    const REPLY: &str = "the node is still loading or fetching its state";
+    let fixture = Fixture::start().await;
+    let server = AdminServer::bind(fixture.node.clone()).unwrap();
+    tokio::spawn(async move { server.serve_connections().await });
+    let data_dir = &fixture.node.config.data_dir;
+    let socket_path = data_dir.join(SOCKET_NAME);
+    assert_eq!(fs::metadata(&socket_path).unwrap().permissions().mode() & 0o777, 0o600);
+    // SAFETY: the call has no arguments and cannot fail.
+    let owner_id = unsafe { libc::geteuid() };
+    assert!(request_status_as(owner_id, data_dir).await.to_string().contains(REPLY));
+
+    // Only root, as in CI, can change its user.
+    if owner_id == 0 {
+        for directory in [fixture.directory.path(), data_dir] {
+            fs::set_permissions(directory, Permissions::from_mode(0o755)).unwrap();
+        }
+        let error = request_status_as(OTHER_USER_ID, data_dir).await;
+        assert_eq!(error.downcast_ref().map(std::io::Error::kind), Some(ErrorKind::PermissionDenied), "{error:#}");
+        // The mode that the socket may have between `bind` and `chmod`.
+        fs::set_permissions(&socket_path, Permissions::from_mode(0o777)).unwrap();
+        let message = format!("{:#}", request_status_as(OTHER_USER_ID, data_dir).await);
+        assert!(!message.contains(REPLY) && !message.contains("cannot connect"), "{message}");
+    }
+}
