@@ -11,12 +11,13 @@ use qledger_types::SecretKey;
 const PREFIX: &str = "qledger-secret-key-v1:";
 const MAX_FILE_BYTES: u64 = 1024;
 
-/// Creates `path` with mode 0600 and syncs it. An existing file is an error, so a key is never overwritten.
+/// Creates `path` with mode 0600 and syncs it and its directory. An existing file is an error, so a key is never overwritten.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<()> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(format!("{PREFIX}{}\n", hex::encode(key.to_seed())).as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        qledger_files::sync_parent(path)
     };
     write().with_context(|| format!("cannot create key file {}", path.display()))
 }
