@@ -17,3 +17,26 @@ tests:
           - { labels: '{alertname="QledgerHalted",instance="a"}', value: 1 }
           - { labels: '{alertname="QledgerDispute",instance="a"}', value: 1 }
           - { labels: '{alertname="QledgerThinQuorumMargin",instance="a"}', value: 1 }
+  - name: each of the other alerts fires for its own cause
+    interval: 1m
+    input_series:
+      - { series: 'qledger_state{instance="diverged",state="diverged"}', values: "0x4 1x15" }
+      - { series: 'qledger_last_dispute_height{instance="outvoted"}', values: "0x11 7x8" }
+      - { series: 'up{instance="down",job="qledger"}', values: "1x4 0x15" }
+      - { series: 'qledger_state{instance="syncing",state="syncing"}', values: "1x20" }
+      - { series: 'qledger_state{instance="abstaining",state="syncing"}', values: "0x20" }
+      - { series: 'qledger_abstaining{instance="abstaining"}', values: "1x20" }
+      - { series: 'qledger_evidence_found_total{instance="witness"}', values: "0x4 1x15" }
+      - { series: 'qledger_damaged_records_total{instance="damaged"}', values: "0x4 1x15" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: [] }
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="QledgerDiverged",instance="diverged"}', value: 1 }
+          - { labels: '{alertname="QledgerDispute",instance="outvoted"}', value: 1 }
+          - { labels: '{alertname="QledgerNodeDown",instance="down"}', value: 1 }
+          - { labels: '{alertname="QledgerNotVoting",instance="syncing"}', value: 1 }
+          - { labels: '{alertname="QledgerNotVoting",instance="abstaining"}', value: 1 }
+          - { labels: '{alertname="QledgerEquivocation",instance="witness"}', value: 1 }
+          - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }
