@@ -30,11 +30,6 @@ pub struct Program {
 }
 
 impl Program {
-    /// The current binary with the arguments `executor run NAME`.
-    pub fn from_builtin_name(name: &str) -> io::Result<Self> {
-        Ok(Self::from_binary(std::env::current_exe()?, name))
-    }
-
     /// The built-in executor `name` of the `qledger` binary at `path`.
     pub fn from_binary(path: PathBuf, name: &str) -> Self {
         Self { path, arguments: ["executor", "run", name].map(String::from).into() }

@@ -71,20 +71,13 @@ async fn maintain_session(context: Context, target: Target) {
     let mut delay = Duration::from_millis(rand::random_range(0..=validator_count));
     loop {
         tokio::time::sleep(delay).await;
-        let (session, suspension) = key.map_or((None, None), |key| {
-            let peers = shared.peers.read();
-            (peers.sessions.get(&key).cloned(), peers.get_remaining_suspension(&key))
-        });
+        let session = key.and_then(|key| shared.peers.read().sessions.get(&key).cloned());
         if let Some(session) = session {
             session.finished.cancelled().await;
             let was_stable = session.start_time.elapsed() >= MIN_STABLE_SESSION;
             failure_count = if was_stable { 0 } else { failure_count.saturating_add(1) };
             delay = compute_backoff(failure_count, get_backoff_cap(shared));
             last_warning.clear();
-            continue;
-        }
-        if let Some(suspension) = suspension {
-            delay = suspension;
             continue;
         }
         let start_time = Instant::now();

@@ -215,11 +215,6 @@ impl Network {
         }
     }
 
-    /// Closes the session with `peer`, and refuses its connections and requests for `duration`.
-    pub fn suspend_peer(&self, peer: &PublicKey, duration: Duration) {
-        self.0.peers.write().suspend_peer(peer, duration);
-    }
-
     /// Returns the peers that have a session, ordered by key.
     pub fn get_peers(&self) -> Vec<PeerStatus> {
         let peers = self.0.peers.read();

@@ -1,9 +1,8 @@
-//! The table of validators, seeds, suspensions and sessions, and the admission rules over it.
+//! The table of validators, seeds and sessions, and the admission rules over it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use qledger_types::PublicKey;
 
@@ -11,10 +10,6 @@ use crate::Role;
 use crate::session::Session;
 use crate::socket::get_source;
 use crate::wire::Refusal;
-
-/// Observers can generate keys at no cost, so their suspensions need a bound.
-const MAX_SUSPENSIONS: usize = 4096;
-const MAX_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct PeerTable {
     own_key: PublicKey,
@@ -25,7 +20,6 @@ pub(crate) struct PeerTable {
     pub seed_keys: BTreeMap<String, PublicKey>,
     /// A closed session stays here until its last event is delivered, so that its successor can wait for it.
     pub sessions: HashMap<PublicKey, Arc<Session>>,
-    suspension_deadlines: HashMap<PublicKey, Instant>,
     pub last_session_number: u64,
 }
 
@@ -37,7 +31,6 @@ impl PeerTable {
             validators: HashMap::new(),
             seed_keys: BTreeMap::new(),
             sessions: HashMap::new(),
-            suspension_deadlines: HashMap::new(),
             last_session_number: 0,
         }
     }
@@ -66,16 +59,10 @@ impl PeerTable {
 
     /// Checks whether `key` may have any connection.
     pub(crate) fn check_key(&self, key: &PublicKey) -> Result<(), Refusal> {
-        if *key == self.own_key {
-            Err(Refusal::SameKey)
-        } else if self.get_remaining_suspension(key).is_some() {
-            Err(Refusal::Suspended)
-        } else {
-            Ok(())
-        }
+        if *key == self.own_key { Err(Refusal::SameKey) } else { Ok(()) }
     }
 
-    /// Checks whether `key` may have a session from `address`. Returns the session that it would replace (N16).
+    /// Checks whether `key` may have a session from `address`. Returns the session that it would replace (N15).
     pub(crate) fn check_admission(&self, key: &PublicKey, address: SocketAddr) -> Result<Option<&Session>, Refusal> {
         self.check_key(key)?;
         if self.get_role(key) != Role::Observer {
@@ -105,22 +92,6 @@ impl PeerTable {
         for session in observers.into_iter().skip(self.max_observers) {
             session.close_connections(&format_args!("max_observers ({}) is exceeded", self.max_observers));
         }
-    }
-
-    pub(crate) fn suspend_peer(&mut self, key: &PublicKey, duration: Duration) {
-        let now = Instant::now();
-        self.suspension_deadlines.retain(|_, deadline| *deadline > now);
-        if self.suspension_deadlines.len() < MAX_SUSPENSIONS || self.get_role(key) != Role::Observer {
-            let deadline = self.suspension_deadlines.entry(*key).or_insert(now);
-            *deadline = (*deadline).max(now + duration.min(MAX_SUSPENSION));
-        }
-        if let Some(session) = self.sessions.get(key) {
-            session.close_connections(&format_args!("suspended for {duration:?}"));
-        }
-    }
-
-    pub(crate) fn get_remaining_suspension(&self, key: &PublicKey) -> Option<Duration> {
-        self.suspension_deadlines.get(key)?.checked_duration_since(Instant::now())
     }
 
     /// The address for a request connection: one that is known to work, else the configured or the announced one.

@@ -1,4 +1,4 @@
-//! Which inbound requests are served at once (N13 to N15).
+//! Which inbound requests are served at once (N12 to N14).
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

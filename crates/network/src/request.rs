@@ -61,7 +61,6 @@ pub(crate) async fn send_request(
         error => RequestError::Connection(error.to_string()),
     };
     let address = shared.peers.read().find_address(peer).ok_or(RequestError::UnknownPeer(*peer))?;
-    shared.peers.read().check_key(peer).map_err(ConnectionError::RefusedLocally).map_err(convert_error)?;
     let pool = shared.request_pool.get_peer_pool(peer);
     let _permit = pool.permits.acquire().await;
     let frame = encode(request.as_ref());

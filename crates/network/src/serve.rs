@@ -54,7 +54,6 @@ async fn serve_request(
     let idle_timeout = POOL_IDLE_TIMEOUT + shared.get_stall_timeout();
     let request = run_with_timeout("request", idle_timeout, wire::read_frame(stream, MAX_REQUEST_BYTES)).await?;
     increase_counter(&shared.counters.received_bytes, request.len());
-    shared.peers.read().check_key(&peer).map_err(ConnectionError::RefusedLocally)?;
 
     let computed = Notify::new();
     let compute = async {

@@ -31,6 +31,7 @@ pub(crate) enum Purpose {
 pub(crate) enum Refusal {
     #[error("both ends have the same key")]
     SameKey,
+    /// Never sent. It keeps the tags of wire version 1.
     #[error("the key is suspended")]
     Suspended,
     #[error("the key is not a validator's, and max_observers ({0}) is reached")]

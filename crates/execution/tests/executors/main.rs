@@ -6,6 +6,7 @@ mod worker;
 use std::process::ExitCode;
 
 use libtest_mimic::{Arguments, Trial};
+use qledger_execution::Program;
 
 macro_rules! list_trials {
     ($($test:path),* $(,)?) => {
@@ -14,6 +15,11 @@ macro_rules! list_trials {
             Ok(())
         })),*]
     };
+}
+
+/// This test binary, as the `flat` executor.
+fn build_flat_program() -> Program {
+    Program::from_binary(std::env::current_exe().unwrap(), "flat")
 }
 
 fn main() -> ExitCode {

@@ -25,7 +25,7 @@ fn execute_empty_block(output: &[u8], epilogue: &str) -> ExecutorError {
 }
 
 pub fn conformance_passes_a_real_executor_and_fails_others() {
-    let outcomes = check_conformance(&Program::from_builtin_name("flat").unwrap());
+    let outcomes = check_conformance(&crate::build_flat_program());
     assert!(outcomes.len() > 50);
     assert_eq!(outcomes.iter().find(|outcome| outcome.failure.is_some()), None);
 

@@ -2,7 +2,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qledger_execution::{ChainSource, ExecutorProcess, Program, StateExport, Worker, WorkerOptions, WriteSet};
+use qledger_execution::{ChainSource, ExecutorProcess, StateExport, Worker, WorkerOptions, WriteSet};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
 use qledger_types::testing::derive_validator_key;
 use qledger_types::*;
@@ -28,7 +28,7 @@ impl Chain {
         let account = Account { key: key.get_public_key(), balance: 1000.into(), entry_count: 0.into() };
         let state_roots = vec![qledger_state::write_genesis(&path, &[account; 4]).unwrap().state_root];
         let mut chain = Self { directory, state_roots, batches: Vec::new(), blocks: Vec::new(), state_height };
-        let mut process = ExecutorProcess::start(&Program::from_builtin_name("flat").unwrap(), &CHAIN_ID, 1).unwrap();
+        let mut process = ExecutorProcess::start(&crate::build_flat_program(), &CHAIN_ID, 1).unwrap();
         process.import_checkpoint(&path).unwrap();
         for height in 1..=BLOCK_COUNT {
             let action = Action::Transfer { to: 1 + height as u32 % 3, amount: height };
@@ -108,7 +108,7 @@ impl Fixture {
             executor: ExecutorId { implementation: 0, generation: 0 },
             name: name.into(),
             registered_names: vec!["flat".into(), "tree".into()],
-            program: Program::from_builtin_name("flat").unwrap(),
+            program: crate::build_flat_program(),
             chain_id: CHAIN_ID,
             thread_count: 1,
             finalized_height: chain.state_height,

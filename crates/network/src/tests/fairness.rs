@@ -1,4 +1,4 @@
-//! A few peers, or one address, cannot use up what the others need (N13 to N17).
+//! A few peers, or one address, cannot use up what the others need (N12 to N16).
 
 use tokio::io::AsyncWriteExt;
 

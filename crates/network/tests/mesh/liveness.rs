@@ -1,6 +1,6 @@
 //! Failure detection and reconnection.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qledger_network::Channel::{Bulk, Control};
 use qledger_network::{Config, Limits};
@@ -91,16 +91,4 @@ async fn a_pause_of_both_nodes_closes_no_session() {
         sleep_ms(100).await;
     }
     assert_eq!((dialer.get_events(&listener), listener.get_events(&dialer)), (vec![Connected], vec![Connected]));
-}
-
-#[tokio::test]
-async fn a_suspended_peer_is_refused_until_the_deadline() {
-    let (dialer, listener, _proxy) = connect_through_proxy(Limits::default()).await;
-    let start_time = Instant::now();
-    listener.network.suspend_peer(&dialer.key, Duration::from_secs(1));
-    let error = dialer.network.send_request(&listener.key, "1".into(), 1, TIMEOUT).await.unwrap_err();
-    assert!(error.to_string().contains("suspended"), "{error}");
-    wait_for_session(&dialer, &listener).await;
-    assert!(start_time.elapsed() >= Duration::from_secs(1));
-    assert_eq!(listener.get_events(&dialer), [Connected, Disconnected, Connected]);
 }
