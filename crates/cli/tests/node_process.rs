@@ -2,11 +2,10 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 
 use qledger_execution::Program;
 
-use self::fixture::{Workspace, wait_until};
+use self::fixture::{TIMEOUT, Workspace, wait_until};
 
 #[expect(dead_code, reason = "the operations tests use the rest")]
 #[path = "operations/fixture.rs"]
@@ -49,7 +48,7 @@ fn sigterm_stores_every_finalized_block_and_exits_with_status_0() {
     let finalized_height = find_last_height(&read_log(), "finalized a block");
     let restart_offset = read_log().len();
     devnet.start_node(NODE_INDEX).unwrap();
-    devnet.wait_until_ready(Duration::from_secs(60)).unwrap();
+    devnet.wait_until_ready(TIMEOUT).unwrap();
     assert_eq!(find_last_height(&read_log()[restart_offset..], "starting the replica"), finalized_height);
 }
 

@@ -200,13 +200,18 @@ impl Config {
             let is_valid = (1..=MAX_THREAD_COUNT).contains(&count);
             ensure!(is_valid, "threads.{name} is {count}, expected 1 to {MAX_THREAD_COUNT}");
         }
-        let Settings { base_timeout_ms, max_timeout_ms, backlog_limit, lane_bytes_per_second, .. } = self.replica;
+        let Settings { base_timeout_ms, max_timeout_ms, .. } = self.replica;
         ensure!(
             (1..=max_timeout_ms).contains(&base_timeout_ms),
             "replica.base_timeout_ms is {base_timeout_ms}, expected 1 to replica.max_timeout_ms ({max_timeout_ms})"
         );
-        ensure!(backlog_limit > 0, "replica.backlog_limit is 0, expected at least 1");
-        ensure!(lane_bytes_per_second > 0, "replica.lane_bytes_per_second is 0, expected at least 1");
+        for (name, value) in [
+            ("backlog_limit", self.replica.backlog_limit),
+            ("lane_bytes_per_second", self.replica.lane_bytes_per_second),
+            ("network_transactions_per_second", self.replica.network_transactions_per_second),
+        ] {
+            ensure!(value > 0, "replica.{name} is 0, expected at least 1");
+        }
         ensure!(
             !self.archive || self.storage.retain_heights.is_none(),
             "archive is true, but storage.retain_heights is set"
@@ -270,6 +275,7 @@ mod tests {
             ("[threads]\nio = 0", "threads.io is 0"),
             ("[replica]\nbase_timeout_ms = 9000", "replica.base_timeout_ms is 9000"),
             ("[network.address_overrides]\nfirst = 'localhost'", "\"localhost\" is not of the form"),
+            ("[replica]\nnetwork_transactions_per_second = 0", "replica.network_transactions_per_second is 0"),
             ("[network]\nseeds = ['localhost:0']", "\"localhost:0\" is not of the form"),
             ("[network.limits]\nsilence_timeout_ms = 0", "network.limits.silence_timeout_ms is 0"),
             ("[log]\nfilter = 'a=b=c'", "log.filter"),

@@ -18,7 +18,6 @@ const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this lag peers are not even asked for checkpoints.
 const MIN_SYNC_LAG: Height = 32;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-const CHECKPOINT_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -73,7 +72,8 @@ async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
 /// Runs a replica on `ledger`, also during the download of a later state. Returns once both are closed.
 async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Snapshot> {
     *node.ledger.write() = Some(ledger.clone());
-    *node.sync_source.write() = Some(qledger_sync::Server::new(ledger.clone()).into());
+    let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
+    *node.sync_source.write() = Some(server.clone());
     node.inbox.send_control(Input::StartReplica(ledger.clone()));
     let verifier = Arc::new(ChainVerifier(node.chain_id));
     let is_archive = node.config.archive;
@@ -81,7 +81,8 @@ async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Sna
     let snapshot = tokio::select! {
         snapshot = fetch_later_snapshot(node) => snapshot?,
         _ = backfill => anyhow::bail!("backfill stopped"),
-        Err(error) = release_checkpoints(node) => return Err(error),
+        // Moved, because `server` holds the ledger and must be dropped before the wait below.
+        never = async move { server.run_release_timer().await } => match never {},
     };
     close_ledger(node).await?;
     // A cancelled backfill may still be writing on a blocking thread. Clients only read, so they may outlast this.
@@ -90,15 +91,6 @@ async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Sna
         tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
     }
     Ok(snapshot)
-}
-
-/// Without this, a checkpoint that a joiner has read would stay on disk until the next sync request.
-async fn release_checkpoints(node: &Node) -> Result<Infallible> {
-    loop {
-        tokio::time::sleep(CHECKPOINT_RELEASE_INTERVAL).await;
-        let server = node.sync_source.read().clone();
-        spawn_blocking(move || server.iter().for_each(|server| server.release_idle_checkpoints())).await?;
-    }
 }
 
 pub async fn close_ledger(node: &Node) -> Result<()> {
