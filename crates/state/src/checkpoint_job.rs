@@ -96,7 +96,7 @@ impl CheckpointJob {
             interval_start: Instant::now(),
         };
         self.write_content(&mut writer)?;
-        writer.sync_file()?;
+        writer.buffer.flush().map_err(StateError::wrap_io(&output.path))?;
         drop(writer);
         let mut checkpoint = Checkpoint::open(&output.path, &self.summary.state_root, 1)?;
         output.publish_file()?;
@@ -150,7 +150,8 @@ impl PacedWriter<'_> {
             self.buffer.write_all(slice).map_err(StateError::wrap_io(&self.output.path))?;
             self.unsynced_bytes += slice.len();
             if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
-                self.sync_file()?;
+                let result = self.buffer.flush().and_then(|()| self.output.file.sync_data());
+                result.map_err(StateError::wrap_io(&self.output.path))?;
                 if self.bytes_per_second > 0 {
                     let interval = Duration::from_secs_f64(self.unsynced_bytes as f64 / self.bytes_per_second as f64);
                     thread::sleep(interval.saturating_sub(self.interval_start.elapsed()));
@@ -159,9 +160,5 @@ impl PacedWriter<'_> {
             }
         }
         Ok(())
-    }
-
-    fn sync_file(&mut self) -> Result<(), StateError> {
-        self.buffer.flush().and_then(|()| self.output.file.sync_data()).map_err(StateError::wrap_io(&self.output.path))
     }
 }

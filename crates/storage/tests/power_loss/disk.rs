@@ -55,7 +55,7 @@ struct State {
     previous: Vec<Image>,
     /// An open file keeps its inode number from being reused.
     open_files: BTreeMap<Inode, File>,
-    ignores_file_syncs: bool,
+    ignores_syncs: bool,
     failing_sync_index: Option<usize>,
 }
 
@@ -69,6 +69,9 @@ impl State {
 
     /// Returns whether the sync succeeds.
     fn record_sync(&mut self, path: &Path) -> bool {
+        if self.ignores_syncs {
+            return true;
+        }
         self.previous.push(self.current.clone());
         let Entry { inode, is_directory } = self.open_entry(path).unwrap();
         // Linux marks the pages of a failed sync as clean, so a later sync stores nothing unless they are written again.
@@ -82,7 +85,7 @@ impl State {
             let entries = entries.filter_map(|entry| Some((entry.file_name(), self.open_entry(&entry.path())?)));
             let entries = entries.collect();
             self.current.directories.insert(inode, entries);
-        } else if !self.ignores_file_syncs && path.metadata().unwrap().modified().unwrap() != UNIX_EPOCH {
+        } else if path.metadata().unwrap().modified().unwrap() != UNIX_EPOCH {
             self.current.files.insert(inode, fs::read(path).unwrap().into());
         }
         true
@@ -113,11 +116,11 @@ impl Disk {
         self.state.lock().current.reports.push(report);
     }
 
-    /// Leaves the files that `write` syncs in the page cache only, as a process does that is killed before its syncs.
-    pub fn ignore_file_syncs(&self, write: impl FnOnce()) {
-        self.state.lock().ignores_file_syncs = true;
+    /// Leaves what `write` syncs in the page cache only, as a process does that is killed before its syncs.
+    pub fn ignore_syncs(&self, write: impl FnOnce()) {
+        self.state.lock().ignores_syncs = true;
         write();
-        self.state.lock().ignores_file_syncs = false;
+        self.state.lock().ignores_syncs = false;
     }
 
     /// What a power loss leaves before each sync, and then now.

@@ -232,13 +232,15 @@ fn a_restart_syncs_what_a_killed_process_left_in_the_page_cache() {
     let options = node.build_options(&chain);
     let (mut signing_file, _) = options.directory.open_signing_record().unwrap();
     signing_file.write_value(&SigningRecord::default()).unwrap();
-    disk.ignore_file_syncs(|| {
+    disk.ignore_syncs(|| {
         signing_file.write_value(&SigningRecord { height: 1, ..SigningRecord::default() }).unwrap();
         let ledger = Ledger::open(options.clone()).unwrap().unwrap();
         node.commit_blocks(&ledger, &chain, 1..=5);
         build_lane(3).into_iter().for_each(|batch| ledger.store_batch(batch, 0));
     });
+    drop(options);
 
+    let options = node.build_options(&chain);
     let record = options.directory.open_signing_record().unwrap().1.unwrap();
     let ledger = Ledger::open(options).unwrap().unwrap();
     assert_eq!((record.height, ledger.get_height(), ledger.list_unfinalized_batches().unwrap().len()), (1, 5, 3));
@@ -262,5 +264,16 @@ fn a_restart_writes_a_signing_record_again_whose_sync_failed() {
     let record = directory.open_signing_record().unwrap().1.unwrap();
     assert_eq!(record.height, 1, "the page cache holds the record");
     scenario.disk.record_report(Report::SigningRecord(record));
+    scenario.check_images(1);
+}
+
+#[test]
+fn a_restart_syncs_the_name_of_a_signing_record_that_a_killed_process_created() {
+    let chain = build_chain(0);
+    let scenario = Scenario::new(&chain, None);
+    let open_record = || scenario.build_options().unwrap().directory.open_signing_record().unwrap();
+    let (mut signing_file, _) = open_record();
+    scenario.disk.ignore_syncs(|| signing_file.write_value(&SigningRecord::default()).unwrap());
+    scenario.disk.record_report(Report::SigningRecord(open_record().1.unwrap()));
     scenario.check_images(1);
 }
