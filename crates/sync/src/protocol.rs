@@ -13,7 +13,7 @@ pub const LIST_TARGET_BYTES: usize = 4 << 20;
 pub const MAX_OFFERS: usize = 8;
 pub const MAX_TRANSITIONS: usize = 32;
 /// The limit for every response but a block.
-const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 20;
+pub const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_REASON_BYTES: usize = 256;
 const PREFIX_BYTES: usize = 3;
 
@@ -81,9 +81,13 @@ impl Request {
         borsh::from_slice(strip_version(bytes)?).map_err(|error| format!("the request is malformed: {error}"))
     }
 
+    pub fn get_max_response_bytes(&self) -> usize {
+        if matches!(self, Self::Block { .. }) { MAX_RESPONSE_BYTES } else { MAX_SMALL_RESPONSE_BYTES }
+    }
+
     /// Returns the payload of a response to this request.
     pub fn open_response(&self, response: &Bytes) -> Result<Bytes, Failure> {
-        let max_bytes = if matches!(self, Self::Block { .. }) { MAX_RESPONSE_BYTES } else { MAX_SMALL_RESPONSE_BYTES };
+        let max_bytes = self.get_max_response_bytes();
         if !(PREFIX_BYTES..=max_bytes).contains(&response.len()) {
             let reason = format!("it has {} bytes, expected {PREFIX_BYTES} to {max_bytes}", response.len());
             return Err(Failure::Invalid(reason));
