@@ -12,6 +12,7 @@ Each has a test in `crates/cli/tests/operations` that failed with the earlier bi
 | `pay` read `7,1,000` under `to,amount,reference` as amount 1. The field count only catches a split number in a row that has every field | Refused as ambiguous, also in genesis balances |
 | An empty journal, such as a failed copy, counted as present. `pay` then **paid every row again**, although the result file existed | An empty journal is a missing one |
 | After a refusal, `transfer` deleted the signed file and told the user to resend it. The safe way to a replacement was lost | The file stays until a receipt or expiry |
+| `--new-key` and `--validator-key` took small-order keys, for which anyone can sign | Refused. Genesis accounts get a warning for the all-zero key only, because the full check costs a verification per row |
 | `swap` proceeded into a halt | Refused without `--allow-no-quorum` |
 | `membership approve` signed with any key, and one such approval made the node refuse the change without naming it | Refused offline where genesis decides it; `submit` names and ignores the rest |
 

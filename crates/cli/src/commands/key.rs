@@ -28,8 +28,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 
 /// Parses an argument that is a public key in hexadecimal, or the path of a key file.
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {
-    text.parse().or_else(|_| {
+    let Ok(key) = text.parse::<PublicKey>() else {
         ensure!(Path::new(text).exists(), "expected 64 hexadecimal digits or the path of a key file");
-        Ok(read_key(text.as_ref())?.get_public_key())
-    })
+        return Ok(read_key(text.as_ref())?.get_public_key());
+    };
+    key.check_usable()?;
+    Ok(key)
 }

@@ -36,6 +36,12 @@ fn assembly_is_reproducible_and_tampering_is_detected() {
     workspace.run_command("genesis verify 1.json --accounts accounts.csv");
     workspace.write_file("accounts.csv", &workspace.read_file("accounts.csv").replace(",7", ",8"));
     workspace.assert_failure("genesis verify --accounts accounts.csv", 1, "gives state root");
+    workspace.write_file("accounts.csv", &format!("key,balance\n{},5\n", Hash::ZERO));
+    workspace.assert_failure(
+        "genesis verify --accounts accounts.csv",
+        1,
+        "line 2 is the first to fund the all-zero key",
+    );
     workspace.write_file("devnet/genesis.json", &genesis.replace("host1", "host9"));
     workspace.assert_failure("genesis verify 1.json", 1, "lacks or changes the entry");
 }

@@ -73,3 +73,10 @@ fn refused_transfer_keeps_the_file_that_its_message_names() {
 fn extract_suggested_command(message: &str) -> &str {
     message.split_once("`qledger ").unwrap().1.split_once('`').unwrap().0
 }
+
+#[test]
+fn key_for_which_anyone_can_sign_is_a_usage_error() {
+    for command in ["account open --new-key", "genesis entry --validator-key", "membership rotate 0 --validator-key"] {
+        Workspace::create().assert_failure(&format!("{command} {}", "0".repeat(64)), 2, "small order");
+    }
+}

@@ -4,8 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use qledger_state::{Checkpoint, GenesisWriter, StateSummary};
-use qledger_types::{Account, Genesis};
+use qledger_types::{Account, Genesis, PublicKey};
 
+use crate::output::print_progress;
 use crate::table::Table;
 
 const ACCOUNTS_PER_WRITE: usize = 16_384;
@@ -16,6 +17,7 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
         let table = Table::open(csv_path, &["key", "balance"])?;
         let (mut writer, has_ids) = (GenesisWriter::create(checkpoint_path)?, table.has_column("id"));
         let (mut accounts, mut row_count, mut supply) = (Vec::new(), 0_u64, 0_u64);
+        let mut first_zero_key_line = None;
         table.visit_rows(|row| {
             let expected_id = row_count;
             row_count += 1;
@@ -23,13 +25,21 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
             ensure!(id == expected_id, "id is {id}, expected {expected_id}: ids count the rows from 0");
             let balance = row.parse_amount("balance", &["id"])?;
             supply = supply.checked_add(balance).context("the sum of the balances exceeds 2^64 - 1")?;
-            accounts.push(Account { key: row.parse_value("key")?, balance: balance.into(), entry_count: 0.into() });
+            let key = row.parse_value("key")?;
+            // `check_usable` would cost a signature verification per row, so only the likely placeholder is detected.
+            if key == PublicKey::ZERO && balance > 0 {
+                first_zero_key_line.get_or_insert(row.line);
+            }
+            accounts.push(Account { key, balance: balance.into(), entry_count: 0.into() });
             if accounts.len() >= ACCOUNTS_PER_WRITE {
                 writer.append_accounts(&std::mem::take(&mut accounts))?;
             }
             Ok(())
         })?;
         ensure!(row_count > 0, "it has no accounts");
+        if let Some(line) = first_zero_key_line {
+            print_progress!("warning: line {line} is the first to fund the all-zero key, for which anyone can sign");
+        }
         writer.append_accounts(&accounts)?;
         anyhow::Ok(writer.finish_file()?)
     };
