@@ -117,3 +117,12 @@ Once the family 26 machine had 24 free cores, 300,000/s held with p99 of 1.69 to
 and validator: signatures 5.1, executors 2.9, API and mesh 1.7, certified state 1.2, logs and indexes 0.6, pipes 0.4, replica 0.2.
 The cores are 90% busy, so signatures cost 5.1 µs instead of the single-thread 3.1. These runs have verification at niceness 5, which
 `scaling.md` adopted. All three 75 s runs missed 2 s, and the one at 260,000/s was the worst, so the rate is not their only cause.
+
+## The disk is not the cause
+
+To test the suspicion, each of four validators got its own virtual machine and disk, pinned to four cores with IFMA (6e1817d, one 125 s
+run at 300,000/s, measured). These machines were slower, and the run failed: 257,000/s settled, with p99 of 35 s. During the checkpoint,
+I/O wait stayed under 1% and the signing record's sync at 1 to 4 ms, with one sample of 18 ms. But idle time on a single-executor
+validator fell from 10 to 35% to under 5%, for the 40 s that the job took. So on these machines the checkpoint competes for CPU: it copies
+2 GB into the page cache and hashes it again, and a thread of low priority still gets its share. In a profile at 250,000/s, 6% of all
+samples were the kernel's first touch of new pages, mostly for the logs. Incremental checkpoints would remove the first cost; they were not built.
