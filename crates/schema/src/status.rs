@@ -41,10 +41,11 @@ pub struct Status {
     /// The highest finalized height that a third of the stake claims.
     pub network_height: Height,
     pub round: Round,
-    /// Milliseconds since this node last finalized a block, or started.
+    /// Milliseconds since this node last finalized a block, or started. From catching up after a start until the next
+    /// block, it is at least the age of the last block's time.
     pub finality_age_ms: u64,
-    /// Milliseconds from `block_time_ms` until this node finalized that block, or started, on this node's clock. Null
-    /// while a later block is being stored.
+    /// Milliseconds from `block_time_ms` until this node finalized that block, on this node's clock. Meaningless for a
+    /// block that it finalized before it started. Null while a later block is being stored.
     pub finality_latency_ms: Option<u64>,
     pub membership_epoch: u64,
     /// Null for an observer.
