@@ -19,7 +19,8 @@ const MAX_OBSERVER_CONNECTIONS: usize = 128;
 /// A longer response is large. No checkpoint chunk is, nor a block of fewer than about 20,000 transfers.
 const MAX_SMALL_RESPONSE_BYTES: usize = 4 << 20;
 
-/// A limit on all observers, of which one source address may use three quarters. Keys cost nothing, so they do not count.
+/// A limit on all observers, of which one source may use three quarters. A limit per key would be useless, because
+/// anyone can create keys.
 struct ObserverPermits {
     by_source: SemaphoreMap<IpAddr>,
     total: SemaphoreMap<()>,

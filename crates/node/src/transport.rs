@@ -5,21 +5,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use qledger_network::Role;
 use qledger_sync::Transport;
-use qledger_sync::protocol::{MAX_RESPONSE_BYTES, Request};
+use qledger_sync::protocol::{MAX_SMALL_RESPONSE_BYTES, Request};
 use qledger_types::{Height, Membership, PublicKey};
 
 use crate::node::Node;
 
 /// A backstop: `qledger_sync` applies shorter timeouts itself.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 20;
 
 /// The limit of Y2, which the mesh applies before it buffers a response. A block above `next_height` stays in memory
 /// until its parent is verified, so an observer, whose key anyone can create, may not send a large one.
 fn compute_response_limit(request: Request, role: Role, next_height: Height) -> usize {
     match request {
-        Request::Block { height } if role != Role::Observer || height <= next_height => MAX_RESPONSE_BYTES,
-        _ => MAX_SMALL_RESPONSE_BYTES,
+        Request::Block { height } if role == Role::Observer && height > next_height => MAX_SMALL_RESPONSE_BYTES,
+        _ => request.get_max_response_bytes(),
     }
 }
 
