@@ -278,18 +278,20 @@ impl BatchLog {
     }
 
     pub fn run_writer(&self) -> Result<()> {
-        // The failure is recorded first, so that the callers released below can name it.
-        let result = self.monitor.escalate_write_error(self.process_commands());
+        // Dropping a reply releases its caller, which names the failure. So the failure is recorded first.
+        let mut replies = Vec::new();
+        let result =
+            self.process_commands(&mut replies).inspect_err(|error| self.monitor.report_failure(error.clone()));
         self.catalog.lock().is_stopped = true;
         self.space_available.notify_all();
         self.receiver.try_iter().for_each(drop);
         result
     }
 
-    fn process_commands(&self) -> Result<()> {
+    fn process_commands(&self, replies: &mut Vec<Sender<()>>) -> Result<()> {
         let (mut writer, mut last_written) = (SegmentWriter::default(), None);
         while let Ok(first) = self.receiver.recv() {
-            let (mut ordinals, mut replies, mut is_stopping) = (Vec::new(), Vec::new(), false);
+            let (mut ordinals, mut is_stopping) = (Vec::new(), false);
             // One sync answers every request that is queued now.
             for command in std::iter::once(first).chain(self.receiver.try_iter().take(self.receiver.len())) {
                 match command {
@@ -312,7 +314,7 @@ impl BatchLog {
                 self.catalog.lock().last_synced = last_written;
             }
             ordinals.into_iter().for_each(|ordinal| self.monitor.emit_event(StorageEvent::BatchesSynced { ordinal }));
-            replies.into_iter().for_each(|reply| _ = reply.send(()));
+            replies.drain(..).for_each(|reply| _ = reply.send(()));
             if is_stopping {
                 break;
             }
