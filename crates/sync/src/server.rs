@@ -57,7 +57,7 @@ impl Server {
     }
 
     /// Lets the ledger delete checkpoints that no joiner reads any more. May block.
-    pub fn release_idle_checkpoints(&self) {
+    fn release_idle_checkpoints(&self) {
         let is_idle = |(_, last_use): &mut (ServedCheckpoint, Instant)| last_use.elapsed() >= LEASE_DURATION;
         let idle: Vec<_> = self.leases.lock().extract_if(.., is_idle).collect();
         // Unmapping is slow, so it happens outside the lock.

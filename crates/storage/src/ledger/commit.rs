@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Receiver;
 use qledger_types::{CertifiedHeader, ChainTip, FinalizedBlock};
 
-use super::{Ledger, Published, Shared, Snapshot};
+use super::{Ledger, Shared};
 use crate::checkpoints::{Head, Schedule};
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, list_lane_sequences};
@@ -17,27 +17,15 @@ pub const MAX_QUEUED_COMMITS: usize = 8;
 
 pub enum Task {
     Commit(Arc<FinalizedBlock>, Arc<ChainTip>),
-    Install(Box<Snapshot>, Sender<Result<()>>),
     Stop,
 }
 
 impl Ledger {
     /// Queues the next block, and blocks only while the queue is full. [`StorageEvent::Committed`] follows.
     pub fn queue_commit(&self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
-        self.send_task(Task::Commit(finalized, tip))
-    }
-
-    /// Moves the ledger forward to the result of a state sync. The heights in between become a gap.
-    pub fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
-        let (sender, receiver) = crossbeam_channel::bounded(1);
-        self.send_task(Task::Install(Box::new(snapshot), sender))?;
-        receiver.recv().map_err(|_| self.shared.stores.monitor.build_stop_error())?
-    }
-
-    fn send_task(&self, task: Task) -> Result<()> {
         let monitor = &self.shared.stores.monitor;
         monitor.check_failure()?;
-        self.tasks.send(task).map_err(|_| monitor.build_stop_error())
+        self.tasks.send(Task::Commit(finalized, tip)).map_err(|_| monitor.build_stop_error())
     }
 }
 
@@ -64,14 +52,14 @@ impl Shared {
         Ok(manifest)
     }
 
-    fn publish_head(&self, published: Published) {
-        let height = published.head.tip.height;
-        let mut current = self.published.lock();
-        let _previous = std::mem::replace(&mut *current, published);
+    fn publish_head(&self, head: Arc<Head>) {
+        let height = head.tip.height;
+        let mut current = self.head.lock();
+        let _previous = std::mem::replace(&mut *current, head);
         // Under the lock, so that the head and the height never disagree.
         self.height.send_replace(height);
         drop(current);
-        self.published_changed.notify_all();
+        self.head_changed.notify_all();
         self.unexpired_ids.evict_expired(height);
         self.trigger_maintenance();
     }
@@ -95,30 +83,23 @@ impl Committer {
             self.shared.stores.monitor.report_failure(error);
         }
         // Releases readers that wait for a height that will not be published.
-        drop(self.shared.published.lock());
-        self.shared.published_changed.notify_all();
+        drop(self.shared.head.lock());
+        self.shared.head_changed.notify_all();
         self.cancel_checkpoint();
         tasks.try_iter().for_each(drop);
         Ok(())
     }
 
     fn process_tasks(&mut self, tasks: &Receiver<Task>) -> Result<()> {
-        for task in tasks {
-            match task {
-                Task::Commit(finalized, tip) => self.commit_block(finalized, tip)?,
-                Task::Install(snapshot, reply) => {
-                    let result = self.install_snapshot(*snapshot);
-                    _ = reply.send(self.shared.stores.monitor.escalate_write_error(result));
-                }
-                Task::Stop => break,
-            }
+        while let Ok(Task::Commit(finalized, tip)) = tasks.recv() {
+            self.commit_block(finalized, tip)?;
         }
         Ok(())
     }
 
     fn commit_block(&mut self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
         let (shared, header, height) = (&*self.shared, finalized.block.header.clone(), tip.height);
-        let Published { head: parent, state } = shared.get_published();
+        let (parent, state) = (shared.get_head(), &shared.state);
         if header.height != height || header.parent_hash != parent.tip.block_hash {
             let message = format!("block {} does not extend the stored height {}", header.height, parent.tip.height);
             return Err(StorageError::InvalidInput(message));
@@ -133,7 +114,7 @@ impl Committer {
         })?;
         shared.stores.monitor.check_failure()?;
         shared.cache_block(Arc::clone(&finalized));
-        shared.publish_head(Published { head: Arc::clone(&head), state: Arc::clone(&state) });
+        shared.publish_head(Arc::clone(&head));
         shared.stores.monitor.emit_event(StorageEvent::Committed { height });
         shared.batches.retire_batches(manifest.list_located().map(|(hash, _)| hash), &head.tip);
 
@@ -141,12 +122,12 @@ impl Committer {
         // A node that restarts more often than it completes a checkpoint would replay ever more, so it writes one
         // outside the schedule.
         if is_due | std::mem::take(&mut self.is_checkpoint_overdue) {
-            self.start_checkpoint(Published { head, state })?;
+            self.start_checkpoint(head)?;
         }
         Ok(())
     }
 
-    fn start_checkpoint(&mut self, Published { head, state }: Published) -> Result<()> {
+    fn start_checkpoint(&mut self, head: Arc<Head>) -> Result<()> {
         let (height, written_height) = (head.tip.height, self.shared.stores.checkpoints.get_newest_height());
         if self.checkpoint_writer.as_ref().is_some_and(|(_, _, started_height)| *started_height > written_height) {
             tracing::info!(height, "skipping a checkpoint: the previous one is still being written");
@@ -154,7 +135,8 @@ impl Committer {
         }
         // Only joins: the previous writer has published its checkpoint.
         self.cancel_checkpoint();
-        let (job, shared, is_cancelled) = (state.begin_checkpoint()?, Arc::clone(&self.shared), Arc::default());
+        let job = self.shared.state.begin_checkpoint()?;
+        let (shared, is_cancelled) = (Arc::clone(&self.shared), Arc::default());
         let cancellation_flag: Arc<AtomicBool> = Arc::clone(&is_cancelled);
         let handle = self.shared.stores.monitor.spawn_thread("ledger-checkpoint", move || {
             let (checkpoints, settings) = (&shared.stores.checkpoints, &shared.stores.options.settings);
@@ -176,30 +158,5 @@ impl Committer {
             is_cancelled.store(true, Ordering::Relaxed);
             _ = handle.join();
         }
-    }
-
-    fn install_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
-        let (height, current_height) = (snapshot.tip.height, self.shared.get_height());
-        if height <= current_height {
-            let message = format!("snapshot height {height} is not above the stored height {current_height}");
-            return Err(StorageError::InvalidInput(message));
-        }
-        self.cancel_checkpoint();
-        let (shared, stores) = (&self.shared, &self.shared.stores);
-        let head = stores.import_snapshot(snapshot)?;
-        let state = match stores.open_state(&stores.checkpoints.build_state_path(height), &head) {
-            Ok(state) => state,
-            Err(error) => return stores.checkpoints.remove_files(height).and(Err(error)),
-        };
-        // Blocks above a damaged one are stored, but were not replayed.
-        if stores.blocks.get_coverage().stored.overlaps(&(current_height + 1..height + 1)) {
-            stores.load_unexpired_ids(&shared.unexpired_ids, height)?;
-        }
-        stores.load_window_buckets(&shared.unexpired_ids, &state.get_checkpoint());
-        stores.checkpoints.publish_checkpoint(state.get_checkpoint(), Arc::clone(&head));
-        shared.publish_head(Published { head, state });
-        (self.schedule, self.is_checkpoint_overdue) =
-            (Schedule::new(stores.options.settings.checkpoint_interval), false);
-        Ok(())
     }
 }

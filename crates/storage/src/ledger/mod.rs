@@ -53,7 +53,7 @@ pub struct LedgerOptions {
 /// The result of a state sync, with every certificate verified.
 #[derive(Debug, Clone)]
 pub struct Snapshot {
-    /// A checkpoint file on the data directory's file system. Installing moves it.
+    /// A checkpoint file on the data directory's file system. [`Ledger::open_snapshot`] moves it.
     pub path: PathBuf,
     pub tip: ChainTip,
     pub certified: Option<CertifiedHeader>,
@@ -78,13 +78,6 @@ struct CachedBlock {
     receipt_tree: OnceLock<RecordTree>,
 }
 
-/// What clients may see. `state` runs one height ahead while a block is being synced.
-#[derive(Clone)]
-struct Published {
-    head: Arc<Head>,
-    state: Arc<CertifiedState>,
-}
-
 /// The durable parts that need no chain tip to open.
 struct Stores {
     options: LedgerOptions,
@@ -100,8 +93,11 @@ struct Shared {
     batches: BatchLog,
     unexpired_ids: UnexpiredIds,
     cache: Mutex<ByteCache<Height, Arc<CachedBlock>>>,
-    published: Mutex<Published>,
-    published_changed: Condvar,
+    /// One height ahead of `head` while a block is being synced.
+    state: Arc<CertifiedState>,
+    /// The published head: what clients may see.
+    head: Mutex<Arc<Head>>,
+    head_changed: Condvar,
     height: watch::Sender<Height>,
     /// History below this height is pruned or about to be.
     retention_floor: AtomicU64,
@@ -115,8 +111,8 @@ impl Shared {
         *self.height.borrow()
     }
 
-    fn get_published(&self) -> Published {
-        self.published.lock().clone()
+    fn get_head(&self) -> Arc<Head> {
+        Arc::clone(&self.head.lock())
     }
 
     fn get_retained_heights(&self, last_height: Height) -> Range<Height> {
@@ -203,12 +199,12 @@ impl Ledger {
     }
 
     pub fn get_head(&self) -> Arc<Head> {
-        self.shared.get_published().head
+        self.shared.get_head()
     }
 
     /// For executor imports. It may be one height ahead of [`Self::get_height`].
     pub fn get_state(&self) -> Arc<CertifiedState> {
-        self.shared.get_published().state
+        Arc::clone(&self.shared.state)
     }
 
     /// The durable batches beyond the head, in storage order. Call it before the first batch or commit.
@@ -284,7 +280,7 @@ impl Ledger {
     /// Returns the account and the head of the same height. If that height is still being synced, waits for it.
     pub fn read_account(&self, id: AccountId, with_proof: bool) -> Result<(AccountRead, Arc<Head>)> {
         loop {
-            let read = self.get_state().read_account(id, with_proof)?;
+            let read = self.shared.state.read_account(id, with_proof)?;
             let head = self.wait_until_published(read.summary.height)?;
             if head.tip.height == read.summary.height {
                 return Ok((read, head));
@@ -294,18 +290,18 @@ impl Ledger {
 
     /// Blocks until `height`, which the certified state has already applied, is durable. Returns the head then.
     pub fn wait_until_published(&self, height: Height) -> Result<Arc<Head>> {
-        let mut published = self.shared.published.lock();
-        while published.head.tip.height < height {
+        let mut head = self.shared.head.lock();
+        while head.tip.height < height {
             self.shared.stores.monitor.check_failure()?;
-            self.shared.published_changed.wait(&mut published);
+            self.shared.head_changed.wait(&mut head);
         }
-        Ok(Arc::clone(&published.head))
+        Ok(Arc::clone(&head))
     }
 
     /// For admission: each account's key, or `None` for an unknown account, all at the returned height, which may not
     /// be published yet.
     pub fn read_keys(&self, ids: &[AccountId]) -> (Height, Vec<Option<PublicKey>>) {
-        self.get_state().read_keys(ids)
+        self.shared.state.read_keys(ids)
     }
 
     /// The transitions to the consecutive epochs after `after_epoch`. Reads the disk.

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::commit::{Committer, MAX_QUEUED_COMMITS};
 use super::lookup::compute_lifetime;
-use super::{Ledger, LedgerOptions, Published, Shared, Snapshot, Stores};
+use super::{Ledger, LedgerOptions, Shared, Snapshot, Stores};
 use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
 use crate::cache::ByteCache;
@@ -30,7 +30,8 @@ const REPLAY_QUEUE_LENGTH: usize = 2;
 type ThreadTask = Box<dyn FnOnce(&Shared) -> Result<()> + Send>;
 
 struct Recovered {
-    published: Published,
+    head: Arc<Head>,
+    state: Arc<CertifiedState>,
     schedule: Schedule,
     unexpired_ids: UnexpiredIds,
     /// A checkpoint fell due during the replay.
@@ -57,7 +58,7 @@ impl Stores {
     }
 
     /// Makes the snapshot durable, and returns its head.
-    pub(super) fn import_snapshot(&self, snapshot: Snapshot) -> Result<Arc<Head>> {
+    fn import_snapshot(&self, snapshot: Snapshot) -> Result<Arc<Head>> {
         let head = Head { tip: Arc::new(snapshot.tip), certified: snapshot.certified };
         self.memberships.append_transitions(&snapshot.transitions)?;
         self.checkpoints.import_file(&snapshot.path, &head)?;
@@ -99,7 +100,7 @@ impl Stores {
         })
     }
 
-    pub(super) fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
+    fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
         match CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count) {
             Err(error) if error.is_damage() => {
                 tracing::warn!(%error, "a checkpoint failed verification");
@@ -113,7 +114,7 @@ impl Stores {
         let (unexpired_ids, checkpoint_height) = (UnexpiredIds::default(), checkpoint_head.tip.height);
         let mut schedule = Schedule::new(self.options.settings.checkpoint_interval);
         let mut is_checkpoint_overdue = false;
-        let published = std::thread::scope(|scope| {
+        let (head, state) = std::thread::scope(|scope| {
             let (sender, receiver) = crossbeam_channel::bounded(REPLAY_QUEUE_LENGTH);
             let unexpired_ids = &unexpired_ids;
             let loader = scope.spawn(move || {
@@ -133,12 +134,12 @@ impl Stores {
                 let (receipt_count, summary) = (finalized.outputs.get_receipts().len(), state.get_summary());
                 is_checkpoint_overdue |= schedule.record_block(summary.height, receipt_count, summary.account_count);
             }
-            join_scoped(loader).map(|()| Published { head, state })
+            join_scoped(loader).map(|()| (head, state))
         })?;
-        self.load_window_buckets(&unexpired_ids, &published.state.get_checkpoint());
-        unexpired_ids.evict_expired(published.head.tip.height);
-        self.checkpoints.publish_checkpoint(published.state.get_checkpoint(), checkpoint_head);
-        Ok(Recovered { published, schedule, unexpired_ids, is_checkpoint_overdue })
+        self.load_window_buckets(&unexpired_ids, &state.get_checkpoint());
+        unexpired_ids.evict_expired(head.tip.height);
+        self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
+        Ok(Recovered { head, state, schedule, unexpired_ids, is_checkpoint_overdue })
     }
 
     /// Recomputes the registry, so that no block has to store it, and completes what a crash interrupted.
@@ -166,7 +167,7 @@ impl Stores {
     }
 
     /// Loads the ids that stored blocks up to `height` executed and that expire after it.
-    pub(super) fn load_unexpired_ids(&self, unexpired_ids: &UnexpiredIds, height: Height) -> Result<()> {
+    fn load_unexpired_ids(&self, unexpired_ids: &UnexpiredIds, height: Height) -> Result<()> {
         let query = Query {
             postings: build_expiry_range(height + 1),
             heights: height.saturating_sub(MAX_LIFETIME)..height + 1,
@@ -188,7 +189,7 @@ impl Stores {
     }
 
     /// Loads each replay window bucket of `checkpoint` that may contain ids executed by a block that is not stored.
-    pub(super) fn load_window_buckets(&self, unexpired_ids: &UnexpiredIds, checkpoint: &Checkpoint) {
+    fn load_window_buckets(&self, unexpired_ids: &UnexpiredIds, checkpoint: &Checkpoint) {
         let stored = self.blocks.get_coverage().stored;
         for bucket in &checkpoint.get_manifest().layout.buckets {
             let heights = compute_lifetime(bucket.expiry).start..checkpoint.get_height() + 1;
@@ -227,8 +228,8 @@ impl Ledger {
     }
 
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
-        let Recovered { published, schedule, unexpired_ids, is_checkpoint_overdue } = recovered;
-        let (tip, monitor, options) = (&published.head.tip, Arc::clone(&stores.monitor), &stores.options);
+        let Recovered { head, state, schedule, unexpired_ids, is_checkpoint_overdue } = recovered;
+        let (tip, monitor, options) = (&head.tip, Arc::clone(&stores.monitor), &stores.options);
         let (directory, first_segment) =
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);
         let (maintenance_trigger, maintenance_triggers) = crossbeam_channel::bounded(1);
@@ -239,8 +240,9 @@ impl Ledger {
             cache: Mutex::new(ByteCache::new(options.settings.block_cache_bytes)),
             height: watch::Sender::new(tip.height),
             retention_floor: stores.compute_retention_floor(tip.height).into(),
-            published: Mutex::new(published),
-            published_changed: Condvar::new(),
+            head: Mutex::new(head),
+            state,
+            head_changed: Condvar::new(),
             manifest_lock: Mutex::new(()),
             maintenance_trigger,
             unexpired_ids,

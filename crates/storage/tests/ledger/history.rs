@@ -13,10 +13,12 @@ fn a_snapshot_keeps_older_history_and_backfill_closes_the_gap() {
     let options = node.build_options(&chain);
     let ledger = Ledger::open(options.clone()).unwrap().unwrap();
     node.commit_blocks(&ledger, &chain, 1..=20);
+    drop(ledger);
     let snapshot = chain.write_snapshot(&options);
     flip_bit(&snapshot.path, 4100);
-    assert!(matches!(ledger.install_snapshot(snapshot), Err(StorageError::Damaged { .. })));
-    ledger.install_snapshot(chain.write_snapshot(&options)).unwrap();
+    assert!(matches!(Ledger::open_snapshot(options.clone(), snapshot), Err(StorageError::Damaged { .. })));
+    assert_eq!(Ledger::open(options.clone()).unwrap().unwrap().get_height(), 20);
+    let ledger = Ledger::open_snapshot(options.clone(), chain.write_snapshot(&options)).unwrap();
     (0..3).for_each(|_| chain.append_block(3, 10, Vec::new()));
     node.commit_blocks(&ledger, &chain, 151..=153);
     drop((ledger, options));

@@ -19,7 +19,8 @@ const EVIDENCE_HEIGHTS: [Height; 2] = [3, 7];
 /// A result on which the node acts, for example by sending a vote or a receipt.
 #[derive(Debug, Clone)]
 enum Report {
-    SigningRecord(SigningRecord),
+    /// The record restarts at this height or above.
+    SigningRecord(Height),
     UnfinalizedBatches(Vec<Arc<Batch>>),
     /// The ledger restarts at this height or above.
     Head(Height),
@@ -44,8 +45,8 @@ fn build_chain(last_height: Height) -> Chain {
 
 fn is_report_kept(report: &Report, directory: &DataDirectory, ledger: &Ledger, chain: &Chain) -> bool {
     match report {
-        Report::SigningRecord(expected) => {
-            directory.open_signing_record().unwrap().1.is_some_and(|record| record.height >= expected.height)
+        Report::SigningRecord(height) => {
+            directory.open_signing_record().unwrap().1.is_some_and(|record| record.height >= *height)
         }
         Report::UnfinalizedBatches(batches) => {
             let headers = ledger.list_unfinalized_batches().unwrap();
@@ -134,7 +135,7 @@ impl<'a> Scenario<'a> {
         let (mut signing_file, _) = options.directory.open_signing_record()?;
         for record in (1..=3).map(|height| SigningRecord { height, ..SigningRecord::default() }) {
             signing_file.write_value(&record)?;
-            self.disk.record_report(Report::SigningRecord(record));
+            self.disk.record_report(Report::SigningRecord(record.height));
         }
         let ledger = Ledger::open(options)?.unwrap();
         // One sync within a segment, and one that spans several.
@@ -244,7 +245,7 @@ fn a_restart_syncs_what_a_killed_process_left_in_the_page_cache() {
     let record = options.directory.open_signing_record().unwrap().1.unwrap();
     let ledger = Ledger::open(options).unwrap().unwrap();
     assert_eq!((record.height, ledger.get_height(), ledger.list_unfinalized_batches().unwrap().len()), (1, 5, 3));
-    disk.record_report(Report::SigningRecord(record));
+    disk.record_report(Report::SigningRecord(record.height));
     disk.record_report(Report::UnfinalizedBatches(build_lane(3)));
     disk.record_report(Report::Head(5));
     disk.record_report(Report::BlockBatches(5));
@@ -263,7 +264,7 @@ fn a_restart_writes_a_signing_record_again_whose_sync_failed() {
 
     let record = directory.open_signing_record().unwrap().1.unwrap();
     assert_eq!(record.height, 1, "the page cache holds the record");
-    scenario.disk.record_report(Report::SigningRecord(record));
+    scenario.disk.record_report(Report::SigningRecord(record.height));
     scenario.check_images(1);
 }
 
@@ -274,6 +275,6 @@ fn a_restart_syncs_the_name_of_a_signing_record_that_a_killed_process_created() 
     let open_record = || scenario.build_options().unwrap().directory.open_signing_record().unwrap();
     let (mut signing_file, _) = open_record();
     scenario.disk.ignore_syncs(|| signing_file.write_value(&SigningRecord::default()).unwrap());
-    scenario.disk.record_report(Report::SigningRecord(open_record().1.unwrap()));
+    scenario.disk.record_report(Report::SigningRecord(open_record().1.unwrap().height));
     scenario.check_images(1);
 }
