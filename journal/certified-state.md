@@ -38,7 +38,7 @@ None of these was built. The figures are extrapolated.
 
 ## Measurements
 
-Measured with `cargo run --release -p qledger-state --example benchmark` on a 32-core AMD EPYC virtual machine that other
+Measured with `cargo run --release -p qledger-state --example measure_state` on a 32-core AMD EPYC virtual machine that other
 jobs shared; equal runs differed by up to 40%. The caches are evicted before each apply, and one thread reads with proofs
 throughout. Zipf has exponent 1.1.
 

@@ -23,7 +23,7 @@ checkpoints about once a minute, and a download over a slow link takes longer th
 
 ## Measurements
 
-Measured with `cargo run --release -p qledger-sync --example benchmark` on a 32-core AMD EPYC virtual machine, at a load
+Measured with `cargo run --release -p qledger-sync --example measure_sync` on a 32-core AMD EPYC virtual machine, at a load
 average of about 30 from other jobs. Server and joiner share one process and use plain loopback TCP. Of five peers, one
 corrupts chunks, one truncates them and one stalls. All three were named in every download. Times include the final sync
 of the file, and exclude opening the state and importing it into an executor.

@@ -1,4 +1,4 @@
-//! Times a state sync of a genesis checkpoint over loopback TCP: `benchmark DIRECTORY ACCOUNTS`.
+//! Times a state sync of a genesis checkpoint over loopback TCP: `measure_sync DIRECTORY ACCOUNTS`.
 //!
 //! Of five peers, two are honest, one corrupts chunks, one truncates them and one stalls on them.
 

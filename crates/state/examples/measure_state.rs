@@ -1,4 +1,4 @@
-//! Times the certified state: `benchmark DIRECTORY ACCOUNTS TRANSFERS_PER_BLOCK uniform|zipf THREADS [BLOCKS]`.
+//! Times the certified state: `measure_state DIRECTORY ACCOUNTS TRANSFERS_PER_BLOCK uniform|zipf THREADS [BLOCKS]`.
 //!
 //! Blocks are applied back to back, beside one reader and one file that is synced every 10 ms.
 
