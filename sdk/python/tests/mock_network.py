@@ -3,6 +3,7 @@
 import json
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
@@ -164,10 +165,12 @@ class MockNode:
                 requests.append(request)
                 response = handler(request)
                 self.send_response(404 if response is None else 200)
-                self.end_headers()
                 if response is None:
                     response = json.dumps({"error": {"code": "not_found", "message": request.path}}).encode()
-                self.wfile.write(response if isinstance(response, bytes) else msgspec.json.encode(response))
+                # The client may have disconnected from a handler that stalled.
+                with suppress(ConnectionError):
+                    self.end_headers()
+                    self.wfile.write(response if isinstance(response, bytes) else msgspec.json.encode(response))
 
             do_POST = do_GET
 
