@@ -43,3 +43,8 @@ backend under `valgrind --tool=none`, which hides AVX-512. The NEON backend was 
 `crates/replica/tests/protocol` covers C8, unsigned swaps and rejoins, a stalled or lying peer in catch-up, and the wait for tip
 reports. `crates/registry/tests/rules.rs` covers the limit of 64 rotations. The tests of the clock tolerance, both signatures, the stalled
 peer, the wait and the limit failed when their rule was disabled in the source.
+
+## Missed by this review
+
+`long-halt` found that a restarted validator with 62% of the stake caught up on answers of under a third, so it never confirmed a
+disputed block older than `clock_tolerance_ms` and could propose a fresh one. It now waits for further answers within the grace period of C18.

@@ -50,6 +50,22 @@ fn stale_dispute_reported_by_under_one_third_is_ignored() {
     assert!(proposed.header.time_ms >= LATE_UNIX_MS);
 }
 
+/// Two peers with 31% of the stake confirm the tip, but only the third makes their report reach one third.
+#[test]
+fn largest_validator_waits_for_one_third_to_report_a_stale_dispute() {
+    let (tip, peer_round) = (build_genesis_tip(), PEER_ROUND + 1);
+    assert_eq!(select_proposer(&tip.registry, 1, peer_round + 2), 0);
+    let disputed = build_empty_block(&tip, 0, DISPUTED_TIME_MS);
+    let signing_record = Some(SigningRecord { height: 1, round: peer_round - 1, ..SigningRecord::default() });
+    let mut fixture = Fixture::boot_validator(0, Options { tip, signing_record, unix_ms: LATE_UNIX_MS });
+    for peer_id in fixture.peer_ids.clone() {
+        let answer = RecoveryAnswer { disputed: Some(Arc::clone(&disputed)), ..build_answer(0, peer_round) };
+        fixture.deliver_answer(peer_id, answer);
+        fixture.advance_time(300);
+    }
+    assert_eq!(fixture.take_proposed_blocks(), [disputed]);
+}
+
 #[test]
 fn invalid_report_is_ignored() {
     let (_, proposed) = restart_proposer(RECENT_UNIX_MS, 3, |block| block.header.parent_hash = Hash::ZERO);
