@@ -12,6 +12,7 @@ use bytes::Bytes;
 use qledger_network::{BoxFuture, Channel, Handler, Limits, Network};
 use qledger_sync::Transport;
 use qledger_sync::protocol::Request;
+use qledger_test_support::poll_async;
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
 use qledger_types::{Hash, PublicKey, SecretKey};
 use tempfile::TempDir;
@@ -40,14 +41,6 @@ impl Handler for PeerHandler {
 
     fn handle_request(&self, _peer: PublicKey, _request: Bytes) -> BoxFuture<'_, Result<Bytes, String>> {
         Box::pin(async { Ok(vec![0; OVERSIZED_BYTES].into()) })
-    }
-}
-
-async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start_time = Instant::now();
-    while !condition() {
-        assert!(start_time.elapsed() < TIMEOUT, "timed out after {TIMEOUT:?} waiting for {description}");
-        tokio::time::sleep(Duration::from_millis(2)).await;
     }
 }
 
@@ -83,15 +76,15 @@ impl Fixture {
         let validator_address = validator.get_local_address().to_string();
         config.network.address_overrides.insert(genesis.validators[0].name.clone(), validator_address);
         let node = start_node(config, Arc::new(Identity)).unwrap();
-        wait_until("the validator's session", || !validator.get_peers().is_empty()).await;
+        poll_async("the validator's session", TIMEOUT, async || !validator.get_peers().is_empty()).await;
         Self { node, directory, _idle_listener: idle_listener, validator }
     }
 
     async fn connect_observer(&self) -> (Network, PublicKey) {
         let (key, seeds) = (SecretKey::generate(), vec![self.node.network.get_local_address().to_string()]);
         let (public_key, observer) = (key.get_public_key(), start_peer(self.node.chain_id, key, seeds));
-        let is_connected = || !observer.get_peers().is_empty() && self.node.list_peers().contains(&public_key);
-        wait_until("the observer's session", is_connected).await;
+        let is_connected = async || !observer.get_peers().is_empty() && self.node.list_peers().contains(&public_key);
+        poll_async("the observer's session", TIMEOUT, is_connected).await;
         (observer, public_key)
     }
 
@@ -102,7 +95,7 @@ impl Fixture {
         for sender in senders {
             assert!((0..20_000).all(|_| sender.send_message(&target, Channel::Control, Bytes::from_static(&[255]))));
         }
-        wait_until("1,500 messages", || {
+        poll_async("1,500 messages", TIMEOUT, async || {
             let count = self.node.metrics.invalid_inputs.get();
             let elapsed_ms = start_time.elapsed().as_millis() as u64;
             assert!(count <= 500 + elapsed_ms, "the node read {count} messages in {elapsed_ms} ms");

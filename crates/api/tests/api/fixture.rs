@@ -31,13 +31,8 @@ pub fn get_code<T: std::fmt::Debug>(result: Result<T, ClientError>) -> ErrorCode
     error.get_code().unwrap_or_else(|| panic!("expected an API error, got {error}"))
 }
 
-pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
-    let poll = async {
-        while !condition().await {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
-    };
-    tokio::time::timeout(LONG_WAIT, poll).await.expect("the condition is still false after LONG_WAIT");
+pub async fn wait_until(condition: impl AsyncFnMut() -> bool) {
+    qledger_test_support::poll_async("the condition", LONG_WAIT, condition).await;
 }
 
 pub struct TestNode {

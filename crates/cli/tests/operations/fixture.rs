@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qledger_devnet::{Devnet, LaunchOptions, NetworkOptions};
 use qledger_types::Parameters;
@@ -73,10 +73,6 @@ impl Workspace {
 }
 
 #[track_caller]
-pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(2));
-    }
+pub fn wait_until(condition: impl FnMut() -> bool) {
+    qledger_test_support::poll_blocking("the condition", TIMEOUT, condition);
 }

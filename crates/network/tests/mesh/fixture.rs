@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -144,12 +144,7 @@ impl Drop for Node {
 
 /// Returns the time that it waited.
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) -> Duration {
-    let start_time = Instant::now();
-    while !condition() {
-        assert!(start_time.elapsed() < TIMEOUT, "timed out after {TIMEOUT:?} waiting for {description}");
-        sleep_ms(2).await;
-    }
-    start_time.elapsed()
+    qledger_test_support::poll_async(description, TIMEOUT, async || condition()).await
 }
 
 pub async fn wait_for_session(first: &Node, second: &Node) -> Duration {

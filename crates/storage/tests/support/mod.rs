@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qledger_state::testing::{ModelState, build_account};
 use qledger_storage::{DataDirectory, Ledger, LedgerOptions, Snapshot, StorageEvent, StorageSettings};
@@ -224,12 +224,8 @@ impl Node {
     }
 }
 
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
-        std::thread::sleep(Duration::from_millis(2));
-    }
+pub fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    qledger_test_support::poll_blocking(description, TIMEOUT, condition);
 }
 
 pub fn wait_for_index(ledger: &Ledger) {

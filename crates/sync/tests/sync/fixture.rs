@@ -181,12 +181,7 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
 }
 
 pub async fn wait_until(mut condition: impl FnMut() -> bool) {
-    let poll = async {
-        while !condition() {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
-    };
-    tokio::time::timeout(TEST_TIMEOUT, poll).await.expect("the condition became true");
+    qledger_test_support::poll_async("the condition", TEST_TIMEOUT, async || condition()).await;
 }
 
 /// Returns the response, or `None` to stall forever.
