@@ -19,7 +19,7 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).
     fn get_ledger(&self) -> Option<Arc<Ledger>>;
-    /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Drives /health/live.
+    /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Public, through /health/live.
     fn get_failure(&self) -> Option<String>;
     /// The indexes of the invalid signatures. At most 16,384 well-formed transactions per call, often just one.
     fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>>;

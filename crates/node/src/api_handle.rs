@@ -45,7 +45,9 @@ impl NodeHandle for Node {
     fn get_failure(&self) -> Option<String> {
         let stall = self.status.read().as_ref().map(|(_, time)| time.elapsed()).filter(|age| *age > STALL_TIMEOUT);
         let describe_stall = |age: Duration| format!("the replica thread has been blocked for {} s", age.as_secs());
-        self.failure.borrow().clone().or_else(|| stall.map(describe_stall))
+        // The cause can name a local path, and the health endpoints need no token.
+        let failure = self.failure.borrow().is_some().then(|| "the node is stopping; its log has the cause".to_owned());
+        failure.or_else(|| stall.map(describe_stall))
     }
 
     fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use qledger_api::NodeHandle;
 use qledger_network::{BoxFuture, Channel, Handler, Limits, Network};
 use qledger_sync::Transport;
 use qledger_sync::protocol::Request;
@@ -136,6 +137,16 @@ async fn only_a_block_may_be_large_and_from_an_observer_only_the_next_one() {
             Err(error) => assert!(!is_accepted && error.contains("the limit is 16777216"), "{request:?}: {error}"),
         }
     }
+}
+
+#[tokio::test]
+async fn public_failure_message_omits_local_paths() {
+    let fixture = Fixture::start().await;
+    assert_eq!(fixture.node.get_failure(), None);
+    let path = fixture.node.config.data_dir.display().to_string();
+    fixture.node.report_failure(&anyhow::anyhow!("cannot write {path}"));
+    let message = fixture.node.get_failure().unwrap();
+    assert!(!message.contains(&path), "{message}");
 }
 
 /// Returns the error of a status request from a thread whose effective user is `user_id`.
