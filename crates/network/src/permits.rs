@@ -65,8 +65,8 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     /// Counts the chunk in progress, so that a transfer that has just started is not the slowest.
-    fn compute_bytes_per_second(&self) -> u64 {
-        ((self.written_bytes.load(Relaxed) + PROGRESS_BYTES) as f64 / self.start_time.elapsed().as_secs_f64()) as u64
+    fn compute_bytes_per_second(&self, now: Instant) -> u64 {
+        ((self.written_bytes.load(Relaxed) + PROGRESS_BYTES) as f64 / (now - self.start_time).as_secs_f64()) as u64
     }
 }
 
@@ -111,8 +111,9 @@ impl RequestPermits {
         permit: &RequestPermit,
         length: usize,
         eviction: CancellationToken,
+        now: Instant,
     ) -> Option<Arc<Transfer>> {
-        let transfer = Arc::new(Transfer { start_time: Instant::now(), written_bytes: 0.into(), eviction });
+        let transfer = Arc::new(Transfer { start_time: now, written_bytes: 0.into(), eviction });
         if length <= MAX_SMALL_RESPONSE_BYTES || matches!(permit, RequestPermit::Observer { .. }) {
             return Some(transfer);
         }
@@ -120,12 +121,53 @@ impl RequestPermits {
         large_transfers.retain(|other| other.upgrade().is_some_and(|other| !other.eviction.is_cancelled()));
         if large_transfers.len() >= self.max_large_transfers {
             let RequestPermit::Reserved { .. } = permit else { return None };
-            let running = large_transfers.iter().filter_map(Weak::upgrade);
-            if let Some(slowest) = running.min_by_key(|other| other.compute_bytes_per_second()) {
+            // Among honest peers the oldest transfer has the lowest average rate, because each starts by filling a
+            // socket buffer. Without an exemption for the most advanced half, their retries would close every transfer.
+            let mut running: Vec<_> = large_transfers.iter().filter_map(Weak::upgrade).collect();
+            running.sort_by_cached_key(|other| other.written_bytes.load(Relaxed));
+            running.truncate(running.len().div_ceil(2));
+            if let Some(slowest) = running.iter().min_by_key(|other| other.compute_bytes_per_second(now)) {
                 slowest.eviction.cancel();
             }
         }
         large_transfers.push(Arc::downgrade(&transfer));
         Some(transfer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Simulates 100 validators that fetch one full block over a 1 Gbit/s link, which the transfers share equally.
+    /// Every 50 ms the next one without a transfer asks for it again.
+    #[tokio::test]
+    async fn honest_peers_above_the_transfer_limit_all_finish() {
+        const PEER_COUNT: usize = 100;
+        const BLOCK_BYTES: usize = 82_000_000;
+        const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+        const STEP: Duration = Duration::from_millis(50);
+        const BYTES_PER_STEP: usize = 6_250_000;
+        let permits = RequestPermits::new(&Limits::default());
+        let permit = permits.admit_request(PublicKey::ZERO, Role::Validator, [127, 0, 0, 1].into()).await;
+        let (start_time, mut finished_count) = (Instant::now(), 0);
+        let mut running: Vec<Arc<Transfer>> = Vec::new();
+        // Twice the time that the link needs.
+        for step_index in 0..2 * PEER_COUNT * BLOCK_BYTES / BYTES_PER_STEP {
+            if running.len() + finished_count < PEER_COUNT {
+                let now = start_time + STEP * step_index as u32;
+                let transfer = permits.admit_response(&permit, BLOCK_BYTES, CancellationToken::new(), now).unwrap();
+                transfer.written_bytes.store(SOCKET_BUFFER_BYTES, Relaxed);
+                running.push(transfer);
+            }
+            running.retain(|transfer| !transfer.eviction.is_cancelled());
+            let share = BYTES_PER_STEP / running.len().max(1);
+            finished_count += running
+                .extract_if(.., |transfer| transfer.written_bytes.fetch_add(share, Relaxed) + share >= BLOCK_BYTES)
+                .count();
+        }
+        assert_eq!(finished_count, PEER_COUNT);
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use qledger_types::PublicKey;
@@ -96,7 +96,8 @@ async fn compute_response(
         let reason = format!("response has {} bytes, and the limit is {MAX_RESPONSE_BYTES}", body.len());
         return Err(ResponseHeader::Refused(reason));
     }
-    let transfer = permits.admit_response(&permit, body.len(), eviction.clone()).ok_or(ResponseHeader::Busy)?;
+    let transfer =
+        permits.admit_response(&permit, body.len(), eviction.clone(), Instant::now()).ok_or(ResponseHeader::Busy)?;
     Ok(Response { body, transfer, _permit: permit })
 }
 

@@ -52,6 +52,19 @@ async fn eight_requests_run_in_parallel_and_reuse_their_connections() {
 }
 
 #[tokio::test]
+async fn an_observer_gets_six_permits_and_its_other_requests_wait() {
+    let (observer, server) = (Node::spawn(build_config(1)), Node::spawn(build_config(0)));
+    observer.connect_to(&server).await;
+    let guard = server.recorder.request_lock.write().await;
+    let requests: Vec<_> = (0..30).map(|length| spawn_request(&observer, &server, length)).collect();
+    wait_until("six requests", || server.recorder.request_count.load(SeqCst) == 6).await;
+    drop(guard);
+    for (length, request) in requests.into_iter().enumerate() {
+        assert_eq!(request.await.unwrap(), Ok(build_payload(length)));
+    }
+}
+
+#[tokio::test]
 async fn busy_observers_do_not_block_a_validator() {
     let server = Node::spawn_with_limits(0, Limits { max_observer_requests: 1, ..Limits::default() });
     let [observer, validator] = [1, 2].map(|index| Node::spawn(build_config(index)));
