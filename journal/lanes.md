@@ -89,9 +89,11 @@ Ids in a window of 1,024 one-second blocks, with equal stakes:
 A validator that forwards 50,000/s cannot be told from a busy entry node, so the bound is the load that one entry node must carry.
 A proposer is bound only by the block limit, which gives it its share of the stake times 12.9 GB. Slower blocks lengthen the window and raise the first two terms.
 
-- While a flood uses up the other lanes' headroom, honest nodes stop forwarding. Each still accepts the lane rate from its own clients, and refuses the rest.
+- Once a flood has used up the honest lanes' headroom, only Byzantine lanes pass the sender's test, and their owners can drop what they receive. Each honest node
+  still seals up to three quarters of the lane rate from its own clients (1,068/s at 320 validators, its bandwidth limit). The first version kept nothing, which
+  let the flooders censor every client (`review-second.md`).
 - Buckets are not stored. A restarted proposer grants a flooding lane one more bucket. A restarted owner whose bucket was empty accepts up to one bucket too much,
-  which is delayed by up to 30 minutes and may expire.
+  which is delayed by up to 30 minutes and may expire. A restarted sender overestimates a saturated lane's headroom while that lane stays saturated, so its forwards to it may be dropped.
 - A flooding validator can still occupy the shared part of the backlog, which leaves each other lane its equal share.
 
 Simulated: one of four validators floods for 120 s, with quotas that allow it 9,520 transactions. The test passes with both limits. It gets 152,055 finalized

@@ -43,8 +43,7 @@ impl Replica {
         let bandwidth_rate =
             self.settings.lane_bytes_per_second / (size_of::<Transaction>() as u64 * self.count_peers());
         let lane_rate = bandwidth_rate.min(self.lanes.get_lane_rate());
-        // A lane that is short of headroom keeps the rest of it for what cannot be forwarded.
-        let kept_rate = if self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0) { lane_rate } else { 0 };
+        let kept_rate = lane_rate.min(self.compute_max_kept_rate(lane));
         let mut drained = self.dissemination.intake.drain_transactions(self.now.monotonic_ms, kept_rate);
 
         // Half of what a lane may seal in one interval.
@@ -52,6 +51,21 @@ impl Replica {
         let part_count = part_count.clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS);
         drained.to_seal.extend_from_slice(self.forward_transactions(&drained.to_forward, part_count));
         drained.to_seal.chunks(MAX_BATCH_TRANSACTIONS).for_each(|transactions| self.seal_batch(lane, transactions));
+    }
+
+    /// The local transactions per second that the own lane's headroom allows it to keep.
+    fn compute_max_kept_rate(&self, lane: ValidatorId) -> u64 {
+        let lane_rate = self.lanes.get_lane_rate();
+        if self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0) {
+            lane_rate
+        } else if self.is_halted() {
+            // Headroom cannot recover during a halt, so the rest is reserved for what cannot be forwarded.
+            0
+        } else {
+            // Below `lane_rate`, so that headroom recovers. Not 0: after a flood of all honest lanes, only Byzantine
+            // lanes pass the sender's test, and their owners could drop every local transaction.
+            lane_rate - lane_rate / 4
+        }
     }
 
     /// Every seal costs one message per validator, and only the last one before a proposal affects latency. So the

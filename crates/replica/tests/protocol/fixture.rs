@@ -68,11 +68,17 @@ pub struct Options {
     pub tip: ChainTip,
     pub signing_record: Option<SigningRecord>,
     pub unix_ms: u64,
+    pub settings: Settings,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { tip: build_genesis_tip(), signing_record: Some(SigningRecord::default()), unix_ms: BOOT_UNIX_MS }
+        Self {
+            tip: build_genesis_tip(),
+            signing_record: Some(SigningRecord::default()),
+            unix_ms: BOOT_UNIX_MS,
+            settings: Settings::default(),
+        }
     }
 }
 
@@ -90,12 +96,12 @@ pub struct Fixture {
 impl Fixture {
     /// Boots `validator`, connected to all other validators.
     pub fn boot_validator(validator: ValidatorId, options: Options) -> Self {
-        let Options { tip, signing_record, unix_ms } = options;
+        let Options { tip, signing_record, unix_ms, settings } = options;
         let (now, verifier) = (Now { monotonic_ms: 0, unix_ms }, Arc::new(CountingVerifier::default()));
         let boot = Boot {
             chain_id: CHAIN_ID,
             key: derive_validator_key(validator),
-            settings: Settings::default(),
+            settings,
             verifier: verifier.clone(),
             tip: tip.clone(),
             tip_certificate: None,
@@ -105,7 +111,8 @@ impl Fixture {
             nonce: 0,
         };
         let (replica, effects) = Replica::new(boot, now);
-        let peer_ids: Vec<_> = (0..4).filter(|id| *id != validator).collect();
+        let peer_ids: Vec<_> =
+            tip.registry.membership.list_active().map(|(id, _)| id).filter(|id| *id != validator).collect();
         let mut fixture = Self { replica, tip, now, peer_ids: peer_ids.clone(), effects: Vec::new(), verifier };
         fixture.run_effects(effects);
         peer_ids.into_iter().for_each(|id| fixture.deliver_event(Event::PeerConnected(get_validator_key(id))));

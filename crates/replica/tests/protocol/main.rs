@@ -3,6 +3,7 @@
 mod catch_up;
 mod fixture;
 mod former_keys;
+mod forwarding;
 mod operator_commands;
 mod proposals;
 mod regressions;

@@ -22,7 +22,7 @@ fn restart_proposer(unix_ms: u64, reporter_count: usize, alter_report: fn(&mut B
     alter_report(Arc::make_mut(&mut reported));
     let proposer = select_proposer(&tip.registry, 1, PEER_ROUND + 2);
     let signing_record = Some(SigningRecord { height: 1, round: PEER_ROUND - 1, ..SigningRecord::default() });
-    let mut fixture = Fixture::boot_validator(proposer, Options { tip, signing_record, unix_ms });
+    let mut fixture = Fixture::boot_validator(proposer, Options { tip, signing_record, unix_ms, ..Options::default() });
     for (index, peer_id) in fixture.peer_ids.clone().into_iter().rev().enumerate() {
         let disputed = (index < reporter_count).then(|| Arc::clone(&reported));
         fixture.deliver_answer(peer_id, RecoveryAnswer { disputed, ..build_answer(0, PEER_ROUND) });
@@ -57,7 +57,8 @@ fn largest_validator_waits_for_one_third_to_report_a_stale_dispute() {
     assert_eq!(select_proposer(&tip.registry, 1, peer_round + 2), 0);
     let disputed = build_empty_block(&tip, 0, DISPUTED_TIME_MS);
     let signing_record = Some(SigningRecord { height: 1, round: peer_round - 1, ..SigningRecord::default() });
-    let mut fixture = Fixture::boot_validator(0, Options { tip, signing_record, unix_ms: LATE_UNIX_MS });
+    let mut fixture =
+        Fixture::boot_validator(0, Options { tip, signing_record, unix_ms: LATE_UNIX_MS, ..Options::default() });
     for peer_id in fixture.peer_ids.clone() {
         let answer = RecoveryAnswer { disputed: Some(Arc::clone(&disputed)), ..build_answer(0, peer_round) };
         fixture.deliver_answer(peer_id, answer);
