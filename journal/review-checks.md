@@ -47,6 +47,7 @@ The Python model, with and without a polling thread, is the negative control.
 
 - Fuzzing found nothing: 180 s each of `data_directory` with its stricter oracle (16,570 executions), `peer_signed` and
   `executors`, and 60 s of each other target.
+- With the fix, `scripts/test` passes in a separate clone pinned to two cores, in 11 minutes after the build.
 - `check_defects.py` caught all 12 defects in 16 of 16 checks, in 19 minutes with 8 build jobs.
 - Two scenarios assumed that SIGSTOP had taken effect at once, and `random-faults` after 100 ms. They now poll `/proc`.
 - `scripts/test` sized its pool by `nproc`, which ignores a container's quota. The cgroup v2 branch was not run here.
