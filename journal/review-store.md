@@ -17,7 +17,7 @@ A model-written review. It read every source line of `crates/{storage,state,file
 | A checkpoint's last sync was made twice | One removed |
 | The specification said that every directory is synced after a creation, and that backfill only fills gaps between stored blocks | Corrected |
 | A read error of the device is not treated as damage, and is `SIGBUS` in a mapped checkpoint | Documented |
-| `Ledger::store_batch` ignores its `ordinal` | Left: removing it changes four other crates |
+| `Ledger::store_batch` ignores its `ordinal` | Removed in a later review |
 
 ## The power loss test
 

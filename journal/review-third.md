@@ -12,6 +12,7 @@ generator's dispatcher was split, and read only part of `swap`. It found no dead
 | Six test suites each had a polling loop | `testing/support`. Each suite keeps its timeout |
 | Over about 225 unknown validators on one address, all refused for `max_observers`, exceed N16 when they redial (calculated) | Left: it limits only inbound connections, and ends when the node learns the membership |
 | Both clients need the transition as soon as they see an epoch's last header | Sound: the API serves both from one published tip |
+| The changes in `crates/{storage,state,files,sync}` | Read in source, without their tests: no defect. The unused `ordinal` of `Ledger::store_batch` is removed |
 | The repeated lines in these crates are argument lists, signatures and constants | Left |
 
 ## Closing the slowest large response

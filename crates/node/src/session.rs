@@ -165,7 +165,7 @@ impl Session {
                 let (channel, bytes) = encode_message(&message);
                 self.node.network.broadcast_message(channel, bytes);
             }
-            Effect::StoreBatch { batch, ordinal } => self.ledger.store_batch(batch, ordinal),
+            Effect::StoreBatch { batch, .. } => self.ledger.store_batch(batch),
             Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
             Effect::SendBatches { peer, batches } => self.batch_sender.send_batches(peer, batches),
             Effect::DropBatches { batches, resubmit } => self.drop_batches(&batches, resubmit)?,

@@ -70,10 +70,10 @@ fn measure_backlog(node: &Node, chain: &Chain, transaction_count: u64) {
     let start = Instant::now();
     let (ledger, mut tip) = (node.open_ledger(chain), LaneTip::EMPTY);
     println!("restart: {:?}, from the checkpoint at {}", start.elapsed(), ledger.get_statistics().checkpoint_height);
-    for ordinal in 0..transaction_count / MAX_BATCH_TRANSACTIONS as u64 {
+    for _ in 0..transaction_count / MAX_BATCH_TRANSACTIONS as u64 {
         let batch = build_batch(1, tip, MAX_BATCH_TRANSACTIONS);
         tip = get_lane_tip(&batch);
-        ledger.store_batch(batch, ordinal);
+        ledger.store_batch(batch);
     }
     ledger.sync_batches(1);
     node.wait_for_event(StorageEvent::BatchesSynced { ordinal: 1 });

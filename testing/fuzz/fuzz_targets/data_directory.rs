@@ -29,7 +29,7 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let ledger = node.open_ledger(&CHAIN);
     node.commit_through_checkpoint(&ledger, &CHAIN, CHECKPOINT_HEIGHT);
     node.commit_blocks(&ledger, &CHAIN, CHECKPOINT_HEIGHT + 1..=COMMITTED_HEIGHT);
-    CHAIN.get_block(COMMITTED_HEIGHT + 1).batches.iter().for_each(|batch| ledger.store_batch(batch.clone(), 0));
+    CHAIN.get_block(COMMITTED_HEIGHT + 1).batches.iter().for_each(|batch| ledger.store_batch(batch.clone()));
     ledger.flush_and_stop();
     let root = node.build_path("");
     let read_file = |path: PathBuf| (path.strip_prefix(&root).unwrap().to_owned(), fs::read(&path).unwrap());

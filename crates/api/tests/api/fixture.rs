@@ -49,7 +49,6 @@ pub struct TestNode {
     status: Mutex<Arc<ReplicaStatus>>,
     model: Mutex<(ModelState, HashSet<TransactionId>)>,
     reference_count: AtomicU64,
-    batch_count: AtomicU64,
     pub directory: TempDir,
 }
 
@@ -166,7 +165,6 @@ impl TestNode {
             status: Mutex::new(Arc::new(status)),
             model: Mutex::new((model, HashSet::new())),
             reference_count: 0.into(),
-            batch_count: 0.into(),
             directory,
         })
     }
@@ -244,7 +242,7 @@ impl TestNode {
         for chunk in transactions.chunks(MAX_BATCH_TRANSACTIONS) {
             let batch = Batch::seal(&self.chain_id, &testing::derive_validator_key(0), 0, tip, chunk.into());
             tip = LaneTip { sequence: tip.sequence + 1, hash: batch.compute_hash() };
-            self.ledger.store_batch(Arc::new(batch), self.batch_count.fetch_add(1, Ordering::SeqCst) + 1);
+            self.ledger.store_batch(Arc::new(batch));
         }
         let cut = transactions.first().map(|_| LaneCut { lane: 0, tip }).into_iter().collect();
         let body = Body { cut, operations };

@@ -213,9 +213,8 @@ impl Ledger {
         Ok(self.shared.batches.list_recovered_headers(&self.get_head().tip.registry.progress.lane_tips))
     }
 
-    /// Does no I/O, and blocks only while 256 MiB are unwritten. Batches become durable in call order, so
-    /// [`Self::sync_batches`] needs no record of the ordinal.
-    pub fn store_batch(&self, batch: Arc<Batch>, _ordinal: u64) {
+    /// Does no I/O, and blocks only while 256 MiB are unwritten. Batches become durable in call order.
+    pub fn store_batch(&self, batch: Arc<Batch>) {
         self.shared.batches.store_batch(batch, None);
     }
 

@@ -12,8 +12,8 @@ fn list_headers(batches: &[Arc<Batch>]) -> Vec<BatchHeader> {
 }
 
 fn store_and_sync(node: &Node, ledger: &Ledger, batches: &[Arc<Batch>]) {
-    for (ordinal, batch) in (1..).zip(batches) {
-        ledger.store_batch(Arc::clone(batch), ordinal);
+    for batch in batches {
+        ledger.store_batch(Arc::clone(batch));
         assert_eq!(ledger.load_batch(&batch.compute_hash()).unwrap().as_ref(), Some(batch));
     }
     ledger.sync_batches(batches.len() as u64);
@@ -62,7 +62,7 @@ fn missing_and_damaged_batches_are_listed_and_inserted_later() {
     let (ledger, block) = (node.open_ledger(&chain), chain.get_block(1));
     let build_missing =
         |lane, index: usize, count| MissingBatches { height: 1, lane, tip: get_lane_tip(&block.batches[index]), count };
-    ledger.store_batch(Arc::clone(&block.batches[1]), 1);
+    ledger.store_batch(Arc::clone(&block.batches[1]));
     ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
     node.commit_blocks(&ledger, &chain, 2..=200);
     drop(ledger);
@@ -91,7 +91,7 @@ fn a_full_disk_is_fatal_and_nothing_is_reported_durable() {
         let (chain, node) = (Chain::new(1), Node::new());
         let (ledger, block) = (node.open_ledger(&chain), chain.get_block(1));
         std::os::unix::fs::symlink("/dev/full", node.build_path(relative_path)).unwrap();
-        block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch), 1));
+        block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch)));
         let commit_block = || ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip));
         // The batch writer may have failed already.
         _ = commit_block();

@@ -50,7 +50,7 @@ fn write_fixture(chain: &Chain, destination: &Path) {
     let ledger = Ledger::open(options.clone()).unwrap().unwrap();
     node.commit_through_checkpoint(&ledger, chain, CHECKPOINT_HEIGHT);
     node.commit_blocks(&ledger, chain, CHECKPOINT_HEIGHT + 1..=LAST_HEIGHT);
-    ledger.store_batch(build_pending_batch(chain), 1);
+    ledger.store_batch(build_pending_batch(chain));
     ledger.sync_batches(1);
     node.wait_for_event(StorageEvent::BatchesSynced { ordinal: 1 });
     options.directory.open_signing_record().unwrap().0.write_value(&build_signing_record()).unwrap();

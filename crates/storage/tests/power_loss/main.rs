@@ -107,7 +107,7 @@ impl<'a> Scenario<'a> {
     /// Requests no sync of the batches, so the commit must.
     fn commit_blocks(&self, ledger: &Ledger, heights: RangeInclusive<Height>) -> Result<()> {
         for (height, block) in heights.map(|height| (height, self.chain.get_block(height))) {
-            block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch), 0));
+            block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch)));
             ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip))?;
             self.wait_for_event(StorageEvent::Committed { height })?;
             if let Some(index) = EVIDENCE_HEIGHTS.iter().position(|other| *other == height) {
@@ -140,7 +140,7 @@ impl<'a> Scenario<'a> {
         let ledger = Ledger::open(options)?.unwrap();
         // One sync within a segment, and one that spans several.
         for ordinal in [2, 3, 9] {
-            build_lane(ordinal).into_iter().for_each(|batch| ledger.store_batch(batch, 0));
+            build_lane(ordinal).into_iter().for_each(|batch| ledger.store_batch(batch));
             ledger.sync_batches(ordinal as u64);
             self.wait_for_event(StorageEvent::BatchesSynced { ordinal: ordinal as u64 })?;
         }
@@ -237,7 +237,7 @@ fn a_restart_syncs_what_a_killed_process_left_in_the_page_cache() {
         signing_file.write_value(&SigningRecord { height: 1, ..SigningRecord::default() }).unwrap();
         let ledger = Ledger::open(options.clone()).unwrap().unwrap();
         node.commit_blocks(&ledger, &chain, 1..=5);
-        build_lane(3).into_iter().for_each(|batch| ledger.store_batch(batch, 0));
+        build_lane(3).into_iter().for_each(|batch| ledger.store_batch(batch));
     });
     drop(options);
 

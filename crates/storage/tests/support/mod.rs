@@ -199,7 +199,7 @@ impl Node {
     /// Stores the batches, commits the blocks, and waits until they are published and indexed.
     pub fn commit_blocks(&self, ledger: &Ledger, chain: &Chain, heights: RangeInclusive<Height>) {
         for block in heights.clone().map(|height| chain.get_block(height)) {
-            block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch), 0));
+            block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch)));
             ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
         }
         self.wait_for_event(StorageEvent::Committed { height: *heights.end() });

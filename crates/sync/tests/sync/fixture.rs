@@ -98,8 +98,8 @@ impl TestChain {
     pub async fn advance_ledger(&self, ledger: &Ledger, last_height: Height, with_batches: bool) {
         for height in ledger.get_height() + 1..=last_height {
             let entry = self.get_entry(height);
-            for (index, batch) in (1..).zip(&entry.batches).filter(|_| with_batches) {
-                ledger.store_batch(Arc::clone(batch), (height - 1) * entry.batches.len() as u64 + index);
+            for batch in entry.batches.iter().filter(|_| with_batches) {
+                ledger.store_batch(Arc::clone(batch));
             }
             ledger.queue_commit(Arc::clone(&entry.finalized), Arc::clone(&entry.tip)).unwrap();
             let has_checkpoint =
