@@ -69,4 +69,4 @@ It proved a 1M-entry statement in 10.1 and 15.4 s.
 
 Absence from the replay window has no short proof, because a node keeps no old window. The client therefore takes two
 nodes' word, or checks the receipts of all 1,024 blocks of the transaction's lifetime against their certified roots. At
-15,000/s that is 1.6 GB (extrapolated), which is why it was at first only the fallback. The [review](review.md) made it the default.
+15,000/s that is 1.6 GB (extrapolated), which is why it was at first only the fallback. The [review](reviews/safety.md) made it the default.

@@ -91,7 +91,7 @@ A proposer is bound only by the block limit, which gives it its share of the sta
 
 - Once a flood has used up the honest lanes' headroom, only Byzantine lanes pass the sender's test, and their owners can drop what they receive. Each honest node
   still seals up to three quarters of the lane rate from its own clients (1,068/s at 320 validators, its bandwidth limit). The first version kept nothing, which
-  let the flooders censor every client (`review-second.md`).
+  let the flooders censor every client (`reviews/lane-changes.md`).
 - Buckets are not stored. A restarted proposer grants a flooding lane one more bucket. A restarted owner whose bucket was empty accepts up to one bucket too much,
   which is delayed by up to 30 minutes and may expire. A restarted sender overestimates a saturated lane's headroom while that lane stays saturated, so its forwards to it may be dropped.
 - A flooding validator can still occupy the shared part of the backlog, which leaves each other lane its equal share.

@@ -12,7 +12,7 @@ use self::fixture::{TIMEOUT, Workspace, wait_until};
 mod fixture;
 
 /// The network finalizes blocks without this node.
-const NODE_INDEX: usize = 3;
+const TARGET_VALIDATOR: usize = 3;
 
 /// Signals only the process, not its group.
 fn send_signal(signal_name: &str, process_id: u32) {
@@ -30,24 +30,26 @@ fn sigterm_stores_every_finalized_block_and_exits_with_status_0() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     let layout = devnet.get_layout().clone();
-    let read_log = || fs::read_to_string(layout.get_log_path(NODE_INDEX)).unwrap();
+    let read_log = || fs::read_to_string(layout.get_log_path(TARGET_VALIDATOR)).unwrap();
     let get_network_height = || layout.build_admin_client(0).get_status().unwrap().height;
 
     // A node that catches up finalizes blocks faster than it stores them, so its commit queue is not empty.
-    devnet.kill_node(NODE_INDEX).unwrap();
+    devnet.kill_node(TARGET_VALIDATOR).unwrap();
     let stop_height = get_network_height();
     wait_until(|| get_network_height() >= stop_height + 20);
-    layout.edit_config(NODE_INDEX, |config| config.log.filter = "info,qledger_node::session=debug".into()).unwrap();
-    devnet.start_node(NODE_INDEX).unwrap();
+    layout
+        .edit_config(TARGET_VALIDATOR, |config| config.log.filter = "info,qledger_node::session=debug".into())
+        .unwrap();
+    devnet.start_node(TARGET_VALIDATOR).unwrap();
     wait_until(|| find_last_height(&read_log(), "finalized a block").is_some());
-    send_signal("TERM", devnet.get_pid(NODE_INDEX).unwrap());
-    wait_until(|| devnet.get_pid(NODE_INDEX).is_none());
+    send_signal("TERM", devnet.get_pid(TARGET_VALIDATOR).unwrap());
+    wait_until(|| devnet.get_pid(TARGET_VALIDATOR).is_none());
     let exit_codes: Vec<_> = devnet.reap_exited().unwrap().iter().map(|(_, status)| status.code()).collect();
     assert_eq!(exit_codes, [Some(0)], "{}", read_log());
 
     let finalized_height = find_last_height(&read_log(), "finalized a block");
     let restart_offset = read_log().len();
-    devnet.start_node(NODE_INDEX).unwrap();
+    devnet.start_node(TARGET_VALIDATOR).unwrap();
     devnet.wait_until_ready(TIMEOUT).unwrap();
     assert_eq!(find_last_height(&read_log()[restart_offset..], "starting the replica"), finalized_height);
 }
@@ -59,14 +61,14 @@ fn executor_that_ignores_its_input_terminates_with_its_node() {
     let path = workspace.get_path("executor.pid");
     let script = format!("echo $$ > '{}'; exec sleep 600", path.display());
     let program = Program { path: "/bin/sh".into(), arguments: vec!["-c".into(), script] };
-    let name = devnet.get_implementation(NODE_INDEX).unwrap().to_owned();
-    devnet.get_layout().edit_config(NODE_INDEX, |config| drop(config.executors.insert(name, program))).unwrap();
-    devnet.restart_node(NODE_INDEX).unwrap();
+    let name = devnet.get_implementation(TARGET_VALIDATOR).unwrap().to_owned();
+    devnet.get_layout().edit_config(TARGET_VALIDATOR, |config| drop(config.executors.insert(name, program))).unwrap();
+    devnet.restart_node(TARGET_VALIDATOR).unwrap();
     wait_until(|| fs::read_to_string(&path).is_ok_and(|text| text.ends_with('\n')));
 
     let status_path = format!("/proc/{}/status", workspace.read_file("executor.pid").trim());
     let is_running = || fs::read_to_string(&status_path).is_ok_and(|status| !status.contains("zombie"));
     assert!(is_running());
-    send_signal("KILL", devnet.get_pid(NODE_INDEX).unwrap());
+    send_signal("KILL", devnet.get_pid(TARGET_VALIDATOR).unwrap());
     wait_until(|| !is_running());
 }
