@@ -165,3 +165,17 @@ The two corrections to the simulated operator (a sequence counter per validator,
 swaps) were checked by a model instance that did not write them. Both change only what the operator attempts. No check or timeout changed.
 
 After the last replica change (`64b119d`), seeds 2000000..2100000 and 3000000..3100000 passed.
+
+## A fork in seeds 4,000,000 to 4,099,999
+
+Two of 200,000 new seeds broke P1: 4,025,946 ignored a lock, and 4,050,471 finalized two blocks at height 1. Over 400,000 earlier seeds,
+the model check and three reviews had missed the cause, which was in the replica.
+
+Signing waited until the previous block was durable (C17), but resuming after a restart or a rejoin did not. It moved the signing record
+to the next height, which dropped the lock. After a power loss the validator had neither the block nor its lock, so it abstained (C19),
+and later rejoined without the lock although its disk was intact. In the fork it held 62% of the stake, and only Byzantine
+validators still had the block. The defect is also in 0.1.0.
+
+Recovery now waits for the tip to be durable. The checker had only tested the consequence, which needs a power loss within
+milliseconds, several lost disks or liars, and a rejoin. It now also tests the cause at every write of the record:
+without the fix, **211 of seeds 0 to 599** fail that check (simulated).

@@ -28,6 +28,10 @@ impl Replica {
         true
     }
 
+    pub(crate) fn is_tip_durable(&self) -> bool {
+        self.durable_height >= self.tip.height
+    }
+
     fn take_decided_block(&self) -> Option<(FinalizedBlock, Registry)> {
         let certificate = self.ballot.get_decision()?;
         let block = Arc::clone(self.ballot.get_block(&certificate.value.block_hash)?);

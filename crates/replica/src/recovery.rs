@@ -161,7 +161,8 @@ impl Replica {
                 }
             }
         }
-        if std::mem::take(&mut self.recovery.is_dirty) {
+        // C17: resuming moves the signing record to this height, which drops the parent's lock.
+        if self.is_tip_durable() && std::mem::take(&mut self.recovery.is_dirty) {
             if !self.recovery.is_caught_up() && self.is_tip_confirmed() {
                 self.finish_catch_up();
             }

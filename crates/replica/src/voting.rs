@@ -53,7 +53,7 @@ impl Environment for Replica {
     /// C17: the parent is durable, so its lock may be forgotten; recovery is complete; the executor is proven.
     fn get_signer(&self) -> Option<ValidatorId> {
         self.validator.filter(|_| {
-            self.durable_height >= self.tip.height
+            self.is_tip_durable()
                 && self.recovery.is_caught_up()
                 && !self.is_abstaining()
                 && self.executors.can_vote()

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qledger_replica::{Effect, Event, Report};
-use qledger_types::{Batch, Hash, Message, PublicKey};
+use qledger_types::{Batch, Hash, Height, Message, PublicKey};
 
 use crate::node::{Input, NodeIndex};
 use crate::world::{World, trace};
@@ -47,7 +47,22 @@ impl World {
         }
     }
 
+    /// C17: a record that moves to a later height drops its lock, which only the durable block can replace.
+    fn check_record_height(&self, node: NodeIndex, height: Height) -> Checked {
+        let disk = &self.nodes[node].disk;
+        let previous_height = disk.record.as_ref().map_or(0, |record| record.height);
+        require!(
+            height <= previous_height.max(disk.synced_height + 1),
+            "P1: node {node} moved its signing record to height {height} with blocks synced to {}",
+            disk.synced_height
+        );
+        Ok(())
+    }
+
     fn start_effect(&mut self, node: NodeIndex, effect: Effect) -> Checked {
+        if let Effect::Persist(record) = &effect {
+            self.check_record_height(node, record.height)?;
+        }
         match effect {
             Effect::Persist(_) | Effect::StoreOperations(_) => {
                 let delay_ms = self.draw_sync_delay_ms(node);

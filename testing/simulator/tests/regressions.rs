@@ -80,3 +80,11 @@ fn stale_reported_dispute_does_not_delay_finality() {
         assert_eq!(run_scenario(&Scenario::generate(seed, None), false).violation, None, "seed {seed}");
     }
 }
+
+/// A validator rejoins at height 2 and loses power before block 1 is durable. It must keep its lock of height 1.
+#[test]
+fn rejoin_keeps_the_lock_of_an_unsynced_block() {
+    for seed in [4_025_946, 4_050_471] {
+        assert_eq!(run_scenario(&Scenario::generate(seed, None), false).violation, None, "seed {seed}");
+    }
+}
