@@ -161,18 +161,35 @@ impl Replica {
                 }
             }
         }
-        // C17: resuming moves the signing record to this height, which drops the parent's lock.
-        if self.is_tip_durable() && std::mem::take(&mut self.recovery.is_dirty) {
+        if self.can_evaluate_answers() && std::mem::take(&mut self.recovery.is_dirty) {
             if !self.recovery.is_caught_up() && self.is_tip_confirmed() {
                 self.finish_catch_up();
             }
-            if self.recovery.is_caught_up() && self.validator.is_some() && self.is_abstaining() && self.must_rejoin() {
+            if !self.is_tip_durable() {
+                // C17: the rejoin is evaluated once the tip is durable.
+                self.recovery.is_dirty |= self.recovery.is_caught_up();
+            } else if self.recovery.is_caught_up()
+                && self.validator.is_some()
+                && self.is_abstaining()
+                && self.must_rejoin()
+            {
                 self.recovery.rejoined_height = Some(self.get_height());
                 self.resume_signing();
                 self.outbox
                     .push_report(Report::Rejoined { height: self.get_height(), round: self.machine.get_round() });
             }
         }
+    }
+
+    /// C17: resuming moves the signing record to this height, which drops the parent's lock, so it needs a durable tip.
+    /// Catch-up above the responders' height does not resume. It must not wait, because commits may lag at every height.
+    fn can_evaluate_answers(&self) -> bool {
+        self.is_tip_durable() || (!self.recovery.is_caught_up() && self.find_network_height() < self.tip.height)
+    }
+
+    /// The highest finalized height of any responder.
+    fn find_network_height(&self) -> Height {
+        self.list_responders().map(|(_, answer)| answer.finalized_height).max().unwrap_or(0)
     }
 
     /// The validators that have answered with a height that this node has reached. A false claim excludes only its
@@ -229,7 +246,7 @@ impl Replica {
 
     fn finish_catch_up(&mut self) {
         let height = self.get_height();
-        let network_height = self.list_responders().map(|(_, answer)| answer.finalized_height).max().unwrap_or(0);
+        let network_height = self.find_network_height();
         let (record, own_slot) = (self.guard.get_record(), self.find_latest_own_slot());
         // A record beyond the current height means that the block log was damaged, and that height's lock is lost.
         let is_trusted =

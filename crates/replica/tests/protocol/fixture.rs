@@ -89,6 +89,8 @@ pub struct Fixture {
     pub now: Now,
     /// The other validators, by descending stake.
     pub peer_ids: Vec<ValidatorId>,
+    /// While set, a block is not durable until the test delivers its `Event::Committed`.
+    pub is_commit_deferred: bool,
     effects: Vec<Effect>,
     verifier: Arc<CountingVerifier>,
 }
@@ -113,7 +115,15 @@ impl Fixture {
         let (replica, effects) = Replica::new(boot, now);
         let peer_ids: Vec<_> =
             tip.registry.membership.list_active().map(|(id, _)| id).filter(|id| *id != validator).collect();
-        let mut fixture = Self { replica, tip, now, peer_ids: peer_ids.clone(), effects: Vec::new(), verifier };
+        let mut fixture = Self {
+            replica,
+            tip,
+            now,
+            peer_ids: peer_ids.clone(),
+            is_commit_deferred: false,
+            effects: Vec::new(),
+            verifier,
+        };
         fixture.run_effects(effects);
         peer_ids.into_iter().for_each(|id| fixture.deliver_event(Event::PeerConnected(get_validator_key(id))));
         fixture
@@ -132,7 +142,9 @@ impl Fixture {
                 }
                 Effect::Commit { tip, .. } => {
                     self.tip = Arc::unwrap_or_clone(tip);
-                    self.deliver_event(Event::Committed { height: self.tip.height });
+                    if !self.is_commit_deferred {
+                        self.deliver_event(Event::Committed { height: self.tip.height });
+                    }
                 }
                 _ => {}
             }

@@ -9,3 +9,4 @@ mod proposals;
 mod regressions;
 mod restart_in_dispute;
 mod status;
+mod unsynced_tip;
