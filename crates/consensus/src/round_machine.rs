@@ -6,6 +6,9 @@ use crate::Ballot;
 
 /// How many timeouts a proposal may take to be fetched and executed.
 const EXECUTION_TIMEOUT_FACTOR: u64 = 3;
+/// C13: a large validator and peers that claim a later round can be a `nil` supermajority without any message, and
+/// would otherwise pass through every round in one step.
+const MIN_ROUND_MS: u64 = 25;
 
 /// What this node knows about a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -253,8 +256,9 @@ impl RoundMachine {
         if count.is_any_supermajority && self.precommit_deadline_ms.is_none() {
             self.precommit_deadline_ms = Some(now_ms + self.compute_wait_ms(ballot, environment));
         }
+        let has_ended_on_nil = count.is_nil_supermajority && has_expired(self.round_start_ms + MIN_ROUND_MS);
         let has_expired = self.precommit_deadline_ms.is_some_and(has_expired);
-        let following = self.round.checked_add(1).filter(|_| count.is_nil_supermajority || has_expired);
+        let following = self.round.checked_add(1).filter(|_| has_ended_on_nil || has_expired);
         let round = ballot.find_round_to_join(self.round).or(following)?;
 
         let failed_round = self.round;

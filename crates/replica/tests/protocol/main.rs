@@ -8,5 +8,6 @@ mod operator_commands;
 mod proposals;
 mod regressions;
 mod restart_in_dispute;
+mod rounds;
 mod status;
 mod unsynced_tip;
