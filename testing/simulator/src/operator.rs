@@ -1,6 +1,7 @@
 //! What operators do: swaps, patches, rejoins, key rotations and membership changes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use qledger_registry::preview_change;
 use qledger_replica::Event;
@@ -194,18 +195,27 @@ impl World {
                 next_member.entry.implementation = member.implementation;
             }
         }
+        // A block that no honest disk holds is decided again, for which a validator needs its unrecorded swap.
+        let durable_membership = self.get_durable_membership();
         self.operator.declarations.retain(|id, declaration| {
-            membership.get_active(*id).is_some_and(|member| member.declaration_sequence < declaration.sequence)
+            membership.get_active(*id).is_some()
+                && (durable_membership.validators.get(usize::from(*id)))
+                    .is_none_or(|member| member.declaration_sequence < declaration.sequence)
         });
         self.operator.rotations.retain(|id, (_, sequence)| {
             membership.get_active(*id).is_some_and(|member| member.rotation_count < *sequence)
         });
     }
 
-    /// Restarts nodes with the keys of the latest membership that an honest node shows to clients.
-    fn install_keys(&mut self) {
+    /// The latest membership that an honest node shows to clients.
+    fn get_durable_membership(&self) -> Arc<Membership> {
         let honest_heights = self.nodes.iter().filter(|node| !node.is_byzantine).map(|node| node.disk.synced_height);
-        let membership = self.checker.get_tip_at(honest_heights.max().unwrap_or(0)).registry.membership.clone();
+        Arc::clone(&self.checker.get_tip_at(honest_heights.max().unwrap_or(0)).registry.membership)
+    }
+
+    /// Restarts nodes with the keys of the durable membership.
+    fn install_keys(&mut self) {
+        let membership = self.get_durable_membership();
         for (validator, member) in membership.list_active() {
             if self.nodes[usize::from(validator)].public_key != member.key {
                 let downtime_ms = self.draw_duration_ms();
