@@ -179,3 +179,13 @@ validators still had the block. The defect is also in 0.1.0.
 Recovery now waits for the tip to be durable. The checker had only tested the consequence, which needs a power loss within
 milliseconds, several lost disks or liars, and a rejoin. It now also tests the cause at every write of the record:
 without the fix, **211 of seeds 0 to 599** fail that check (simulated).
+
+## Three failures in seeds 6,000,000 to 6,599,999
+
+| Seed | Effect | Cause | Fix |
+|---|---|---|---|
+| 6,427,577 | One replica step never returned, and the simulator ran out of 32 GB | Byzantine validators with 27% announced the last round, so they counted as `nil` (C13). With a 62% validator that was locked on another result, each round then ended without any message | A round that ends on `nil` lasts at least 25 ms |
+| 6,223,478 | A node answered 21 heights low (P3) | It was restored from a backup of a membership in which it held 62%, so two liars with 17% completed its supermajority | It waits up to 1 s for a third of the stake without its own. If no honest peer answers by then, the stale answer remains possible: that membership's fault budget is exceeded |
+| 6,198,025 | Halt at height 5 | The simulated operator considered a swap recorded, but a power loss dropped that block, and the validator then lost its disk. Two implementations remained | The operator repeats a swap until an honest disk holds its block. No check changed |
+
+Requiring that third of the stake without a timeout was rejected: a 62% validator could then not restart while one other implementation is away.

@@ -88,3 +88,21 @@ fn rejoin_keeps_the_lock_of_an_unsynced_block() {
         assert_eq!(run_scenario(&Scenario::generate(seed, None), false).violation, None, "seed {seed}");
     }
 }
+
+/// A validator returns with a backup from when it held 62% of the stake, and two lying peers answer first.
+#[test]
+fn restored_validator_waits_for_an_honest_answer() {
+    assert_eq!(run_scenario(&Scenario::generate(6_223_478, None), false).violation, None);
+}
+
+/// A power loss drops the only copy of the block that recorded a swap, and that validator then loses its disk.
+#[test]
+fn operator_repeats_a_swap_whose_block_was_lost() {
+    assert_eq!(run_scenario(&Scenario::generate(6_198_025, None), false).violation, None);
+}
+
+/// A locked validator with 62% of the stake and two that claim the last round end every round without a message.
+#[test]
+fn nil_rounds_do_not_loop_within_one_step() {
+    assert_eq!(run_scenario(&Scenario::generate(6_427_577, None), false).violation, None);
+}

@@ -3,7 +3,7 @@
 use qledger_replica::NodeState;
 use qledger_types::ChainTip;
 
-use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_empty_block, build_genesis_tip};
+use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_answer, build_empty_block, build_genesis_tip};
 
 const HALT_AGE_MS: u64 = 3500;
 
@@ -48,4 +48,22 @@ fn old_genesis_time_is_no_halt() {
     assert_eq!(fixture.get_status().state, NodeState::Live);
     fixture.advance_time(HALT_AGE_MS);
     assert_eq!(fixture.get_status().state, NodeState::Halted);
+}
+
+/// Validator 0 holds 62% and may have been restored from a backup, while the first two responders may both lie.
+#[test]
+fn catch_up_waits_a_second_for_answers_from_one_third_of_the_stake() {
+    let boot_with_two_answers = || {
+        let mut fixture = Fixture::boot_validator(0, Options::default());
+        [2, 3].into_iter().for_each(|peer_id| fixture.deliver_answer(peer_id, build_answer(0, 0)));
+        fixture.advance_time(900);
+        assert!(!fixture.get_status().is_caught_up);
+        fixture
+    };
+    let mut answered = boot_with_two_answers();
+    answered.deliver_answer(1, build_answer(0, 0));
+    assert!(answered.get_status().is_caught_up);
+    let mut unanswered = boot_with_two_answers();
+    unanswered.advance_time(600);
+    assert!(unanswered.get_status().is_caught_up);
 }
