@@ -189,3 +189,7 @@ without the fix, **211 of seeds 0 to 599** fail that check (simulated).
 | 6,198,025 | Halt at height 5 | The simulated operator considered a swap recorded, but a power loss dropped that block, and the validator then lost its disk. Two implementations remained | The operator repeats a swap until an honest disk holds its block. No check changed |
 
 Requiring that third of the stake without a timeout was rejected: a 62% validator could then not restart while one other implementation is away.
+
+A model instance that did not write the operator change checked it by reading the code: the old operator was wrong, because it treated
+an unsynced block that no client could see as a record of the swap, and the new test is as strict, because no check, timeout or fault
+changed and a swap now stays pending until its block is durable.
