@@ -193,3 +193,7 @@ Requiring that third of the stake without a timeout was rejected: a 62% validato
 A model instance that did not write the operator change checked it by reading the code: the old operator was wrong, because it treated
 an unsynced block that no client could see as a record of the swap, and the new test is as strict, because no check, timeout or fault
 changed and a swap now stays pending until its block is durable.
+
+Seed 7,280,219 then halted for a related reason in the simulated operator. Every copy of a block that added a validator was lost, and the
+operator checked its next swaps only against the membership with that validator. They left two implementations, so Q2 could not hold.
+It now also checks them against the last durable membership. The replica and the checks are unchanged.

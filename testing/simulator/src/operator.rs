@@ -63,8 +63,10 @@ impl World {
     }
 
     /// Whether the validators that `is_voting` selects form a quorum after the pending swaps, attesting `attested`.
+    /// The durable membership counts too, because a block that no honest disk holds is decided again.
     fn can_finalize(&self, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
-        self.list_memberships().all(|membership| {
+        let durable_membership = self.get_durable_membership();
+        self.list_memberships().chain([&*durable_membership]).all(|membership| {
             let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id));
             let support = |id| (id, Support { declared: self.operator.get_declared(id), attested });
             is_quorum(membership, &voters.map(support).collect::<Supporters>())

@@ -106,3 +106,9 @@ fn operator_repeats_a_swap_whose_block_was_lost() {
 fn nil_rounds_do_not_loop_within_one_step() {
     assert_eq!(run_scenario(&Scenario::generate(6_427_577, None), false).violation, None);
 }
+
+/// The only copy of a block that adds a validator is lost, and later swaps would leave a quorum only with that validator.
+#[test]
+fn operator_checks_swaps_against_the_durable_membership() {
+    assert_eq!(run_scenario(&Scenario::generate(7_280_219, None), false).violation, None);
+}
