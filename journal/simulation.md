@@ -185,7 +185,7 @@ without the fix, **211 of seeds 0 to 599** fail that check (simulated).
 | Seed | Effect | Cause | Fix |
 |---|---|---|---|
 | 6,427,577 | One replica step never returned, and the simulator ran out of 32 GB | Byzantine validators with 27% announced the last round, so they counted as `nil` (C13). With a 62% validator that was locked on another result, each round then ended without any message | A round that ends on `nil` lasts at least 25 ms |
-| 6,223,478 | A node answered 21 heights low (P3) | It was restored from a backup of a membership in which it held 62%, so two liars with 17% completed its supermajority | It waits up to 1 s for a third of the stake without its own. If no honest peer answers by then, the stale answer remains possible: that membership's fault budget is exceeded |
+| 6,223,478 | A node answered 21 heights low (P3) | It was restored from a backup of a membership in which it held 62%, so two liars with 17% completed its supermajority | It waits up to 1.5 s for a third of the stake without its own. If no honest peer answers by then, the stale answer remains possible: that membership's fault budget is exceeded |
 | 6,198,025 | Halt at height 5 | The simulated operator considered a swap recorded, but a power loss dropped that block, and the validator then lost its disk. Two implementations remained | The operator repeats a swap until an honest disk holds its block. No check changed |
 
 Requiring that third of the stake without a timeout was rejected: a 62% validator could then not restart while one other implementation is away.
@@ -197,3 +197,5 @@ changed and a swap now stays pending until its block is durable.
 Seed 7,280,219 then halted for a related reason in the simulated operator. Every copy of a block that added a validator was lost, and the
 operator checked its next swaps only against the membership with that validator. They left two implementations, so Q2 could not hold.
 It now also checks them against the last durable membership. The replica and the checks are unchanged.
+A model instance that did not write this change confirmed from the trace that the halt was correct. It found that the first version also ended
+permanent faults during an ordinary sync, which weakened the test, and wrote the present one: outside swaps, only a block that no honest node holds counts as lost.

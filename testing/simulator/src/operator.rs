@@ -63,14 +63,23 @@ impl World {
     }
 
     /// Whether the validators that `is_voting` selects form a quorum after the pending swaps, attesting `attested`.
-    /// The durable membership counts too, because a block that no honest disk holds is decided again.
     fn can_finalize(&self, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
-        let durable_membership = self.get_durable_membership();
-        self.list_memberships().chain([&*durable_membership]).all(|membership| {
-            let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id));
-            let support = |id| (id, Support { declared: self.operator.get_declared(id), attested });
-            is_quorum(membership, &voters.map(support).collect::<Supporters>())
-        })
+        // A lost block is decided again. An unsynced block must not make `repair_network` end a fault.
+        let honest_heights = self.nodes.iter().filter(|node| !node.is_byzantine).map(|node| node.disk.get_height());
+        let stored_membership = &*self.checker.get_tip_at(honest_heights.max().unwrap_or(0)).registry.membership;
+        let mut memberships = self.list_memberships().chain([stored_membership]);
+        memberships.all(|membership| self.has_quorum(membership, attested, &is_voting))
+    }
+
+    /// Includes the durable membership, because a block that no honest disk holds is decided again.
+    fn can_finalize_after_block_loss(&self) -> bool {
+        self.can_finalize(u8::MAX, |_| true) && self.has_quorum(&self.get_durable_membership(), u8::MAX, |_| true)
+    }
+
+    fn has_quorum(&self, membership: &Membership, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
+        let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id));
+        let support = |id| (id, Support { declared: self.operator.get_declared(id), attested });
+        is_quorum(membership, &voters.map(support).collect::<Supporters>())
     }
 
     pub fn swap_validators(&mut self, nodes: &[NodeIndex]) {
@@ -91,7 +100,7 @@ impl World {
         let declaration = Declaration { validator, implementation, sequence: *sequence };
         let declarations = self.operator.declarations.clone();
         self.operator.declarations.insert(validator, declaration.sign(&self.chain_id, &derive_operator_key(validator)));
-        if !self.can_finalize(u8::MAX, |_| true) {
+        if !self.can_finalize_after_block_loss() {
             self.operator.declarations = declarations;
         }
     }
