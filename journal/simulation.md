@@ -199,3 +199,9 @@ operator checked its next swaps only against the membership with that validator.
 It now also checks them against the last durable membership. The replica and the checks are unchanged.
 A model instance that did not write this change confirmed from the trace that the halt was correct. It found that the first version also ended
 permanent faults during an ordinary sync, which weakened the test, and wrote the present one: outside swaps, only a block that no honest node holds counts as lost.
+
+## A batch that was never fetched
+
+In seed 8,061,838, one of 210,000, a validator with 38% of the stake missed a batch, which therefore never had a supermajority of holders.
+It was also fetching a batch that a Byzantine validator had announced and that did not exist. Both fetches drew peers from one rotation and retried
+in step, so with four peers the real one asked only the two Byzantine ones, for ever. Each fetch now has its own rotation.

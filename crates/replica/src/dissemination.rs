@@ -31,6 +31,8 @@ struct Fetch {
     request: Option<(PublicKey, u64, u64)>,
     /// The hash of the next ancestor in the reply. Other batches with these sequence numbers are forks.
     expected_hash: Hash,
+    /// The last peer asked in rotation.
+    fallback_peer: Option<PublicKey>,
 }
 
 /// Why a batch is fetched. A block's batches are exempt from quotas.
@@ -71,6 +73,7 @@ impl Dissemination {
             attempt_count: 0,
             request: None,
             expected_hash: target.hash,
+            fallback_peer: None,
         });
         self.next_fetch_ms = self.next_fetch_ms.min(next_request_ms);
     }
@@ -195,6 +198,15 @@ impl Replica {
         self.dissemination.fetches = fetches;
     }
 
+    /// Each fetch has its own rotation. With a shared one, concurrent fetches could each repeat a fixed subset of peers.
+    fn select_fallback_peer(&mut self, fetch: &mut Fetch, connected: &[PublicKey]) -> Option<PublicKey> {
+        fetch.fallback_peer = match connected.iter().position(|peer| Some(*peer) == fetch.fallback_peer) {
+            Some(index) => Some(connected[(index + 1) % connected.len()]),
+            None => self.peers.select_peer(connected),
+        };
+        fetch.fallback_peer
+    }
+
     /// Requests the newest missing ancestors, and returns whether any is missing.
     fn continue_fetch(&mut self, purpose: Purpose, id: ValidatorId, fetch: &mut Fetch) -> bool {
         let Some(lane) = self.lanes.get_lane(id).filter(|_| self.get_membership().get_active(id).is_some()) else {
@@ -220,7 +232,7 @@ impl Replica {
         };
         let connected: Vec<PublicKey> = self.peers.list_validators().map(|(key, _, _)| key).collect();
         let preferred = previous_peer.or(likely_holder).filter(|peer| connected.contains(peer));
-        if let Some(peer) = preferred.or_else(|| self.peers.select_peer(&connected)) {
+        if let Some(peer) = preferred.or_else(|| self.select_fallback_peer(fetch, &connected)) {
             fetch.request = Some((peer, tip.sequence - count + 1, tip.sequence));
             fetch.expected_hash = tip.hash;
             self.outbox

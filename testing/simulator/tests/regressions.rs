@@ -112,3 +112,9 @@ fn nil_rounds_do_not_loop_within_one_step() {
 fn operator_checks_swaps_against_the_durable_membership() {
     assert_eq!(run_scenario(&Scenario::generate(7_280_219, None), false).violation, None);
 }
+
+/// A fetch of a batch that does not exist alternates with one of an honest batch, which only half of the peers hold.
+#[test]
+fn missing_batch_is_fetched_beside_an_endless_fetch() {
+    assert_eq!(run_scenario(&Scenario::generate(8_061_838, None), false).violation, None);
+}

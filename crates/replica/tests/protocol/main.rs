@@ -1,5 +1,6 @@
 //! Drives one replica with scripted events, for rules that the simulator does not assert or rarely reaches.
 
+mod batch_fetches;
 mod catch_up;
 mod fixture;
 mod former_keys;
