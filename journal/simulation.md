@@ -205,3 +205,7 @@ permanent faults during an ordinary sync, which weakened the test, and wrote the
 In seed 8,061,838, one of 210,000, a validator with 38% of the stake missed a batch, which therefore never had a supermajority of holders.
 It was also fetching a batch that a Byzantine validator had announced and that did not exist. Both fetches drew peers from one rotation and retried
 in step, so with four peers the real one asked only the two Byzantine ones, for ever. Each fetch now has its own rotation.
+
+Seed 9,053,218 then failed the P5 check, which exempts a prevote whose sender's key is no longer in the receiver's membership. It looked up the key that the
+sender had at delivery, after a rotation, and not the one that had sent the message. It now uses the connection's key. The replica is unchanged,
+and the fault model states that such a double proposal can go unrecorded.

@@ -118,3 +118,9 @@ fn operator_checks_swaps_against_the_durable_membership() {
 fn missing_batch_is_fetched_beside_an_endless_fetch() {
     assert_eq!(run_scenario(&Scenario::generate(8_061_838, None), false).violation, None);
 }
+
+/// A prevote that exposes a double proposal arrives after its sender's key has left the membership.
+#[test]
+fn checker_uses_the_key_that_sent_a_prevote() {
+    assert_eq!(run_scenario(&Scenario::generate(9_053_218, None), false).violation, None);
+}
