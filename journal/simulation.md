@@ -209,3 +209,6 @@ in step, so with four peers the real one asked only the two Byzantine ones, for 
 Seed 9,053,218 then failed the P5 check, which exempts a prevote whose sender's key is no longer in the receiver's membership. It looked up the key that the
 sender had at delivery, after a rotation, and not the one that had sent the message. It now uses the connection's key. The replica is unchanged,
 and the fault model states that such a double proposal can go unrecorded.
+A model instance that did not write the change checked it against the trace: the test was wrong and the run shows no P5 violation, because node 1 had
+stored and broadcast the evidence by 4,202 ms, but the new test is not as strict in every case, because it adds prevotes from a former key that the receiver still lists
+and exempts those from a key that it has replaced, whose signed proposal the replica could compare but ignores, which remains a gap in P5.
