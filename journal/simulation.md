@@ -212,3 +212,10 @@ and the fault model states that such a double proposal can go unrecorded.
 A model instance that did not write the change checked it against the trace: the test was wrong and the run shows no P5 violation, because node 1 had
 stored and broadcast the evidence by 4,202 ms, but the new test is not as strict in every case, because it adds prevotes from a former key that the receiver still lists
 and exempts those from a key that it has replaced, whose signed proposal the replica could compare but ignores, which remains a gap in P5.
+
+## A swap that was never recorded
+
+In seed 10,015,166 a Byzantine validator withheld its votes from one that had swapped. That validator learned each block by catch-up, so its own votes
+always arrived after finality, and proposers kept declarations only from votes of the current height. Finality was not affected. A verified late vote now counts too.
+
+Across these runs, about one seed in 150,000 found something new, and the rate did not fall to zero. Larger runs should be expected to find more.

@@ -236,6 +236,11 @@ impl Replica {
             self.inspect_proposal(&proposal)?;
         }
         let is_current = vote.height == self.get_height();
+        // A validator that lags at every height sends only late votes, and its swap must still be recorded.
+        if !is_current && let Some(declaration) = vote.declaration.as_ref().filter(|new| self.is_new_declaration(new)) {
+            verify_vote(self.get_membership(), &*self.verifier, &vote)?;
+            self.note_declaration(declaration.clone());
+        }
         let is_past = self.is_past_slot(vote.height, vote.round);
         let ballot = match &mut self.previous_ballot {
             _ if !is_past => &mut self.ballot,

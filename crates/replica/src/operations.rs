@@ -103,14 +103,20 @@ impl Replica {
         self.publish_operation(Operation::Evidence(evidence));
     }
 
-    /// Keeps the verified declaration of a vote for the next block that this node proposes.
-    pub(crate) fn note_declaration(&mut self, declaration: Signed<Declaration>) {
-        let key = OperationKey::Declaration(declaration.validator);
-        let is_known = matches!(
-            self.operations.operations.get(&key),
+    /// Whether `declaration` is later than its validator's recorded and pending ones.
+    pub(crate) fn is_new_declaration(&self, declaration: &Declaration) -> bool {
+        let is_pending = matches!(
+            self.operations.operations.get(&OperationKey::Declaration(declaration.validator)),
             Some(Operation::Declaration(known)) if known.sequence >= declaration.sequence
         );
-        if !is_known {
+        let validator = self.get_membership().get_active(declaration.validator);
+        !is_pending && validator.is_some_and(|validator| validator.declaration_sequence < declaration.sequence)
+    }
+
+    /// Keeps the verified declaration of a vote for the next block that this node proposes.
+    pub(crate) fn note_declaration(&mut self, declaration: Signed<Declaration>) {
+        if self.is_new_declaration(&declaration) {
+            let key = OperationKey::Declaration(declaration.validator);
             self.operations.operations.insert(key, Operation::Declaration(declaration));
         }
     }

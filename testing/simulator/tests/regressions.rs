@@ -124,3 +124,9 @@ fn missing_batch_is_fetched_beside_an_endless_fetch() {
 fn checker_uses_the_key_that_sent_a_prevote() {
     assert_eq!(run_scenario(&Scenario::generate(9_053_218, None), false).violation, None);
 }
+
+/// A Byzantine validator withholds its votes from one that has swapped, whose own votes then all arrive after finality.
+#[test]
+fn declaration_in_a_late_vote_is_recorded() {
+    assert_eq!(run_scenario(&Scenario::generate(10_015_166, None), false).violation, None);
+}
