@@ -126,3 +126,6 @@ I/O wait stayed under 1% and the signing record's sync at 1 to 4 ms, with one sa
 validator fell from 10 to 35% to under 5%, for the 40 s that the job took. So on these machines the checkpoint competes for CPU: it copies
 2 GB into the page cache and hashes it again, and a thread of low priority still gets its share. In a profile at 250,000/s, 6% of all
 samples were the kernel's first touch of new pages, mostly for the logs. Incremental checkpoints would remove the first cost; they were not built.
+
+On the 32-core machine after the second review (87b8962 and f860755, measured), 90 s at 300,000/s gave p99 1.77 s with nothing else running, and 3.73, 6.57 and
+3.84 s with a compiler on two other cores. All of the excess was in the window with the checkpoint. A checkpoint rate of 50 MB/s made it worse (2.45 s, idle machine).

@@ -58,3 +58,17 @@ Not tried: sealing at staggered times, a compact cut (the proposal is 4.3 MB of 
 On 32 cores without AVX-512, 320 idle validators use 24 cores. At 100 transfers/s the machine saturates and blocks are 1.4 s apart
 (worst 3.2 s). The profile is 40% replica threads, nearly all of it the single verification of 200,000 votes a second, 28% sockets and
 20% batch signatures. Batch verification of votes would save about half of the first part (estimated); it was not built.
+
+## A second set of 320 machines
+
+One run on fresh machines with default settings (db7833b, measured). Every check passed, but it was slower than the first set:
+
+| | First set | Second set |
+|---|---|---|
+| p99 at 15,000/s, three runs | 1.37 to 1.49, 1.43 to 1.53, 1.85 to 1.92 s (lane limit 25 MB/s) | 1.59 to 1.70, 1.56 to 1.70, 1.80 to 2.02 s (default 60 MB/s) |
+| p99 at 75,000/s | 1.84 to 1.96 s | 2.7 to 4.2 s and 3.1 to 3.4 s, each with a failed round |
+| Swap to finality; backlog settled; empty disk to first vote | 0.6; 3.5; 25.8 s | 0.7; 5.0; 27.7 s |
+
+The machines, the lane limit and the code all differ, and there was no budget to alternate them, so a regression is not excluded. Under load, single
+TCP connects between regions took 30 to 55 ms longer than the configured round trip. By calculation the new rate quotas do not bind at these rates. The README no
+longer claims 75,000/s.

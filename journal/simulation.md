@@ -219,3 +219,10 @@ In seed 10,015,166 a Byzantine validator withheld its votes from one that had sw
 always arrived after finality, and proposers kept declarations only from votes of the current height. Finality was not affected. A verified late vote now counts too.
 
 Across these runs, about one seed in 150,000 found something new, and the rate did not fall to zero. Larger runs should be expected to find more.
+
+## Open: a forked lane that stays stuck
+
+Seed 11,071,399, one of 100,000 on 5449de2, **fails and is not fixed.** Validator 12 crashed repeatedly before its first batch was synced, and sealed sequence 1 five
+times. The holders prefer four different branches, and keep requesting the newest without storing it. Finality continues, but that lane's transaction gets no result
+in 90 s. Inferred, not confirmed: the seed has `backlog_limit` 400 and a flood that left the backlog full, so the abandoned branches use up the lane's share (C29), and
+`admit_batch` refuses the owner's current branch. A fix could evict a lane's other branches in favour of the one that its owner announces.
