@@ -7,10 +7,11 @@ use qledger_registry::preview_change;
 use qledger_replica::Event;
 use qledger_types::testing::{build_entry, derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Approval, ApprovedChange, Change, ChangeAction, Declaration, ImplementationId, Membership, Operation, Parameters,
-    Rejoin, Rotation, SecretKey, Signable, Signed, ValidatorId,
+    Approval, ApprovedChange, Change, ChangeAction, Declaration, Height, ImplementationId, Membership, Operation,
+    Parameters, Rejoin, Rotation, SecretKey, Signable, Signed, ValidatorId,
 };
 
+use crate::disk::Disk;
 use crate::node::NodeIndex;
 use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
 use crate::scenario::{IMPLEMENTATION_COUNT, select_item};
@@ -65,9 +66,8 @@ impl World {
     /// Whether the validators that `is_voting` selects form a quorum after the pending swaps, attesting `attested`.
     fn can_finalize(&self, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
         // A lost block is decided again. An unsynced block must not make `repair_network` end a fault.
-        let honest_heights = self.nodes.iter().filter(|node| !node.is_byzantine).map(|node| node.disk.get_height());
-        let stored_membership = &*self.checker.get_tip_at(honest_heights.max().unwrap_or(0)).registry.membership;
-        let mut memberships = self.list_memberships().chain([stored_membership]);
+        let stored_membership = self.find_honest_membership(Disk::get_height);
+        let mut memberships = self.list_memberships().chain([&*stored_membership]);
         memberships.all(|membership| self.has_quorum(membership, attested, &is_voting))
     }
 
@@ -220,7 +220,12 @@ impl World {
 
     /// The latest membership that an honest node shows to clients.
     fn get_durable_membership(&self) -> Arc<Membership> {
-        let honest_heights = self.nodes.iter().filter(|node| !node.is_byzantine).map(|node| node.disk.synced_height);
+        self.find_honest_membership(|disk| disk.synced_height)
+    }
+
+    /// The membership after the highest height that `get_height` returns for an honest node's disk.
+    fn find_honest_membership(&self, get_height: impl Fn(&Disk) -> Height) -> Arc<Membership> {
+        let honest_heights = self.nodes.iter().filter(|node| !node.is_byzantine).map(|node| get_height(&node.disk));
         Arc::clone(&self.checker.get_tip_at(honest_heights.max().unwrap_or(0)).registry.membership)
     }
 

@@ -13,6 +13,13 @@ fn assert_no_violation(seed_count: u64, configure_scenario: impl Fn(&mut Scenari
     assert_eq!(summary.violations, []);
 }
 
+/// Runs the scenario that each of `seeds` generates.
+fn assert_seeds_pass(seeds: &[u64]) {
+    for seed in seeds {
+        assert_eq!(run_scenario(&Scenario::generate(*seed, None), false).violation, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn faulty_cross_check_does_not_block_independence() {
     for kind in [BugKind::WrongStateRoot, BugKind::Crash, BugKind::Hang] {
@@ -54,7 +61,7 @@ fn prevote_from_before_its_sender_joined_does_not_panic() {
 /// About one seed in 100,000 reaches this state, so the test pins one.
 #[test]
 fn forgotten_block_is_resolved_again() {
-    assert_eq!(run_scenario(&Scenario::generate(96_672, None), false).violation, None);
+    assert_seeds_pass(&[96_672]);
 }
 
 /// The validators swap over 256 times in total, and each stays under its own sequence limit.
@@ -70,63 +77,59 @@ fn operator_counts_declaration_sequences_per_validator() {
 /// A swap is recorded while a removal is pending, and two later swaps would leave two implementations.
 #[test]
 fn operator_checks_pending_change_against_recorded_swaps() {
-    assert_eq!(run_scenario(&Scenario::generate(1_088_378, None), false).violation, None);
+    assert_seeds_pass(&[1_088_378]);
 }
 
 /// Most validators restart after a dispute, and the reported block is older than `clock_tolerance_ms`.
 #[test]
 fn stale_reported_dispute_does_not_delay_finality() {
-    for seed in [2_032_001, 2_032_185] {
-        assert_eq!(run_scenario(&Scenario::generate(seed, None), false).violation, None, "seed {seed}");
-    }
+    assert_seeds_pass(&[2_032_001, 2_032_185]);
 }
 
 /// A validator rejoins at height 2 and loses power before block 1 is durable. It must keep its lock of height 1.
 #[test]
 fn rejoin_keeps_the_lock_of_an_unsynced_block() {
-    for seed in [4_025_946, 4_050_471] {
-        assert_eq!(run_scenario(&Scenario::generate(seed, None), false).violation, None, "seed {seed}");
-    }
+    assert_seeds_pass(&[4_025_946, 4_050_471]);
 }
 
 /// A validator returns with a backup from when it held 62% of the stake, and two lying peers answer first.
 #[test]
 fn restored_validator_waits_for_an_honest_answer() {
-    assert_eq!(run_scenario(&Scenario::generate(6_223_478, None), false).violation, None);
+    assert_seeds_pass(&[6_223_478]);
 }
 
 /// A power loss drops the only copy of the block that recorded a swap, and that validator then loses its disk.
 #[test]
 fn operator_repeats_a_swap_whose_block_was_lost() {
-    assert_eq!(run_scenario(&Scenario::generate(6_198_025, None), false).violation, None);
+    assert_seeds_pass(&[6_198_025]);
 }
 
 /// A locked validator with 62% of the stake and two that claim the last round end every round without a message.
 #[test]
 fn nil_rounds_do_not_loop_within_one_step() {
-    assert_eq!(run_scenario(&Scenario::generate(6_427_577, None), false).violation, None);
+    assert_seeds_pass(&[6_427_577]);
 }
 
 /// The only copy of a block that adds a validator is lost, and later swaps would leave a quorum only with that validator.
 #[test]
 fn operator_checks_swaps_against_the_durable_membership() {
-    assert_eq!(run_scenario(&Scenario::generate(7_280_219, None), false).violation, None);
+    assert_seeds_pass(&[7_280_219]);
 }
 
 /// A fetch of a batch that does not exist alternates with one of an honest batch, which only half of the peers hold.
 #[test]
 fn missing_batch_is_fetched_beside_an_endless_fetch() {
-    assert_eq!(run_scenario(&Scenario::generate(8_061_838, None), false).violation, None);
+    assert_seeds_pass(&[8_061_838]);
 }
 
 /// A prevote that exposes a double proposal arrives after its sender's key has left the membership.
 #[test]
 fn checker_uses_the_key_that_sent_a_prevote() {
-    assert_eq!(run_scenario(&Scenario::generate(9_053_218, None), false).violation, None);
+    assert_seeds_pass(&[9_053_218]);
 }
 
 /// A Byzantine validator withholds its votes from one that has swapped, whose own votes then all arrive after finality.
 #[test]
 fn declaration_in_a_late_vote_is_recorded() {
-    assert_eq!(run_scenario(&Scenario::generate(10_015_166, None), false).violation, None);
+    assert_seeds_pass(&[10_015_166]);
 }
