@@ -220,9 +220,24 @@ always arrived after finality, and proposers kept declarations only from votes o
 
 Across these runs, about one seed in 150,000 found something new, and the rate did not fall to zero. Larger runs should be expected to find more.
 
-## Open: a forked lane that stays stuck
+## A forked lane that stayed stuck
 
-Seed 11,071,399, one of 100,000 on 5449de2, **fails and is not fixed.** Validator 12 crashed repeatedly before its first batch was synced, and sealed sequence 1 five
-times. The holders prefer four different branches, and keep requesting the newest without storing it. Finality continues, but that lane's transaction gets no result
-in 90 s. Inferred, not confirmed: the seed has `backlog_limit` 400 and a flood that left the backlog full, so the abandoned branches use up the lane's share (C29), and
-`admit_batch` refuses the owner's current branch. A fix could evict a lane's other branches in favour of the one that its owner announces.
+In seed 11,071,399, one of 100,000 on 5449de2, validator 12 crashed repeatedly before its first batch was synced, and sealed sequence 1 five times.
+A flood had filled the backlog, so the abandoned branches used up the lane's share (C29). The trace shows each holder receive the owner's current batch and
+refuse it. They preferred four different branches, so none had a supermajority, and the lane waited for C30, up to 2,048 heights. Finality continued.
+
+Reading that code showed two more defects, which no seed had reached. A gap is fetched newest first, so a gap larger than the share fills it with batches that
+cannot be finalized, without any fork. And the last batch of a refused reply started the next request at once, so holders downloaded the same batches in a loop.
+
+| Option | Result |
+|---|---|
+| Evict other branches when the announced batch arrives | Rejected by reasoning. In the middle of a height a lock can depend on them, so a Byzantine owner could make every holder drop a locked block's batches |
+| Apply the quota per branch, with a larger total | Rejected by reasoning. It only raises the number of forks that it takes |
+| Let a proposer include a stuck lane's batch without a supermajority of holders | Rejected by reasoning. A Byzantine owner could then make honest proposers' rounds wait for fetches |
+| Empty a lane between heights, once it has been blocked for 16 | Kept. Alone, it fixes the forked lane in a direct test, but the long gap fills with the newest batches again |
+| After a refusal, ask the owner for the oldest batches, by sequence number | Kept. Alone it fixes neither test, since the quota is already used up. With the previous option it fixes the gap |
+
+The request reuses `BatchRequest` with a zero hash, which a 0.1.0 node ignores. The fetch then continues by hash.
+
+The exemption from the P5 check for a prevote of a replaced key is removed. The replica now compares that prevote's proposal with the one in memory. It does not
+search former keys for it, because anyone can connect as an observer and could use up that shared budget.

@@ -37,6 +37,8 @@ pub struct Lane {
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
+    /// Set when a batch is refused for the backlog quota, until the finalized tip moves. Counts heights (C30).
+    pub(crate) blocked_height_count: Option<u64>,
     /// Charged for every finalized transaction (C31).
     pub(crate) bucket: TokenBucket,
 }
@@ -49,6 +51,7 @@ impl Lane {
             chain: VecDeque::new(),
             transaction_count: 0,
             fork_countdown: 0,
+            blocked_height_count: None,
             bucket: TokenBucket::default(),
         }
     }
@@ -80,6 +83,11 @@ impl Lane {
         !self.is_on_chain(batch) && self.batches.contains_key(batch)
     }
 
+    /// Whether the backlog quota has refused a batch since the finalized tip last moved.
+    pub fn is_blocked(&self) -> bool {
+        self.blocked_height_count.is_some()
+    }
+
     pub(crate) fn has_batch_through(&self, ordinal: u64) -> bool {
         self.batches.values().any(|entry| entry.ordinal <= ordinal)
     }
@@ -93,7 +101,7 @@ impl Lane {
     }
 
     /// The preferred branch's batch with this sequence number, the finalized tip included.
-    pub(crate) fn get_on_chain(&self, sequence: u64) -> Option<LaneTip> {
+    pub fn get_on_chain(&self, sequence: u64) -> Option<LaneTip> {
         match sequence.checked_sub(self.finalized.sequence)? {
             0 => Some(self.finalized),
             offset => Some(LaneTip { sequence, hash: *self.chain.get(usize::try_from(offset - 1).ok()?)? }),
@@ -189,7 +197,7 @@ impl Lane {
         }
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
         included.iter().for_each(|batch| self.remove_batch(batch));
-        self.finalized = tip;
+        (self.finalized, self.blocked_height_count) = (tip, None);
 
         if self.batches.len() > self.chain.len() {
             let mut ruled_out = BTreeSet::new();

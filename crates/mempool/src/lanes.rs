@@ -12,6 +12,9 @@ use crate::{Ancestry, BatchEntry, ForwardRole, Lane, MAX_LANE_BATCHES, Orphans};
 
 /// How long a lane's bucket takes to fill. The backlog of a halt this long drains without delay.
 const LANE_BURST_MS: u64 = 30 * 60 * 1000;
+/// A blocked lane is emptied after this many heights (C30). Holders that do so at different heights must have time
+/// to fetch the owner's branch and report it.
+pub const MAX_BLOCKED_HEIGHTS: u64 = 16;
 const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// The batches of a cut, all held.
@@ -169,11 +172,13 @@ impl Lanes {
         // The slack covers owners whose view of the backlog is a little behind.
         let limit = self.backlog_limit + self.backlog_limit / 4 + MAX_BATCH_TRANSACTIONS as u64;
         let has_room = self.compute_room(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES;
-        (has_room || is_exempt_from_quota).then(|| {
-            self.last_ordinal += 1;
-            self.insert_batch(batch, header, self.last_ordinal);
-            self.last_ordinal
-        })
+        if !has_room && !is_exempt_from_quota {
+            self.lanes[usize::from(header.lane)].blocked_height_count.get_or_insert(0);
+            return None;
+        }
+        self.last_ordinal += 1;
+        self.insert_batch(batch, header, self.last_ordinal);
+        Some(self.last_ordinal)
     }
 
     /// Follows the branch that the owner of `lane` announced. Holders receive a fork's branches in different orders,
@@ -228,8 +233,11 @@ impl Lanes {
     }
 
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
-    /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted `MAX_LIFETIME`
-    /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
+    /// rotated its key loses its unfinalized batches. By C30, so do two others:
+    /// - A lane with a batch that outlasted `MAX_LIFETIME` heights, which would prevent pruning of the batch log.
+    /// - A lane that stays blocked, since abandoned or unlinked batches may be what uses up its quota.
+    ///
+    /// Batches are dropped only here, between heights, when no proposal or lock depends on them.
     pub fn finalize_tips(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
         self.finalized_count += 1;
@@ -243,7 +251,10 @@ impl Lanes {
             let mut orphans = lane.finalize_tip(*tip);
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
-            if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
+            let has_credit = lane.bucket.compute_credit(quota, self.now_ms) > 0;
+            lane.blocked_height_count = lane.blocked_height_count.map(|count| count + u64::from(has_credit));
+            let is_stuck = lane.blocked_height_count >= Some(MAX_BLOCKED_HEIGHTS);
+            if is_stale || is_stuck || get_key(&self.membership) != get_key(&registry.membership) {
                 orphans.certain.extend(lane.clear_batches());
             }
             if orphans != Orphans::default() {

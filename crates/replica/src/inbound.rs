@@ -41,6 +41,7 @@ fn estimate_cost(membership: &Membership, lanes: &Lanes, sender: Option<Validato
             32 + SIGNATURE_CHECK_UNITS * offender.map_or(0, |offender| offender.former_keys.len() as u32)
         }
         Message::LateProposal(_) | Message::Operation(_) => 32,
+        Message::Vote { proposal: Some(_), .. } if sender.is_none() => 32,
         Message::BatchRequest(request) => 4 + request.batch_count.min(64),
         _ => 0,
     }
@@ -96,6 +97,8 @@ impl Replica {
             (Message::RecoveryQuery { nonce }, _) => self.answer_recovery_query(peer, nonce),
             (Message::Batch(batch), _) => self.receive_batch(peer, batch),
             (Message::Operation(operation), _) => self.receive_operation(operation),
+            // The sender may have rotated its key or left in the block that it voted on.
+            (Message::Vote { proposal: Some(proposal), .. }, None) => self.compare_known_proposal(proposal),
             // The rest needs a validator. An honest sender may be one in a membership that this node has not reached.
             (_, None) => {}
             (Message::Proposal { proposal, block, justification }, Some(sender)) => {

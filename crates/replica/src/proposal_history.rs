@@ -121,6 +121,16 @@ impl Replica {
         Ok(())
     }
 
+    /// Compares a proposal from a non-validator with the one in memory, at the cost of at most one signature check.
+    pub(crate) fn compare_known_proposal(&mut self, received: Signed<Proposal>) {
+        if let Some((known, signer)) = self.proposal_history.proposals.get(&(received.height, received.round))
+            && known.conflicts_with(&received)
+            && received.is_signed_by(signer, &*self.verifier)
+        {
+            self.publish_double_proposal(known.clone(), received);
+        }
+    }
+
     /// Proposals of two different keys are no evidence, and refusing them as such would try every former key.
     pub(crate) fn compare_stored_proposal(&mut self, stored: Signed<Proposal>, received: Signed<Proposal>) {
         if stored.conflicts_with(&received)

@@ -45,7 +45,8 @@ impl HeldTip {
     }
 }
 
-/// Asks for the batch `tip` and its ancestors, newest first, `batch_count` in all.
+/// Asks for the batch `tip` and its ancestors, newest first, `batch_count` in all. If `tip.hash` is zero, it asks
+/// for the same sequence numbers of the receiver's preferred branch, oldest first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchRequest {
     pub lane: ValidatorId,

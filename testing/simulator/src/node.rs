@@ -229,7 +229,7 @@ impl World {
                 return Ok(());
             }
             Input::Message { peer, connection, message } => {
-                let exposed = self.find_exposed_proposal(node, connection.node, &peer, &message);
+                let exposed = self.find_exposed_proposal(node, connection.node, &message);
                 let mut message = Rc::unwrap_or_clone(message);
                 // Votes forged under its key would make a Byzantine replica abstain or jump to a flooded round.
                 if let (Message::RecoveryAnswer(answer), true) = (&mut message, self.nodes[node].is_byzantine) {

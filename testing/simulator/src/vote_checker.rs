@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use qledger_replica::Effect;
 use qledger_types::{
-    Block, Choice, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal, PublicKey, Round,
-    Signed, ValidatorId, Value, Vote,
+    Block, Choice, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal, Round, Signed,
+    ValidatorId, Value, Vote,
 };
 use rustc_hash::FxHashMap;
 
@@ -259,20 +259,11 @@ impl World {
     }
 
     /// The proposal in a prevote between two honest validators, if the receiver's own prevote named another one.
-    /// `sender_key` is the connection's key, because the sender may have rotated its key since it sent `message`.
-    pub fn find_exposed_proposal(
-        &self,
-        node: NodeIndex,
-        sender: NodeIndex,
-        sender_key: &PublicKey,
-        message: &Message,
-    ) -> Option<Proposal> {
+    pub fn find_exposed_proposal(&self, node: NodeIndex, sender: NodeIndex, message: &Message) -> Option<Proposal> {
         let Message::Vote { proposal: Some(proposal), .. } = message else { return None };
         let (receiver, sender) = (&self.nodes[node], &self.nodes[sender]);
         let named_hash = receiver.process.as_ref()?.named_proposals.get(&(proposal.height, proposal.round))?;
-        let is_exposed = *named_hash != proposal.block_hash
-            && !(receiver.is_byzantine || sender.is_byzantine)
-            && self.get_status(node)?.membership.find_by_key(sender_key).is_some();
+        let is_exposed = *named_hash != proposal.block_hash && !(receiver.is_byzantine || sender.is_byzantine);
         is_exposed.then_some(proposal.content)
     }
 

@@ -124,7 +124,7 @@ fn missing_batch_is_fetched_beside_an_endless_fetch() {
 
 /// A prevote that exposes a double proposal arrives after its sender's key has left the membership.
 #[test]
-fn checker_uses_the_key_that_sent_a_prevote() {
+fn prevote_of_a_replaced_key_is_compared() {
     assert_seeds_pass(&[9_053_218]);
 }
 
@@ -132,4 +132,10 @@ fn checker_uses_the_key_that_sent_a_prevote() {
 #[test]
 fn declaration_in_a_late_vote_is_recorded() {
     assert_seeds_pass(&[10_015_166]);
+}
+
+/// An owner loses its unsynced first batch four times, while a flood leaves its lane only the guaranteed share.
+#[test]
+fn abandoned_branches_do_not_block_a_lane() {
+    assert_seeds_pass(&[11_071_399]);
 }

@@ -40,6 +40,11 @@ fn build_empty_outputs() -> Arc<Outputs> {
     Arc::new(Outputs::new(Records::default(), Records::default()))
 }
 
+pub fn build_nil_prevote(validator: ValidatorId, height: Height) -> Vote {
+    let attested = ImplementationSet::default();
+    Vote { height, round: 0, phase: Phase::Prevote, choice: Choice::Nil, validator, attested, declaration: None }
+}
+
 /// The answer of a peer with an intact disk that knows no valid or disputed block.
 pub fn build_answer(finalized_height: Height, round: Round) -> RecoveryAnswer {
     RecoveryAnswer {
@@ -182,10 +187,8 @@ impl Fixture {
 
     /// Delivers a prevote that names `block` without a result.
     pub fn deliver_failed_prevote(&mut self, validator: ValidatorId, block: &Block) {
-        let (height, round, choice) =
-            (block.header.height, block.header.round, Choice::Failed(block.header.compute_hash()));
-        let attested = ImplementationSet::default();
-        let vote = Vote { height, round, phase: Phase::Prevote, choice, validator, attested, declaration: None };
+        let (round, choice) = (block.header.round, Choice::Failed(block.header.compute_hash()));
+        let vote = Vote { round, choice, ..build_nil_prevote(validator, block.header.height) };
         let vote = vote.sign(&CHAIN_ID, &derive_validator_key(validator));
         self.deliver_message(validator, Message::Vote { vote, proposal: None });
     }

@@ -10,7 +10,7 @@ use qledger_types::{
     ValidatorId,
 };
 
-use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_genesis_tip};
+use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_genesis_tip, build_nil_prevote};
 
 const TIP_HEIGHT: u64 = 5;
 /// The key indexes of the offender's former keys start here.
@@ -36,6 +36,15 @@ fn boot_with_offender() -> (Fixture, ValidatorId) {
 fn sign_past_proposal(proposer: ValidatorId, key_index: u16, block_byte: u8) -> Signed<Proposal> {
     let proposal = Proposal { height: 1, round: 0, proposer, block_hash: Hash([block_byte; 32]) };
     proposal.sign(&CHAIN_ID, &derive_validator_key(key_index))
+}
+
+fn build_rotation_block(fixture: &Fixture, validator: ValidatorId) -> Arc<Block> {
+    let (key, address) = (derive_validator_key(99).get_public_key(), "localhost:1".into());
+    let rotation = Rotation { validator, sequence: 1, key, address };
+    let operations = vec![Operation::Rotation(rotation.sign(&CHAIN_ID, &derive_operator_key(validator)))];
+    let body = Body { cut: Vec::new(), operations };
+    let (header, _) = build_header(&fixture.tip, &ChainVerifier(CHAIN_ID), 0, BOOT_UNIX_MS, &body).unwrap();
+    Arc::new(Block { header, body })
 }
 
 fn count_evidence(fixture: &mut Fixture) -> usize {
@@ -93,12 +102,7 @@ fn stored_proposal_of_a_former_key_exposes_a_conflict_in_the_next_second() {
 #[test]
 fn proposer_cannot_hide_a_recent_conflict_by_rotating_its_key() {
     let (mut fixture, offender) = boot_with_offender();
-    let (key, address) = (derive_validator_key(99).get_public_key(), "localhost:1".into());
-    let rotation = Rotation { validator: offender, sequence: 1, key, address };
-    let operations = vec![Operation::Rotation(rotation.sign(&CHAIN_ID, &derive_operator_key(offender)))];
-    let body = Body { cut: Vec::new(), operations };
-    let (header, _) = build_header(&fixture.tip, &ChainVerifier(CHAIN_ID), 0, BOOT_UNIX_MS, &body).unwrap();
-    let block = Arc::new(Block { header, body });
+    let block = build_rotation_block(&fixture, offender);
     let proposal = fixture.deliver_proposal(&block);
     fixture.fetch_block(block);
 
@@ -107,4 +111,19 @@ fn proposer_cannot_hide_a_recent_conflict_by_rotating_its_key() {
     let message = Message::LateProposal(conflicting.sign(&CHAIN_ID, &derive_validator_key(offender)));
     fixture.deliver_message(fixture.peer_ids[1], message);
     assert_eq!(count_evidence(&mut fixture), 1);
+}
+
+#[test]
+fn prevote_of_a_replaced_key_exposes_a_conflict() {
+    let (mut fixture, offender) = boot_with_offender();
+    let (witness, block) = (fixture.peer_ids[0], build_rotation_block(&fixture, fixture.peer_ids[0]));
+    let conflicting = Proposal { block_hash: Hash::ZERO, ..fixture.deliver_proposal(&block).content };
+    fixture.fetch_block(block);
+
+    let vote = build_nil_prevote(witness, conflicting.height).sign(&CHAIN_ID, &derive_validator_key(witness));
+    for (signer, expected_evidence_count) in [(witness, 0), (offender, 1)] {
+        let proposal = Some(conflicting.sign(&CHAIN_ID, &derive_validator_key(signer)));
+        fixture.deliver_message(witness, Message::Vote { vote: vote.clone(), proposal });
+        assert_eq!(count_evidence(&mut fixture), expected_evidence_count);
+    }
 }

@@ -1,6 +1,7 @@
 //! Drives one replica with scripted events, for rules that the simulator does not assert or rarely reaches.
 
 mod batch_fetches;
+mod blocked_lanes;
 mod catch_up;
 mod fixture;
 mod former_keys;

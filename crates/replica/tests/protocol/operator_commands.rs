@@ -2,9 +2,9 @@
 
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
-use qledger_types::{Declaration, Hash, Rejoin, Signable, Signed, ValidatorId};
+use qledger_types::{Declaration, Hash, Message, Rejoin, Signable, Signed, ValidatorId, Vote};
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_answer};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_answer, build_empty_block, build_nil_prevote};
 
 const VALIDATOR: ValidatorId = 1;
 const OTHER_VALIDATOR: ValidatorId = 2;
@@ -54,4 +54,19 @@ fn rejoin_requires_the_operator_signature_and_the_current_height() {
     }
     fixture.deliver_event(Event::Rejoin(sign_rejoin(1)));
     assert!(!fixture.get_status().is_abstaining);
+}
+
+/// A validator that lags at every height sends only late votes.
+#[test]
+fn declaration_in_a_late_vote_becomes_pending() {
+    let mut fixture = Fixture::boot_validator(OTHER_VALIDATOR, Options::default());
+    for _ in 0..2 {
+        fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+    }
+    let declaration = Declaration { validator: VALIDATOR, implementation: 3, sequence: 1 };
+    let declaration = declaration.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR));
+    let vote = Vote { declaration: Some(declaration.clone()), ..build_nil_prevote(VALIDATOR, 1) };
+    let vote = vote.sign(&CHAIN_ID, &derive_validator_key(VALIDATOR));
+    fixture.deliver_message(VALIDATOR, Message::Vote { vote, proposal: None });
+    assert_eq!(fixture.get_status().declarations, [declaration.content]);
 }

@@ -1,0 +1,230 @@
+//! Requests missing batches, and answers such requests (C27, C29).
+
+use std::collections::BTreeMap;
+
+use qledger_mempool::{Ancestry, Lane};
+use qledger_types::{
+    BatchHeader, BatchRequest, Hash, LaneCut, LaneTip, MAX_BLOCK_TRANSACTIONS, Message, PublicKey, ValidatorId,
+};
+
+use crate::{Effect, Replica};
+
+/// A missing batch is usually on its way, or being verified.
+const PROPOSAL_FETCH_DELAY_MS: u64 = 60;
+const GAP_FETCH_DELAY_MS: u64 = 300;
+const FETCH_TIMEOUT_MS: u64 = 400;
+/// A gap that nobody can fill is requested once in this many timeouts.
+const MAX_BACKOFF_FACTOR: u32 = 16;
+const MAX_REQUESTED_BATCHES: u64 = 32;
+
+#[derive(Clone, Copy)]
+struct Request {
+    peer: PublicKey,
+    lowest_sequence: u64,
+    highest_sequence: u64,
+    /// The reply starts with the lowest sequence number.
+    is_ascending: bool,
+}
+
+impl Request {
+    fn is_last_in_reply(&self, peer: PublicKey, sequence: u64) -> bool {
+        peer == self.peer && sequence == if self.is_ascending { self.highest_sequence } else { self.lowest_sequence }
+    }
+}
+
+/// The search for the ancestors of one batch.
+struct Fetch {
+    target: LaneTip,
+    next_request_ms: u64,
+    attempt_count: u32,
+    request: Option<Request>,
+    /// The hash of the next ancestor in the reply. Other batches with these sequence numbers are forks.
+    expected_hash: Hash,
+    /// The last peer asked in rotation.
+    fallback_peer: Option<PublicKey>,
+    /// The missing batches may exceed the lane's quota, and only the oldest ones can be finalized without the rest.
+    needs_oldest_first: bool,
+}
+
+/// Why a batch is fetched. A block's batches are exempt from quotas.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    Block,
+    Gap,
+}
+
+#[derive(Default)]
+pub(super) struct Fetches {
+    active: BTreeMap<(Purpose, ValidatorId), Fetch>,
+    /// The block that the fetches with [`Purpose::Block`] are for.
+    block_hash: Option<Hash>,
+    next_request_ms: u64,
+}
+
+impl Fetches {
+    /// Cancels the fetches for any other block.
+    pub fn select_block(&mut self, block_hash: Option<Hash>) {
+        if std::mem::replace(&mut self.block_hash, block_hash) != block_hash {
+            self.active.retain(|(purpose, _), _| *purpose != Purpose::Block);
+        }
+    }
+
+    fn start_fetch(&mut self, purpose: Purpose, lane: ValidatorId, target: LaneTip, start_ms: u64) -> &mut Fetch {
+        self.next_request_ms = self.next_request_ms.min(start_ms);
+        self.active.entry((purpose, lane)).or_insert(Fetch {
+            target,
+            next_request_ms: start_ms,
+            attempt_count: 0,
+            request: None,
+            expected_hash: target.hash,
+            fallback_peer: None,
+            needs_oldest_first: false,
+        })
+    }
+
+    /// Returns whether the batch is the next one in the reply to a block's request, and then expects its parent.
+    pub fn follow_block_reply(&mut self, peer: PublicKey, header: &BatchHeader, hash: Hash) -> bool {
+        let Some(fetch) = self.active.get_mut(&(Purpose::Block, header.lane)) else { return false };
+        let is_expected = fetch.expected_hash == hash
+            && fetch.request.is_some_and(|request| {
+                request.peer == peer && (request.lowest_sequence..=request.highest_sequence).contains(&header.sequence)
+            });
+        if is_expected {
+            fetch.expected_hash = header.parent;
+        }
+        is_expected
+    }
+
+    /// A complete reply is followed by the next request at once, unless the lane's quota would refuse that too.
+    pub fn note_batch(&mut self, peer: PublicKey, header: &BatchHeader, is_refused: bool) {
+        for purpose in [Purpose::Block, Purpose::Gap] {
+            let Some(fetch) = self.active.get_mut(&(purpose, header.lane)) else { continue };
+            if is_refused && purpose == Purpose::Gap {
+                fetch.needs_oldest_first = true;
+            } else if fetch.request.is_some_and(|request| request.is_last_in_reply(peer, header.sequence)) {
+                (fetch.next_request_ms, self.next_request_ms) = (0, 0);
+            }
+        }
+    }
+
+    /// `lane` has dropped batches, so its quota has room again.
+    pub fn restart_gap_fetch(&mut self, lane: ValidatorId) {
+        if let Some(fetch) = self.active.get_mut(&(Purpose::Gap, lane)) {
+            (fetch.needs_oldest_first, fetch.attempt_count) = (true, 0);
+            (fetch.next_request_ms, self.next_request_ms) = (0, 0);
+        }
+    }
+}
+
+impl Replica {
+    /// Fetches the ancestors of `head` that are missing.
+    pub(crate) fn note_lane_head(&mut self, lane: ValidatorId, head: LaneTip) {
+        let is_incomplete = |lane: &Lane| matches!(lane.trace_ancestry(head), Ancestry::Missing { .. });
+        if self.validator.is_none() || !self.lanes.get_lane(lane).is_some_and(is_incomplete) {
+            return;
+        }
+        let start_ms = self.now.monotonic_ms + GAP_FETCH_DELAY_MS;
+        let fetch = self.dissemination.fetches.start_fetch(Purpose::Gap, lane, head, start_ms);
+        // The owner may have abandoned the branch that an earlier, unanswered fetch is following.
+        if head.sequence > fetch.target.sequence || fetch.attempt_count > 1 {
+            fetch.target = head;
+        }
+    }
+
+    pub(crate) fn require_batches(&mut self, block_hash: Hash, missing: &[LaneCut]) {
+        let (fetches, start_ms) = (&mut self.dissemination.fetches, self.now.monotonic_ms + PROPOSAL_FETCH_DELAY_MS);
+        fetches.select_block(Some(block_hash));
+        for cut in missing {
+            fetches.start_fetch(Purpose::Block, cut.lane, cut.tip, start_ms);
+        }
+    }
+
+    pub(crate) fn serve_batches(&mut self, peer: PublicKey, request: BatchRequest) {
+        let Some(lane) = self.lanes.get_lane(request.lane) else { return };
+        let (tip, count) = (request.tip, u64::from(request.batch_count).min(MAX_REQUESTED_BATCHES));
+        let batches: Vec<Hash> = if tip.hash == Hash::ZERO {
+            let parent_sequences = tip.sequence.saturating_sub(count).max(lane.get_finalized().sequence)..tip.sequence;
+            parent_sequences.map_while(|sequence| lane.get_on_chain(sequence + 1)).map(|batch| batch.hash).collect()
+        } else {
+            lane.walk_back(tip).take(count as usize).map(|(batch, _)| batch.hash).collect()
+        };
+        if !batches.is_empty() {
+            self.outbox.push_effect(Effect::SendBatches { peer, batches });
+        }
+    }
+
+    pub(super) fn request_batches(&mut self) {
+        let fetches = &mut self.dissemination.fetches;
+        if fetches.active.is_empty() || !self.outbox.poll_timer(fetches.next_request_ms) {
+            return;
+        }
+        let mut active = std::mem::take(&mut fetches.active);
+        active.retain(|(purpose, lane), fetch| {
+            fetch.next_request_ms > self.now.monotonic_ms || self.continue_fetch(*purpose, *lane, fetch)
+        });
+        let fetches = &mut self.dissemination.fetches;
+        fetches.next_request_ms = active.values().map(|fetch| fetch.next_request_ms).min().unwrap_or(u64::MAX);
+        fetches.active = active;
+        self.outbox.poll_timer(fetches.next_request_ms);
+    }
+
+    /// Each fetch has its own rotation. With a shared one, concurrent fetches could each repeat a fixed subset of peers.
+    /// `connected` is in ascending order.
+    fn select_fallback_peer(&mut self, fetch: &mut Fetch, connected: &[PublicKey]) -> Option<PublicKey> {
+        let peer = match fetch.fallback_peer {
+            Some(previous) => *connected.iter().find(|peer| **peer > previous).or(connected.first())?,
+            None => self.peers.select_peer(connected)?,
+        };
+        Some(*fetch.fallback_peer.insert(peer))
+    }
+
+    /// Requests missing ancestors of the target, and returns whether any is missing.
+    fn continue_fetch(&mut self, purpose: Purpose, id: ValidatorId, fetch: &mut Fetch) -> bool {
+        let Some(lane) = self.lanes.get_lane(id).filter(|_| self.get_membership().get_active(id).is_some()) else {
+            return false;
+        };
+        let Ancestry::Missing { batch: missing, transaction_count } = lane.trace_ancestry(fetch.target) else {
+            return false;
+        };
+        if purpose == Purpose::Block && transaction_count > MAX_BLOCK_TRANSACTIONS as u64 {
+            return false;
+        }
+        let head_sequence = lane.get_head().sequence;
+        let answered = fetch.request.filter(|request| match request.is_ascending {
+            true => head_sequence >= request.lowest_sequence,
+            false => missing.sequence < request.highest_sequence,
+        });
+        fetch.attempt_count = if answered.is_some() { 1 } else { fetch.attempt_count + 1 };
+        let known_sequence =
+            if head_sequence < missing.sequence { head_sequence } else { lane.get_finalized().sequence };
+        let count = (missing.sequence - known_sequence).min(MAX_REQUESTED_BATCHES);
+
+        let connected: Vec<PublicKey> = self.peers.list_validators().map(|(key, _, _)| key).collect();
+        let owner = self.get_key(id);
+        // Only the owner knows its branch without a hash. If it does not answer, the next request descends again.
+        let is_ascending = (std::mem::take(&mut fetch.needs_oldest_first)
+            || answered.is_some_and(|request| request.is_ascending))
+            && head_sequence < missing.sequence
+            && connected.contains(&owner);
+        let tip = if is_ascending { LaneTip { sequence: known_sequence + count, hash: Hash::ZERO } } else { missing };
+        // The owner holds an honest lane and the proposer holds its block. After them, any validator may.
+        let likely_holder = match (answered, fetch.attempt_count, purpose) {
+            _ if is_ascending => Some(owner),
+            (Some(request), _, _) => Some(request.peer),
+            (None, 1, _) => Some(owner),
+            (None, 2, Purpose::Block) => Some(self.get_key(self.voting.proposers[0])),
+            _ => None,
+        };
+        let preferred = likely_holder.filter(|peer| connected.contains(peer));
+        if let Some(peer) = preferred.or_else(|| self.select_fallback_peer(fetch, &connected)) {
+            let (lowest_sequence, highest_sequence) = (tip.sequence - count + 1, tip.sequence);
+            fetch.request = Some(Request { peer, lowest_sequence, highest_sequence, is_ascending });
+            fetch.expected_hash = tip.hash;
+            let request = BatchRequest { lane: id, tip, batch_count: count as u32 };
+            self.outbox.send_message(peer, Message::BatchRequest(request));
+        }
+        let backoff_factor = if purpose == Purpose::Gap { fetch.attempt_count.min(MAX_BACKOFF_FACTOR) } else { 1 };
+        fetch.next_request_ms = self.now.monotonic_ms + FETCH_TIMEOUT_MS * u64::from(backoff_factor);
+        true
+    }
+}
