@@ -27,7 +27,11 @@ Rejected by counterexample, without measurement.
 - **Ambiguous amounts.** Refusing only `000` misses `1,250`. Refusing every numeric reference breaks invoice numbers. Taking
   other rows' references as evidence fails for one hand-edited row. So a row is refused only if both readings are valid rows,
   which needs the raw text, because the CSV parser hides quotes. The cost: short unquoted numeric references after the amount are
-  refused too. Still undetected: an account id with a separator, and decimals with a unit (`12,50 EUR`).
+  refused too. The digits may be followed by a currency (`12,50 EUR`); refusing any text there would break `13 January`.
+- **Account ids with a separator.** The amount rule already refused `1,234,500`, and its error now also names the id. `pay` also
+  refuses a split id whose second group would be an id or amount with a leading zero (`1,034,5000`), or would follow the last id or
+  amount. Still undetected, because each equals an ordinary row: `1,234,5000` (the form of `7,250,20270106`), `1,234,500` under
+  `to,reference,amount`, and decimals followed by text that is not just a recognized currency (`12,50 net`).
 - **Swaps.** Refusing whenever a printed clause fails would block every operator but the last during a halt, because that
   forecast counts only connected, agreeing validators. The refusal uses the registry's rule instead: all validators together
   must be a quorum. The chaos scenarios use the admin socket directly, and are not affected.

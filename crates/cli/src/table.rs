@@ -15,6 +15,10 @@ const MAX_TITLE_ROWS: usize = 20;
 const MAX_REPORTED_ERRORS: usize = 10;
 /// The first bytes of a ZIP archive (xlsx, ods) and of an OLE2 file (xls).
 const WORKBOOK_SIGNATURES: [&[u8; 4]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
+/// Common units that are neither a currency symbol nor in upper case.
+const CURRENCY_NAMES: &str = "eur euro euros usd dollar dollars gbp pound pounds chf fr kr zł kč ft lei";
+/// These have the form of a currency code, but `13 JAN` is a date.
+const MONTH_ABBREVIATIONS: &str = "JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC";
 
 pub struct Table {
     reader: Reader<Box<dyn Read>>,
@@ -134,12 +138,25 @@ fn is_digits(field: &[u8]) -> bool {
     !field.is_empty() && field.iter().all(u8::is_ascii_digit)
 }
 
-/// Whether `field` can follow a decimal comma or a thousands separator, as in `12,50`, `1,000` and `1,000.50`.
+/// Whether `unit` has the form of an ISO 4217 code, is a symbol such as `€` or `US$`, or is in [`CURRENCY_NAMES`].
+fn is_currency(unit: &str) -> bool {
+    let is_code = unit.len() == 3 && unit.bytes().all(|byte| byte.is_ascii_uppercase());
+    let is_symbol = |character| matches!(character, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}');
+    let is_listed = |list: &str, word: &str| list.split(' ').any(|entry| entry == word);
+    is_code && !is_listed(MONTH_ABBREVIATIONS, unit)
+        || unit.chars().count() <= 3 && unit.ends_with(is_symbol)
+        || is_listed(CURRENCY_NAMES, &unit.trim_end_matches('.').to_lowercase())
+}
+
+/// Whether `field` can follow a decimal comma or a thousands separator, as in `12,50`, `1,000.50` and `12,50 EUR`.
 fn is_number_suffix(field: &[u8]) -> bool {
-    match field.split_at_checked(3) {
+    let number_length = field.iter().take_while(|byte| byte.is_ascii_digit() || **byte == b'.').count();
+    let (number, unit) = field.split_at(number_length);
+    let is_suffix = match number.split_at_checked(3) {
         Some((group, [b'.', decimals @ ..])) => is_digits(group) && is_digits(decimals),
-        _ => field.len() <= 3 && is_digits(field),
-    }
+        _ => number.len() <= 3 && is_digits(number),
+    };
+    is_suffix && (unit.is_empty() || is_currency(&decode_field(unit)))
 }
 
 fn decode_field(field: &[u8]) -> Cow<'_, str> {
@@ -196,11 +213,15 @@ impl Row<'_> {
         let amount = self.parse_integer(column)?;
         if let Some(index) = self.find_column(column).filter(|index| self.may_be_split(*index, id_columns)) {
             let (suffix, next_column) = (decode_field(&self.record[index + 1]), &self.column_names[index + 1]);
+            let split_id = index.checked_sub(1).and_then(|previous| self.get_split_id(previous, id_columns));
+            let id_advice = split_id.map_or_else(String::new, |(prefix, group)| {
+                format!(". If {prefix},{group} is one account id, write {prefix}{group}")
+            });
             bail!(
                 "{amount},{suffix} is ambiguous: it is either {column} {amount} with {next_column} {suffix}, or one \
                  number with a thousands separator or a decimal comma. For the first, write \"{suffix}\" in quotes, or \
                  make {column} the last column. For the second, write {column} in digits only, in the smallest \
-                 currency unit, and give the row every field"
+                 currency unit, and give the row every field{id_advice}"
             );
         }
         Ok(amount)
@@ -208,18 +229,60 @@ impl Row<'_> {
 
     /// Whether the row is also valid if the fields at `index` and `index + 1` are one number.
     fn may_be_split(&self, index: usize, id_columns: &[&str]) -> bool {
-        if self.delimiter != b','
-            || !self.record.get(index + 1).is_some_and(|field| is_number_suffix(field.trim_ascii_end()))
-        {
+        if !self.record.get(index + 1).is_some_and(|field| is_number_suffix(field.trim_ascii_end())) {
             return false;
         }
         // In that reading, each column up to the omitted one takes the field of the next.
         let is_optional = |other: &usize| !id_columns.contains(&self.column_names[*other].as_str());
         let Some(omitted_index) = (index + 1..self.record.len()).find(is_optional) else { return false };
         let has_ids = (index + 2..=omitted_index).all(|other| is_digits(self.record[other].trim_ascii()));
+        has_ids && self.is_unquoted_comma_pair(index)
+    }
+
+    /// Refuses an unquoted `1,234` in one of `id_columns`, in a row that is also valid with that id and without its
+    /// last field. Accepts `1,234,5000` under `to,amount,reference`: it equals a row with a numeric reference.
+    pub fn check_id_separators(&self, id_columns: &[&str], amount_column: &str) -> Result<()> {
+        for (index, column) in self.column_names.iter().enumerate() {
+            let Some((prefix, group)) = self.get_split_id(index, id_columns) else { continue };
+            let integer_indexes = id_columns.iter().chain([&amount_column]).filter_map(|name| self.find_column(name));
+            let later_indexes: Vec<_> = integer_indexes.filter(|other| *other > index).collect();
+            // An id or amount does not normally start with 0.
+            let has_leading_zero = later_indexes.contains(&(index + 1)) && group.starts_with('0');
+            // In the other reading, each later column takes the field of the next.
+            let is_valid_shifted = later_indexes
+                .iter()
+                .all(|other| self.record.get(other + 1).is_some_and(|field| is_digits(field.trim_ascii())));
+            let is_ambiguous = later_indexes.is_empty() || has_leading_zero && is_valid_shifted;
+            ensure!(
+                !is_ambiguous,
+                "{prefix},{group} is ambiguous: it is either {column} {prefix} with {} {group}, or one account id with \
+                 a thousands separator. For the first, write \"{group}\" in quotes. For the second, write \
+                 {prefix}{group}, and give the row every field",
+                self.column_names[index + 1]
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the fields at `index` and `index + 1` if they have the form `1,234` and start in one of `id_columns`.
+    fn get_split_id(&self, index: usize, id_columns: &[&str]) -> Option<(Cow<'_, str>, Cow<'_, str>)> {
+        let (prefix, group) =
+            (self.record.get(index)?.trim_ascii_start(), self.record.get(index + 1)?.trim_ascii_end());
+        let is_split = group.len() == 3
+            && is_digits(group)
+            && prefix.len() <= 3
+            && is_digits(prefix)
+            && !prefix.starts_with(b"0")
+            && id_columns.contains(&self.column_names[index].as_str())
+            && self.is_unquoted_comma_pair(index);
+        is_split.then(|| (decode_field(prefix), decode_field(group)))
+    }
+
+    /// Whether a comma separates the fields at `index` and `index + 1`, and neither is quoted.
+    fn is_unquoted_comma_pair(&self, index: usize) -> bool {
         let quoted_comma_count = self.record.iter().take(index).flatten().filter(|byte| **byte == b',').count();
         let raw_fields = self.raw_bytes.split(|byte| *byte == b',').skip(index + quoted_comma_count);
-        has_ids && raw_fields.take(2).all(|field| !field.contains(&b'"'))
+        self.delimiter == b',' && raw_fields.take(2).all(|field| !field.contains(&b'"'))
     }
 
     pub fn parse_value<T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>>(
@@ -288,6 +351,7 @@ mod tests {
             ("to,amount,reference\r\n1,2,\"a\"\r\n\r\n7,1250,50\r\n", "line 4: 1250,50 is ambiguous"),
             ("to,amount,reference\r7,1,000.50", "1,000.50 is ambiguous"),
             ("name,to,amount,reference,note\n\"a,\"\"b,\",7,12,5,\"c\"", "12,5 is ambiguous"),
+            ("to,amount,name\n7,12,50 EUR", "12,50 EUR is ambiguous"),
             ("amount,to,reference\n1,000,7", "either amount 1 with to 000"),
             ("to,amount\n1,1E+15", "\"1E+15\""),
             ("to,amount\n4294967296,1", "to 4294967296 is too large"),

@@ -102,3 +102,12 @@ fn amount_that_may_continue_in_the_next_field_is_refused() {
     workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,1,\"000\"\n");
     assert!(workspace.run_command("pay batch.csv --from 1 --dry-run").contains("total amount 6,"));
 }
+
+#[test]
+fn decimals_with_a_currency_are_refused_unless_quoted() {
+    let workspace = Workspace::create();
+    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,12,50 EUR\n");
+    workspace.assert_failure("pay batch.csv --from 1 --dry-run", 1, "line 3: 12,50 EUR is ambiguous");
+    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,12,\"50 EUR\"\n");
+    assert!(workspace.run_command("pay batch.csv --from 1 --dry-run").contains("total amount 17,"));
+}

@@ -58,10 +58,82 @@ fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<Payment
     ensure!(from == sender, "from is {from}, but --from is {sender}");
     // With --from, a from field that is part of the amount fails the comparison above.
     let (to, amount) = (row.parse_integer("to")?, row.parse_amount("amount", &["from", "to"])?);
+    row.check_id_separators(&["from", "to"], "amount")?;
     ensure!(to != from, "from and to are both {to}");
     ensure!(amount > 0, "amount is 0, expected at least 1");
     let reference = Some(row.get_text("reference")).filter(|text| text.len() <= MAX_REFERENCE_BYTES);
     let reference = reference.with_context(|| format!("reference exceeds {MAX_REFERENCE_BYTES} bytes"))?;
     ensure!(!reference.contains('\u{fffd}'), "reference {reference:?} is not UTF-8; save the file as CSV UTF-8");
     Ok(Payment { from, to, amount, reference: reference.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_payment(header: &str, row: &str) -> Result<Payment> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, format!("{header}\n{row}\n"))?;
+        Ok(read_payments(file.path(), (!header.contains("from")).then_some(9))?.remove(0).payment)
+    }
+
+    #[track_caller]
+    fn assert_refused(header: &str, row: &str, expected: &str) {
+        let message = format!("{:#}", read_payment(header, row).unwrap_err());
+        assert!(message.contains("line 2: ") && message.contains(expected), "{row}: {message}");
+    }
+
+    #[test]
+    fn number_suffix_with_a_currency_is_refused_unless_quoted() {
+        for suffix in
+            ["50 EUR", "5SEK", "50 eur", "50 Euro", "50€", "50\u{a0}€", "50 Kč", "50 kr.", "000 US$", "000.50 USD"]
+        {
+            assert_refused("to,amount,reference", &format!("7,12,{suffix}"), &format!("write \"{suffix}\" in quotes"));
+            // Equal to the payment that a journal holds for the unquoted row.
+            let expected = Payment { from: 9, to: 7, amount: 12, reference: suffix.into() };
+            assert_eq!(read_payment("to,amount,reference", &format!("7,12,\"{suffix}\"")).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn id_with_a_thousands_separator_is_refused() {
+        for (header, row, expected) in [
+            ("to,amount,reference", "1,034,5000", "1,034 is ambiguous: it is either to 1 with amount 034"),
+            ("from,to,amount,reference", "1,000,7,5000", "1,000 is ambiguous: it is either from 1 with to 000"),
+            ("amount,from,to,reference", "500,1000,1,234", "write \"234\" in quotes"),
+            ("amount,name,to,reference,note", "500,\"a,b\",12,345,rent", "12,345 is ambiguous"),
+            ("to,amount,reference", "1,234,500,rent", "the row has 4 fields"),
+        ] {
+            assert_refused(header, row, expected);
+        }
+    }
+
+    #[test]
+    fn ambiguous_amount_error_names_an_id_that_may_be_split() {
+        assert_refused("to,amount,reference", "1,234,500", "234,500 is ambiguous");
+        assert_refused("to,amount,reference", "1,234,500", "If 1,234 is one account id");
+    }
+
+    #[test]
+    fn ordinary_rows_are_accepted() {
+        let references = ["INV-2027-001", "invoice 12", "2027-01 rent", "20270106", "5000", "rent", ""];
+        let numbered_references = ["13 January", "13 JAN", "1st", "12A", "2 pcs", "12 ABC Street", "01/2027", "EUR"];
+        for reference in references.into_iter().chain(numbered_references) {
+            let expected = Payment { from: 9, to: 1, amount: 234, reference: reference.into() };
+            assert_eq!(read_payment("to,amount,reference", &format!("1,234,{reference}")).unwrap(), expected);
+        }
+        for (header, row, expected_amount) in [
+            ("to,amount", "1,034", 34),
+            ("to,amount,reference", "1,034,rent", 34),
+            ("to,amount,reference", "1,\"034\",5000", 34),
+            ("to,amount,reference", "001,034,5000", 34),
+            ("to;amount;reference", "1;034;5000", 34),
+            ("to,reference,amount", "1,000,500", 500),
+            ("amount,name,to,reference", "500,a,1,\"234\"", 500),
+            ("amount,name,to,reference", "500,a,1,23", 500),
+        ] {
+            let payment = read_payment(header, row).unwrap();
+            assert_eq!((payment.to, payment.amount), (1, expected_amount), "{row}");
+        }
+    }
 }
