@@ -37,7 +37,7 @@ pub struct Lane {
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
-    /// Set when a batch is refused for the backlog quota, until the finalized tip moves. Counts heights (C30).
+    /// The heights with credit since the lane became blocked (C30), or `None` if it is not blocked.
     pub(crate) blocked_height_count: Option<u64>,
     /// Charged for every finalized transaction (C31).
     pub(crate) bucket: TokenBucket,
@@ -83,7 +83,7 @@ impl Lane {
         !self.is_on_chain(batch) && self.batches.contains_key(batch)
     }
 
-    /// Whether the backlog quota has refused a batch since the finalized tip last moved.
+    /// Whether the backlog quota has refused a batch since the finalized tip last moved or the lane was emptied.
     pub fn is_blocked(&self) -> bool {
         self.blocked_height_count.is_some()
     }
@@ -227,8 +227,9 @@ impl Lane {
 /// Batches that a lane has forgotten although no block is known to include them.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Orphans {
+    /// No finalized block includes these. A later one may, if the lane was emptied (C30).
     pub certain: Vec<Hash>,
-    /// These may be finalized after all.
+    /// A finalized block may already include these, below a gap.
     pub possible: Vec<Hash>,
 }
 

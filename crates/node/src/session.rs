@@ -191,7 +191,7 @@ impl Session {
         move |event| drop(sender.send(event))
     }
 
-    /// Reads the disk on the replica thread, which keeps the order of effects. Only a forked lane resubmits.
+    /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C28, C30).
     fn drop_batches(&self, hashes: &[Hash], resubmit: bool) -> Result<()> {
         if resubmit {
             let send_event = self.build_event_sender();

@@ -228,7 +228,7 @@ impl Ledger {
         self.shared.batches.load_batch(hash)
     }
 
-    /// Removes batches that will never be finalized.
+    /// Removes unfinalized batches. Storing one again writes a new copy, which needs its own sync.
     pub fn drop_batches(&self, hashes: &[Hash]) {
         self.shared.batches.drop_batches(hashes);
     }

@@ -40,6 +40,34 @@ fn a_backlog_beyond_the_cache_survives_commits_and_restarts() {
     assert_eq!(ledger.load_batch(&backlog[0].compute_hash()).unwrap().as_ref(), Some(&backlog[0]));
 }
 
+/// A deletion is not synced, so a power loss can leave both copies.
+#[test]
+fn a_dropped_batch_that_is_stored_again_survives_restarts_and_is_finalized() {
+    for is_deletion_lost in [false, true] {
+        let (chain, node) = (Chain::new(1), Node::new());
+        let batches = &chain.get_block(1).batches;
+        store_and_sync(&node, &node.open_ledger(&chain), batches);
+        let first_path = &node.list_files("batches")[0];
+        let bytes_before_deletion = std::fs::read(first_path).unwrap();
+
+        let ledger = node.open_ledger(&chain);
+        ledger.drop_batches(&Vec::from_iter(batches.iter().map(|batch| batch.compute_hash())));
+        store_and_sync(&node, &ledger, batches);
+        drop(ledger);
+        if is_deletion_lost {
+            std::fs::write(first_path, bytes_before_deletion).unwrap();
+        }
+
+        let ledger = node.open_ledger(&chain);
+        assert_eq!(ledger.list_unfinalized_batches().unwrap(), list_headers(batches));
+        node.commit_blocks(&ledger, &chain, 1..=1);
+        drop(ledger);
+        let ledger = node.open_ledger(&chain);
+        assert_eq!(ledger.list_unfinalized_batches().unwrap(), []);
+        assert_eq!(ledger.read_block_batches(1).unwrap().as_ref(), Some(batches));
+    }
+}
+
 #[test]
 fn recovery_omits_exactly_the_torn_and_damaged_batches() {
     let (chain, node, backlog) = (Chain::new(0), Node::new(), build_lane(6));
