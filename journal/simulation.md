@@ -234,8 +234,12 @@ cannot be finalized, without any fork. And the last batch of a refused reply sta
 | Evict other branches when the announced batch arrives | Rejected by reasoning. In the middle of a height a lock can depend on them, so a Byzantine owner could make every holder drop a locked block's batches |
 | Apply the quota per branch, with a larger total | Rejected by reasoning. It only raises the number of forks that it takes |
 | Let a proposer include a stuck lane's batch without a supermajority of holders | Rejected by reasoning. A Byzantine owner could then make honest proposers' rounds wait for fetches |
-| Empty a lane between heights, once it has been blocked for 16 | Kept. Alone, it fixes the forked lane in a direct test, but the long gap fills with the newest batches again |
-| After a refusal, ask the owner for the oldest batches, by sequence number | Kept. Alone it fixes neither test, since the quota is already used up. With the previous option it fixes the gap |
+| Empty a lane between heights, once it has refused a batch and not advanced for 16 (f908bfe) | **Failed.** It fixed the seed, but in 7 of about 330,000 new seeds a lagging node deleted a batch that a later block already included, which the P2 check forbids. A reviewer also kept the lane stuck by resending the abandoned batches after each deletion |
+| After a refusal, ask the owner for the oldest batches, by sequence number | Kept. Alone it fixes nothing, since the quota is already used up |
+| A reserve of one more share, only for the owner's answer to that request, and only for batches that link to the finalized tip | Kept. It deletes nothing, and a third validator cannot use it up |
+
+An owner that forks again can use up the reserve too, so it admits one more batch every 16 heights. One is enough: finalizing it rules out the other branches.
+Until C30 empties the lane, that adds at most 128 batches to what a Byzantine owner can make a node hold (calculated).
 
 The request reuses `BatchRequest` with a zero hash, which a 0.1.0 node ignores. The fetch then continues by hash.
 

@@ -1,6 +1,7 @@
 # Review of blocked lanes, late declarations and prevotes of replaced keys
 
-Model-written, by an instance that did not write the changes. It covers 5449de2 and f908bfe.
+Model-written, by an instance that did not write the changes. It covers 5449de2 and f908bfe, which emptied a blocked lane.
+[The simulation journal](../simulation.md) says why a reserve replaced that.
 
 Read: both diffs, `mempool`, the replica's dissemination, candidates, finality and inbound code, the simulator's P5 check, and the
 code that runs the effects: the node's session, ingress and batch sender, the executor worker, the batch log and the commit thread.
@@ -11,11 +12,11 @@ Findings 1 to 4 were reproduced with one replica and scripted peers.
 
 | # | Finding | Done |
 |---|---|---|
-| 1 | A peer can name a zero hash as a lane head, parent or cut tip. The fetch then sent it as a request by sequence number, every holder answered with batches that were already held, and the first one started the next request. One status message caused 100 requests in 100 exchanges, with no timeout between them | Proposed, with two tests: never request a missing zero hash, and answer such a request only for the own lane. The second part protects 0.1.0 nodes |
-| 2 | A validator that resends an honest owner's abandoned batches after each drop keeps that lane stuck: still so after 200 heights | Proposed for the fault model. A fix would restrict who may send a lane's batches |
-| 3 | An owner can have its quota of unlinked batches stored again every 16 heights, instead of every 1,024 or more. By reading, forks already allowed that at every height. Only retention frees the space | Proposed for the fault model, and stated in the storage specification |
-| 4 | A refused batch starts no fetch, so a lane can be emptied with none in progress. The next fetch is then newest first, and a long gap takes another 16 heights | Proposed exact text for C29 and C30 |
-| 5 | Comments said that a dropped batch is never finalized, and that only a forked lane resubmits | Corrected, and proposed for `Effect::DropBatches` |
+| 1 | A peer can name a zero hash as a lane head, parent or cut tip. The fetch then sent it as a request by sequence number, every holder answered with batches that were already held, and the first one started the next request. One status message caused 100 requests in 100 exchanges, with no timeout between them | Fixed, with two tests: never request a missing zero hash, and answer such a request only for the own lane. The second part protects 0.1.0 nodes |
+| 2 | A validator that resends an honest owner's abandoned batches after each drop keeps that lane stuck: still so after 200 heights | Fixed: a reserve for the owner replaced the deletion |
+| 3 | An owner can have its quota of unlinked batches stored again every 16 heights, instead of every 1,024 or more. By reading, forks already allowed that at every height. Only retention frees the space | The deletion is gone. The fault model and the storage specification state the rest |
+| 4 | A refused batch starts no fetch, so a lane can be emptied with none in progress. The next fetch is then newest first, and a long gap takes another 16 heights | Fixed: a refusal starts a fetch |
+| 5 | Comments said that a dropped batch is never finalized, and that only a forked lane resubmits | Corrected |
 
 ## No defect found
 

@@ -37,8 +37,8 @@ pub struct Lane {
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
-    /// The heights with credit since the lane became blocked (C30), or `None` if it is not blocked.
-    pub(crate) blocked_height_count: Option<u64>,
+    /// Transactions admitted beyond the backlog quota, less those that have left the lane since (C29).
+    pub(crate) reserve_used_count: u64,
     /// Charged for every finalized transaction (C31).
     pub(crate) bucket: TokenBucket,
 }
@@ -51,7 +51,7 @@ impl Lane {
             chain: VecDeque::new(),
             transaction_count: 0,
             fork_countdown: 0,
-            blocked_height_count: None,
+            reserve_used_count: 0,
             bucket: TokenBucket::default(),
         }
     }
@@ -83,11 +83,6 @@ impl Lane {
         !self.is_on_chain(batch) && self.batches.contains_key(batch)
     }
 
-    /// Whether the backlog quota has refused a batch since the finalized tip last moved or the lane was emptied.
-    pub fn is_blocked(&self) -> bool {
-        self.blocked_height_count.is_some()
-    }
-
     pub(crate) fn has_batch_through(&self, ordinal: u64) -> bool {
         self.batches.values().any(|entry| entry.ordinal <= ordinal)
     }
@@ -108,7 +103,7 @@ impl Lane {
         }
     }
 
-    fn is_on_chain(&self, batch: &LaneTip) -> bool {
+    pub fn is_on_chain(&self, batch: &LaneTip) -> bool {
         self.get_on_chain(batch.sequence) == Some(*batch)
     }
 
@@ -175,7 +170,9 @@ impl Lane {
     }
 
     fn remove_batch(&mut self, batch: &LaneTip) {
-        self.transaction_count -= self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
+        let removed_count = self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
+        self.transaction_count -= removed_count;
+        self.reserve_used_count = self.reserve_used_count.saturating_sub(removed_count);
     }
 
     /// Moves the finalized tip to `tip`, and returns the held batches that this rules out.
@@ -197,7 +194,7 @@ impl Lane {
         }
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
         included.iter().for_each(|batch| self.remove_batch(batch));
-        (self.finalized, self.blocked_height_count) = (tip, None);
+        self.finalized = tip;
 
         if self.batches.len() > self.chain.len() {
             let mut ruled_out = BTreeSet::new();
@@ -227,7 +224,7 @@ impl Lane {
 /// Batches that a lane has forgotten although no block is known to include them.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Orphans {
-    /// No finalized block includes these. A later one may, if the lane was emptied (C30).
+    /// No block up to this height includes these. A later one may, if the lane was emptied (C30).
     pub certain: Vec<Hash>,
     /// A finalized block may already include these, below a gap.
     pub possible: Vec<Hash>,

@@ -12,9 +12,8 @@ use crate::{Ancestry, BatchEntry, ForwardRole, Lane, MAX_LANE_BATCHES, Orphans};
 
 /// How long a lane's bucket takes to fill. The backlog of a halt this long drains without delay.
 const LANE_BURST_MS: u64 = 30 * 60 * 1000;
-/// A blocked lane is emptied after this many heights (C30). Holders that do so at different heights must have time
-/// to fetch the owner's branch and report it.
-pub const MAX_BLOCKED_HEIGHTS: u64 = 16;
+/// A reserve that is used up admits one more batch after this many heights, since its owner may have forked again.
+pub const RESERVE_RENEWAL_HEIGHTS: u64 = 16;
 const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// The batches of a cut, all held.
@@ -126,7 +125,7 @@ impl Lanes {
     }
 
     /// How many more transactions `lane` may hold. Every lane is guaranteed an equal share of `limit`, and may use
-    /// whatever the others leave of it, so all lanes together stay under twice the limit.
+    /// whatever the others leave of it, so all lanes together stay under twice the limit, besides their reserves.
     fn compute_room(&self, lane: &Lane, limit: u64) -> u64 {
         let guaranteed = (limit / self.active_count).saturating_sub(lane.get_transaction_count());
         guaranteed.max(limit.saturating_sub(self.backlog_count))
@@ -143,8 +142,7 @@ impl Lanes {
         let (Some(lane), limits) = (self.get_lane(lane), role.get_limits()) else { return false };
         let is_below = |count, percent, total| u128::from(count) * 100 < u128::from(percent) * u128::from(total);
         let headroom = self.compute_headroom(lane).saturating_sub(unsealed_count);
-        let (lane_count, share) =
-            (lane.get_transaction_count() + unsealed_count, self.backlog_limit / self.active_count);
+        let (lane_count, share) = (lane.get_transaction_count() + unsealed_count, self.compute_share());
         // The share keeps forwarding available when one validator has filled the backlog.
         let has_room = is_below(self.backlog_count + unsealed_count, limits.max_backlog_percent, self.backlog_limit)
             || is_below(lane_count, limits.max_share_percent, share);
@@ -165,20 +163,44 @@ impl Lanes {
         self.backlog_count += u64::from(header.transaction_count);
     }
 
+    fn has_room(&self, lane: &Lane) -> bool {
+        // The slack covers owners whose view of the backlog is a little behind.
+        let limit = self.backlog_limit + self.backlog_limit / 4 + MAX_BATCH_TRANSACTIONS as u64;
+        self.compute_room(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES
+    }
+
+    /// Whether only its lane's backlog quota prevents the admission of a batch.
+    pub fn exceeds_quota(&self, header: &BatchHeader) -> bool {
+        self.get_lane(header.lane).is_some_and(|lane| !self.has_room(lane)) && self.check_batch(header).is_some()
+    }
+
     /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's backlog quota.
     pub fn admit_batch(&mut self, header: &BatchHeader, is_exempt_from_quota: bool) -> Option<u64> {
         let batch = self.check_batch(header)?;
-        let lane = self.get_lane(header.lane)?;
-        // The slack covers owners whose view of the backlog is a little behind.
-        let limit = self.backlog_limit + self.backlog_limit / 4 + MAX_BATCH_TRANSACTIONS as u64;
-        let has_room = self.compute_room(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES;
-        if !has_room && !is_exempt_from_quota {
-            self.lanes[usize::from(header.lane)].blocked_height_count.get_or_insert(0);
-            return None;
+        (is_exempt_from_quota || self.has_room(self.get_lane(header.lane)?)).then(|| {
+            self.last_ordinal += 1;
+            self.insert_batch(batch, header, self.last_ordinal);
+            self.last_ordinal
+        })
+    }
+
+    /// A lane's equal share of the backlog.
+    fn compute_share(&self) -> u64 {
+        (self.backlog_limit / self.active_count).max(1)
+    }
+
+    /// Returns whether a batch beyond the quota is admitted from its lane's reserve of one more share (C29). Abandoned
+    /// or unlinked batches can use up the quota, and cannot be deleted: a block that this node lacks may include them.
+    pub fn try_charge_reserve(&mut self, header: &BatchHeader) -> bool {
+        if !self.exceeds_quota(header) {
+            return false;
         }
-        self.last_ordinal += 1;
-        self.insert_batch(batch, header, self.last_ordinal);
-        Some(self.last_ordinal)
+        let (share, lane) = (self.compute_share(), &mut self.lanes[usize::from(header.lane)]);
+        let is_allowed = lane.reserve_used_count < share && lane.get_batch_count() < MAX_LANE_BATCHES;
+        if is_allowed {
+            lane.reserve_used_count += u64::from(header.transaction_count);
+        }
+        is_allowed
     }
 
     /// Follows the branch that the owner of `lane` announced. Holders receive a fork's branches in different orders,
@@ -233,28 +255,25 @@ impl Lanes {
     }
 
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
-    /// rotated its key loses its unfinalized batches. By C30, so do two others:
-    /// - A lane with a batch that outlasted `MAX_LIFETIME` heights, which would prevent pruning of the batch log.
-    /// - A lane that stays blocked, since abandoned or unlinked batches may be what uses up its quota.
-    ///
-    /// Batches are dropped only here, between heights, when no proposal or lock depends on them.
+    /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted `MAX_LIFETIME`
+    /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
     pub fn finalize_tips(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
         self.finalized_count += 1;
         let stale_ordinal = (self.finalized_count.is_multiple_of(MAX_LIFETIME))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
-        let (quota, mut orphans_by_lane) = (self.get_quota(), Vec::new());
+        let (quota, share, mut orphans_by_lane) = (self.get_quota(), self.compute_share(), Vec::new());
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
             // Batches that are not held cannot be counted, so a node that catches up charges too little.
             let included_count = lane.walk_back(*tip).map(|(_, entry)| u64::from(entry.transaction_count)).sum();
             lane.bucket.charge_count(quota, self.now_ms, included_count);
             let mut orphans = lane.finalize_tip(*tip);
+            if self.finalized_count.is_multiple_of(RESERVE_RENEWAL_HEIGHTS) {
+                lane.reserve_used_count = lane.reserve_used_count.min(share - 1);
+            }
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
-            let has_credit = lane.bucket.compute_credit(quota, self.now_ms) > 0;
-            lane.blocked_height_count = lane.blocked_height_count.map(|count| count + u64::from(has_credit));
-            let is_stuck = lane.blocked_height_count >= Some(MAX_BLOCKED_HEIGHTS);
-            if is_stale || is_stuck || get_key(&self.membership) != get_key(&registry.membership) {
+            if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
                 orphans.certain.extend(lane.clear_batches());
             }
             if orphans != Orphans::default() {

@@ -36,12 +36,20 @@ impl Dissemination {
 impl Replica {
     pub(crate) fn receive_batch(&mut self, peer: PublicKey, batch: Arc<Batch>) {
         let (header, hash) = (batch.get_header().content, batch.compute_hash());
-        let is_exempt = self.dissemination.fetches.follow_block_reply(peer, &header, hash);
+        let tip = LaneTip { sequence: header.sequence, hash };
+        let is_ascending = self.dissemination.fetches.is_in_ascending_reply(peer, &header);
+        let is_exempt = self.dissemination.fetches.follow_block_reply(peer, &header, hash)
+            || (is_ascending && self.is_parent_preferred(&header) && self.lanes.try_charge_reserve(&header));
         let ordinal = self.lanes.admit_batch(&header, is_exempt);
-        let is_refused = ordinal.is_none() && self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_blocked());
+        let is_refused = ordinal.is_none() && self.lanes.exceeds_quota(&header);
+        if ordinal.is_some() || is_refused {
+            self.note_lane_head(header.lane, tip);
+        }
+        if is_ascending {
+            self.follow_ascending_reply(&header, tip);
+        }
         self.dissemination.fetches.note_batch(peer, &header, is_refused);
         if let Some(ordinal) = ordinal {
-            self.note_lane_head(header.lane, LaneTip { sequence: header.sequence, hash });
             self.outbox.push_effect(Effect::StoreBatch { batch, ordinal });
         }
     }
@@ -58,7 +66,6 @@ impl Replica {
                 orphans.certain.append(&mut orphans.possible);
             }
             self.outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
-            self.dissemination.fetches.restart_gap_fetch(lane);
         }
         self.dissemination.fetches.select_block(None);
     }

@@ -186,7 +186,8 @@ pub enum Effect {
         peer: PublicKey,
         batches: Vec<Hash>,
     },
-    /// These stored batches will never be finalized. If `resubmit`, first feed their transactions back as `Intake`.
+    /// Deletes these batches, which may be stored again later (C30). If `resubmit`, first feed their transactions
+    /// back as `Intake`.
     DropBatches {
         batches: Vec<Hash>,
         resubmit: bool,

@@ -46,7 +46,7 @@ impl HeldTip {
 }
 
 /// Asks for the batch `tip` and its ancestors, newest first, `batch_count` in all. If `tip.hash` is zero, it asks
-/// for the same sequence numbers of the receiver's preferred branch, oldest first.
+/// for the same sequence numbers of the owner's branch, oldest first, and only the owner answers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchRequest {
     pub lane: ValidatorId,

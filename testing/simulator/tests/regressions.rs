@@ -139,3 +139,9 @@ fn declaration_in_a_late_vote_is_recorded() {
 fn abandoned_branches_do_not_block_a_lane() {
     assert_seeds_pass(&[11_071_399]);
 }
+
+/// A node that lags holds flooded batches that a later block includes, so it must not delete them to make room.
+#[test]
+fn full_lane_keeps_batches_of_later_blocks() {
+    assert_seeds_pass(&[12_066_991, 12_232_511, 12_260_111]);
+}

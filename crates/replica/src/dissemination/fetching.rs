@@ -27,6 +27,10 @@ struct Request {
 }
 
 impl Request {
+    fn is_in_reply(&self, peer: PublicKey, sequence: u64) -> bool {
+        peer == self.peer && (self.lowest_sequence..=self.highest_sequence).contains(&sequence)
+    }
+
     fn is_last_in_reply(&self, peer: PublicKey, sequence: u64) -> bool {
         peer == self.peer && sequence == if self.is_ascending { self.highest_sequence } else { self.lowest_sequence }
     }
@@ -42,8 +46,11 @@ struct Fetch {
     expected_hash: Hash,
     /// The last peer asked in rotation.
     fallback_peer: Option<PublicKey>,
-    /// The missing batches may exceed the lane's quota, and only the oldest ones can be finalized without the rest.
-    needs_oldest_first: bool,
+    /// The lane's quota has refused a batch since the last request. Only the oldest missing batches can be finalized
+    /// without the rest, so the next request ascends.
+    is_over_quota: bool,
+    /// From the reply to an ascending request: the preferred branch equals the owner's up to this sequence number.
+    matched_sequence: Option<u64>,
 }
 
 /// Why a batch is fetched. A block's batches are exempt from quotas.
@@ -78,7 +85,8 @@ impl Fetches {
             request: None,
             expected_hash: target.hash,
             fallback_peer: None,
-            needs_oldest_first: false,
+            is_over_quota: false,
+            matched_sequence: None,
         })
     }
 
@@ -86,9 +94,7 @@ impl Fetches {
     pub fn follow_block_reply(&mut self, peer: PublicKey, header: &BatchHeader, hash: Hash) -> bool {
         let Some(fetch) = self.active.get_mut(&(Purpose::Block, header.lane)) else { return false };
         let is_expected = fetch.expected_hash == hash
-            && fetch.request.is_some_and(|request| {
-                request.peer == peer && (request.lowest_sequence..=request.highest_sequence).contains(&header.sequence)
-            });
+            && fetch.request.is_some_and(|request| request.is_in_reply(peer, header.sequence));
         if is_expected {
             fetch.expected_hash = header.parent;
         }
@@ -100,19 +106,16 @@ impl Fetches {
         for purpose in [Purpose::Block, Purpose::Gap] {
             let Some(fetch) = self.active.get_mut(&(purpose, header.lane)) else { continue };
             if is_refused && purpose == Purpose::Gap {
-                fetch.needs_oldest_first = true;
+                fetch.is_over_quota = true;
             } else if fetch.request.is_some_and(|request| request.is_last_in_reply(peer, header.sequence)) {
                 (fetch.next_request_ms, self.next_request_ms) = (0, 0);
             }
         }
     }
 
-    /// `lane` has dropped batches, so its quota has room again.
-    pub fn restart_gap_fetch(&mut self, lane: ValidatorId) {
-        if let Some(fetch) = self.active.get_mut(&(Purpose::Gap, lane)) {
-            (fetch.needs_oldest_first, fetch.attempt_count) = (true, 0);
-            (fetch.next_request_ms, self.next_request_ms) = (0, 0);
-        }
+    pub fn is_in_ascending_reply(&self, peer: PublicKey, header: &BatchHeader) -> bool {
+        let request = self.active.get(&(Purpose::Gap, header.lane)).and_then(|fetch| fetch.request);
+        request.is_some_and(|request| request.is_ascending && request.is_in_reply(peer, header.sequence))
     }
 }
 
@@ -125,9 +128,29 @@ impl Replica {
         }
         let start_ms = self.now.monotonic_ms + GAP_FETCH_DELAY_MS;
         let fetch = self.dissemination.fetches.start_fetch(Purpose::Gap, lane, head, start_ms);
-        // The owner may have abandoned the branch that an earlier, unanswered fetch is following.
-        if head.sequence > fetch.target.sequence || fetch.attempt_count > 1 {
+        // The owner may have abandoned the target, unless it has just answered a request by hash.
+        let is_ascending = fetch.request.is_some_and(|request| request.is_ascending);
+        if head.sequence > fetch.target.sequence || fetch.attempt_count > 1 || is_ascending {
             fetch.target = head;
+        }
+    }
+
+    pub(super) fn is_parent_preferred(&self, header: &BatchHeader) -> bool {
+        let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
+        self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_on_chain(&parent))
+    }
+
+    /// Follows the owner's branch through `batch`, and notes where the next request starts.
+    pub(super) fn follow_ascending_reply(&mut self, header: &BatchHeader, batch: LaneTip) {
+        let is_linked = self.is_parent_preferred(header);
+        self.lanes.prefer_branch(header.lane, batch);
+        let is_held = self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_on_chain(&batch));
+        let Some(fetch) = self.dissemination.fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
+        if is_held || is_linked {
+            fetch.matched_sequence = Some(batch.sequence - u64::from(!is_held));
+        } else if fetch.request.is_some_and(|request| request.lowest_sequence == batch.sequence) {
+            // The branches diverge somewhere below the request.
+            fetch.matched_sequence = Some(0);
         }
     }
 
@@ -142,7 +165,7 @@ impl Replica {
     pub(crate) fn serve_batches(&mut self, peer: PublicKey, request: BatchRequest) {
         let Some(lane) = self.lanes.get_lane(request.lane) else { return };
         let (tip, count) = (request.tip, u64::from(request.batch_count).min(MAX_REQUESTED_BATCHES));
-        let batches: Vec<Hash> = if tip.hash == Hash::ZERO {
+        let batches: Vec<Hash> = if tip.hash == Hash::ZERO && self.validator == Some(request.lane) {
             let parent_sequences = tip.sequence.saturating_sub(count).max(lane.get_finalized().sequence)..tip.sequence;
             parent_sequences.map_while(|sequence| lane.get_on_chain(sequence + 1)).map(|batch| batch.hash).collect()
         } else {
@@ -186,27 +209,31 @@ impl Replica {
         let Ancestry::Missing { batch: missing, transaction_count } = lane.trace_ancestry(fetch.target) else {
             return false;
         };
+        // No batch has a zero hash, and a request for it would be answered by sequence number.
+        if missing.hash == Hash::ZERO {
+            return false;
+        }
         if purpose == Purpose::Block && transaction_count > MAX_BLOCK_TRANSACTIONS as u64 {
             return false;
         }
-        let head_sequence = lane.get_head().sequence;
+        let (head_sequence, finalized_sequence) = (lane.get_head().sequence, lane.get_finalized().sequence);
         let answered = fetch.request.filter(|request| match request.is_ascending {
-            true => head_sequence >= request.lowest_sequence,
+            true => fetch.matched_sequence >= Some(request.lowest_sequence),
             false => missing.sequence < request.highest_sequence,
         });
         fetch.attempt_count = if answered.is_some() { 1 } else { fetch.attempt_count + 1 };
-        let known_sequence =
-            if head_sequence < missing.sequence { head_sequence } else { lane.get_finalized().sequence };
-        let count = (missing.sequence - known_sequence).min(MAX_REQUESTED_BATCHES);
+        let known_sequence = if head_sequence < missing.sequence { head_sequence } else { finalized_sequence };
 
         let connected: Vec<PublicKey> = self.peers.list_validators().map(|(key, _, _)| key).collect();
         let owner = self.get_key(id);
         // Only the owner knows its branch without a hash. If it does not answer, the next request descends again.
-        let is_ascending = (std::mem::take(&mut fetch.needs_oldest_first)
-            || answered.is_some_and(|request| request.is_ascending))
-            && head_sequence < missing.sequence
-            && connected.contains(&owner);
-        let tip = if is_ascending { LaneTip { sequence: known_sequence + count, hash: Hash::ZERO } } else { missing };
+        let is_over_quota = std::mem::take(&mut fetch.is_over_quota);
+        let ascent_start = (fetch.matched_sequence.take().or(is_over_quota.then_some(known_sequence)))
+            .map(|sequence| sequence.max(finalized_sequence))
+            .filter(|sequence| *sequence < missing.sequence && connected.contains(&owner));
+        let count = (missing.sequence - ascent_start.unwrap_or(known_sequence)).min(MAX_REQUESTED_BATCHES);
+        let tip = ascent_start.map_or(missing, |start| LaneTip { sequence: start + count, hash: Hash::ZERO });
+        let is_ascending = ascent_start.is_some();
         // The owner holds an honest lane and the proposer holds its block. After them, any validator may.
         let likely_holder = match (answered, fetch.attempt_count, purpose) {
             _ if is_ascending => Some(owner),

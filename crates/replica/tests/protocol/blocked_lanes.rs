@@ -1,19 +1,23 @@
-//! A holder obtains the start of an owner's branch, whatever else uses up that lane's backlog quota (C29, C30).
+//! A holder obtains the start of an owner's branch, whatever else uses up that lane's backlog quota (C29).
 
 use std::sync::Arc;
 
-use qledger_mempool::MAX_BLOCKED_HEIGHTS;
+use qledger_mempool::RESERVE_RENEWAL_HEIGHTS;
 use qledger_replica::{Effect, Settings};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Batch, BatchRequest, Hash, LaneTip, Message, PeerStatus, Records, Transaction, ValidatorId};
+use qledger_types::{
+    Batch, BatchRequest, Body, Hash, LaneCut, LaneTip, Message, PeerStatus, Records, Transaction, ValidatorId,
+};
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_empty_block};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block};
 
 const HOLDER: ValidatorId = 0;
 const OWNER: ValidatorId = 1;
-/// With its slack, the holder's quota admits three batches.
+/// With its slack, the holder's quota admits three batches, and its reserve one more.
 const BACKLOG_LIMIT: u64 = 1000;
 const BATCH_TRANSACTION_COUNT: usize = 2000;
+/// The longest time between two requests for a gap.
+const MAX_BACKOFF_MS: u64 = 6400;
 
 fn get_tip(batch: &Batch) -> LaneTip {
     LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
@@ -24,8 +28,11 @@ fn list_hashes(batches: &[Arc<Batch>]) -> Vec<Hash> {
 }
 
 fn seal_branch(payload_byte: u8, batch_count: usize) -> Vec<Arc<Batch>> {
-    let bytes = vec![payload_byte; BATCH_TRANSACTION_COUNT * size_of::<Transaction>()];
-    let (transactions, mut head) = (Records::from_bytes(bytes).unwrap(), LaneTip::EMPTY);
+    seal_descendants(LaneTip::EMPTY, payload_byte, batch_count, BATCH_TRANSACTION_COUNT)
+}
+
+fn seal_descendants(mut head: LaneTip, payload_byte: u8, batch_count: usize, batch_size: usize) -> Vec<Arc<Batch>> {
+    let transactions = Records::from_bytes(vec![payload_byte; batch_size * size_of::<Transaction>()]).unwrap();
     let seal_next = |_| {
         let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(OWNER), OWNER, head, transactions.clone());
         head = get_tip(&batch);
@@ -37,7 +44,7 @@ fn seal_branch(payload_byte: u8, batch_count: usize) -> Vec<Arc<Batch>> {
 struct Pair {
     holder: Fixture,
     owner: Fixture,
-    branch: Vec<Arc<Batch>>,
+    owner_batches: Vec<Arc<Batch>>,
     /// The holder's batches, in the order of their admission.
     held_hashes: Vec<Hash>,
     request_count: usize,
@@ -48,14 +55,23 @@ impl Pair {
     fn boot_validators(branch: Vec<Arc<Batch>>, held: &[Arc<Batch>]) -> Self {
         let settings = Settings { backlog_limit: BACKLOG_LIMIT, ..Settings::default() };
         let mut holder = Fixture::boot_validator(HOLDER, Options { settings, ..Options::default() });
-        let mut owner = Fixture::boot_validator(OWNER, Options::default());
         holder.complete_recovery();
         held.iter().for_each(|batch| holder.deliver_message(OWNER, Message::Batch(batch.clone())));
-        branch.iter().for_each(|batch| owner.deliver_message(HOLDER, Message::Batch(batch.clone())));
-        let lane_head = get_tip(branch.last().unwrap());
+        let owner = Fixture::boot_validator(OWNER, Options::default());
+        let mut pair = Self { holder, owner, owner_batches: Vec::new(), held_hashes: Vec::new(), request_count: 0 };
+        pair.announce_branch(branch);
+        pair
+    }
+
+    fn announce_branch(&mut self, branch: Vec<Arc<Batch>>) {
+        branch.iter().for_each(|batch| self.owner.deliver_message(HOLDER, Message::Batch(batch.clone())));
+        self.announce_head(get_tip(branch.last().unwrap()));
+        self.owner_batches.extend(branch);
+    }
+
+    fn announce_head(&mut self, lane_head: LaneTip) {
         let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
-        holder.deliver_message(OWNER, Message::Status(status));
-        Self { holder, owner, branch, held_hashes: Vec::new(), request_count: 0 }
+        self.holder.deliver_message(OWNER, Message::Status(status));
     }
 
     fn request_hashes(&mut self, request: BatchRequest) -> Vec<Hash> {
@@ -67,21 +83,29 @@ impl Pair {
         replies.concat()
     }
 
-    /// Answers the holder's requests to the owner, and records what it stores and drops.
+    /// Answers the holder's requests to the owner, and records what it stores.
     fn apply_holder_effects(&mut self) {
         for effect in self.holder.take_effects(Some) {
             match effect {
                 Effect::StoreBatch { batch, .. } => self.held_hashes.push(batch.compute_hash()),
-                Effect::DropBatches { batches, .. } => self.held_hashes.retain(|hash| !batches.contains(hash)),
+                Effect::DropBatches { batches, .. } => panic!("the holder dropped {batches:?}"),
                 Effect::Send { message: Message::BatchRequest(request), .. } => {
                     self.request_count += 1;
                     for hash in self.request_hashes(request) {
-                        let batch = self.branch.iter().find(|batch| batch.compute_hash() == hash).unwrap();
+                        let batch = self.owner_batches.iter().find(|batch| batch.compute_hash() == hash).unwrap();
                         self.holder.deliver_message(OWNER, Message::Batch(batch.clone()));
                     }
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Runs for `duration_ms` without a block.
+    fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / 100 {
+            self.holder.advance_time(100);
+            self.apply_holder_effects();
         }
     }
 
@@ -94,22 +118,71 @@ impl Pair {
     }
 }
 
+fn seal_abandoned_branches() -> Vec<Arc<Batch>> {
+    (2..5).flat_map(|payload_byte| seal_branch(payload_byte, 1)).collect()
+}
+
 #[test]
-fn abandoned_branches_give_way_to_the_announced_one() {
-    let abandoned: Vec<_> = (2..5).flat_map(|payload_byte| seal_branch(payload_byte, 1)).collect();
-    let mut pair = Pair::boot_validators(seal_branch(1, 1), &abandoned);
-    pair.finalize_blocks(MAX_BLOCKED_HEIGHTS);
-    assert_eq!(pair.held_hashes, list_hashes(&abandoned));
-    pair.finalize_blocks(4);
-    assert_eq!(pair.held_hashes, list_hashes(&pair.branch));
+fn announced_branch_is_admitted_beside_abandoned_ones() {
+    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
+    pair.advance_time(2000);
+    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
+}
+
+#[test]
+fn used_up_reserve_admits_one_batch_per_renewal() {
+    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
+    pair.advance_time(2000);
+    pair.announce_branch(seal_branch(5, 40));
+    pair.finalize_blocks(RESERVE_RENEWAL_HEIGHTS - 1);
+    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches[..1]));
+    pair.finalize_blocks(1);
+    pair.advance_time(60_000);
+    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches[..2]));
+}
+
+#[test]
+fn only_the_owner_can_use_the_reserve() {
+    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
+    let relayed = Message::Batch(seal_branch(5, 1).remove(0));
+    for _ in 0..100 {
+        pair.holder.advance_time(100);
+        pair.holder.deliver_message(2, relayed.clone());
+        pair.apply_holder_effects();
+    }
+    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
+}
+
+/// The common prefix is longer than one reply.
+#[test]
+fn fork_below_the_preferred_head_is_found() {
+    let prefix = seal_descendants(LaneTip::EMPTY, 1, 70, 1);
+    let seal_suffix =
+        |payload_byte, count| seal_descendants(get_tip(&prefix[69]), payload_byte, count, BATCH_TRANSACTION_COUNT);
+    let held = [prefix.clone(), seal_suffix(2, 3)].concat();
+    let mut pair = Pair::boot_validators([prefix.clone(), seal_suffix(3, 40)].concat(), &held);
+    pair.advance_time(5000);
+    assert_eq!(pair.held_hashes[held.len()..], list_hashes(&pair.owner_batches[70..71]));
 }
 
 /// A fetch by hash starts with the newest batches, which no block can include without the older ones.
 #[test]
 fn gap_beyond_the_quota_is_fetched_oldest_first() {
     let mut pair = Pair::boot_validators(seal_branch(1, 40), &[]);
-    pair.finalize_blocks(MAX_BLOCKED_HEIGHTS + 4);
-    assert_eq!(pair.held_hashes, list_hashes(&pair.branch[..3]));
+    pair.advance_time(1000);
+    assert_eq!(pair.held_hashes, list_hashes(&[39, 38, 37, 0].map(|index| pair.owner_batches[index].clone())));
+
+    // Each finalized batch makes room for the next.
+    for index in 0..37 {
+        let body = Body {
+            cut: vec![LaneCut { lane: OWNER, tip: get_tip(&pair.owner_batches[index]) }],
+            operations: Vec::new(),
+        };
+        assert_eq!(pair.held_hashes.last(), Some(&pair.owner_batches[index].compute_hash()));
+        pair.holder.fetch_block(build_block(&pair.holder.tip, 0, pair.holder.now.unix_ms, body));
+        pair.advance_time(MAX_BACKOFF_MS);
+    }
+    assert_eq!(pair.held_hashes.len(), 40);
 }
 
 #[test]
@@ -123,10 +196,31 @@ fn refused_reply_is_not_requested_again_before_the_timeout() {
 #[test]
 fn request_without_a_hash_returns_the_held_part_of_its_range() {
     let mut pair = Pair::boot_validators(seal_branch(1, 40), &[]);
-    let hashes = list_hashes(&pair.branch);
+    let hashes = list_hashes(&pair.owner_batches);
     let cases = [(5, 2, 3..5), (2, 9, 0..2), (42, 4, 38..40), (40, u32::MAX, 8..40), (0, 1, 0..0), (u64::MAX, 1, 0..0)];
     for (sequence, batch_count, expected) in cases {
         let request = BatchRequest { lane: OWNER, tip: LaneTip { sequence, hash: Hash::ZERO }, batch_count };
         assert_eq!(pair.request_hashes(request), hashes[expected], "{request:?}");
     }
+}
+
+/// That request would be answered by sequence number, with batches that are already held, and repeated at once.
+#[test]
+fn announced_head_with_a_zero_hash_is_not_requested() {
+    let branch = seal_branch(1, 2);
+    let mut pair = Pair::boot_validators(branch.clone(), &branch);
+    pair.announce_head(LaneTip { sequence: 2, hash: Hash::ZERO });
+    pair.holder.advance_time(300);
+    pair.apply_holder_effects();
+    assert_eq!(pair.request_count, 0);
+}
+
+/// A 0.1.0 node sends this request if the owner announces a zero hash, and repeats it after every reply.
+#[test]
+fn request_without_a_hash_is_ignored_for_another_owners_lane() {
+    let branch = seal_branch(1, 2);
+    let mut holder = Pair::boot_validators(branch.clone(), &branch).holder;
+    let request = BatchRequest { lane: OWNER, tip: LaneTip { sequence: 2, hash: Hash::ZERO }, batch_count: 2 };
+    holder.deliver_message(2, Message::BatchRequest(request));
+    assert_eq!(holder.take_effects(|effect| matches!(effect, Effect::SendBatches { .. }).then_some(())), []);
 }

@@ -24,9 +24,13 @@ pub fn get_validator_key(validator: ValidatorId) -> PublicKey {
     derive_validator_key(validator).get_public_key()
 }
 
+pub fn build_block(parent: &ChainTip, round: Round, time_ms: u64, body: Body) -> Arc<Block> {
+    let (header, _) = build_header(parent, &ChainVerifier(CHAIN_ID), round, time_ms, &body).unwrap();
+    Arc::new(Block { header, body })
+}
+
 pub fn build_empty_block(parent: &ChainTip, round: Round, time_ms: u64) -> Arc<Block> {
-    let (header, _) = build_header(parent, &ChainVerifier(CHAIN_ID), round, time_ms, &Body::default()).unwrap();
-    Arc::new(Block { header, body: Body::default() })
+    build_block(parent, round, time_ms, Body::default())
 }
 
 pub fn build_finalized_block(parent: &ChainTip, block: Arc<Block>) -> Box<FinalizedBlock> {

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use qledger_registry::{MAX_FORMER_KEYS, build_header, select_proposer};
+use qledger_registry::{MAX_FORMER_KEYS, select_proposer};
 use qledger_replica::{Effect, Event, Report};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Block, Body, ChainTip, ChainVerifier, Evidence, Hash, Message, Operation, Proposal, Rotation, Signable, Signed,
-    ValidatorId,
+    Block, Body, ChainTip, Evidence, Hash, Message, Operation, Proposal, Rotation, Signable, Signed, ValidatorId,
 };
 
-use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_genesis_tip, build_nil_prevote};
+use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, build_genesis_tip, build_nil_prevote};
 
 const TIP_HEIGHT: u64 = 5;
 /// The key indexes of the offender's former keys start here.
@@ -42,9 +41,7 @@ fn build_rotation_block(fixture: &Fixture, validator: ValidatorId) -> Arc<Block>
     let (key, address) = (derive_validator_key(99).get_public_key(), "localhost:1".into());
     let rotation = Rotation { validator, sequence: 1, key, address };
     let operations = vec![Operation::Rotation(rotation.sign(&CHAIN_ID, &derive_operator_key(validator)))];
-    let body = Body { cut: Vec::new(), operations };
-    let (header, _) = build_header(&fixture.tip, &ChainVerifier(CHAIN_ID), 0, BOOT_UNIX_MS, &body).unwrap();
-    Arc::new(Block { header, body })
+    build_block(&fixture.tip, 0, BOOT_UNIX_MS, Body { cut: Vec::new(), operations })
 }
 
 fn count_evidence(fixture: &mut Fixture) -> usize {
