@@ -39,6 +39,8 @@ pub struct Lane {
     fork_countdown: u8,
     /// Transactions admitted beyond the backlog quota, less those that have left the lane since (C29).
     pub(crate) reserve_used_count: u64,
+    /// The reserve admits one more batch although it is used up. That batch is charged like the others.
+    pub(crate) is_reserve_renewed: bool,
     /// Charged for every finalized transaction (C31).
     pub(crate) bucket: TokenBucket,
 }
@@ -52,6 +54,7 @@ impl Lane {
             transaction_count: 0,
             fork_countdown: 0,
             reserve_used_count: 0,
+            is_reserve_renewed: false,
             bucket: TokenBucket::default(),
         }
     }

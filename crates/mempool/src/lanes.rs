@@ -196,8 +196,10 @@ impl Lanes {
             return false;
         }
         let (share, lane) = (self.compute_share(), &mut self.lanes[usize::from(header.lane)]);
-        let is_allowed = lane.reserve_used_count < share && lane.get_batch_count() < MAX_LANE_BATCHES;
+        let has_reserve = lane.reserve_used_count < share || lane.is_reserve_renewed;
+        let is_allowed = has_reserve && lane.get_batch_count() < MAX_LANE_BATCHES;
         if is_allowed {
+            lane.is_reserve_renewed = false;
             lane.reserve_used_count += u64::from(header.transaction_count);
         }
         is_allowed
@@ -269,7 +271,7 @@ impl Lanes {
             lane.bucket.charge_count(quota, self.now_ms, included_count);
             let mut orphans = lane.finalize_tip(*tip);
             if self.finalized_count.is_multiple_of(RESERVE_RENEWAL_HEIGHTS) {
-                lane.reserve_used_count = lane.reserve_used_count.min(share - 1);
+                lane.is_reserve_renewed = lane.reserve_used_count >= share;
             }
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));

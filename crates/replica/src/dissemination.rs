@@ -42,13 +42,13 @@ impl Replica {
             || (is_ascending && self.is_parent_preferred(&header) && self.lanes.try_charge_reserve(&header));
         let ordinal = self.lanes.admit_batch(&header, is_exempt);
         let is_refused = ordinal.is_none() && self.lanes.exceeds_quota(&header);
-        if ordinal.is_some() || is_refused {
-            self.note_lane_head(header.lane, tip);
-        }
+        // Neither an ascending reply nor a refused batch that anyone can relay again may lower the fetch's target.
         if is_ascending {
             self.follow_ascending_reply(&header, tip);
+        } else if ordinal.is_some() || (is_refused && peer == self.get_key(header.lane)) {
+            self.note_lane_head(header.lane, tip);
         }
-        self.dissemination.fetches.note_batch(peer, &header, is_refused);
+        self.note_batch(peer, &header, is_refused);
         if let Some(ordinal) = ordinal {
             self.outbox.push_effect(Effect::StoreBatch { batch, ordinal });
         }

@@ -33,7 +33,10 @@ fn estimate_cost(membership: &Membership, lanes: &Lanes, sender: Option<Validato
         Message::Batch(batch) => {
             let header = batch.get_header();
             let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
-            estimate_walk_cost(lanes.get_lane(header.lane), parent)
+            // In an ascending reply, a held batch can switch the preferred branch.
+            let tip = LaneTip { sequence: header.sequence, hash: batch.compute_hash() };
+            let lane = lanes.get_lane(header.lane);
+            estimate_walk_cost(lane, parent).max(estimate_walk_cost(lane, tip))
         }
         Message::Valid(_) | Message::RecoveryQuery { .. } => 256,
         Message::Operation(Operation::Evidence(evidence)) => {

@@ -6,8 +6,8 @@ use qledger_registry::{build_header, select_proposer};
 use qledger_replica::{Boot, Effect, Event, Now, Replica, Settings};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
 use qledger_types::{
-    Batch, Block, Body, ChainTip, ChainVerifier, Hash, Height, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Message,
-    PeerStatus, Proposal, PublicKey, Records, SecretKey, Signable, Transaction, ValidatorId,
+    Batch, BatchRequest, Block, Body, ChainTip, ChainVerifier, Hash, Height, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS,
+    Message, PeerStatus, Proposal, PublicKey, Records, SecretKey, Signable, Transaction, ValidatorId,
 };
 
 /// The parent of a batch that can never be finalized.
@@ -60,6 +60,23 @@ impl Fixture {
         effects.iter().any(|effect| matches!(effect, Effect::StoreBatch { .. }))
     }
 
+    /// Stores one-transaction batches, newest first so that none is charged, and returns them oldest first.
+    fn store_branch(&mut self, mut parent: LaneTip, fill_byte: u8, batch_count: usize) -> Vec<Arc<Batch>> {
+        let seal_next = |_| {
+            let batch = self.seal_batch(parent, fill_byte, 1);
+            parent = build_lane_tip(&batch);
+            batch
+        };
+        let branch: Vec<_> = (0..batch_count).map(seal_next).collect();
+        assert!(branch.iter().rev().all(|batch| self.send_batch(batch)));
+        branch
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) -> Vec<Effect> {
+        self.now.monotonic_ms += duration_ms;
+        self.replica.step(self.now, Event::Tick)
+    }
+
     /// Returns the heights that the replica then requests from `peer`.
     fn claim_height(&mut self, peer: PublicKey, finalized_height: Height) -> Vec<Height> {
         let status = PeerStatus { finalized_height, round: 0, lane_head: LaneTip::EMPTY, is_diverged: false };
@@ -79,6 +96,13 @@ fn build_lane_tip(batch: &Batch) -> LaneTip {
     LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
 }
 
+fn find_batch_request(effects: Vec<Effect>) -> Option<BatchRequest> {
+    effects.into_iter().find_map(|effect| match effect {
+        Effect::Send { message: Message::BatchRequest(request), .. } => Some(request),
+        _ => None,
+    })
+}
+
 #[test]
 fn only_the_proposed_batches_are_exempt_from_the_quota() {
     let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
@@ -93,8 +117,7 @@ fn only_the_proposed_batches_are_exempt_from_the_quota() {
     let proposal = proposal.sign(&fixture.chain_id, &derive_validator_key(fixture.lane));
     let block = Arc::new(Block { header, body });
     fixture.send_message(fixture.owner, Message::Proposal { proposal, block, justification: None });
-    fixture.now.monotonic_ms += 100;
-    fixture.replica.step(fixture.now, Event::Tick);
+    fixture.advance_time(100);
     assert_eq!([fork, proposed, parent].map(|batch| fixture.send_batch(&batch)), [false, true, true]);
 }
 
@@ -109,6 +132,45 @@ fn long_detached_branch_exhausts_the_work_budget() {
     });
     fixture.now.monotonic_ms += 1000;
     assert!(fixture.send_batch(&refused.expect("2,048 walks in one second exceed the budget")));
+}
+
+/// Each request walks the detached branch, and the owner can answer with batches that are already held.
+#[test]
+fn long_detached_branch_delays_the_next_request() {
+    let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
+    let preferred = fixture.store_branch(LaneTip::EMPTY, 1, 64);
+    fixture.store_branch(LaneTip { sequence: 100, ..MISSING_PARENT }, 1, MAX_BATCH_TRANSACTIONS - 64);
+    assert!(!fixture.send_batch(&fixture.seal_batch(MISSING_PARENT, 1, 1)));
+    assert_eq!(find_batch_request(fixture.advance_time(300)).unwrap().tip, LaneTip { sequence: 96, hash: Hash::ZERO });
+    // An unlinked first batch restarts the fetch at the finalized tip.
+    fixture.send_batch(&fixture.seal_batch(LaneTip { sequence: 64, ..MISSING_PARENT }, 1, 1));
+    assert_eq!(find_batch_request(fixture.advance_time(1000)).unwrap().tip.sequence, 32);
+
+    let effects = fixture.send_message(fixture.owner, Message::Batch(Arc::clone(&preferred[31])));
+    assert_eq!(find_batch_request(effects), None);
+    assert_eq!(find_batch_request(fixture.advance_time(10)).unwrap().tip.sequence, 64);
+}
+
+/// In an ascending reply, a held batch makes its branch the preferred one, which walks its descendants.
+#[test]
+fn switches_between_long_branches_exhaust_the_work_budget() {
+    let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
+    let branches = [1, 2].map(|fill_byte| fixture.store_branch(LaneTip::EMPTY, fill_byte, MAX_BATCH_TRANSACTIONS / 2));
+    assert!(!fixture.send_batch(&fixture.seal_batch(LaneTip { sequence: 5000, ..MISSING_PARENT }, 1, 1)));
+    fixture.advance_time(1000);
+    fixture.send_batch(&fixture.seal_batch(LaneTip { sequence: 2048, ..MISSING_PARENT }, 1, 1));
+    assert_eq!(find_batch_request(fixture.advance_time(1000)).unwrap().tip, LaneTip { sequence: 32, hash: Hash::ZERO });
+
+    let request = BatchRequest { lane: fixture.lane, tip: build_lane_tip(&branches[0][0]), batch_count: 1 };
+    let is_served = |fixture: &mut Fixture| {
+        let effects = fixture.send_message(fixture.owner, Message::BatchRequest(request));
+        effects.iter().any(|effect| matches!(effect, Effect::SendBatches { .. }))
+    };
+    assert!(is_served(&mut fixture));
+    for branch in branches.iter().cycle().take(300) {
+        fixture.send_batch(&branch[0]);
+    }
+    assert!(!is_served(&mut fixture));
 }
 
 #[test]

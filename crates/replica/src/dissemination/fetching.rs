@@ -16,6 +16,8 @@ const FETCH_TIMEOUT_MS: u64 = 400;
 /// A gap that nobody can fill is requested once in this many timeouts.
 const MAX_BACKOFF_FACTOR: u32 = 16;
 const MAX_REQUESTED_BATCHES: u64 = 32;
+/// A request for a gap walks the lane's detached batches outside any work budget, so it is delayed in proportion.
+const WALK_STEPS_PER_DELAY_MS: u64 = 1024;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -101,18 +103,6 @@ impl Fetches {
         is_expected
     }
 
-    /// A complete reply is followed by the next request at once, unless the lane's quota would refuse that too.
-    pub fn note_batch(&mut self, peer: PublicKey, header: &BatchHeader, is_refused: bool) {
-        for purpose in [Purpose::Block, Purpose::Gap] {
-            let Some(fetch) = self.active.get_mut(&(purpose, header.lane)) else { continue };
-            if is_refused && purpose == Purpose::Gap {
-                fetch.is_over_quota = true;
-            } else if fetch.request.is_some_and(|request| request.is_last_in_reply(peer, header.sequence)) {
-                (fetch.next_request_ms, self.next_request_ms) = (0, 0);
-            }
-        }
-    }
-
     pub fn is_in_ascending_reply(&self, peer: PublicKey, header: &BatchHeader) -> bool {
         let request = self.active.get(&(Purpose::Gap, header.lane)).and_then(|fetch| fetch.request);
         request.is_some_and(|request| request.is_ascending && request.is_in_reply(peer, header.sequence))
@@ -132,6 +122,30 @@ impl Replica {
         let is_ascending = fetch.request.is_some_and(|request| request.is_ascending);
         if head.sequence > fetch.target.sequence || fetch.attempt_count > 1 || is_ascending {
             fetch.target = head;
+        }
+    }
+
+    /// A complete reply is followed by the next request without a timeout, unless the quota would refuse that too.
+    pub(super) fn note_batch(&mut self, peer: PublicKey, header: &BatchHeader, is_refused: bool) {
+        let fetches = &mut self.dissemination.fetches;
+        if let Some(fetch) = fetches.active.get_mut(&(Purpose::Block, header.lane))
+            && fetch.request.is_some_and(|request| request.is_last_in_reply(peer, header.sequence))
+        {
+            (fetch.next_request_ms, fetches.next_request_ms) = (0, 0);
+        }
+        let Some(fetch) = fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
+        fetch.is_over_quota |= is_refused;
+        let Some(request) = fetch.request.filter(|request| request.is_last_in_reply(peer, header.sequence)) else {
+            return;
+        };
+        // The last batch may have been held already, although earlier ones were refused.
+        let is_complete =
+            if request.is_ascending { fetch.matched_sequence == Some(header.sequence) } else { !fetch.is_over_quota };
+        if is_complete {
+            let detached_count = self.lanes.get_lane(header.lane).map_or(0, Lane::count_detached_batches);
+            let request_ms = self.now.monotonic_ms + detached_count as u64 / WALK_STEPS_PER_DELAY_MS;
+            fetch.next_request_ms = fetch.next_request_ms.min(request_ms);
+            fetches.next_request_ms = fetches.next_request_ms.min(request_ms);
         }
     }
 
@@ -191,7 +205,7 @@ impl Replica {
         self.outbox.poll_timer(fetches.next_request_ms);
     }
 
-    /// Each fetch has its own rotation. With a shared one, concurrent fetches could each repeat a fixed subset of peers.
+    /// Each fetch has its own rotation. With a shared one, concurrent fetches could each repeat a subset of the peers.
     /// `connected` is in ascending order.
     fn select_fallback_peer(&mut self, fetch: &mut Fetch, connected: &[PublicKey]) -> Option<PublicKey> {
         let peer = match fetch.fallback_peer {

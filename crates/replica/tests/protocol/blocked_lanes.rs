@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use qledger_mempool::RESERVE_RENEWAL_HEIGHTS;
-use qledger_replica::{Effect, Settings};
+use qledger_replica::{Effect, Event, Settings};
 use qledger_types::testing::derive_validator_key;
 use qledger_types::{
     Batch, BatchRequest, Body, Hash, LaneCut, LaneTip, Message, PeerStatus, Records, Transaction, ValidatorId,
 };
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block, get_validator_key};
 
 const HOLDER: ValidatorId = 0;
 const OWNER: ValidatorId = 1;
@@ -83,17 +83,17 @@ impl Pair {
         replies.concat()
     }
 
-    /// Answers the holder's requests to the owner, and records what it stores.
+    /// Answers the holder's requests to any peer from the owner's batches, and records what it stores.
     fn apply_holder_effects(&mut self) {
         for effect in self.holder.take_effects(Some) {
             match effect {
                 Effect::StoreBatch { batch, .. } => self.held_hashes.push(batch.compute_hash()),
                 Effect::DropBatches { batches, .. } => panic!("the holder dropped {batches:?}"),
-                Effect::Send { message: Message::BatchRequest(request), .. } => {
+                Effect::Send { peer, message: Message::BatchRequest(request) } => {
                     self.request_count += 1;
                     for hash in self.request_hashes(request) {
                         let batch = self.owner_batches.iter().find(|batch| batch.compute_hash() == hash).unwrap();
-                        self.holder.deliver_message(OWNER, Message::Batch(batch.clone()));
+                        self.holder.deliver_event(Event::Message { peer, message: Message::Batch(batch.clone()) });
                     }
                 }
                 _ => {}
@@ -153,6 +153,20 @@ fn only_the_owner_can_use_the_reserve() {
     assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
 }
 
+/// If a relayed batch became the fetch's target, each fetch would end after one batch.
+#[test]
+fn relayed_batch_that_is_refused_does_not_shorten_the_fetch() {
+    let mut pair = Pair::boot_validators(seal_descendants(LaneTip::EMPTY, 1, 100, 1), &seal_abandoned_branches());
+    pair.advance_time(600);
+    // The first ascending request starts above an abandoned head, and the second follows at 1,500 ms.
+    for _ in 0..20 {
+        let Some(next) = pair.owner_batches.get(pair.held_hashes.len() - 3) else { break };
+        pair.holder.deliver_message(2, Message::Batch(next.clone()));
+        pair.advance_time(100);
+    }
+    assert_eq!(pair.held_hashes.len() - 3, 100);
+}
+
 /// The common prefix is longer than one reply.
 #[test]
 fn fork_below_the_preferred_head_is_found() {
@@ -188,6 +202,30 @@ fn gap_beyond_the_quota_is_fetched_oldest_first() {
 #[test]
 fn refused_reply_is_not_requested_again_before_the_timeout() {
     let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_branch(2, 3));
+    pair.holder.advance_time(300);
+    (0..10).for_each(|_| pair.apply_holder_effects());
+    assert_eq!(pair.request_count, 1);
+}
+
+/// The second request covers the sequence numbers 2 to 33. The last is already held, so it is not refused.
+#[test]
+fn ascending_reply_that_ends_with_a_held_batch_is_not_requested_again_before_the_timeout() {
+    let branch = seal_branch(1, 36);
+    let mut pair = Pair::boot_validators(branch.clone(), &branch[32..35]);
+    pair.holder.deliver_message(OWNER, Message::Batch(branch[35].clone()));
+    for expected_count in 1..=2 {
+        pair.holder.advance_time(400);
+        (0..10).for_each(|_| pair.apply_holder_effects());
+        assert_eq!(pair.request_count, expected_count);
+    }
+}
+
+/// Without the owner, the request is by hash, for the sequence numbers 36 down to 5.
+#[test]
+fn descending_reply_that_ends_with_a_held_batch_is_not_requested_again_before_the_timeout() {
+    let branch = seal_branch(1, 36);
+    let mut pair = Pair::boot_validators(branch.clone(), &branch[2..5]);
+    pair.holder.deliver_event(Event::PeerDisconnected(get_validator_key(OWNER)));
     pair.holder.advance_time(300);
     (0..10).for_each(|_| pair.apply_holder_effects());
     assert_eq!(pair.request_count, 1);
