@@ -241,6 +241,9 @@ cannot be finalized, without any fork. And the last batch of a refused reply sta
 An owner that forks again can use up the reserve too, so it admits one more batch every 16 heights. One is enough: finalizing it rules out the other branches.
 Until C30 empties the lane, that adds at most 128 batches to what a Byzantine owner can make a node hold (calculated).
 
+The first version of the reserve was committed with its test for a long gap failing. The failure was twice put down to the fetch's backoff, and the test's wait
+was raised to 6.4 s. The cause was a real defect, one of six that [the review](reviews/blocked-lanes.md) then fixed, and the wait is back at 1 s.
+
 The request reuses `BatchRequest` with a zero hash, which a 0.1.0 node ignores. The fetch then continues by hash.
 
 The exemption from the P5 check for a prevote of a replaced key is removed. The replica now compares that prevote's proposal with the one in memory. It does not

@@ -46,7 +46,7 @@ verification queue. Findings 6 to 11 were reproduced with scripted peers, and ea
 | 10 | A reply that ended with a held batch was requested again at once, although the rest was refused. With finding 6 fixed, two honest nodes repeated it without a pause | Fixed: an ascending reply must be linked to its end, and a descending one must have no refusal |
 | 11 | A renewal forgave the reserve's excess. In a lane that advances, and so escapes C30, the excess grew at every renewal, beyond the 128 batches that the simulation journal states | Fixed: the renewed batch stays charged |
 | 12 | C29 said that an unanswered request is followed by one by hash. Another refusal makes it ascend again | Corrected |
-| 13 | By reading: if the owner is disconnected or its reply is lost, and it then seals nothing, the fetch asks each other validator before the owner again, up to 6.4 s apart. If none holds the batch, that takes up to 34 minutes at 320 validators (calculated) | Open. The rotation predates this change, and the owner's next refused batch ends the wait |
+| 13 | By reading: if the owner is disconnected or its reply is lost, and it then seals nothing, the fetch asks each other validator before the owner again, up to 6.4 s apart. If none holds the batch, that takes up to 34 minutes at 320 validators (calculated) | Fixed after the review: every fourth request goes to the owner |
 
 No defect found:
 

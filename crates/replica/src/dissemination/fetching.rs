@@ -15,6 +15,8 @@ const GAP_FETCH_DELAY_MS: u64 = 300;
 const FETCH_TIMEOUT_MS: u64 = 400;
 /// A gap that nobody can fill is requested once in this many timeouts.
 const MAX_BACKOFF_FACTOR: u32 = 16;
+/// The owner may be the only holder of a gap, so it is asked once in this many requests.
+const OWNER_REQUEST_PERIOD: u32 = 4;
 const MAX_REQUESTED_BATCHES: u64 = 32;
 /// A request for a gap walks the lane's detached batches outside any work budget, so it is delayed in proportion.
 const WALK_STEPS_PER_DELAY_MS: u64 = 1024;
@@ -253,6 +255,7 @@ impl Replica {
             _ if is_ascending => Some(owner),
             (Some(request), _, _) => Some(request.peer),
             (None, 1, _) => Some(owner),
+            (None, count, Purpose::Gap) if count % OWNER_REQUEST_PERIOD == 1 => Some(owner),
             (None, 2, Purpose::Block) => Some(self.get_key(self.voting.proposers[0])),
             _ => None,
         };

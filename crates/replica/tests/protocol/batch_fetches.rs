@@ -3,24 +3,46 @@
 use std::collections::BTreeSet;
 
 use qledger_replica::Effect;
-use qledger_types::{Hash, LaneTip, Message, PeerStatus};
+use qledger_types::testing::build_genesis;
+use qledger_types::{Hash, LaneTip, Message, PeerStatus, PublicKey, ValidatorId};
 
-use crate::fixture::{Fixture, Options};
+use crate::fixture::{Fixture, Options, get_validator_key};
+
+fn announce_missing_batch(fixture: &mut Fixture, lane: ValidatorId) {
+    let lane_head = LaneTip { sequence: 1, hash: Hash([1; 32]) };
+    let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
+    fixture.deliver_message(lane, Message::Status(status));
+}
+
+/// The lane and the asked peer of each request.
+fn take_requests(fixture: &mut Fixture) -> Vec<(ValidatorId, PublicKey)> {
+    fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::BatchRequest(request) } => Some((request.lane, peer)),
+        _ => None,
+    })
+}
 
 /// Three fetches that retry in step would each get the same one of three peers from a shared rotation.
 #[test]
 fn each_concurrent_fetch_asks_every_peer() {
     let mut fixture = Fixture::boot_validator(0, Options::default());
     fixture.complete_recovery();
-    let lane_head = LaneTip { sequence: 1, hash: Hash([1; 32]) };
     for lane in fixture.peer_ids.clone() {
-        let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
-        fixture.deliver_message(lane, Message::Status(status));
+        announce_missing_batch(&mut fixture, lane);
     }
     fixture.advance_time(5000);
-    let requests = fixture.take_effects(|effect| match effect {
-        Effect::Send { peer, message: Message::BatchRequest(request) } => Some((request.lane, peer)),
-        _ => None,
-    });
-    assert_eq!(BTreeSet::from_iter(requests).len(), fixture.peer_ids.len().pow(2));
+    assert_eq!(BTreeSet::from_iter(take_requests(&mut fixture)).len(), fixture.peer_ids.len().pow(2));
+}
+
+/// If the owner's reply is lost, it may be the only holder, and a rotation through 319 peers would take half an hour.
+#[test]
+fn gap_fetch_returns_to_the_owner_every_fourth_request() {
+    let stakes: Vec<_> = (0..320).map(|id| ((id % 4) as u8, 1)).collect();
+    let tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
+    let mut fixture = Fixture::boot_validator(0, Options { tip, ..Options::default() });
+    announce_missing_batch(&mut fixture, 1);
+    fixture.advance_time(20_000);
+    let peers = take_requests(&mut fixture).into_iter().map(|(_, peer)| peer);
+    let owner_indexes = peers.enumerate().filter(|(_, peer)| *peer == get_validator_key(1)).map(|(index, _)| index);
+    assert_eq!(Vec::from_iter(owner_indexes), [0, 4, 8]);
 }

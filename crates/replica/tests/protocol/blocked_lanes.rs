@@ -16,8 +16,6 @@ const OWNER: ValidatorId = 1;
 /// With its slack, the holder's quota admits three batches, and its reserve one more.
 const BACKLOG_LIMIT: u64 = 1000;
 const BATCH_TRANSACTION_COUNT: usize = 2000;
-/// The longest time between two requests for a gap.
-const MAX_BACKOFF_MS: u64 = 6400;
 
 fn get_tip(batch: &Batch) -> LaneTip {
     LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
@@ -194,7 +192,7 @@ fn gap_beyond_the_quota_is_fetched_oldest_first() {
         };
         assert_eq!(pair.held_hashes.last(), Some(&pair.owner_batches[index].compute_hash()));
         pair.holder.fetch_block(build_block(&pair.holder.tip, 0, pair.holder.now.unix_ms, body));
-        pair.advance_time(MAX_BACKOFF_MS);
+        pair.advance_time(1000);
     }
     assert_eq!(pair.held_hashes.len(), 40);
 }
