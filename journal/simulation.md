@@ -248,3 +248,15 @@ The request reuses `BatchRequest` with a zero hash, which a 0.1.0 node ignores. 
 
 The exemption from the P5 check for a prevote of a replaced key is removed. The replica now compares that prevote's proposal with the one in memory. It does not
 search former keys for it, because anyone can connect as an observer and could use up that shared budget.
+
+## Two failures in seeds 13,000,000 to 13,499,999
+
+Both were on 229d59c, and neither involves lanes.
+
+| Seed | Effect | Cause | Fix |
+|---|---|---|---|
+| 13,047,469 | Halt, through 1,900 rounds | After a removal, one validator held 70% and needed the other two, which had claimed the last round while they were Byzantine. The test for a disputed round left out such validators, against C15. So every round counted as disputed, and the timeout stayed below the round trip | Every connected validator counts, as C15 says |
+| 13,249,155 | A node answered 3 heights low (P3) | Two validators with 69% returned with old backups and heard each other first. Two peers with the tip were connected, and their answers were on the way | A starting node waits the second for every answer, not only for a third of the stake |
+
+The second fix replaces two narrower conditions, each of which had been added for one failure. It costs a start 1 to 1.5 s while any validator is silent.
+An executor's import runs during that wait.

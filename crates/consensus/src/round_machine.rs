@@ -262,9 +262,8 @@ impl RoundMachine {
         let round = ballot.find_round_to_join(self.round).or(following)?;
 
         let failed_round = self.round;
-        let is_disputed = ballot.is_disputed(failed_round, |validator| {
-            environment.is_available(validator) && !ballot.has_left_round(validator, failed_round)
-        });
+        // A claim of a later round is unproven. If it excluded its author, timeouts might never grow to reach that vote.
+        let is_disputed = ballot.is_disputed(failed_round, |validator| environment.is_available(validator));
         let can_grow = self.get_timeout_ms() < self.timeouts.max_ms;
         self.growth_count += u64::from((self.has_timed_out || has_expired) && !is_disputed && can_grow);
         self.enter_round(round, now_ms);

@@ -11,7 +11,7 @@ use qledger_types::{Block, Hash, Height, Message, PublicKey, RecoveryAnswer, Rej
 use crate::{Effect, Replica, Report};
 
 const QUERY_INTERVAL_MS: u64 = 500;
-/// How long a node waits to reach a height that a minority has claimed, or for answers from a third of the stake.
+/// How long a node waits for the remaining answers, and to reach a height that a minority has claimed.
 const CLAIM_GRACE_MS: u64 = 1000;
 /// A validator can have signed this far beyond the height that its peers have finalized.
 pub const UNSEEN_HEIGHT_COUNT: u64 = 2;
@@ -223,17 +223,8 @@ impl Replica {
         let grace_until_ms = *self.recovery.grace_until_ms.get_or_insert(self.now.monotonic_ms + CLAIM_GRACE_MS);
         let has_reached_claims =
             self.recovery.answers.values().all(|answer| answer.finalized_height <= self.tip.height);
-        self.now.monotonic_ms >= grace_until_ms || (has_reached_claims && !self.should_await_answers())
-    }
-
-    /// C18: the responders, or those that report a disputed block, need not include an honest validator, and further
-    /// answers may still come. The own stake does not count, because this node's disk may be an old backup.
-    fn should_await_answers(&self) -> bool {
-        let membership = self.get_membership();
-        let is_under_one_third = |stake| !is_at_least_one_third(stake, membership.sum_stake());
-        !self.has_final_answers()
-            && (is_under_one_third(membership.sum_validator_stakes(self.list_responders().map(|(id, _)| id)))
-                || self.select_reported_dispute(Round::MAX).is_some_and(|(stake, _)| is_under_one_third(stake)))
+        // The first responders may all lie or run on old backups, and one honest answer is enough to reveal that.
+        self.now.monotonic_ms >= grace_until_ms || (has_reached_claims && self.has_final_answers())
     }
 
     /// The latest slot in which any peer holds a vote signed with this node's key.

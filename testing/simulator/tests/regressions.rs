@@ -145,3 +145,15 @@ fn abandoned_branches_do_not_block_a_lane() {
 fn full_lane_keeps_batches_of_later_blocks() {
     assert_seeds_pass(&[12_066_991, 12_232_511, 12_260_111]);
 }
+
+/// A validator with 70% of the stake ends each round before the votes of two that once claimed the last round arrive.
+#[test]
+fn timeouts_grow_despite_a_false_round_claim() {
+    assert_seeds_pass(&[13_047_469]);
+}
+
+/// Two validators with 69% of the stake return with old backups, and hear each other first.
+#[test]
+fn restored_validators_do_not_confirm_each_other() {
+    assert_seeds_pass(&[13_249_155]);
+}

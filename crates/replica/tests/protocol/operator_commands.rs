@@ -44,6 +44,7 @@ fn rejoin_requires_the_operator_signature_and_the_current_height() {
     for peer_id in [0, 2] {
         fixture.deliver_answer(peer_id, build_answer(0, 0));
     }
+    fixture.advance_time(1500);
     assert!(fixture.get_status().is_caught_up);
     let sign_rejoin = |height| Rejoin { validator: VALIDATOR, height }.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR));
     let unauthorized = list_unauthorized(|validator| Rejoin { validator, height: 1 });

@@ -2,6 +2,7 @@
 
 use qledger_replica::NodeState;
 use qledger_types::ChainTip;
+use qledger_types::ValidatorId;
 
 use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_answer, build_empty_block, build_genesis_tip};
 
@@ -50,18 +51,24 @@ fn old_genesis_time_is_no_halt() {
     assert_eq!(fixture.get_status().state, NodeState::Halted);
 }
 
-/// Validator 0 holds 62% and may have been restored from a backup, while the first two responders may both lie.
 #[test]
-fn catch_up_waits_a_second_for_answers_from_one_third_of_the_stake() {
+fn catch_up_waits_a_second_for_the_remaining_answers() {
+    // Validator 0 holds 62% and may have been restored from a backup, while the first two responders may both lie.
+    assert_last_answer_is_awaited(0, [2, 3], 1);
+    // The two responders hold 82%, but both may run on old backups.
+    assert_last_answer_is_awaited(3, [0, 1], 2);
+}
+
+fn assert_last_answer_is_awaited(validator: ValidatorId, responders: [ValidatorId; 2], last_responder: ValidatorId) {
     let boot_with_two_answers = || {
-        let mut fixture = Fixture::boot_validator(0, Options::default());
-        [2, 3].into_iter().for_each(|peer_id| fixture.deliver_answer(peer_id, build_answer(0, 0)));
+        let mut fixture = Fixture::boot_validator(validator, Options::default());
+        responders.into_iter().for_each(|peer_id| fixture.deliver_answer(peer_id, build_answer(0, 0)));
         fixture.advance_time(900);
         assert!(!fixture.get_status().is_caught_up);
         fixture
     };
     let mut answered = boot_with_two_answers();
-    answered.deliver_answer(1, build_answer(0, 0));
+    answered.deliver_answer(last_responder, build_answer(0, 0));
     assert!(answered.get_status().is_caught_up);
     let mut unanswered = boot_with_two_answers();
     unanswered.advance_time(600);
