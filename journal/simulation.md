@@ -260,3 +260,8 @@ Both were on 229d59c, and neither involves lanes.
 
 The second fix replaces two narrower conditions, each of which had been added for one failure. It costs a start 1 to 1.5 s while any validator is silent.
 An executor's import runs during that wait.
+
+## Evidence that a restart deleted
+
+In seed 14,140,277, on b226792, one validator found and synced a double proposal of height 8, and lost power before it had sent the evidence or synced block 7.
+It restarted at height 7, where the registry refuses evidence of a later height, and so deleted it. Such evidence now waits for its height.

@@ -63,6 +63,8 @@ impl Replica {
         self.finalize_lanes();
         if has_new_membership {
             self.adopt_membership();
+        } else if self.operations.has_evidence_at(self.get_height()) {
+            self.prune_operations();
         }
         let ballot = Ballot::new(self.get_height(), Arc::clone(self.get_membership()));
         let finished = std::mem::replace(&mut self.ballot, ballot);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qledger_registry::{MAX_OPERATION_BYTES, apply_operation};
 use qledger_types::{
-    Declaration, Evidence, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Signed, ValidatorId, encode,
+    Declaration, Evidence, Height, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Signed, ValidatorId, encode,
 };
 
 use crate::{Effect, Replica, Report};
@@ -31,6 +31,11 @@ impl From<&Operation> for OperationKey {
     }
 }
 
+fn get_evidence_height(operation: &Operation) -> Option<Height> {
+    let Operation::Evidence(evidence) = operation else { return None };
+    Some(evidence.get_slot().0)
+}
+
 #[derive(Default)]
 pub(crate) struct OperationPool {
     operations: BTreeMap<OperationKey, Operation>,
@@ -40,6 +45,10 @@ impl OperationPool {
     /// Everything but declarations, which travel in votes and are neither stored nor gossiped.
     pub fn list_gossiped(&self) -> impl Iterator<Item = &Operation> {
         self.operations.values().filter(|operation| !matches!(operation, Operation::Declaration(_)))
+    }
+
+    pub fn has_evidence_at(&self, height: Height) -> bool {
+        self.operations.values().any(|operation| get_evidence_height(operation) == Some(height))
     }
 
     pub fn list_declarations(&self) -> impl Iterator<Item = Declaration> {
@@ -121,12 +130,14 @@ impl Replica {
         }
     }
 
-    /// Drops the operations that the current membership has recorded or no longer allows.
+    /// Drops the operations that the current membership has recorded or no longer allows. Evidence of a later height
+    /// waits for that height: it was verified there, before a power loss dropped the blocks in between.
     pub(crate) fn prune_operations(&mut self) {
         let stored_count = self.operations.list_gossiped().count();
         let mut operations = std::mem::take(&mut self.operations.operations);
         operations.retain(|_, operation| {
-            self.try_operation(&mut Membership::clone(self.get_membership()), operation).is_ok()
+            get_evidence_height(operation) > Some(self.get_height())
+                || self.try_operation(&mut Membership::clone(self.get_membership()), operation).is_ok()
         });
         self.operations.operations = operations;
         if self.operations.list_gossiped().count() != stored_count {

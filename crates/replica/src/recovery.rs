@@ -223,7 +223,7 @@ impl Replica {
         let grace_until_ms = *self.recovery.grace_until_ms.get_or_insert(self.now.monotonic_ms + CLAIM_GRACE_MS);
         let has_reached_claims =
             self.recovery.answers.values().all(|answer| answer.finalized_height <= self.tip.height);
-        // The first responders may all lie or run on old backups, and one honest answer is enough to reveal that.
+        // The first responders may all lie or run on old backups, and a later honest answer can reveal that.
         self.now.monotonic_ms >= grace_until_ms || (has_reached_claims && self.has_final_answers())
     }
 

@@ -157,3 +157,9 @@ fn timeouts_grow_despite_a_false_round_claim() {
 fn restored_validators_do_not_confirm_each_other() {
     assert_seeds_pass(&[13_249_155]);
 }
+
+/// The only holder of evidence for height 8 loses power before block 7 is durable.
+#[test]
+fn evidence_outlasts_the_loss_of_its_parent_block() {
+    assert_seeds_pass(&[14_140_277]);
+}

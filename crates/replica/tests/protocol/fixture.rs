@@ -8,8 +8,8 @@ use qledger_replica::{Boot, Effect, Event, Now, Replica, ReplicaStatus, Settings
 use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis, derive_validator_key};
 use qledger_types::{
     Block, Body, ChainTip, ChainVerifier, Choice, Domain, FinalizedBlock, Hash, Height, ImplementationSet, LaneTip,
-    Message, Outputs, PeerStatus, Phase, Proposal, PublicKey, Records, RecoveryAnswer, Round, Signable, Signature,
-    SignatureVerifier, Signed, SigningRecord, ValidatorId, Value, Vote,
+    Message, Operation, Outputs, PeerStatus, Phase, Proposal, PublicKey, Records, RecoveryAnswer, Round, Signable,
+    Signature, SignatureVerifier, Signed, SigningRecord, ValidatorId, Value, Vote,
 };
 
 pub const CHAIN_ID: Hash = Hash([7; 32]);
@@ -78,6 +78,7 @@ pub struct Options {
     pub signing_record: Option<SigningRecord>,
     pub unix_ms: u64,
     pub settings: Settings,
+    pub operations: Vec<Operation>,
 }
 
 impl Default for Options {
@@ -87,6 +88,7 @@ impl Default for Options {
             signing_record: Some(SigningRecord::default()),
             unix_ms: BOOT_UNIX_MS,
             settings: Settings::default(),
+            operations: Vec::new(),
         }
     }
 }
@@ -107,7 +109,7 @@ pub struct Fixture {
 impl Fixture {
     /// Boots `validator`, connected to all other validators.
     pub fn boot_validator(validator: ValidatorId, options: Options) -> Self {
-        let Options { tip, signing_record, unix_ms, settings } = options;
+        let Options { tip, signing_record, unix_ms, settings, operations } = options;
         let (now, verifier) = (Now { monotonic_ms: 0, unix_ms }, Arc::new(CountingVerifier::default()));
         let boot = Boot {
             chain_id: CHAIN_ID,
@@ -118,7 +120,7 @@ impl Fixture {
             tip_certificate: None,
             signing_record,
             batches: Vec::new(),
-            operations: Vec::new(),
+            operations,
             nonce: 0,
         };
         let (replica, effects) = Replica::new(boot, now);

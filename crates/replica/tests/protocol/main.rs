@@ -12,4 +12,5 @@ mod regressions;
 mod restart_in_dispute;
 mod rounds;
 mod status;
+mod stored_evidence;
 mod unsynced_tip;
