@@ -265,3 +265,9 @@ An executor's import runs during that wait.
 
 In seed 14,140,277, on b226792, one validator found and synced a double proposal of height 8, and lost power before it had sent the evidence or synced block 7.
 It restarted at height 7, where the registry refuses evidence of a later height, and so deleted it. Such evidence now waits for its height.
+
+## A round claim that outlasted a restart
+
+In seed 15,332,784, on 26b9a5e, the chain stayed halted. Every proposer but one was jailed, diverged, or held a disputed block that was too old for the others (the
+remaining limit above). That one proposed fresh blocks, but had claimed the last round while it was Byzantine, and the ballot kept the claim after its restart. So the
+others prevoted `nil` at once in each of its rounds. A new connection now clears the claim in the ballot, as it already did in the peer's state.

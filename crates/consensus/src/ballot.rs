@@ -186,6 +186,11 @@ impl Ballot {
         }
     }
 
+    /// A false claim would otherwise make every later round of this height skip that proposer, even after its repair.
+    pub fn forget_round(&mut self, validator: ValidatorId) {
+        self.validator_rounds.remove(&validator);
+    }
+
     pub fn has_left_round(&self, validator: ValidatorId, round: Round) -> bool {
         self.validator_rounds.get(&validator).is_some_and(|reached| *reached > round)
     }

@@ -127,6 +127,9 @@ impl Replica {
             Event::Tick => {}
             Event::PeerConnected(peer) => {
                 self.peers.connect_peer(peer);
+                if let Some(validator) = self.peers.get_validator_id(&peer) {
+                    self.ballot.forget_round(validator);
+                }
                 self.send_initial_messages(peer);
             }
             Event::PeerDisconnected(peer) => self.peers.disconnect_peer(&peer),

@@ -163,3 +163,9 @@ fn restored_validators_do_not_confirm_each_other() {
 fn evidence_outlasts_the_loss_of_its_parent_block() {
     assert_seeds_pass(&[14_140_277]);
 }
+
+/// The only proposer without a stale disputed block claimed the last round before it was repaired and restarted.
+#[test]
+fn repaired_proposer_is_not_skipped() {
+    assert_seeds_pass(&[15_332_784]);
+}

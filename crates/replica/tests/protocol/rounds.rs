@@ -41,3 +41,16 @@ fn claim_of_a_later_round_does_not_make_a_round_disputed() {
     });
     assert!(disputed_flags.len() > 4 && !disputed_flags.contains(&true), "{disputed_flags:?}");
 }
+
+#[test]
+fn new_connection_ends_the_claim_of_a_later_round() {
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    fixture.complete_recovery();
+    claim_last_round(&mut fixture, [1, 3]);
+    fixture.advance_time(5000);
+    [1, 3].into_iter().for_each(|peer_id| fixture.deliver_event(Event::PeerConnected(get_validator_key(peer_id))));
+    // Validator 0 alone is no supermajority, so only a round that had already ended can be left.
+    let round = fixture.get_status().round;
+    fixture.advance_time(60_000);
+    assert!(fixture.get_status().round <= round + 1, "rounds {round} to {} ended", fixture.get_status().round);
+}
