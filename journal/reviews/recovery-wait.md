@@ -28,3 +28,22 @@ No defect found in the changes, by reading:
 | `blocked_lanes.rs` | Stricter: 1 s instead of 6.4 s |
 
 With the product code of 51eee09, the three new or extended `protocol` tests fail and the other 47 pass.
+
+## Stored evidence and round claims
+
+A model-written review of 26b9a5e and 273a513, by a model that did not write them. It ran the replica's `protocol` tests and three
+temporary ones. It did not run the simulator or the fault scenarios. It found no defect in either change.
+
+- **Evidence.** Only the node's own stored list can hold evidence of a later height: a peer's is refused (tested), and the pool keeps one
+  per offender and kind. A proposer leaves it out until its height (tested). Until then it excludes other evidence of that offender and
+  kind, which would record the same offence.
+- **Round claims.** Claims affect only `nil` votes and round changes, never a quorum or a lock. An honest peer repeats its round on every
+  connection. A peer that reconnects to withdraw its claim gains no more than by staying silent.
+- **Tests.** Each new `protocol` test fails without its fix, and the evidence test also without the check in `finalize_block`.
+
+| # | Finding | Outcome |
+|---|---|---|
+| 1 | The limit about a stale disputed block still holds and was undocumented. Seed 15,332,784 shows that the halt has no bound while no other proposer is usable | Added to the fault model. The remedies are by reading |
+| 2 | A restart still deletes a stored rotation whose predecessor was in a dropped block (reproduced), and likewise a change (by reading). This predates the commits | Added to the fault model |
+| 3 | No committed test asserts `EarlyEvidence`, on which the retention relies, a cleared claim's effect on C14, or that the health routes omit an error's text | Listed as promises without a check |
+| 4 | C13 did not say that a new connection also clears the claim for C9 and C14. Both fixes and several changelog entries were missing from the promises | Corrected |
