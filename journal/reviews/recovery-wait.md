@@ -45,5 +45,5 @@ temporary ones. It did not run the simulator or the fault scenarios. It found no
 |---|---|---|
 | 1 | The limit about a stale disputed block still holds and was undocumented. Seed 15,332,784 shows that the halt has no bound while no other proposer is usable | Added to the fault model. The remedies are by reading |
 | 2 | A restart still deletes a stored rotation whose predecessor was in a dropped block (reproduced), and likewise a change (by reading). This predates the commits | Added to the fault model |
-| 3 | No committed test asserts `EarlyEvidence`, on which the retention relies, a cleared claim's effect on C14, or that the health routes omit an error's text | Listed as promises without a check |
+| 3 | No committed test asserts `EarlyEvidence`, on which the retention relies, or a cleared claim's effect on C14 | Listed as promises without a check |
 | 4 | C13 did not say that a new connection also clears the claim for C9 and C14. Both fixes and several changelog entries were missing from the promises | Corrected |
