@@ -129,3 +129,17 @@ samples were the kernel's first touch of new pages, mostly for the logs. Increme
 
 On the 32-core machine after the second review (87b8962 and f860755, measured), 90 s at 300,000/s gave p99 1.77 s with nothing else running, and 3.73, 6.57 and
 3.84 s with a compiler on two other cores. All of the excess was in the window with the checkpoint. A checkpoint rate of 50 MB/s made it worse (2.45 s, idle machine).
+
+## After the lane reserve and the recovery wait
+
+Measured in alternating runs on an idle 32-core machine without AVX-512. No difference is larger than the range between runs.
+
+| Network | Revisions | p99 | CPU |
+|---|---|---|---|
+| 32 validators, 16,000/s, `lane_bytes_per_second` 12 MB, four 30 s runs each | 0.1.0; f908bfe | 1.23 to 1.35 s; 1.28 to 1.35 s | 618 to 634 s; 620 to 639 s |
+| 320 validators, 10/s, three 40 s runs each | db7833b; 229d59c | 1.72 to 1.74 s; 1.70 to 1.77 s | 24.3 to 25.0 cores; 24.5 to 25.0 |
+
+Neither reproduces 75,000/s on 320 machines, so a regression there is still not excluded.
+
+A join with lying peers took 9.0, 10.9 and 10.9 s on 273a513, against 7.0 s in one run on 5449de2. The revisions were not alternated. The state download took
+2.0 to 4.2 s of that, and the wait for every recovery answer (C18) can explain at most 1.5 s. The cause was not isolated.

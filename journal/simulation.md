@@ -271,3 +271,11 @@ It restarted at height 7, where the registry refuses evidence of a later height,
 In seed 15,332,784, on 26b9a5e, the chain stayed halted. Every proposer but one was jailed, diverged, or held a disputed block that was too old for the others (the
 remaining limit above). That one proposed fresh blocks, but had claimed the last round while it was Byzantine, and the ballot kept the claim after its restart. So the
 others prevoted `nil` at once in each of its rounds. A new connection now clears the claim in the ballot, as it already did in the peer's state.
+
+## The check of 273a513
+
+Seeds 16,000,000 to 16,299,999 pass. That does not show that no defect is left: the three runs before it found four in about a million seeds.
+
+On the same commit (measured): all 42 scenario cases at full length, both 30-minute halts, and 15 minutes of `random-faults` at 15,000/s with 100 faults pass,
+and all 16 deliberate defects are caught. Sixteen machines in two regions took 14 minutes of 15,000/s through 27 power losses, 10 of them of every machine, 25
+partitions and 6 pauses, and the history of 12.6 million transactions passes. A network of eight was upgraded from 0.1.0 one node at a time, under 2,000/s.
