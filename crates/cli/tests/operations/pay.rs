@@ -94,20 +94,21 @@ fn expired_row_is_signed_again() {
     assert_received(&workspace, 2, 30);
 }
 
+/// The row `7,{amount},{suffix}` is refused, and is read as `amount` once `suffix` is quoted.
+fn assert_refused_unless_quoted(amount: u64, suffix: &str, expected_error: &str, expected_total: &str) {
+    let workspace = Workspace::create();
+    workspace.write_file("batch.csv", &format!("to,amount,reference\n8,5,rent\n7,{amount},{suffix}\n"));
+    workspace.assert_failure("pay batch.csv --from 1 --dry-run", 1, expected_error);
+    workspace.write_file("batch.csv", &format!("to,amount,reference\n8,5,rent\n7,{amount},\"{suffix}\"\n"));
+    assert!(workspace.run_command("pay batch.csv --from 1 --dry-run").contains(expected_total));
+}
+
 #[test]
 fn amount_that_may_continue_in_the_next_field_is_refused() {
-    let workspace = Workspace::create();
-    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,1,000\n");
-    workspace.assert_failure("pay batch.csv --from 1 --dry-run", 1, "line 3: 1,000 is ambiguous");
-    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,1,\"000\"\n");
-    assert!(workspace.run_command("pay batch.csv --from 1 --dry-run").contains("total amount 6,"));
+    assert_refused_unless_quoted(1, "000", "line 3: 1,000 is ambiguous", "total amount 6,");
 }
 
 #[test]
 fn decimals_with_a_currency_are_refused_unless_quoted() {
-    let workspace = Workspace::create();
-    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,12,50 EUR\n");
-    workspace.assert_failure("pay batch.csv --from 1 --dry-run", 1, "line 3: 12,50 EUR is ambiguous");
-    workspace.write_file("batch.csv", "to,amount,reference\n8,5,rent\n7,12,\"50 EUR\"\n");
-    assert!(workspace.run_command("pay batch.csv --from 1 --dry-run").contains("total amount 17,"));
+    assert_refused_unless_quoted(12, "50 EUR", "line 3: 12,50 EUR is ambiguous", "total amount 17,");
 }

@@ -4,15 +4,11 @@ use std::collections::BTreeSet;
 
 use qledger_replica::Effect;
 use qledger_types::testing::build_genesis;
-use qledger_types::{Hash, LaneTip, Message, PeerStatus, PublicKey, ValidatorId};
+use qledger_types::{Hash, LaneTip, Message, PublicKey, ValidatorId};
 
 use crate::fixture::{Fixture, Options, get_validator_key};
 
-fn announce_missing_batch(fixture: &mut Fixture, lane: ValidatorId) {
-    let lane_head = LaneTip { sequence: 1, hash: Hash([1; 32]) };
-    let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
-    fixture.deliver_message(lane, Message::Status(status));
-}
+const MISSING_BATCH: LaneTip = LaneTip { sequence: 1, hash: Hash([1; 32]) };
 
 /// The lane and the asked peer of each request.
 fn take_requests(fixture: &mut Fixture) -> Vec<(ValidatorId, PublicKey)> {
@@ -28,7 +24,7 @@ fn each_concurrent_fetch_asks_every_peer() {
     let mut fixture = Fixture::boot_validator(0, Options::default());
     fixture.complete_recovery();
     for lane in fixture.peer_ids.clone() {
-        announce_missing_batch(&mut fixture, lane);
+        fixture.deliver_lane_head(lane, MISSING_BATCH);
     }
     fixture.advance_time(5000);
     assert_eq!(BTreeSet::from_iter(take_requests(&mut fixture)).len(), fixture.peer_ids.len().pow(2));
@@ -40,7 +36,7 @@ fn gap_fetch_returns_to_the_owner_every_fourth_request() {
     let stakes: Vec<_> = (0..320).map(|id| ((id % 4) as u8, 1)).collect();
     let tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
     let mut fixture = Fixture::boot_validator(0, Options { tip, ..Options::default() });
-    announce_missing_batch(&mut fixture, 1);
+    fixture.deliver_lane_head(1, MISSING_BATCH);
     fixture.advance_time(20_000);
     let peers = take_requests(&mut fixture).into_iter().map(|(_, peer)| peer);
     let owner_indexes = peers.enumerate().filter(|(_, peer)| *peer == get_validator_key(1)).map(|(index, _)| index);

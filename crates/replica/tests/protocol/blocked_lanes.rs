@@ -5,9 +5,7 @@ use std::sync::Arc;
 use qledger_mempool::RESERVE_RENEWAL_HEIGHTS;
 use qledger_replica::{Effect, Event, Settings};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{
-    Batch, BatchRequest, Body, Hash, LaneCut, LaneTip, Message, PeerStatus, Records, Transaction, ValidatorId,
-};
+use qledger_types::{Batch, BatchRequest, Body, Hash, LaneCut, LaneTip, Message, Records, Transaction, ValidatorId};
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block, get_validator_key};
 
@@ -63,13 +61,8 @@ impl Pair {
 
     fn announce_branch(&mut self, branch: Vec<Arc<Batch>>) {
         branch.iter().for_each(|batch| self.owner.deliver_message(HOLDER, Message::Batch(batch.clone())));
-        self.announce_head(get_tip(branch.last().unwrap()));
+        self.holder.deliver_lane_head(OWNER, get_tip(branch.last().unwrap()));
         self.owner_batches.extend(branch);
-    }
-
-    fn announce_head(&mut self, lane_head: LaneTip) {
-        let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
-        self.holder.deliver_message(OWNER, Message::Status(status));
     }
 
     fn request_hashes(&mut self, request: BatchRequest) -> Vec<Hash> {
@@ -245,7 +238,7 @@ fn request_without_a_hash_returns_the_held_part_of_its_range() {
 fn announced_head_with_a_zero_hash_is_not_requested() {
     let branch = seal_branch(1, 2);
     let mut pair = Pair::boot_validators(branch.clone(), &branch);
-    pair.announce_head(LaneTip { sequence: 2, hash: Hash::ZERO });
+    pair.holder.deliver_lane_head(OWNER, LaneTip { sequence: 2, hash: Hash::ZERO });
     pair.holder.advance_time(300);
     pair.apply_holder_effects();
     assert_eq!(pair.request_count, 0);

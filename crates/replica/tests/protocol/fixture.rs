@@ -180,6 +180,12 @@ impl Fixture {
         self.deliver_message(sender, Message::Status(status));
     }
 
+    /// `owner` announces `lane_head` at height 0.
+    pub fn deliver_lane_head(&mut self, owner: ValidatorId, lane_head: LaneTip) {
+        let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
+        self.deliver_message(owner, Message::Status(status));
+    }
+
     /// Delivers `block` as the proposal of its header's round, and returns that proposal.
     pub fn deliver_proposal(&mut self, block: &Arc<Block>) -> Signed<Proposal> {
         let (height, round) = (block.header.height, block.header.round);

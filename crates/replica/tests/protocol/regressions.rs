@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qledger_registry::select_proposer;
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Batch, HeldTip, LaneTip, Message, PeerStatus, Records, Transaction};
+use qledger_types::{Batch, HeldTip, LaneTip, Message, Records, Transaction};
 
 use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_empty_block, build_genesis_tip};
 
@@ -21,8 +21,7 @@ fn holder_reports_the_announced_branch() {
     });
 
     for lane_head in branches {
-        let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false };
-        fixture.deliver_message(lane, Message::Status(status));
+        fixture.deliver_lane_head(lane, lane_head);
         // A new connection prompts a report.
         let effects = fixture.replica.step(fixture.now, Event::PeerConnected(owner_key.get_public_key()));
         let reported = effects.into_iter().find_map(|effect| match effect {

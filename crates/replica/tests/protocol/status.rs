@@ -1,8 +1,7 @@
 //! The state that a node reports after a restart.
 
 use qledger_replica::NodeState;
-use qledger_types::ChainTip;
-use qledger_types::ValidatorId;
+use qledger_types::{ChainTip, ValidatorId};
 
 use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_answer, build_empty_block, build_genesis_tip};
 
