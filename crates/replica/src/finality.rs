@@ -18,7 +18,7 @@ const OPERATION_REPEAT_HEIGHTS: u64 = 2;
 impl Replica {
     /// Finalizes the current height if its certificate, block and outputs are all here, and returns whether it did.
     pub(crate) fn advance_finality(&mut self) -> bool {
-        if self.tip.height >= self.durable_height + MAX_UNSYNCED_BLOCKS {
+        if self.context.tip.height >= self.context.durable_height + MAX_UNSYNCED_BLOCKS {
             return false;
         }
         let Some((finalized, registry)) = self.take_decided_block().or_else(|| self.take_fetched_block()) else {
@@ -28,45 +28,45 @@ impl Replica {
         true
     }
 
-    pub(crate) fn is_tip_durable(&self) -> bool {
-        self.durable_height >= self.tip.height
+    fn take_fetched_block(&mut self) -> Option<(FinalizedBlock, Registry)> {
+        let fetched = self.block_sync.take_fetched_block(&self.context)?;
+        let (finalized, registry) = fetched.map_err(|(peer, reason)| self.reject_input(peer, &reason)).ok()?;
+        self.inspect_certificate(&finalized.certificate);
+        Some((finalized, registry))
     }
 
     fn take_decided_block(&self) -> Option<(FinalizedBlock, Registry)> {
         let certificate = self.ballot.get_decision()?;
         let block = Arc::clone(self.ballot.get_block(&certificate.value.block_hash)?);
-        let outputs = self.executors.find_primary_execution(&certificate.value.block_hash)?.outputs.as_ref()?;
-        if !outputs.matches_result(&certificate.value.result) {
-            return None;
-        }
-        let registry = check_block(&self.tip, &*self.verifier, &block).expect("the ballot holds only checked blocks");
+        let outputs = self.execution.find_outputs(&certificate.value)?;
+        let registry = check_block(&self.context.tip, &*self.context.verifier, &block)
+            .expect("the ballot holds only checked blocks");
         let (certificate, outputs) = (certificate.clone(), Arc::clone(outputs));
         Some((FinalizedBlock { block, certificate, proposal: None, outputs }, registry))
     }
 
     fn finalize_block(&mut self, mut finalized: FinalizedBlock, registry: Registry) {
-        let (height, value) = (self.get_height(), finalized.certificate.value);
+        let (height, value) = (self.context.get_height(), finalized.certificate.value);
         if let Some(proposal) = finalized.proposal.take() {
             // It came from a peer. A forged one is simply not stored.
-            let _ = self.inspect_proposal(&proposal);
+            let _ =
+                self.evidence.inspect_proposal(&self.context, &mut self.outbox, self.machine.get_round(), &proposal);
         }
-        finalized.proposal = self.proposal_history.get_proposal(height, finalized.certificate.round).cloned();
-        self.report_stage(Stage::Finalized);
-        for executor in self.executors.finalize_value(&value) {
-            self.contradict_executor(executor, height);
-        }
+        finalized.proposal = self.evidence.get_proposal(height, finalized.certificate.round).cloned();
+        self.outbox.report_stage(self.context.get_height(), Stage::Finalized);
+        self.execution.finalize_value(&mut self.outbox, height, &value);
 
-        let has_new_membership = registry.membership.epoch != self.get_membership().epoch;
-        self.tip = Arc::new(build_tip(&finalized.block.header, value.result, registry));
-        self.finalized_at_ms = self.now.monotonic_ms;
-        self.outbox.push_effect(Effect::Commit { finalized: Arc::new(finalized), tip: Arc::clone(&self.tip) });
-        self.finalize_lanes();
+        let has_new_membership = registry.membership.epoch != self.context.get_membership().epoch;
+        self.context.tip = Arc::new(build_tip(&finalized.block.header, value.result, registry));
+        self.context.finalized_at_ms = self.context.now.monotonic_ms;
+        self.outbox.push_effect(Effect::Commit { finalized: Arc::new(finalized), tip: Arc::clone(&self.context.tip) });
+        self.mempool.finalize_lanes(&self.context, &mut self.outbox);
         if has_new_membership {
             self.adopt_membership();
-        } else if self.operations.has_evidence_at(self.get_height()) {
-            self.prune_operations();
+        } else if self.evidence.has_evidence_at(self.context.get_height()) {
+            self.evidence.prune_operations(&self.context, &mut self.outbox);
         }
-        let ballot = Ballot::new(self.get_height(), Arc::clone(self.get_membership()));
+        let ballot = Ballot::new(self.context.get_height(), Arc::clone(self.context.get_membership()));
         let finished = std::mem::replace(&mut self.ballot, ballot);
         if let Some(earlier) = self.previous_ballot.replace(finished).filter(has_dispute) {
             self.disputes.push_front(summarize_votes(&earlier));
@@ -76,44 +76,49 @@ impl Replica {
     }
 
     pub(crate) fn adopt_membership(&mut self) {
-        let membership = Arc::clone(self.get_membership());
-        self.validator = membership.find_by_key(&self.public_key);
-        self.peers.set_membership(&membership);
-        self.executors.request_plan();
-        self.prune_operations();
+        let membership = Arc::clone(self.context.get_membership());
+        self.context.validator = membership.find_by_key(&self.context.public_key);
+        self.context.peers.set_membership(&membership);
+        self.execution.request_plan();
+        self.evidence.prune_operations(&self.context, &mut self.outbox);
         self.outbox.push_effect(Effect::SetMembership(membership));
     }
 
     pub(crate) fn start_height(&mut self) {
         // The block is due one interval after its parent's time, but a wrong clock cannot delay it further.
-        let interval_ms = u64::from(self.get_membership().parameters.block_interval_ms);
-        let delay_ms = self.tip.time_ms.saturating_add(interval_ms).saturating_sub(self.now.unix_ms).min(interval_ms);
-        self.machine.start_height(self.now.monotonic_ms, self.now.monotonic_ms + delay_ms);
+        let interval_ms = u64::from(self.context.get_membership().parameters.block_interval_ms);
+        let delay_ms = self
+            .context
+            .tip
+            .time_ms
+            .saturating_add(interval_ms)
+            .saturating_sub(self.context.now.unix_ms)
+            .min(interval_ms);
+        self.machine.start_height(self.context.now.monotonic_ms, self.context.now.monotonic_ms + delay_ms);
 
         let record = self.guard.get_record();
-        if record.height == self.get_height() {
-            self.machine.enter_round(record.round.saturating_add(1), self.now.monotonic_ms);
+        if record.height == self.context.get_height() {
+            self.machine.enter_round(record.round.saturating_add(1), self.context.now.monotonic_ms);
             if let Some(valid) = record.valid.clone() {
                 self.ballot.add_valid(valid);
             }
         }
-        for (_, validator, peer) in self.peers.list_validators() {
-            if peer.finalized_height == self.tip.height {
+        for (_, validator, peer) in self.context.peers.list_validators() {
+            if peer.finalized_height == self.context.tip.height {
                 self.ballot.note_round(validator, peer.round);
             }
         }
-        self.voting.reported_stages.clear();
-        self.catch_up.start_height(self.get_height());
+        self.block_sync.start_height(self.context.get_height());
         self.recovery.start_height();
         self.start_round();
 
         let status = self.build_status_message();
-        for observer in self.peers.list_observers() {
+        for observer in self.context.peers.list_observers() {
             self.outbox.send_message(observer, status.clone());
         }
-        if self.tip.height.is_multiple_of(OPERATION_REPEAT_HEIGHTS) {
-            for operation in self.operations.list_gossiped().cloned().collect::<Vec<_>>() {
-                self.send_to_proposers(&Message::Operation(operation));
+        if self.context.tip.height.is_multiple_of(OPERATION_REPEAT_HEIGHTS) {
+            for operation in self.evidence.list_gossiped().cloned().collect::<Vec<_>>() {
+                self.outbox.send_to_proposers(&self.context, self.voting.proposers, &Message::Operation(operation));
             }
         }
     }

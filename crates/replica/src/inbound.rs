@@ -3,41 +3,24 @@
 use std::sync::Arc;
 
 use qledger_consensus::RETAINED_ROUND_COUNT;
-use qledger_mempool::{Lane, Lanes};
 use qledger_quorum::{verify_certificate, verify_vote};
 use qledger_registry::{check_block, select_proposer};
 use qledger_types::{
-    Block, Certificate, Height, LaneTip, Lock, MAX_VALIDATORS, Membership, Message, Operation, PeerStatus, Phase,
-    Proposal, PublicKey, Round, Signed, ValidBlock, ValidatorId, Vote,
+    Block, Certificate, Height, Lock, Membership, Message, Operation, PeerStatus, Phase, Proposal, PublicKey, Round,
+    Signed, ValidBlock, ValidatorId, Vote,
 };
 
+use crate::mempool::Mempool;
 use crate::{Replica, Report, Stage};
 
 /// Why a message was ignored, for the operator's log.
 pub(crate) type Checked = Result<(), Box<dyn std::error::Error>>;
 
-/// Steps of a walk through a lane's detached batches that cost one work unit.
-const WALK_STEPS_PER_UNIT: usize = 64;
 const SIGNATURE_CHECK_UNITS: u32 = 2;
 
-/// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
-fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
-    let lane = lane.filter(|lane| lane.is_detached(&tip));
-    lane.map_or(0, |lane| (lane.count_detached_batches() / WALK_STEPS_PER_UNIT) as u32)
-}
-
 /// Work units charged to the sender, where one unit is about 25 µs.
-fn estimate_cost(membership: &Membership, lanes: &Lanes, sender: Option<ValidatorId>, message: &Message) -> u32 {
+fn estimate_cost(membership: &Membership, mempool: &Mempool, sender: Option<ValidatorId>, message: &Message) -> u32 {
     match message {
-        Message::Status(status) => estimate_walk_cost(sender.and_then(|id| lanes.get_lane(id)), status.lane_head),
-        Message::Batch(batch) => {
-            let header = batch.get_header();
-            let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
-            // In an ascending reply, a held batch can switch the preferred branch.
-            let tip = LaneTip { sequence: header.sequence, hash: batch.compute_hash() };
-            let lane = lanes.get_lane(header.lane);
-            estimate_walk_cost(lane, parent).max(estimate_walk_cost(lane, tip))
-        }
         Message::Valid(_) | Message::RecoveryQuery { .. } => 256,
         Message::Operation(Operation::Evidence(evidence)) => {
             let offender = membership.validators.get(usize::from(evidence.get_offender()));
@@ -45,17 +28,21 @@ fn estimate_cost(membership: &Membership, lanes: &Lanes, sender: Option<Validato
         }
         Message::LateProposal(_) | Message::Operation(_) => 32,
         Message::Vote { proposal: Some(_), .. } if sender.is_none() => 32,
-        Message::BatchRequest(request) => 4 + request.batch_count.min(64),
-        _ => 0,
+        _ => mempool.estimate_cost(sender, message),
     }
 }
 
 impl Replica {
     pub(crate) fn receive_message(&mut self, peer: PublicKey, message: Message) {
-        let now_ms = self.now.monotonic_ms;
-        let cost = estimate_cost(self.get_membership(), &self.lanes, self.peers.get_validator_id(&peer), &message);
+        let now_ms = self.context.now.monotonic_ms;
+        let cost = estimate_cost(
+            self.context.get_membership(),
+            &self.mempool,
+            self.context.peers.get_validator_id(&peer),
+            &message,
+        );
         // Bulk messages have their own connection, and may outlive the control connection.
-        let is_allowed = match self.peers.get_mut(&peer) {
+        let is_allowed = match self.context.peers.get_mut(&peer) {
             Some(state) => state.charge_cost(cost, now_ms),
             None => message.is_bulk() && cost == 0,
         };
@@ -65,31 +52,31 @@ impl Replica {
     }
 
     pub(crate) fn reject_input(&mut self, peer: PublicKey, reason: &str) {
-        if let Some(state) = self.peers.get_mut(&peer) {
-            state.note_invalid();
+        if let Some(state) = self.context.peers.get_mut(&peer) {
+            state.record_invalid();
         }
         self.outbox.push_report(Report::InvalidInput { peer, reason: reason.into() });
     }
 
     /// Handles the messages that were ahead of this node, after it has entered a round or height.
     pub(crate) fn replay_deferred(&mut self) {
-        for (peer, message) in self.peers.take_deferred() {
+        for (peer, message) in self.context.peers.take_deferred() {
             self.receive_message(peer, message);
         }
     }
 
     fn dispatch_message(&mut self, peer: PublicKey, message: Message) -> Checked {
-        let sender = self.peers.get_validator_id(&peer);
+        let sender = self.context.peers.get_validator_id(&peer);
         if let Some((height, round)) = get_slot(&message) {
-            self.note_position(peer, height.saturating_sub(1), round);
+            self.record_position(peer, height.saturating_sub(1), round);
             if let Message::Vote { vote, .. } = &message
                 && Some(vote.validator) == sender
             {
-                self.peers.note_vote(vote);
+                self.context.peers.record_vote(vote);
             }
             // C4: nothing is allocated for a slot that this node may never reach.
             if self.is_future_slot(height, round) {
-                if let Some(state) = self.peers.get_mut(&peer).filter(|_| sender.is_some()) {
+                if let Some(state) = self.context.peers.get_mut(&peer).filter(|_| sender.is_some()) {
                     state.defer_message(message);
                 }
                 return Ok(());
@@ -98,60 +85,71 @@ impl Replica {
         match (message, sender) {
             (Message::Status(status), _) => self.receive_status(peer, status),
             (Message::RecoveryQuery { nonce }, _) => self.answer_recovery_query(peer, nonce),
-            (Message::Batch(batch), _) => self.receive_batch(peer, batch),
-            (Message::Operation(operation), _) => self.receive_operation(operation),
+            (Message::Batch(batch), _) => self.mempool.receive_batch(&self.context, &mut self.outbox, peer, batch),
+            (Message::Operation(operation), _) => {
+                self.evidence.receive_operation(&self.context, &mut self.outbox, operation)
+            }
             // The sender may have rotated its key or left in the block that it voted on.
-            (Message::Vote { proposal: Some(proposal), .. }, None) => self.compare_known_proposal(proposal),
+            (Message::Vote { proposal: Some(proposal), .. }, None) => {
+                self.evidence.compare_known_proposal(&self.context, &mut self.outbox, proposal)
+            }
             // The rest needs a validator. An honest sender may be one in a membership that this node has not reached.
             (_, None) => {}
             (Message::Proposal { proposal, block, justification }, Some(sender)) => {
                 return self.receive_proposal(sender, proposal, block, justification);
             }
             (Message::Vote { vote, proposal }, Some(sender)) => return self.receive_vote(sender, vote, proposal),
-            (Message::LateProposal(proposal), _) => return self.inspect_proposal(&proposal).map(drop),
+            (Message::LateProposal(proposal), _) => {
+                return self
+                    .evidence
+                    .inspect_proposal(&self.context, &mut self.outbox, self.machine.get_round(), &proposal)
+                    .map(drop);
+            }
             (Message::Valid(valid), _) => return self.receive_valid(valid),
             (Message::RecoveryAnswer(answer), _) => self.receive_recovery_answer(peer, *answer),
             (Message::HeldTips(tips), Some(sender)) => {
-                if tips.len() > MAX_VALIDATORS || !tips.is_sorted_by(|left, right| left.lane < right.lane) {
-                    return Err("held tips are too many or not in strictly ascending lane order".into());
-                }
-                self.dissemination.tip_reports.set_report(sender, self.now.monotonic_ms, tips);
+                self.mempool.receive_held_tips(&self.context, sender, tips)?;
             }
-            (Message::BatchRequest(request), _) => self.serve_batches(peer, request),
-            (Message::Forward(transactions), Some(sender)) => self.receive_forward(sender, &transactions),
+            (Message::BatchRequest(request), _) => {
+                self.mempool.serve_batches(&self.context, &mut self.outbox, peer, request)
+            }
+            (Message::Forward(transactions), Some(sender)) => {
+                self.mempool.receive_forward(&self.context, sender, &transactions)
+            }
         }
         Ok(())
     }
 
-    fn note_position(&mut self, peer: PublicKey, finalized_height: Height, round: Round) {
-        if let Some(state) = self.peers.get_mut(&peer) {
-            state.note_position(finalized_height, round);
+    fn record_position(&mut self, peer: PublicKey, finalized_height: Height, round: Round) {
+        if let Some(state) = self.context.peers.get_mut(&peer) {
+            state.record_position(finalized_height, round);
         }
-        self.catch_up.note_claim(finalized_height);
-        if let Some(validator) = self.peers.get_validator_id(&peer).filter(|_| finalized_height == self.tip.height) {
+        self.block_sync.record_claim(finalized_height);
+        if let Some(validator) =
+            self.context.peers.get_validator_id(&peer).filter(|_| finalized_height == self.context.tip.height)
+        {
             self.ballot.note_round(validator, round);
         }
     }
 
     fn receive_status(&mut self, peer: PublicKey, status: PeerStatus) {
-        self.note_position(peer, status.finalized_height, status.round);
-        if let Some(state) = self.peers.get_mut(&peer) {
+        self.record_position(peer, status.finalized_height, status.round);
+        if let Some(state) = self.context.peers.get_mut(&peer) {
             state.is_diverged = status.is_diverged;
         }
-        if let Some(lane) = self.peers.get_validator_id(&peer) {
-            self.lanes.prefer_branch(lane, status.lane_head);
-            self.note_lane_head(lane, status.lane_head);
+        if let Some(lane) = self.context.peers.get_validator_id(&peer) {
+            self.mempool.receive_lane_head(&self.context, lane, status.lane_head);
         }
     }
 
     /// C4: whether the slot lies beyond the next round.
     pub(crate) fn is_future_slot(&self, height: Height, round: Round) -> bool {
-        (height, round) > (self.get_height(), self.machine.get_round().saturating_add(1))
+        (height, round) > (self.context.get_height(), self.machine.get_round().saturating_add(1))
     }
 
     /// C4: whether the slot lies before the retained rounds.
     fn is_past_slot(&self, height: Height, round: Round) -> bool {
-        (height, round) < (self.get_height(), self.machine.get_round().saturating_sub(RETAINED_ROUND_COUNT))
+        (height, round) < (self.context.get_height(), self.machine.get_round().saturating_sub(RETAINED_ROUND_COUNT))
     }
 
     fn receive_proposal(
@@ -166,12 +164,17 @@ impl Replica {
             return Err(format!("validator {sender} sent a proposal of validator {proposer}").into());
         }
         if self.is_past_slot(height, round) {
-            return self.receive_late_proposal(proposal);
+            return self.evidence.receive_late_proposal(
+                &self.context,
+                &mut self.outbox,
+                self.machine.get_round(),
+                proposal,
+            );
         }
-        if proposer != select_proposer(&self.tip.registry, height, round) {
+        if proposer != select_proposer(&self.context.tip.registry, height, round) {
             return Err(format!("validator {proposer} is not the proposer of height {height}, round {round}").into());
         }
-        self.inspect_proposal(&proposal)?;
+        self.evidence.inspect_proposal(&self.context, &mut self.outbox, self.machine.get_round(), &proposal)?;
         if self.ballot.get_proposal(round).is_some() {
             return Ok(());
         }
@@ -181,7 +184,7 @@ impl Replica {
                 if let Some(certificate) = justification {
                     self.ballot.add_valid(ValidBlock { block, certificate });
                 }
-                self.report_stage(Stage::ProposalReceived);
+                self.outbox.report_stage(self.context.get_height(), Stage::ProposalReceived);
                 Ok(())
             }
             Err(reason) => {
@@ -200,28 +203,29 @@ impl Replica {
         if block.header.compute_hash() != proposal.block_hash || block.header.round > proposal.round {
             return Err("the proposal names another block, or an earlier round than the header".into());
         }
-        check_block(&self.tip, &*self.verifier, block)?;
+        check_block(&self.context.tip, &*self.context.verifier, block)?;
         justification.map_or(Ok(()), |certificate| self.check_prevote_quorum(block, certificate))
     }
 
     fn check_prevote_quorum(&mut self, block: &Block, certificate: &Certificate) -> Checked {
-        if (certificate.height, certificate.phase) != (self.get_height(), Phase::Prevote)
+        if (certificate.height, certificate.phase) != (self.context.get_height(), Phase::Prevote)
             || certificate.value.block_hash != block.header.compute_hash()
         {
             return Err("the certificate is not a prevote quorum for its block".into());
         }
         // A quorum that is already known needs no second proof, and `add_valid` ignores this one.
         if self.ballot.get_valid().is_none_or(|valid| Lock::from(&valid.certificate) != Lock::from(certificate)) {
-            verify_certificate(self.get_membership(), &*self.verifier, certificate)?;
+            verify_certificate(self.context.get_membership(), &*self.context.verifier, certificate)?;
             self.inspect_certificate(certificate);
         }
         Ok(())
     }
 
     pub(crate) fn receive_valid(&mut self, valid: ValidBlock) -> Checked {
-        if valid.certificate.height == self.get_height() && self.ballot.is_above_valid(valid.certificate.round) {
+        if valid.certificate.height == self.context.get_height() && self.ballot.is_above_valid(valid.certificate.round)
+        {
             self.check_prevote_quorum(&valid.block, &valid.certificate)?;
-            check_block(&self.tip, &*self.verifier, &valid.block)?;
+            check_block(&self.context.tip, &*self.context.verifier, &valid.block)?;
             self.ballot.add_valid(valid);
         }
         Ok(())
@@ -231,7 +235,9 @@ impl Replica {
     pub(crate) fn inspect_certificate(&mut self, certificate: &Certificate) {
         let Some(tally) = self.ballot.get_tally(certificate.round, certificate.phase) else { return };
         let conflicts: Vec<_> = certificate.list_votes().filter_map(|vote| tally.find_conflict(&vote)).collect();
-        conflicts.into_iter().for_each(|evidence| self.publish_evidence(evidence));
+        conflicts
+            .into_iter()
+            .for_each(|evidence| self.evidence.publish_evidence(&self.context, &mut self.outbox, evidence));
     }
 
     fn receive_vote(&mut self, sender: ValidatorId, vote: Signed<Vote>, seen: Option<Signed<Proposal>>) -> Checked {
@@ -239,13 +245,16 @@ impl Replica {
             return Err(format!("validator {sender} sent a vote of validator {}", vote.validator).into());
         }
         if let Some(proposal) = seen.filter(|seen| (seen.height, seen.round) == (vote.height, vote.round)) {
-            self.inspect_proposal(&proposal)?;
+            self.evidence.inspect_proposal(&self.context, &mut self.outbox, self.machine.get_round(), &proposal)?;
         }
-        let is_current = vote.height == self.get_height();
+        let is_current = vote.height == self.context.get_height();
         // A validator that lags at every height sends only late votes, and its swap must still be recorded.
-        if !is_current && let Some(declaration) = vote.declaration.as_ref().filter(|new| self.is_new_declaration(new)) {
-            verify_vote(self.get_membership(), &*self.verifier, &vote)?;
-            self.note_declaration(declaration.clone());
+        if !is_current
+            && let Some(declaration) =
+                vote.declaration.as_ref().filter(|new| self.evidence.is_new_declaration(&self.context, new))
+        {
+            verify_vote(self.context.get_membership(), &*self.context.verifier, &vote)?;
+            self.evidence.record_declaration(&self.context, declaration.clone());
         }
         let is_past = self.is_past_slot(vote.height, vote.round);
         let ballot = match &mut self.previous_ballot {
@@ -263,15 +272,15 @@ impl Replica {
             }
             return Ok(());
         }
-        verify_vote(ballot.get_membership(), &*self.verifier, &vote)?;
+        verify_vote(ballot.get_membership(), &*self.context.verifier, &vote)?;
         let conflict = tally.and_then(|tally| tally.find_conflict(&vote));
         let declaration = vote.declaration.clone().filter(|_| is_current);
         ballot.add_vote(vote);
         if let Some(declaration) = declaration {
-            self.note_declaration(declaration);
+            self.evidence.record_declaration(&self.context, declaration);
         }
         if let Some(evidence) = conflict {
-            self.publish_evidence(evidence);
+            self.evidence.publish_evidence(&self.context, &mut self.outbox, evidence);
         }
         Ok(())
     }

@@ -3,20 +3,20 @@
 //! Event handlers only record what arrived. `advance` then does whatever the new state allows, so no rule depends
 //! on the order of arrival. The rule numbers `C1`, `C2`, … refer to `spec/consensus.md`.
 
-mod candidates;
-mod catch_up;
-mod dissemination;
-mod executors;
+mod block_sync;
+mod context;
+mod evidence;
+mod execution;
 mod finality;
 mod inbound;
 mod interface;
-mod operations;
+mod mempool;
 mod outbox;
 mod peers;
-mod proposal_history;
 mod recovery;
 mod snapshot;
 mod status;
+mod timers;
 mod voting;
 
 use std::collections::VecDeque;
@@ -24,47 +24,33 @@ use std::sync::Arc;
 
 pub use interface::*;
 use qledger_consensus::{Ballot, RoundMachine, SigningGuard, Timeouts};
-use qledger_mempool::Lanes;
-use qledger_types::{ChainTip, Hash, Height, Membership, PublicKey, SecretKey, SignatureVerifier, ValidatorId};
+use qledger_types::{Declaration, Operation, Signed};
 pub use recovery::UNSEEN_HEIGHT_COUNT;
 pub use status::*;
+pub use timers::Timer;
 
+use crate::block_sync::BlockSync;
+use crate::context::Context;
+use crate::evidence::EvidencePool;
+use crate::execution::Execution;
+use crate::mempool::Mempool;
 use crate::outbox::Outbox;
-
-/// Finality counts as halted after this many block intervals without a block, plus [`HALT_MARGIN_MS`].
-const HALT_INTERVAL_COUNT: u64 = 2;
-const HALT_MARGIN_MS: u64 = 1500;
+use crate::timers::Timers;
 
 pub struct Replica {
-    chain_id: Hash,
-    /// Signs batches. Proposals and votes go through `guard`.
-    key: SecretKey,
-    public_key: PublicKey,
-    validator: Option<ValidatorId>,
-    settings: Settings,
-    verifier: Arc<dyn SignatureVerifier>,
-    now: Now,
+    context: Context,
     outbox: Outbox,
-
-    tip: Arc<ChainTip>,
-    durable_height: Height,
-    finalized_at_ms: u64,
     ballot: Ballot,
     previous_ballot: Option<Ballot>,
     disputes: VecDeque<VoteSummary>,
     machine: RoundMachine,
     guard: SigningGuard,
     voting: voting::Voting,
-    candidates: candidates::Candidates,
-
-    lanes: Lanes,
-    dissemination: dissemination::Dissemination,
-    executors: executors::Executors,
-    peers: peers::Peers,
-    catch_up: catch_up::CatchUp,
     recovery: recovery::Recovery,
-    operations: operations::OperationPool,
-    proposal_history: proposal_history::ProposalHistory,
+    mempool: Mempool,
+    execution: Execution,
+    block_sync: BlockSync,
+    evidence: EvidencePool,
 }
 
 impl Replica {
@@ -82,74 +68,84 @@ impl Replica {
             nonce,
         } = boot;
         let timeouts = Timeouts { base_ms: settings.base_timeout_ms, max_ms: settings.max_timeout_ms };
-        let mut replica = Self {
+        let context = Context {
             chain_id,
             public_key: key.get_public_key(),
             validator: None,
+            settings,
             verifier,
             now,
-            outbox: Outbox::default(),
             durable_height: tip.height,
+            tip: Arc::new(tip),
             finalized_at_ms: now.monotonic_ms,
-            ballot: Ballot::new(tip.height + 1, Arc::clone(&tip.registry.membership)),
+            peers: peers::Peers::default(),
+        };
+        let mut replica = Self {
+            outbox: Outbox::new(now.monotonic_ms, nonce),
+            ballot: Ballot::new(context.get_height(), Arc::clone(context.get_membership())),
             previous_ballot: None,
             disputes: VecDeque::new(),
             machine: RoundMachine::new(timeouts, now.monotonic_ms),
             recovery: recovery::Recovery::new(nonce, signing_record.is_some()),
+            execution: Execution::new(signing_record.as_ref().and_then(|record| record.declaration.clone())),
             guard: SigningGuard::new(chain_id, key.clone(), signing_record.unwrap_or_default()),
-            key,
             voting: voting::Voting::default(),
-            candidates: candidates::Candidates::default(),
-            lanes: Lanes::new(&tip.registry, settings.backlog_limit, &batches),
-            dissemination: dissemination::Dissemination::default(),
-            executors: executors::Executors::default(),
-            peers: peers::Peers::new(nonce),
-            catch_up: catch_up::CatchUp::default(),
-            operations: operations::OperationPool::default(),
-            proposal_history: proposal_history::ProposalHistory::default(),
-            settings,
-            tip: Arc::new(tip),
+            mempool: Mempool::new(&context, key, &batches),
+            block_sync: BlockSync::default(),
+            evidence: EvidencePool::new(&context, operations),
+            context,
         };
-        replica.restore_operations(operations);
         replica.adopt_membership();
         replica.start_height();
         let stored_valid = replica.guard.get_record().valid.clone();
         for certificate in tip_certificate.iter().chain(stored_valid.iter().map(|valid| &valid.certificate)) {
-            certificate.list_votes().for_each(|vote| replica.peers.note_vote(&vote));
+            certificate.list_votes().for_each(|vote| replica.context.peers.record_vote(&vote));
         }
         let effects = replica.step(now, Event::Tick);
         (replica, effects)
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Vec<Effect> {
-        self.now = now;
+        self.context.now = now;
         match event {
             Event::Tick => {}
             Event::PeerConnected(peer) => {
-                self.peers.connect_peer(peer);
-                if let Some(validator) = self.peers.get_validator_id(&peer) {
+                self.context.peers.connect_peer(peer);
+                self.block_sync.reset_peer(&peer);
+                if let Some(validator) = self.context.peers.get_validator_id(&peer) {
                     self.ballot.forget_round(validator);
                 }
                 self.send_initial_messages(peer);
             }
-            Event::PeerDisconnected(peer) => self.peers.disconnect_peer(&peer),
+            Event::PeerDisconnected(peer) => {
+                self.context.peers.disconnect_peer(&peer);
+                self.block_sync.reset_peer(&peer);
+            }
             Event::Message { peer, message } => self.receive_message(peer, message),
-            Event::Intake(transactions) => self.dissemination.intake.add_local(&transactions),
-            Event::BlockFetched { peer, height, finalized } => self.receive_fetched_block(peer, height, finalized),
-            Event::ProposalLoaded { stored, received } => self.compare_stored_proposal(stored, received),
-            Event::BatchesSynced { ordinal } => self.candidates.note_synced(ordinal),
-            Event::Committed { height } => self.durable_height = self.durable_height.max(height),
-            Event::ExecutorReady(executor) => self.executors.note_ready(executor),
+            Event::Intake(transactions) => self.mempool.add_intake(&transactions),
+            Event::BlockFetched { peer, height, finalized } => {
+                self.block_sync.receive_fetched_block(&self.context, peer, height, finalized)
+            }
+            Event::ProposalLoaded { stored, received } => {
+                self.evidence.compare_stored_proposal(&self.context, &mut self.outbox, stored, received)
+            }
+            Event::BatchesSynced { ordinal } => self.execution.record_synced(ordinal),
+            Event::Committed { height } => self.context.durable_height = self.context.durable_height.max(height),
+            Event::ExecutorReady(executor) => self.execution.record_ready(executor),
             Event::Executed { executor, block_hash, result, outputs } => {
-                self.executors.note_result(executor, block_hash, result, outputs, now.monotonic_ms);
+                self.execution.record_result(&self.context, executor, block_hash, result, outputs);
             }
             Event::ExecutorFailed { executor, reason } => {
-                self.executors.note_failure(executor, reason, now.monotonic_ms);
+                self.execution.record_failure(&self.context, executor, reason);
             }
-            Event::ExecutorContradicted { executor, height } => self.contradict_executor(executor, height),
-            Event::ProgramReplaced(implementation) => self.replace_program(implementation),
+            Event::ExecutorContradicted { executor, height } => {
+                self.execution.contradict_executor(&mut self.outbox, executor, height)
+            }
+            Event::ProgramReplaced(implementation) => self.execution.replace_program(&mut self.outbox, implementation),
             Event::Swap(declaration) => self.swap_primary(declaration),
-            Event::SubmitOperation(operation) => self.publish_operation(operation),
+            Event::SubmitOperation(operation) => {
+                self.evidence.publish_operation(&self.context, &mut self.outbox, operation)
+            }
             Event::Rejoin(rejoin) => self.permit_rejoin(&rejoin),
         }
         self.advance_state();
@@ -158,44 +154,60 @@ impl Replica {
 
     /// The monotonic time at which the replica needs an [`Event::Tick`].
     pub fn get_deadline_ms(&self) -> u64 {
-        self.outbox.get_deadline_ms()
+        self.outbox.timers.get_earliest().0
+    }
+
+    /// The timer that expires at [`Self::get_deadline_ms`].
+    pub fn get_next_timer(&self) -> Timer {
+        self.outbox.timers.get_earliest().1
+    }
+
+    /// Checks that `declaration` is a new swap of this node's validator.
+    pub fn check_declaration(&self, declaration: &Signed<Declaration>) -> Result<(), String> {
+        self.execution.check_declaration(&self.context, declaration)
+    }
+
+    /// Checks that a block at the current height could record `operation`.
+    pub fn check_operation(&self, operation: &Operation) -> Result<(), String> {
+        self.evidence.check_operation(&self.context, operation)
+    }
+
+    fn swap_primary(&mut self, declaration: Signed<Declaration>) {
+        if self.check_declaration(&declaration).is_ok() {
+            self.evidence.record_declaration(&self.context, declaration.clone());
+            let record = self.guard.set_declaration(declaration.clone());
+            // Persisting now would make a missing record look trustworthy. Recovery persists it with its own marks.
+            if self.recovery.has_record() {
+                self.outbox.push_effect(Effect::Persist(record));
+            }
+            self.execution.swap_primary(declaration);
+        }
+    }
+
+    fn advance_block_sync(&mut self) {
+        let decision = self.ballot.get_decision();
+        let decided_hash = decision.map(|decision| decision.value.block_hash);
+        let can_execute = self.recovery.is_caught_up()
+            && decided_hash.is_none_or(|block_hash| self.ballot.get_block(&block_hash).is_some());
+        let own_progress_ms = if can_execute { self.execution.estimate_own_progress_ms(decided_hash) } else { 0 };
+        self.block_sync.request_blocks(&self.context, &mut self.outbox, decision, own_progress_ms);
     }
 
     fn advance_state(&mut self) {
         loop {
-            self.outbox.reset_deadline(self.now.monotonic_ms);
+            self.outbox.timers = Timers::new(self.context.now.monotonic_ms);
             self.advance_recovery();
-            self.advance_executors();
+            self.execution.advance_executors(&self.context, &mut self.outbox, self.evidence.list_declarations());
             self.advance_candidate();
             if !(self.advance_finality() || self.advance_round()) {
                 break;
             }
         }
-        self.advance_catch_up();
-        self.advance_lanes();
+        self.advance_block_sync();
+        let round = self.get_round_view();
+        if self.mempool.advance_lanes(&self.context, &mut self.outbox, &round, self.recovery.is_caught_up()) {
+            self.outbox.broadcast_message(self.build_status_message());
+        }
         self.repeat_when_stalled();
-    }
-
-    fn get_membership(&self) -> &Arc<Membership> {
-        &self.tip.registry.membership
-    }
-
-    fn get_key(&self, validator: ValidatorId) -> PublicKey {
-        self.get_membership().validators[usize::from(validator)].key
-    }
-
-    /// The height being decided.
-    fn get_height(&self) -> Height {
-        self.tip.height + 1
-    }
-
-    /// The time without a block from which finality counts as halted.
-    fn get_halt_age_ms(&self) -> u64 {
-        HALT_INTERVAL_COUNT * u64::from(self.get_membership().parameters.block_interval_ms) + HALT_MARGIN_MS
-    }
-
-    /// Uses only the monotonic clock, so that a wrong wall clock cannot cause a rejoin (C20).
-    fn is_halted(&self) -> bool {
-        self.now.monotonic_ms >= self.finalized_at_ms + self.get_halt_age_ms()
     }
 }

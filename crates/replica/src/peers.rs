@@ -19,8 +19,6 @@ pub(crate) struct Peer {
     /// The peer's round at the height after `finalized_height`.
     pub round: Round,
     pub is_diverged: bool,
-    /// No block is fetched from the peer before this time.
-    pub fetch_backoff_until_ms: u64,
     deferred: VecDeque<Message>,
     period_start_ms: u64,
     work_done: u32,
@@ -28,7 +26,7 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn note_position(&mut self, finalized_height: Height, round: Round) {
+    pub fn record_position(&mut self, finalized_height: Height, round: Round) {
         (self.finalized_height, self.round) = (finalized_height, round).max((self.finalized_height, self.round));
     }
 
@@ -51,25 +49,20 @@ impl Peer {
         self.invalid_count < MAX_INVALID_COUNT && (cost == 0 || self.work_done <= WORK_BUDGET)
     }
 
-    pub fn note_invalid(&mut self) {
+    pub fn record_invalid(&mut self) {
         self.invalid_count += 1;
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Peers {
     connected: BTreeMap<PublicKey, Peer>,
     validator_ids: BTreeMap<PublicKey, ValidatorId>,
     /// Outlives connections: a validator that lost its disk asks for its own vote. The asker verifies it.
     latest_votes: BTreeMap<ValidatorId, Signed<Vote>>,
-    /// Spreads requests over peers. It starts at a random value, so that nodes do not all ask the same one.
-    cursor: u64,
 }
 
 impl Peers {
-    pub fn new(cursor: u64) -> Self {
-        Self { connected: BTreeMap::new(), validator_ids: BTreeMap::new(), latest_votes: BTreeMap::new(), cursor }
-    }
-
     pub fn set_membership(&mut self, membership: &Membership) {
         self.validator_ids = membership.list_active().map(|(id, validator)| (validator.key, id)).collect();
     }
@@ -107,18 +100,12 @@ impl Peers {
         self.connected.iter()
     }
 
-    /// Picks one of `candidates`, a different one each time.
-    pub fn select_peer(&mut self, candidates: &[PublicKey]) -> Option<PublicKey> {
-        self.cursor = self.cursor.wrapping_add(1);
-        Some(candidates[self.cursor.checked_rem(candidates.len() as u64)? as usize])
-    }
-
     pub fn take_deferred(&mut self) -> Vec<(PublicKey, Message)> {
         let peers = self.connected.iter_mut();
         peers.flat_map(|(key, peer)| peer.deferred.drain(..).map(|message| (*key, message))).collect()
     }
 
-    pub fn note_vote(&mut self, vote: &Signed<Vote>) {
+    pub fn record_vote(&mut self, vote: &Signed<Vote>) {
         let held = self.latest_votes.get(&vote.validator);
         if held.is_none_or(|held| (held.height, held.round) < (vote.height, vote.round)) {
             self.latest_votes.insert(vote.validator, vote.clone());

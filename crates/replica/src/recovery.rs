@@ -8,7 +8,7 @@ use qledger_quorum::{can_form_quorum, is_at_least_one_third, is_supermajority};
 use qledger_registry::check_block;
 use qledger_types::{Block, Hash, Height, Message, PublicKey, RecoveryAnswer, Rejoin, Round, Signed, ValidatorId};
 
-use crate::{Effect, Replica, Report};
+use crate::{Effect, Replica, Report, Timer};
 
 const QUERY_INTERVAL_MS: u64 = 500;
 /// How long a node waits for the remaining answers, and to reach a height that a minority has claimed.
@@ -88,13 +88,13 @@ impl Recovery {
 
 impl Replica {
     pub(crate) fn is_abstaining(&self) -> bool {
-        let height = self.get_height();
+        let height = self.context.get_height();
         !self.recovery.has_record
             || (height <= self.guard.get_record().abstain_through && self.recovery.rejoined_height != Some(height))
     }
 
     fn needs_answers(&self) -> bool {
-        !self.recovery.is_caught_up() || (self.validator.is_some() && self.is_abstaining())
+        !self.recovery.is_caught_up() || (self.context.validator.is_some() && self.is_abstaining())
     }
 
     pub(crate) fn build_recovery_query(&self) -> Option<Message> {
@@ -104,22 +104,22 @@ impl Replica {
     pub(crate) fn answer_recovery_query(&mut self, peer: PublicKey, nonce: u64) {
         let answer = RecoveryAnswer {
             nonce,
-            finalized_height: self.tip.height,
+            finalized_height: self.context.tip.height,
             round: self.machine.get_round(),
             has_record: self.recovery.has_record,
             is_abstaining: self.is_abstaining(),
             valid: self.ballot.get_valid().cloned(),
             disputed: self.ballot.get_block_to_repropose().filter(|_| self.ballot.get_valid().is_none()).cloned(),
-            latest_vote: self.peers.get_latest_vote(&peer).cloned(),
+            latest_vote: self.context.peers.get_latest_vote(&peer).cloned(),
         };
         self.outbox.send_message(peer, Message::RecoveryAnswer(Box::new(answer)));
     }
 
     pub(crate) fn receive_recovery_answer(&mut self, peer: PublicKey, answer: RecoveryAnswer) {
         if answer.nonce == self.recovery.nonce && self.needs_answers() {
-            self.catch_up.note_claim(answer.finalized_height);
-            if let Some(state) = self.peers.get_mut(&peer) {
-                state.note_position(answer.finalized_height, answer.round);
+            self.block_sync.record_claim(answer.finalized_height);
+            if let Some(state) = self.context.peers.get_mut(&peer) {
+                state.record_position(answer.finalized_height, answer.round);
             }
             self.recovery.answers.insert(peer, answer);
             self.recovery.is_dirty = true;
@@ -128,14 +128,15 @@ impl Replica {
 
     /// Checks that `rejoin` is this validator's operator's permission for the current height.
     pub fn check_rejoin(&self, rejoin: &Signed<Rejoin>) -> Result<(), String> {
-        let validator = self.validator.filter(|validator| *validator == rejoin.validator);
-        let Some(validator) = validator.and_then(|validator| self.get_membership().get_active(validator)) else {
+        let validator = self.context.validator.filter(|validator| *validator == rejoin.validator);
+        let Some(validator) = validator.and_then(|validator| self.context.get_membership().get_active(validator))
+        else {
             return Err(format!("the rejoin is for validator {}, which this node is not", rejoin.validator));
         };
-        if rejoin.height != self.get_height() {
-            return Err(format!("the rejoin is for height {}, expected {}", rejoin.height, self.get_height()));
+        if rejoin.height != self.context.get_height() {
+            return Err(format!("the rejoin is for height {}, expected {}", rejoin.height, self.context.get_height()));
         }
-        if !rejoin.is_signed_by(&validator.operator_key, &*self.verifier) {
+        if !rejoin.is_signed_by(&validator.operator_key, &*self.context.verifier) {
             return Err("the rejoin is not signed by the validator's operator key".into());
         }
         Ok(())
@@ -151,11 +152,12 @@ impl Replica {
         if !self.needs_answers() {
             return;
         }
-        if self.outbox.poll_timer(self.recovery.next_query_ms) {
-            self.recovery.next_query_ms = self.outbox.start_timer(QUERY_INTERVAL_MS);
+        if self.outbox.timers.poll_timer(Timer::RecoveryQuery, self.recovery.next_query_ms) {
+            self.recovery.next_query_ms = self.outbox.timers.start_timer(Timer::RecoveryQuery, QUERY_INTERVAL_MS);
             self.recovery.is_dirty = true;
-            let is_settled = |answer: &RecoveryAnswer| answer.has_record && answer.finalized_height <= self.tip.height;
-            for (peer, _, _) in self.peers.list_validators() {
+            let is_settled =
+                |answer: &RecoveryAnswer| answer.has_record && answer.finalized_height <= self.context.tip.height;
+            for (peer, _, _) in self.context.peers.list_validators() {
                 if !self.recovery.answers.get(&peer).is_some_and(is_settled) {
                     self.outbox.send_message(peer, Message::RecoveryQuery { nonce: self.recovery.nonce });
                 }
@@ -165,18 +167,20 @@ impl Replica {
             if !self.recovery.is_caught_up() && self.is_tip_confirmed() {
                 self.finish_catch_up();
             }
-            if !self.is_tip_durable() {
+            if !self.context.is_tip_durable() {
                 // C17: the rejoin is evaluated once the tip is durable.
                 self.recovery.is_dirty |= self.recovery.is_caught_up();
             } else if self.recovery.is_caught_up()
-                && self.validator.is_some()
+                && self.context.validator.is_some()
                 && self.is_abstaining()
                 && self.must_rejoin()
             {
-                self.recovery.rejoined_height = Some(self.get_height());
+                self.recovery.rejoined_height = Some(self.context.get_height());
                 self.resume_signing();
-                self.outbox
-                    .push_report(Report::Rejoined { height: self.get_height(), round: self.machine.get_round() });
+                self.outbox.push_report(Report::Rejoined {
+                    height: self.context.get_height(),
+                    round: self.machine.get_round(),
+                });
             }
         }
     }
@@ -184,7 +188,8 @@ impl Replica {
     /// C17: resuming moves the signing record to this height, which drops the parent's lock, so it needs a durable tip.
     /// Catch-up above the responders' height does not resume. It must not wait, because commits may lag at every height.
     fn can_evaluate_answers(&self) -> bool {
-        self.is_tip_durable() || (!self.recovery.is_caught_up() && self.find_network_height() < self.tip.height)
+        self.context.is_tip_durable()
+            || (!self.recovery.is_caught_up() && self.find_network_height() < self.context.tip.height)
     }
 
     /// The highest finalized height of any responder.
@@ -195,36 +200,40 @@ impl Replica {
     /// The validators that have answered with a height that this node has reached. A false claim excludes only its
     /// author.
     fn list_responders(&self) -> impl Iterator<Item = (ValidatorId, &RecoveryAnswer)> + Clone {
-        let reached = self.recovery.answers.iter().filter(|(_, answer)| answer.finalized_height <= self.tip.height);
-        reached.filter_map(|(peer, answer)| Some((self.peers.get_validator_id(peer)?, answer)))
+        let reached =
+            self.recovery.answers.iter().filter(|(_, answer)| answer.finalized_height <= self.context.tip.height);
+        reached.filter_map(|(peer, answer)| Some((self.context.peers.get_validator_id(peer)?, answer)))
     }
 
     /// Whether every other validator has answered, or the operator has accepted a supermajority instead.
     fn has_final_answers(&self) -> bool {
-        let total_stake = self.get_membership().sum_stake();
-        let stake =
-            self.get_membership().sum_validator_stakes(self.list_responders().map(|(id, _)| id).chain(self.validator));
-        let is_permitted = self.recovery.permitted_height.is_some_and(|height| self.get_height() <= height + 1);
+        let total_stake = self.context.get_membership().sum_stake();
+        let stake = self
+            .context
+            .get_membership()
+            .sum_validator_stakes(self.list_responders().map(|(id, _)| id).chain(self.context.validator));
+        let is_permitted = self.recovery.permitted_height.is_some_and(|height| self.context.get_height() <= height + 1);
         stake == total_stake || (is_permitted && is_supermajority(stake, total_stake))
     }
 
     /// C18: the responders with intact disks are a supermajority with this node, and no quorum avoids them.
     fn is_tip_confirmed(&mut self) -> bool {
-        let membership = &self.tip.registry.membership;
+        let membership = &self.context.tip.registry.membership;
         let mut intact_ids: Vec<ValidatorId> =
             self.list_responders().filter(|(_, answer)| answer.has_record).map(|(id, _)| id).collect();
         intact_ids.sort_unstable();
         let others = membership.list_active().map(|(id, _)| id).filter(|id| intact_ids.binary_search(id).is_err());
-        let stake = membership.sum_validator_stakes(intact_ids.iter().copied().chain(self.validator));
+        let stake = membership.sum_validator_stakes(intact_ids.iter().copied().chain(self.context.validator));
         let is_enough = is_supermajority(stake, membership.sum_stake()) && !can_form_quorum(membership, others);
         if !is_enough && !self.has_final_answers() {
             return false;
         }
-        let grace_until_ms = *self.recovery.grace_until_ms.get_or_insert(self.now.monotonic_ms + CLAIM_GRACE_MS);
+        let grace_until_ms =
+            *self.recovery.grace_until_ms.get_or_insert(self.context.now.monotonic_ms + CLAIM_GRACE_MS);
         let has_reached_claims =
-            self.recovery.answers.values().all(|answer| answer.finalized_height <= self.tip.height);
+            self.recovery.answers.values().all(|answer| answer.finalized_height <= self.context.tip.height);
         // The first responders may all lie or run on old backups, and a later honest answer can reveal that.
-        self.now.monotonic_ms >= grace_until_ms || (has_reached_claims && self.has_final_answers())
+        self.context.now.monotonic_ms >= grace_until_ms || (has_reached_claims && self.has_final_answers())
     }
 
     /// The latest slot in which any peer holds a vote signed with this node's key.
@@ -232,12 +241,15 @@ impl Replica {
         let mut votes: Vec<_> =
             self.recovery.answers.values().filter_map(|answer| answer.latest_vote.as_ref()).collect();
         votes.sort_unstable_by_key(|vote| (vote.height, vote.round));
-        let latest = votes.into_iter().rev().find(|vote| vote.is_signed_by(&self.public_key, &*self.verifier))?;
+        let latest = votes
+            .into_iter()
+            .rev()
+            .find(|vote| vote.is_signed_by(&self.context.public_key, &*self.context.verifier))?;
         Some((latest.height, latest.round))
     }
 
     fn finish_catch_up(&mut self) {
-        let height = self.get_height();
+        let height = self.context.get_height();
         let network_height = self.find_network_height();
         let (record, own_slot) = (self.guard.get_record(), self.find_latest_own_slot());
         // A record beyond the current height means that the block log was damaged, and that height's lock is lost.
@@ -249,10 +261,10 @@ impl Replica {
             let record = self.guard.extend_abstention(signed_height.max(network_height + UNSEEN_HEIGHT_COUNT));
             self.outbox.push_effect(Effect::Persist(record));
         }
-        (self.recovery.has_record, self.recovery.caught_up_height) = (true, Some(self.tip.height));
+        (self.recovery.has_record, self.recovery.caught_up_height) = (true, Some(self.context.tip.height));
         let abstain_through = self.guard.get_record().abstain_through;
-        self.outbox.push_report(Report::CaughtUp { height: self.tip.height, abstain_through });
-        if self.validator.is_some() && !self.is_abstaining() && network_height == self.tip.height {
+        self.outbox.push_report(Report::CaughtUp { height: self.context.tip.height, abstain_through });
+        if self.context.validator.is_some() && !self.is_abstaining() && network_height == self.context.tip.height {
             self.resume_signing();
         }
     }
@@ -260,7 +272,8 @@ impl Replica {
     /// C20: the chain cannot advance without this validator, and everyone who could hold a higher lock has answered.
     fn must_rejoin(&self) -> bool {
         let voters = self.list_responders().filter(|(_, answer)| !answer.is_abstaining).map(|(id, _)| id);
-        self.has_final_answers() && (self.is_halted() || !can_form_quorum(self.get_membership(), voters))
+        self.has_final_answers()
+            && (self.context.is_halted() || !can_form_quorum(self.context.get_membership(), voters))
     }
 
     /// C18: the well-formed block of a round up to `max_round` that the most stake reports as disputed, with that stake.
@@ -269,22 +282,24 @@ impl Replica {
         for (id, block) in self.list_responders().filter_map(|(id, answer)| Some((id, answer.disputed.as_ref()?))) {
             // The body is part of the key, so that a wrong body cannot hide an honest report of the same header.
             let key = (block.header.compute_hash(), block.body.compute_hash());
-            reports.entry(key).or_insert((0, block)).0 += self.get_membership().sum_validator_stakes([id]);
+            reports.entry(key).or_insert((0, block)).0 += self.context.get_membership().sum_validator_stakes([id]);
         }
         let mut reports: Vec<_> = reports.into_values().collect();
         reports.sort_by_key(|(stake, _)| std::cmp::Reverse(*stake));
         reports
             .into_iter()
             .find(|(_, block)| {
-                block.header.round <= max_round && check_block(&self.tip, &*self.verifier, block).is_ok()
+                block.header.round <= max_round
+                    && check_block(&self.context.tip, &*self.context.verifier, block).is_ok()
             })
             .map(|(stake, block)| (stake, Arc::clone(block)))
     }
 
     /// C18: the highest round of the current height in which an earlier process can have signed.
     fn compute_closed_round(&self) -> Round {
-        let (height, membership) = (self.get_height(), self.get_membership());
-        let at_this_height = self.list_responders().filter(|(_, answer)| answer.finalized_height == self.tip.height);
+        let (height, membership) = (self.context.get_height(), self.context.get_membership());
+        let at_this_height =
+            self.list_responders().filter(|(_, answer)| answer.finalized_height == self.context.tip.height);
         let rounds: Vec<_> =
             at_this_height.map(|(id, answer)| (answer.round, membership.sum_validator_stakes([id]))).collect();
         let find_round = |own_stake| find_highest_of_one_third(rounds.clone(), own_stake, membership.sum_stake());
@@ -292,14 +307,14 @@ impl Replica {
         // With the own stake counted, a third need not include an honest peer. An unbounded claim could then close
         // every round of this height.
         let proven_round = find_round(0).unwrap_or(0).max(own_round).max(self.machine.get_round());
-        let claimed_round = find_round(membership.sum_validator_stakes(self.validator)).unwrap_or(0);
+        let claimed_round = find_round(membership.sum_validator_stakes(self.context.validator)).unwrap_or(0);
         let peer_round = claimed_round.min(proven_round.saturating_add(MAX_UNPROVEN_ROUND_COUNT));
         peer_round.saturating_add(1).max(own_round)
     }
 
     /// Adopts the highest lock, and moves to a round in which no earlier process can have signed.
     fn resume_signing(&mut self) {
-        let (closed_round, total_stake) = (self.compute_closed_round(), self.get_membership().sum_stake());
+        let (closed_round, total_stake) = (self.compute_closed_round(), self.context.get_membership().sum_stake());
         let report = self.select_reported_dispute(closed_round);
         let confirmed = report.as_ref().filter(|(stake, _)| is_at_least_one_third(*stake, total_stake));
         self.recovery.confirmed_dispute_hash = confirmed.map(|(_, block)| block.header.compute_hash());
@@ -313,11 +328,11 @@ impl Replica {
                 self.reject_input(peer, &reason.to_string());
             }
         }
-        let record = self.guard.resume_after(self.get_height(), closed_round, self.ballot.get_valid());
+        let record = self.guard.resume_after(self.context.get_height(), closed_round, self.ballot.get_valid());
         let round = record.round.saturating_add(1);
         self.outbox.push_effect(Effect::Persist(record));
         if round > self.machine.get_round() {
-            self.machine.enter_round(round, self.now.monotonic_ms);
+            self.machine.enter_round(round, self.context.now.monotonic_ms);
             self.start_round();
         }
         self.outbox.broadcast_message(self.build_status_message());

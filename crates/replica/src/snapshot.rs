@@ -15,48 +15,54 @@ const SYNCING_LAG: u64 = 3;
 
 impl Replica {
     fn compute_finality_age_ms(&self, now: Now) -> u64 {
-        let observed_age_ms = now.monotonic_ms.saturating_sub(self.finalized_at_ms);
+        let observed_age_ms = now.monotonic_ms.saturating_sub(self.context.finalized_at_ms);
         // This process did not see when its first tip was finalized. The genesis time may be long before the launch.
-        let is_first_tip = self.recovery.get_caught_up_height() == Some(self.tip.height) && self.tip.height > 0;
-        if is_first_tip { observed_age_ms.max(now.unix_ms.saturating_sub(self.tip.time_ms)) } else { observed_age_ms }
+        let is_first_tip =
+            self.recovery.get_caught_up_height() == Some(self.context.tip.height) && self.context.tip.height > 0;
+        if is_first_tip {
+            observed_age_ms.max(now.unix_ms.saturating_sub(self.context.tip.time_ms))
+        } else {
+            observed_age_ms
+        }
     }
 
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
-        let membership = Arc::clone(self.get_membership());
-        let network_height = self.peers.compute_network_height(&membership).max(self.tip.height);
+        let membership = Arc::clone(self.context.get_membership());
+        let network_height = self.context.peers.compute_network_height(&membership).max(self.context.tip.height);
         let finality_age_ms = self.compute_finality_age_ms(now);
         let state = if !self.recovery.is_caught_up() {
             NodeState::Syncing
-        } else if self.executors.is_diverged() {
+        } else if self.execution.is_diverged() {
             NodeState::Diverged
-        } else if network_height - self.tip.height >= SYNCING_LAG {
+        } else if network_height - self.context.tip.height >= SYNCING_LAG {
             NodeState::Syncing
-        } else if finality_age_ms >= self.get_halt_age_ms() {
+        } else if finality_age_ms >= self.context.get_halt_age_ms() {
             NodeState::Halted
         } else {
             NodeState::Live
         };
-        let own_id = self.validator.filter(|_| self.executors.is_diverged());
-        let diverged = self.peers.list_validators().filter(|(_, _, peer)| peer.is_diverged).map(|(_, id, _)| id);
+        let own_id = self.context.validator.filter(|_| self.execution.is_diverged());
+        let diverged =
+            self.context.peers.list_validators().filter(|(_, _, peer)| peer.is_diverged).map(|(_, id, _)| id);
         let previous_dispute = self.previous_ballot.as_ref().filter(|ballot| has_dispute(ballot)).map(summarize_votes);
         let disputed_hash = self.ballot.get_block_to_repropose().map(|block| block.header.compute_hash());
         ReplicaStatus {
             state,
             is_caught_up: self.recovery.is_caught_up(),
-            finalized_height: self.tip.height,
+            finalized_height: self.context.tip.height,
             network_height,
-            is_history_unavailable: self.is_history_unavailable(),
+            is_history_unavailable: self.block_sync.is_history_unavailable(&self.context),
             round: self.machine.get_round(),
             finality_age_ms,
-            validator: self.validator,
-            implementation: self.executors.get_primary(),
-            is_abstaining: self.validator.is_some() && self.is_abstaining(),
-            executors: self.executors.list_statuses(),
-            connected_validators: collect_sorted(self.peers.list_validators().map(|(_, id, _)| id)),
+            validator: self.context.validator,
+            implementation: self.execution.get_primary(),
+            is_abstaining: self.context.validator.is_some() && self.is_abstaining(),
+            executors: self.execution.list_statuses(),
+            connected_validators: collect_sorted(self.context.peers.list_validators().map(|(_, id, _)| id)),
             diverged_validators: collect_sorted(diverged.chain(own_id)),
-            declarations: self.operations.list_declarations().collect(),
-            backlog_count: self.lanes.get_backlog_count(),
-            intake_capacity: self.compute_intake_capacity(),
+            declarations: self.evidence.list_declarations().collect(),
+            backlog_count: self.mempool.get_backlog_count(),
+            intake_capacity: self.mempool.compute_intake_capacity(&self.context),
             current_votes: summarize_votes(&self.ballot),
             previous_votes: self.previous_ballot.as_ref().map(summarize_votes),
             disputes: previous_dispute
@@ -64,8 +70,8 @@ impl Replica {
                 .chain(self.disputes.iter().cloned())
                 .take(MAX_DISPUTE_COUNT)
                 .collect(),
-            disputed_block: disputed_hash.and_then(|block_hash| self.candidates.get_request(&block_hash).cloned()),
-            pending_operations: self.operations.list_gossiped().cloned().collect(),
+            disputed_block: disputed_hash.and_then(|block_hash| self.execution.get_request(&block_hash).cloned()),
+            pending_operations: self.evidence.list_gossiped().cloned().collect(),
             membership,
         }
     }

@@ -1,5 +1,7 @@
 //! Evidence, declarations, rotations and changes that wait for a block.
 
+mod proposal_history;
+
 use std::collections::BTreeMap;
 
 use qledger_registry::{MAX_OPERATION_BYTES, apply_operation};
@@ -7,7 +9,10 @@ use qledger_types::{
     Declaration, Evidence, Height, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Signed, ValidatorId, encode,
 };
 
-use crate::{Effect, Replica, Report};
+use self::proposal_history::ProposalHistory;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Report};
 
 /// The pool holds one operation per key, which bounds it by the validator count. Evidence sorts first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,12 +41,22 @@ fn get_evidence_height(operation: &Operation) -> Option<Height> {
     Some(evidence.get_slot().0)
 }
 
-#[derive(Default)]
-pub(crate) struct OperationPool {
+pub(crate) struct EvidencePool {
     operations: BTreeMap<OperationKey, Operation>,
+    proposal_history: ProposalHistory,
+    /// The first height that this process decides.
+    first_height: Height,
 }
 
-impl OperationPool {
+impl EvidencePool {
+    pub fn new(context: &Context, stored: Vec<Operation>) -> Self {
+        Self {
+            operations: stored.into_iter().map(|operation| ((&operation).into(), operation)).collect(),
+            proposal_history: ProposalHistory::default(),
+            first_height: context.get_height(),
+        }
+    }
+
     /// Everything but declarations, which travel in votes and are neither stored nor gossiped.
     pub fn list_gossiped(&self) -> impl Iterator<Item = &Operation> {
         self.operations.values().filter(|operation| !matches!(operation, Operation::Declaration(_)))
@@ -57,101 +72,101 @@ impl OperationPool {
             _ => None,
         })
     }
-}
 
-impl Replica {
     /// Checks that a block at the current height could record `operation`.
-    pub fn check_operation(&self, operation: &Operation) -> Result<(), String> {
+    pub fn check_operation(&self, context: &Context, operation: &Operation) -> Result<(), String> {
         if matches!(operation, Operation::Declaration(_)) {
             return Err("a declaration counts only with its validator's vote; give it to that node as a swap".into());
         }
-        if self.operations.operations.get(&operation.into()).is_some_and(|pending| pending != operation) {
+        if self.operations.get(&operation.into()).is_some_and(|pending| pending != operation) {
             return Err("another operation of this kind is waiting for a block".into());
         }
-        self.try_operation(&mut Membership::clone(self.get_membership()), operation)
+        self.try_operation(context, &mut Membership::clone(context.get_membership()), operation)
     }
 
-    fn try_operation(&self, membership: &mut Membership, operation: &Operation) -> Result<(), String> {
-        apply_operation(membership, &*self.verifier, self.get_height(), operation).map_err(|error| error.to_string())
-    }
-
-    pub(crate) fn restore_operations(&mut self, operations: Vec<Operation>) {
-        self.operations.operations = operations.into_iter().map(|operation| ((&operation).into(), operation)).collect();
+    fn try_operation(
+        &self,
+        context: &Context,
+        membership: &mut Membership,
+        operation: &Operation,
+    ) -> Result<(), String> {
+        apply_operation(membership, &*context.verifier, context.get_height(), operation)
+            .map_err(|error| error.to_string())
     }
 
     /// Stores and passes on an operation that is new here. Returns whether it was.
-    fn admit_operation(&mut self, operation: Operation) -> bool {
+    fn admit_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) -> bool {
         let key = OperationKey::from(&operation);
-        if self.operations.operations.contains_key(&key) || self.check_operation(&operation).is_err() {
+        if self.operations.contains_key(&key) || self.check_operation(context, &operation).is_err() {
             return false;
         }
-        self.operations.operations.insert(key, operation);
-        self.store_operations();
+        self.operations.insert(key, operation);
+        self.store_operations(outbox);
         true
     }
 
-    fn store_operations(&mut self) {
-        self.outbox.push_effect(Effect::StoreOperations(self.operations.list_gossiped().cloned().collect()));
+    fn store_operations(&mut self, outbox: &mut Outbox) {
+        outbox.push_effect(Effect::StoreOperations(self.list_gossiped().cloned().collect()));
     }
 
     /// An operation that is invalid here is dropped silently: it may have been recorded while it travelled.
-    pub(crate) fn receive_operation(&mut self, operation: Operation) {
-        self.admit_operation(operation);
+    pub fn receive_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) {
+        self.admit_operation(context, outbox, operation);
     }
 
-    pub(crate) fn publish_operation(&mut self, operation: Operation) {
-        if self.admit_operation(operation.clone()) {
+    pub fn publish_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) {
+        if self.admit_operation(context, outbox, operation.clone()) {
             if let Operation::Evidence(evidence) = &operation {
-                self.outbox.push_report(Report::EvidenceFound(evidence.clone()));
+                outbox.push_report(Report::EvidenceFound(evidence.clone()));
             }
-            self.outbox.broadcast_message(Message::Operation(operation));
+            outbox.broadcast_message(Message::Operation(operation));
         }
     }
 
-    pub(crate) fn publish_evidence(&mut self, evidence: Evidence) {
-        self.publish_operation(Operation::Evidence(evidence));
+    pub fn publish_evidence(&mut self, context: &Context, outbox: &mut Outbox, evidence: Evidence) {
+        self.publish_operation(context, outbox, Operation::Evidence(evidence));
     }
 
     /// Whether `declaration` is later than its validator's recorded and pending ones.
-    pub(crate) fn is_new_declaration(&self, declaration: &Declaration) -> bool {
+    pub fn is_new_declaration(&self, context: &Context, declaration: &Declaration) -> bool {
         let is_pending = matches!(
-            self.operations.operations.get(&OperationKey::Declaration(declaration.validator)),
+            self.operations.get(&OperationKey::Declaration(declaration.validator)),
             Some(Operation::Declaration(known)) if known.sequence >= declaration.sequence
         );
-        let validator = self.get_membership().get_active(declaration.validator);
+        let validator = context.get_membership().get_active(declaration.validator);
         !is_pending && validator.is_some_and(|validator| validator.declaration_sequence < declaration.sequence)
     }
 
     /// Keeps the verified declaration of a vote for the next block that this node proposes.
-    pub(crate) fn note_declaration(&mut self, declaration: Signed<Declaration>) {
-        if self.is_new_declaration(&declaration) {
+    pub fn record_declaration(&mut self, context: &Context, declaration: Signed<Declaration>) {
+        if self.is_new_declaration(context, &declaration) {
             let key = OperationKey::Declaration(declaration.validator);
-            self.operations.operations.insert(key, Operation::Declaration(declaration));
+            self.operations.insert(key, Operation::Declaration(declaration));
         }
     }
 
     /// Drops the operations that the current membership has recorded or no longer allows. Evidence of a later height
     /// waits for that height: it was verified there, before a power loss dropped the blocks in between.
-    pub(crate) fn prune_operations(&mut self) {
-        let stored_count = self.operations.list_gossiped().count();
-        let mut operations = std::mem::take(&mut self.operations.operations);
+    pub fn prune_operations(&mut self, context: &Context, outbox: &mut Outbox) {
+        let stored_count = self.list_gossiped().count();
+        let mut operations = std::mem::take(&mut self.operations);
         operations.retain(|_, operation| {
-            get_evidence_height(operation) > Some(self.get_height())
-                || self.try_operation(&mut Membership::clone(self.get_membership()), operation).is_ok()
+            get_evidence_height(operation) > Some(context.get_height())
+                || self.try_operation(context, &mut Membership::clone(context.get_membership()), operation).is_ok()
         });
-        self.operations.operations = operations;
-        if self.operations.list_gossiped().count() != stored_count {
-            self.store_operations();
+        self.operations = operations;
+        if self.list_gossiped().count() != stored_count {
+            self.store_operations(outbox);
         }
     }
 
     /// The pending operations that fit one block and are valid one after another.
-    pub(crate) fn select_operations(&self) -> Vec<Operation> {
-        let mut membership = Membership::clone(self.get_membership());
+    pub fn select_operations(&self, context: &Context) -> Vec<Operation> {
+        let mut membership = Membership::clone(context.get_membership());
         let mut byte_count = size_of::<u32>();
-        let selected = self.operations.operations.values().filter(|operation| {
+        let selected = self.operations.values().filter(|operation| {
             byte_count += encode(operation).len();
-            byte_count <= MAX_OPERATION_BYTES && self.try_operation(&mut membership, operation).is_ok()
+            byte_count <= MAX_OPERATION_BYTES && self.try_operation(context, &mut membership, operation).is_ok()
         });
         selected.take(MAX_BLOCK_OPERATIONS).cloned().collect()
     }

@@ -7,7 +7,10 @@ use qledger_types::{
     BatchHeader, BatchRequest, Hash, LaneCut, LaneTip, MAX_BLOCK_TRANSACTIONS, Message, PublicKey, ValidatorId,
 };
 
-use crate::{Effect, Replica};
+use super::Mempool;
+use crate::context::{Context, RoundView};
+use crate::outbox::Outbox;
+use crate::{Effect, Timer};
 
 /// A missing batch is usually on its way, or being verified.
 const PROPOSAL_FETCH_DELAY_MS: u64 = 60;
@@ -111,15 +114,15 @@ impl Fetches {
     }
 }
 
-impl Replica {
+impl Mempool {
     /// Fetches the ancestors of `head` that are missing.
-    pub(crate) fn note_lane_head(&mut self, lane: ValidatorId, head: LaneTip) {
+    pub fn record_lane_head(&mut self, context: &Context, lane: ValidatorId, head: LaneTip) {
         let is_incomplete = |lane: &Lane| matches!(lane.trace_ancestry(head), Ancestry::Missing { .. });
-        if self.validator.is_none() || !self.lanes.get_lane(lane).is_some_and(is_incomplete) {
+        if context.validator.is_none() || !self.lanes.get_lane(lane).is_some_and(is_incomplete) {
             return;
         }
-        let start_ms = self.now.monotonic_ms + GAP_FETCH_DELAY_MS;
-        let fetch = self.dissemination.fetches.start_fetch(Purpose::Gap, lane, head, start_ms);
+        let start_ms = context.now.monotonic_ms + GAP_FETCH_DELAY_MS;
+        let fetch = self.fetches.start_fetch(Purpose::Gap, lane, head, start_ms);
         // The owner may have abandoned the target, unless it has just answered a request by hash.
         let is_ascending = fetch.request.is_some_and(|request| request.is_ascending);
         if head.sequence > fetch.target.sequence || fetch.attempt_count > 1 || is_ascending {
@@ -128,8 +131,8 @@ impl Replica {
     }
 
     /// A complete reply is followed by the next request without a timeout, unless the quota would refuse that too.
-    pub(super) fn note_batch(&mut self, peer: PublicKey, header: &BatchHeader, is_refused: bool) {
-        let fetches = &mut self.dissemination.fetches;
+    pub(super) fn record_batch(&mut self, context: &Context, peer: PublicKey, header: &BatchHeader, is_refused: bool) {
+        let fetches = &mut self.fetches;
         if let Some(fetch) = fetches.active.get_mut(&(Purpose::Block, header.lane))
             && fetch.request.is_some_and(|request| request.is_last_in_reply(peer, header.sequence))
         {
@@ -145,7 +148,7 @@ impl Replica {
             if request.is_ascending { fetch.matched_sequence == Some(header.sequence) } else { !fetch.is_over_quota };
         if is_complete {
             let detached_count = self.lanes.get_lane(header.lane).map_or(0, Lane::count_detached_batches);
-            let request_ms = self.now.monotonic_ms + detached_count as u64 / WALK_STEPS_PER_DELAY_MS;
+            let request_ms = context.now.monotonic_ms + detached_count as u64 / WALK_STEPS_PER_DELAY_MS;
             fetch.next_request_ms = fetch.next_request_ms.min(request_ms);
             fetches.next_request_ms = fetches.next_request_ms.min(request_ms);
         }
@@ -161,7 +164,7 @@ impl Replica {
         let is_linked = self.is_parent_preferred(header);
         self.lanes.prefer_branch(header.lane, batch);
         let is_held = self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_on_chain(&batch));
-        let Some(fetch) = self.dissemination.fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
+        let Some(fetch) = self.fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
         if is_held || is_linked {
             fetch.matched_sequence = Some(batch.sequence - u64::from(!is_held));
         } else if fetch.request.is_some_and(|request| request.lowest_sequence == batch.sequence) {
@@ -170,56 +173,70 @@ impl Replica {
         }
     }
 
-    pub(crate) fn require_batches(&mut self, block_hash: Hash, missing: &[LaneCut]) {
-        let (fetches, start_ms) = (&mut self.dissemination.fetches, self.now.monotonic_ms + PROPOSAL_FETCH_DELAY_MS);
+    pub fn require_batches(&mut self, context: &Context, block_hash: Hash, missing: &[LaneCut]) {
+        let (fetches, start_ms) = (&mut self.fetches, context.now.monotonic_ms + PROPOSAL_FETCH_DELAY_MS);
         fetches.select_block(Some(block_hash));
         for cut in missing {
             fetches.start_fetch(Purpose::Block, cut.lane, cut.tip, start_ms);
         }
     }
 
-    pub(crate) fn serve_batches(&mut self, peer: PublicKey, request: BatchRequest) {
+    pub fn serve_batches(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey, request: BatchRequest) {
         let Some(lane) = self.lanes.get_lane(request.lane) else { return };
         let (tip, count) = (request.tip, u64::from(request.batch_count).min(MAX_REQUESTED_BATCHES));
-        let batches: Vec<Hash> = if tip.hash == Hash::ZERO && self.validator == Some(request.lane) {
+        let batches: Vec<Hash> = if tip.hash == Hash::ZERO && context.validator == Some(request.lane) {
             let parent_sequences = tip.sequence.saturating_sub(count).max(lane.get_finalized().sequence)..tip.sequence;
             parent_sequences.map_while(|sequence| lane.get_on_chain(sequence + 1)).map(|batch| batch.hash).collect()
         } else {
             lane.walk_back(tip).take(count as usize).map(|(batch, _)| batch.hash).collect()
         };
         if !batches.is_empty() {
-            self.outbox.push_effect(Effect::SendBatches { peer, batches });
+            outbox.push_effect(Effect::SendBatches { peer, batches });
         }
     }
 
-    pub(super) fn request_batches(&mut self) {
-        let fetches = &mut self.dissemination.fetches;
-        if fetches.active.is_empty() || !self.outbox.poll_timer(fetches.next_request_ms) {
+    pub(super) fn request_batches(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView) {
+        let fetches = &mut self.fetches;
+        if fetches.active.is_empty() || !outbox.timers.poll_timer(Timer::BatchFetch, fetches.next_request_ms) {
             return;
         }
         let mut active = std::mem::take(&mut fetches.active);
         active.retain(|(purpose, lane), fetch| {
-            fetch.next_request_ms > self.now.monotonic_ms || self.continue_fetch(*purpose, *lane, fetch)
+            fetch.next_request_ms > context.now.monotonic_ms
+                || self.continue_fetch(context, outbox, round, *purpose, *lane, fetch)
         });
-        let fetches = &mut self.dissemination.fetches;
+        let fetches = &mut self.fetches;
         fetches.next_request_ms = active.values().map(|fetch| fetch.next_request_ms).min().unwrap_or(u64::MAX);
         fetches.active = active;
-        self.outbox.poll_timer(fetches.next_request_ms);
+        outbox.timers.set_timer(Timer::BatchFetch, fetches.next_request_ms);
     }
 
     /// Each fetch has its own rotation. With a shared one, concurrent fetches could each repeat a subset of the peers.
     /// `connected` is in ascending order.
-    fn select_fallback_peer(&mut self, fetch: &mut Fetch, connected: &[PublicKey]) -> Option<PublicKey> {
+    fn select_fallback_peer(
+        &mut self,
+        outbox: &mut Outbox,
+        fetch: &mut Fetch,
+        connected: &[PublicKey],
+    ) -> Option<PublicKey> {
         let peer = match fetch.fallback_peer {
             Some(previous) => *connected.iter().find(|peer| **peer > previous).or(connected.first())?,
-            None => self.peers.select_peer(connected)?,
+            None => outbox.select_peer(connected)?,
         };
         Some(*fetch.fallback_peer.insert(peer))
     }
 
     /// Requests missing ancestors of the target, and returns whether any is missing.
-    fn continue_fetch(&mut self, purpose: Purpose, id: ValidatorId, fetch: &mut Fetch) -> bool {
-        let Some(lane) = self.lanes.get_lane(id).filter(|_| self.get_membership().get_active(id).is_some()) else {
+    fn continue_fetch(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        round: &RoundView,
+        purpose: Purpose,
+        id: ValidatorId,
+        fetch: &mut Fetch,
+    ) -> bool {
+        let Some(lane) = self.lanes.get_lane(id).filter(|_| context.get_membership().get_active(id).is_some()) else {
             return false;
         };
         let Ancestry::Missing { batch: missing, transaction_count } = lane.trace_ancestry(fetch.target) else {
@@ -240,8 +257,8 @@ impl Replica {
         fetch.attempt_count = if answered.is_some() { 1 } else { fetch.attempt_count + 1 };
         let known_sequence = if head_sequence < missing.sequence { head_sequence } else { finalized_sequence };
 
-        let connected: Vec<PublicKey> = self.peers.list_validators().map(|(key, _, _)| key).collect();
-        let owner = self.get_key(id);
+        let connected: Vec<PublicKey> = context.peers.list_validators().map(|(key, _, _)| key).collect();
+        let owner = context.get_key(id);
         // Only the owner knows its branch without a hash. If it does not answer, the next request descends again.
         let is_over_quota = std::mem::take(&mut fetch.is_over_quota);
         let ascent_start = (fetch.matched_sequence.take().or(is_over_quota.then_some(known_sequence)))
@@ -256,19 +273,19 @@ impl Replica {
             (Some(request), _, _) => Some(request.peer),
             (None, 1, _) => Some(owner),
             (None, count, Purpose::Gap) if count % OWNER_REQUEST_PERIOD == 1 => Some(owner),
-            (None, 2, Purpose::Block) => Some(self.get_key(self.voting.proposers[0])),
+            (None, 2, Purpose::Block) => Some(context.get_key(round.proposers[0])),
             _ => None,
         };
         let preferred = likely_holder.filter(|peer| connected.contains(peer));
-        if let Some(peer) = preferred.or_else(|| self.select_fallback_peer(fetch, &connected)) {
+        if let Some(peer) = preferred.or_else(|| self.select_fallback_peer(outbox, fetch, &connected)) {
             let (lowest_sequence, highest_sequence) = (tip.sequence - count + 1, tip.sequence);
             fetch.request = Some(Request { peer, lowest_sequence, highest_sequence, is_ascending });
             fetch.expected_hash = tip.hash;
             let request = BatchRequest { lane: id, tip, batch_count: count as u32 };
-            self.outbox.send_message(peer, Message::BatchRequest(request));
+            outbox.send_message(peer, Message::BatchRequest(request));
         }
         let backoff_factor = if purpose == Purpose::Gap { fetch.attempt_count.min(MAX_BACKOFF_FACTOR) } else { 1 };
-        fetch.next_request_ms = self.now.monotonic_ms + FETCH_TIMEOUT_MS * u64::from(backoff_factor);
+        fetch.next_request_ms = context.now.monotonic_ms + FETCH_TIMEOUT_MS * u64::from(backoff_factor);
         true
     }
 }

@@ -6,8 +6,11 @@ use std::error::Error;
 use qledger_registry::select_proposer;
 use qledger_types::{Evidence, Height, Message, Proposal, PublicKey, Round, Signed, ValidatorId};
 
+use super::EvidencePool;
+use crate::Effect;
+use crate::context::Context;
 use crate::inbound::Checked;
-use crate::{Effect, Replica};
+use crate::outbox::Outbox;
 
 /// Slots kept in memory. Older heights are compared with the proposal stored beside their block.
 const MAX_SLOT_COUNT: usize = 16_384;
@@ -56,19 +59,31 @@ impl ProposalHistory {
     }
 }
 
-impl Replica {
+impl EvidencePool {
+    pub fn get_proposal(&self, height: Height, round: Round) -> Option<&Signed<Proposal>> {
+        self.proposal_history.get_proposal(height, round)
+    }
+
+    pub fn record_own_proposal(&mut self, context: &Context, proposal: &Signed<Proposal>) {
+        self.proposal_history.insert_proposal(proposal, context.public_key);
+    }
+
     /// Returns the key that signed `proposal`, or `None` if the search would exceed `MAX_FORMER_KEY_CHECKS`.
-    fn find_signer(&mut self, proposal: &Signed<Proposal>) -> Result<Option<PublicKey>, Box<dyn Error>> {
+    fn find_signer(
+        &mut self,
+        context: &Context,
+        proposal: &Signed<Proposal>,
+    ) -> Result<Option<PublicKey>, Box<dyn Error>> {
         let Proposal { height, proposer, .. } = proposal.content;
-        let validator = self.tip.registry.membership.validators.get(usize::from(proposer));
+        let validator = context.tip.registry.membership.validators.get(usize::from(proposer));
         let validator = validator.ok_or_else(|| format!("a proposal names the unknown validator {proposer}"))?;
-        let has_signed = |key: &PublicKey| proposal.is_signed_by(key, &*self.verifier);
+        let has_signed = |key: &PublicKey| proposal.is_signed_by(key, &*context.verifier);
         let known_signer = self.proposal_history.get_known_signer(proposal).filter(|key| *key != validator.key);
         if let Some(signer) = known_signer.into_iter().chain([validator.key]).find(has_signed) {
             return Ok(Some(signer));
         }
-        let former_keys = if height <= self.tip.height { validator.former_keys.as_slice() } else { &[] };
-        if !self.proposal_history.charge_former_keys(former_keys.len(), self.now.monotonic_ms) {
+        let former_keys = if height <= context.tip.height { validator.former_keys.as_slice() } else { &[] };
+        if !self.proposal_history.charge_former_keys(former_keys.len(), context.now.monotonic_ms) {
             return Ok(None);
         }
         match former_keys.iter().copied().rfind(has_signed) {
@@ -79,26 +94,33 @@ impl Replica {
 
     /// Verifies a proposal from any source, and compares it with the one known for its slot. Returns false if
     /// it skipped the signature: for a duplicate, a future slot, or a past height beyond `MAX_FORMER_KEY_CHECKS`.
-    pub(crate) fn inspect_proposal(&mut self, proposal: &Signed<Proposal>) -> Result<bool, Box<dyn Error>> {
+    pub fn inspect_proposal(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        current_round: Round,
+        proposal: &Signed<Proposal>,
+    ) -> Result<bool, Box<dyn Error>> {
         let Proposal { height, round, proposer, .. } = proposal.content;
         let known = self.proposal_history.get_proposal(height, round).cloned();
-        if known.as_ref() == Some(proposal) || self.is_future_slot(height, round) {
+        if known.as_ref() == Some(proposal) || (height, round) > (context.get_height(), current_round.saturating_add(1))
+        {
             return Ok(false);
         }
-        let Some(signer) = self.find_signer(proposal)? else { return Ok(false) };
+        let Some(signer) = self.find_signer(context, proposal)? else { return Ok(false) };
         let is_same_signer = self.proposal_history.get_known_signer(proposal) == Some(signer);
         match known {
             Some(known) if known.conflicts_with(proposal) && is_same_signer => {
-                self.publish_double_proposal(known, proposal.clone());
+                self.publish_double_proposal(context, outbox, known, proposal.clone());
             }
-            None if height < self.get_height() => {
+            None if height < context.get_height() => {
                 // This process stored the previous height's block, with no proposal that it lacks in memory.
-                let is_previous = self.previous_ballot.as_ref().is_some_and(|previous| previous.get_height() == height);
+                let is_previous = height == context.tip.height && height >= self.first_height;
                 if !is_previous {
-                    self.outbox.push_effect(Effect::LoadProposal(proposal.clone()));
+                    outbox.push_effect(Effect::LoadProposal(proposal.clone()));
                 }
             }
-            None if proposer == select_proposer(&self.tip.registry, height, round) => {
+            None if proposer == select_proposer(&context.tip.registry, height, round) => {
                 self.proposal_history.insert_proposal(proposal, signer);
             }
             _ => {}
@@ -107,41 +129,63 @@ impl Replica {
     }
 
     /// A proposer sent a proposal for a past slot. If this node cannot compare it, another node may.
-    pub(crate) fn receive_late_proposal(&mut self, proposal: Signed<Proposal>) -> Checked {
-        let is_verified = self.inspect_proposal(&proposal)?;
-        let now_ms = self.now.monotonic_ms;
+    pub fn receive_late_proposal(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        current_round: Round,
+        proposal: Signed<Proposal>,
+    ) -> Checked {
+        let is_verified = self.inspect_proposal(context, outbox, current_round, &proposal)?;
+        let now_ms = context.now.monotonic_ms;
         let history = &mut self.proposal_history;
         if is_verified
             && history.get_proposal(proposal.height, proposal.round).is_none()
             && history.relay_times_ms.get(&proposal.proposer).is_none_or(|last| now_ms >= last + RELAY_INTERVAL_MS)
         {
             history.relay_times_ms.insert(proposal.proposer, now_ms);
-            self.outbox.broadcast_message(Message::LateProposal(proposal));
+            outbox.broadcast_message(Message::LateProposal(proposal));
         }
         Ok(())
     }
 
     /// Compares a proposal from a non-validator with the one in memory, at the cost of at most one signature check.
-    pub(crate) fn compare_known_proposal(&mut self, received: Signed<Proposal>) {
+    pub fn compare_known_proposal(&mut self, context: &Context, outbox: &mut Outbox, received: Signed<Proposal>) {
         if let Some((known, signer)) = self.proposal_history.proposals.get(&(received.height, received.round))
             && known.conflicts_with(&received)
-            && received.is_signed_by(signer, &*self.verifier)
+            && received.is_signed_by(signer, &*context.verifier)
         {
-            self.publish_double_proposal(known.clone(), received);
+            self.publish_double_proposal(context, outbox, known.clone(), received);
         }
     }
 
     /// Proposals of two different keys are no evidence, and refusing them as such would try every former key.
-    pub(crate) fn compare_stored_proposal(&mut self, stored: Signed<Proposal>, received: Signed<Proposal>) {
+    pub fn compare_stored_proposal(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        stored: Signed<Proposal>,
+        received: Signed<Proposal>,
+    ) {
         if stored.conflicts_with(&received)
-            && let Ok(Some(signer)) = self.find_signer(&stored)
-            && received.is_signed_by(&signer, &*self.verifier)
+            && let Ok(Some(signer)) = self.find_signer(context, &stored)
+            && received.is_signed_by(&signer, &*context.verifier)
         {
-            self.publish_double_proposal(stored, received);
+            self.publish_double_proposal(context, outbox, stored, received);
         }
     }
 
-    fn publish_double_proposal(&mut self, first: Signed<Proposal>, second: Signed<Proposal>) {
-        self.publish_evidence(Evidence::DoubleProposal { first: Box::new(first), second: Box::new(second) });
+    fn publish_double_proposal(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        first: Signed<Proposal>,
+        second: Signed<Proposal>,
+    ) {
+        self.publish_evidence(
+            context,
+            outbox,
+            Evidence::DoubleProposal { first: Box::new(first), second: Box::new(second) },
+        );
     }
 }

@@ -1,0 +1,219 @@
+//! Fetches finalized blocks that this node missed or could not execute. A claim only prompts a request (C25).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_quorum::{is_at_least_one_third, verify_finality};
+use qledger_registry::check_block;
+use qledger_types::{Certificate, FinalizedBlock, Height, PublicKey, Registry};
+
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Timer};
+
+/// Heights requested or buffered at once.
+const FETCH_WINDOW: u64 = 8;
+/// A request that takes this long is repeated to another peer, so that a stalling one costs little.
+const HEDGE_DELAY_MS: u64 = 1000;
+const MAX_REQUESTS_PER_HEIGHT: usize = 3;
+/// A peer may not have synced the block yet.
+const UNAVAILABLE_BACKOFF_MS: u64 = 40;
+const STALE_CLAIM_BACKOFF_MS: u64 = 1000;
+const INVALID_BACKOFF_MS: u64 = 10_000;
+
+#[derive(Default)]
+pub(crate) struct BlockSync {
+    /// No peer has claimed more. It spares the usual step a scan of all peers.
+    claim_bound: Height,
+    /// When each outstanding request was made.
+    requests: BTreeMap<Height, BTreeMap<PublicKey, u64>>,
+    /// Unverified, because a block can only be checked on top of its parent.
+    fetched: BTreeMap<Height, (PublicKey, Box<FinalizedBlock>)>,
+    /// When this node learned that the current height is finalized elsewhere.
+    behind_since_ms: Option<u64>,
+    /// Peers far ahead that failed to serve the current height.
+    unavailable: BTreeSet<PublicKey>,
+    /// Validators that were `HEDGE_DELAY_MS` late and have sent no block since. They are asked after the others.
+    stalled: BTreeSet<PublicKey>,
+    /// No block is requested from a connected peer before this time.
+    backoff_ends_ms: BTreeMap<PublicKey, u64>,
+}
+
+impl BlockSync {
+    pub fn record_claim(&mut self, finalized_height: Height) {
+        self.claim_bound = self.claim_bound.max(finalized_height);
+    }
+
+    pub fn start_height(&mut self, height: Height) {
+        self.requests = self.requests.split_off(&height);
+        self.fetched = self.fetched.split_off(&height);
+        self.behind_since_ms = None;
+        self.unavailable.clear();
+    }
+
+    /// The connection to `peer` has opened or closed.
+    pub fn reset_peer(&mut self, peer: &PublicKey) {
+        self.backoff_ends_ms.remove(peer);
+    }
+
+    fn start_fetch_backoff(&mut self, context: &Context, peer: &PublicKey, delay_ms: u64) {
+        if context.peers.get_peer(peer).is_some() {
+            self.backoff_ends_ms.insert(*peer, context.now.monotonic_ms + delay_ms);
+        }
+    }
+
+    pub fn receive_fetched_block(
+        &mut self,
+        context: &Context,
+        peer: PublicKey,
+        height: Height,
+        reply: Option<Box<FinalizedBlock>>,
+    ) {
+        if self.requests.get_mut(&height).and_then(|requests| requests.remove(&peer)).is_none() {
+            return;
+        }
+        match reply {
+            Some(finalized) => {
+                self.stalled.remove(&peer);
+                self.fetched.entry(height).or_insert((peer, finalized));
+            }
+            None if context
+                .peers
+                .get_peer(&peer)
+                .is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) =>
+            {
+                self.unavailable.extend(context.peers.get_validator_id(&peer).map(|_| peer));
+                self.start_fetch_backoff(context, &peer, STALE_CLAIM_BACKOFF_MS);
+            }
+            None => self.start_fetch_backoff(context, &peer, UNAVAILABLE_BACKOFF_MS),
+        }
+    }
+
+    /// Returns the verified block of the current height with the next registry, or the sender of an invalid block.
+    pub fn take_fetched_block(
+        &mut self,
+        context: &Context,
+    ) -> Option<Result<(FinalizedBlock, Registry), (PublicKey, String)>> {
+        let (peer, finalized) = self.fetched.remove(&context.get_height())?;
+        Some(match self.check_finalized_block(context, &finalized) {
+            Ok(registry) => Ok((*finalized, registry)),
+            Err(reason) => {
+                self.start_fetch_backoff(context, &peer, INVALID_BACKOFF_MS);
+                Err((peer, format!("finalized block {} is invalid: {reason}", context.get_height())))
+            }
+        })
+    }
+
+    fn check_finalized_block(
+        &self,
+        context: &Context,
+        finalized: &FinalizedBlock,
+    ) -> Result<Registry, Box<dyn std::error::Error>> {
+        let FinalizedBlock { block, certificate, outputs, .. } = finalized;
+        if !outputs.matches_result(&certificate.value.result) {
+            return Err("its receipts or write set do not match the certified result".into());
+        }
+        verify_finality(context.get_membership(), &*context.verifier, &block.header, certificate)?;
+        Ok(check_block(&context.tip, &*context.verifier, block)?)
+    }
+
+    pub fn is_history_unavailable(&self, context: &Context) -> bool {
+        let membership = context.get_membership();
+        let validators = self.unavailable.iter().filter_map(|peer| context.peers.get_validator_id(peer));
+        let stake = membership.sum_validator_stakes(validators);
+        is_at_least_one_third(stake, membership.sum_stake())
+    }
+
+    /// `decision` is the current height's precommit certificate. That height is requested only after `own_progress_ms`.
+    pub fn request_blocks(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        decision: Option<&Certificate>,
+        own_progress_ms: u64,
+    ) {
+        let height = context.get_height();
+        if self.claim_bound >= height {
+            self.claim_bound = context.peers.list_all().map(|(_, peer)| peer.finalized_height).max().unwrap_or(0);
+        }
+        let is_decided = decision.is_some();
+        let last_height = self.claim_bound.max(if is_decided { height } else { 0 });
+        if last_height < height {
+            return;
+        }
+        let behind_since_ms = *self.behind_since_ms.get_or_insert(context.now.monotonic_ms);
+        if last_height > height || outbox.timers.poll_timer(Timer::OwnProgressWait, behind_since_ms + own_progress_ms) {
+            (height..=last_height.min(height + FETCH_WINDOW - 1))
+                .for_each(|height| self.request_block(context, outbox, decision, height));
+        }
+    }
+
+    fn request_block(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        decision: Option<&Certificate>,
+        height: Height,
+    ) {
+        if self.fetched.contains_key(&height) {
+            return;
+        }
+        let requests = self.requests.entry(height).or_default();
+        // An observer's stalled request must not delay a request to a validator.
+        let to_validators = requests.iter().filter(|(key, _)| context.peers.get_validator_id(key).is_some());
+        let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms + HEDGE_DELAY_MS).max().unwrap_or(0);
+        if requests.len() >= MAX_REQUESTS_PER_HEIGHT
+            || !outbox.timers.poll_timer(Timer::BlockRequestHedge, hedge_time_ms)
+        {
+            return;
+        }
+        self.stalled.extend(requests.keys().filter(|key| context.peers.get_validator_id(key).is_some()));
+        // A later height's reply is buffered unverified, at up to 128 MiB.
+        let may_ask_observer = requests.keys().all(|key| context.peers.get_validator_id(key).is_some())
+            && (context.validator.is_none() || height == context.tip.height + 1);
+        let (holders, are_validators) = self.poll_preferred_holders(context, outbox, decision, height);
+        if let Some(peer) = outbox.select_peer(&holders).filter(|_| are_validators || may_ask_observer) {
+            self.requests.entry(height).or_default().insert(peer, context.now.monotonic_ms);
+            outbox.timers.start_timer(Timer::BlockRequestHedge, HEDGE_DELAY_MS);
+            outbox.push_effect(Effect::FetchBlock { peer, height });
+        }
+    }
+
+    /// The peers to ask next for the block at `height`, and whether they are validators or observers.
+    fn poll_preferred_holders(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        decision: Option<&Certificate>,
+        height: Height,
+    ) -> (Vec<PublicKey>, bool) {
+        // The signers of a certificate are about to hold its block, although they have not said so yet.
+        let decision = decision.filter(|decision| decision.height == height);
+        let is_signer = |id| {
+            decision
+                .is_some_and(|decision| decision.endorsements.binary_search_by_key(&id, |vote| vote.validator).is_ok())
+        };
+        let requests = self.requests.get(&height);
+        let (mut validators, mut observers) = (Vec::new(), Vec::new());
+        // One false claim makes this run in every step, so the other peers are skipped without a lookup.
+        let claimants =
+            context.peers.list_all().filter(|(_, peer)| peer.finalized_height >= height || decision.is_some());
+        for (key, peer) in claimants.filter(|(key, _)| requests.is_none_or(|requests| !requests.contains_key(key))) {
+            let validator = context.peers.get_validator_id(key);
+            if (peer.finalized_height >= height || validator.is_some_and(is_signer))
+                && outbox
+                    .timers
+                    .poll_timer(Timer::BlockRequestBackoff, self.backoff_ends_ms.get(key).copied().unwrap_or(0))
+            {
+                let holders = if validator.is_some() { &mut validators } else { &mut observers };
+                holders.push(*key);
+            }
+        }
+        // Anyone can connect as an observer and claim a height, so observers are asked only when no validator can be.
+        let are_validators = !validators.is_empty();
+        let mut holders = if are_validators { validators } else { observers };
+        if holders.iter().any(|key| !self.stalled.contains(key)) {
+            holders.retain(|key| !self.stalled.contains(key));
+        }
+        (holders, are_validators)
+    }
+}

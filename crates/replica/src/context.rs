@@ -1,0 +1,69 @@
+//! What every component may read. Only [`crate::Replica`] changes it.
+
+use std::sync::Arc;
+
+use qledger_types::{ChainTip, Hash, Height, Membership, PublicKey, SignatureVerifier, ValidatorId};
+
+use crate::peers::Peers;
+use crate::{Now, Settings};
+
+/// Finality counts as halted after this many block intervals without a block, plus [`HALT_MARGIN_MS`].
+const HALT_INTERVAL_COUNT: u64 = 2;
+const HALT_MARGIN_MS: u64 = 1500;
+
+pub(crate) struct Context {
+    pub chain_id: Hash,
+    pub public_key: PublicKey,
+    /// `None` for an observer.
+    pub validator: Option<ValidatorId>,
+    pub settings: Settings,
+    pub verifier: Arc<dyn SignatureVerifier>,
+    pub now: Now,
+    pub tip: Arc<ChainTip>,
+    pub durable_height: Height,
+    /// The monotonic time at which this process finalized `tip`, or started.
+    pub finalized_at_ms: u64,
+    pub peers: Peers,
+}
+
+impl Context {
+    pub fn get_membership(&self) -> &Arc<Membership> {
+        &self.tip.registry.membership
+    }
+
+    /// Returns [`PublicKey::ZERO`], which no peer has, if `validator` is not in the membership.
+    pub fn get_key(&self, validator: ValidatorId) -> PublicKey {
+        self.get_membership().validators.get(usize::from(validator)).map_or(PublicKey::ZERO, |member| member.key)
+    }
+
+    /// The height being decided.
+    pub fn get_height(&self) -> Height {
+        self.tip.height.saturating_add(1)
+    }
+
+    pub fn is_tip_durable(&self) -> bool {
+        self.durable_height >= self.tip.height
+    }
+
+    /// The time without a block from which finality counts as halted.
+    pub fn get_halt_age_ms(&self) -> u64 {
+        let interval_ms = u64::from(self.get_membership().parameters.block_interval_ms);
+        interval_ms.saturating_mul(HALT_INTERVAL_COUNT).saturating_add(HALT_MARGIN_MS)
+    }
+
+    /// Uses only the monotonic clock, so that a wrong wall clock cannot cause a rejoin (C20).
+    pub fn is_halted(&self) -> bool {
+        self.now.monotonic_ms >= self.finalized_at_ms.saturating_add(self.get_halt_age_ms())
+    }
+}
+
+/// What consensus tells the other components about its current round.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct RoundView {
+    /// The proposers of the current and the next round.
+    pub proposers: [ValidatorId; 2],
+    pub has_proposal: bool,
+    /// The monotonic time at which the height's block is due.
+    pub due_ms: u64,
+    pub round_start_ms: u64,
+}
