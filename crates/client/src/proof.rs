@@ -110,8 +110,7 @@ pub(crate) fn verify_receipt(
 ) -> Result<Receipt, ProofError> {
     let (height, index) = (header.height, view.index);
     proof
-        .to_record_proof::<Receipt>()
-        .and_then(|proof| proof.open(HashTag::Receipts, index.into()))
+        .open_receipt(index)
         .filter(|(receipt, root)| {
             *root == header.result.receipts_root && ReceiptView::new(height, index, receipt) == *view
         })
@@ -122,10 +121,10 @@ pub(crate) fn verify_receipt(
 pub(crate) fn verify_account(header: &VerifiedHeader, id: AccountId, view: &AccountView) -> Result<(), ProofError> {
     let is_proved = view.proof.as_ref().is_some_and(|proof| {
         let opened = proof.accounts.to_record_proof().and_then(|path| path.open(HashTag::Accounts, id.into()));
-        let claimed = Account { key: view.key, balance: view.balance.0.into(), entry_count: view.entry_count.into() };
         opened.is_some_and(|(account, accounts_root): (Account, _)| {
             let state_root = compute_state_root(view.height, &accounts_root, &proof.window_root);
-            view.id == id && account == claimed && state_root == header.result.state_root
+            *view == AccountView::new(id, view.height, &account, view.proof.clone())
+                && state_root == header.result.state_root
         })
     });
     if is_proved { Ok(()) } else { Err(ProofError::Account { height: header.height, id }) }

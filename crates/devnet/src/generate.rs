@@ -151,6 +151,7 @@ fn build_genesis(
         });
     }
     let genesis = Genesis {
+        rules: None,
         version: PROTOCOL_VERSION,
         network_name: NETWORK_NAME.into(),
         time_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?,

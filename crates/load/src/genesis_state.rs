@@ -45,7 +45,7 @@ fn write_checkpoint(path: &Path, account_count: u32) -> Result<()> {
         let chunk_length = CHUNK_ACCOUNT_COUNT.min(account_count as usize - first_account);
         let accounts: Vec<_> = keys::derive_public_keys(first_account as u32, chunk_length)
             .into_iter()
-            .map(|key| Account { key, balance: INITIAL_BALANCE.into(), entry_count: 0.into() })
+            .map(|key| Account::new(key, INITIAL_BALANCE))
             .collect();
         file.write_all_at(accounts.as_bytes(), (HEADER_BYTES + first_account * size_of::<Account>()) as u64)
     })?;

@@ -1,12 +1,14 @@
 //! The binary formats: a header that names the content and its version, then fixed-size little-endian records.
 
-use qledger_types::{Hash, Height, Receipt, Record, Transaction};
+use qledger_types::{Hash, Height, Receipt, Record, Salt, Transaction};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::ErrorCode;
 
 pub const BINARY_VERSION: u16 = 1;
+/// A list of this version has the block's salt after its header. Only receipts under rule version 2 use it.
+const SALTED_VERSION: u16 = 2;
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 /// The most transactions in one binary submission.
 pub const MAX_SUBMISSION_TRANSACTIONS: usize = 16_384;
@@ -53,33 +55,51 @@ pub enum BinaryError {
 }
 
 pub fn encode_records<T: BinaryRecord>(chain_id: &Hash, height: Height, records: &[T]) -> Vec<u8> {
+    encode_salted_records(chain_id, height, None, records)
+}
+
+pub fn encode_salted_records<T: BinaryRecord>(
+    chain_id: &Hash,
+    height: Height,
+    salt: Option<Salt>,
+    records: &[T],
+) -> Vec<u8> {
     let header = BinaryHeader {
         magic: T::MAGIC,
-        version: BINARY_VERSION.into(),
+        version: if salt.is_some() { SALTED_VERSION } else { BINARY_VERSION }.into(),
         reserved: [0; 2],
         record_count: (records.len() as u64).into(),
         height: height.into(),
         chain_id: *chain_id,
     };
-    [header.as_bytes(), records.as_bytes()].concat()
+    [header.as_bytes(), salt.as_slice().as_bytes(), records.as_bytes()].concat()
 }
 
 /// Returns the header's height and the records, without copying them.
 pub fn decode_records<'a, T: BinaryRecord>(chain_id: &Hash, bytes: &'a [u8]) -> Result<(Height, &'a [T]), BinaryError> {
+    decode_salted_records(chain_id, bytes).map(|(height, _, records)| (height, records))
+}
+
+pub fn decode_salted_records<'a, T: BinaryRecord>(
+    chain_id: &Hash,
+    bytes: &'a [u8],
+) -> Result<(Height, Option<Salt>, &'a [T]), BinaryError> {
     let (header, payload) = BinaryHeader::ref_from_prefix(bytes)
         .ok()
         .filter(|(header, _)| header.magic == T::MAGIC && header.reserved == [0; 2])
         .ok_or_else(|| BinaryError::Header(String::from_utf8_lossy(&T::MAGIC).into()))?;
-    if header.version != BINARY_VERSION {
-        return Err(BinaryError::Version(header.version.get()));
-    }
+    let (salt, payload) = match (header.version.get(), Salt::read_from_prefix(payload)) {
+        (BINARY_VERSION, _) => (None, payload),
+        (SALTED_VERSION, Ok((salt, payload))) if T::MAGIC == Receipt::MAGIC => (Some(salt), payload),
+        (version, _) => return Err(BinaryError::Version(version)),
+    };
     if header.chain_id != *chain_id {
         return Err(BinaryError::WrongChain { actual: header.chain_id, expected: *chain_id });
     }
     let record_count = header.record_count.get();
     let records = <[T]>::ref_from_bytes(payload).ok().filter(|records| records.len() as u64 == record_count);
     let error = BinaryError::Length { byte_count: payload.len(), record_count, record_size: size_of::<T>() };
-    Ok((header.height.get(), records.ok_or(error)?))
+    Ok((header.height.get(), salt, records.ok_or(error)?))
 }
 
 /// Why a node did not admit a transaction. It says nothing about copies that were sent before or elsewhere.

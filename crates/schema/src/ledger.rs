@@ -2,14 +2,15 @@
 
 use qledger_types::merkle::RecordProof;
 use qledger_types::{
-    AccountId, Body, Certificate, Evidence, Genesis, Hash, Header, Height, Membership, MembershipTransition, PublicKey,
-    Receipt, Record, Records, Reference, TransactionId, TransactionKind, ValidatorId,
+    Account, AccountId, Body, Certificate, Evidence, Genesis, Hash, Header, Height, MemberId, Membership,
+    MembershipTransition, PublicKey, Receipt, ReceiptPath, Record, Records, Reference, Salt, TransactionId,
+    TransactionKind, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zerocopy::IntoBytes;
 
-use crate::{Amount, ReceiptView};
+use crate::{Amount, Frozen, ReceiptView};
 
 /// The path from one record to a commitment (E14, E15).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -21,15 +22,34 @@ pub struct MerkleProof {
     pub group: Vec<u8>,
     /// From the leaf upward. A node without a partner has no entry.
     pub siblings: Vec<Hash>,
+    /// Only for a receipt under rule version 2, whose `group` is that one receipt (V22).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<Salt>,
+}
+
+impl From<ReceiptPath> for MerkleProof {
+    fn from(path: ReceiptPath) -> Self {
+        Self { salt: path.salt, ..path.proof.into() }
+    }
 }
 
 impl<T: Record> From<RecordProof<T>> for MerkleProof {
     fn from(proof: RecordProof<T>) -> Self {
-        Self { record_count: proof.record_count, group: proof.group.as_bytes().to_vec(), siblings: proof.siblings }
+        Self {
+            record_count: proof.record_count,
+            group: proof.group.as_bytes().to_vec(),
+            siblings: proof.siblings,
+            salt: None,
+        }
     }
 }
 
 impl MerkleProof {
+    /// Returns the receipt at `index` and the `receipts_root` that the proof implies, or `None` if its shape is wrong.
+    pub fn open_receipt(&self, index: u32) -> Option<(Receipt, Hash)> {
+        ReceiptPath { salt: self.salt, proof: self.to_record_proof()? }.open(index)
+    }
+
     /// Returns `None` unless `group` holds whole records.
     pub fn to_record_proof<T: Record>(&self) -> Option<RecordProof<T>> {
         let group = Records::<T>::from_bytes(self.group.clone()).ok()?.to_vec();
@@ -41,6 +61,7 @@ impl MerkleProof {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountProof {
     pub accounts: MerkleProof,
+    /// Under rule version 2, this is the `auxiliary_root` (V21).
     pub window_root: Hash,
 }
 
@@ -50,10 +71,33 @@ pub struct AccountView {
     /// The finalized height of this state.
     pub height: Height,
     pub key: PublicKey,
+    /// What the account can spend. It excludes its holds.
     pub balance: Amount,
     pub entry_count: u64,
+    /// Absent if the account belongs to no member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<MemberId>,
+    /// Absent if nothing is frozen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frozen: Option<Frozen>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<AccountProof>,
+}
+
+impl AccountView {
+    pub fn new(id: AccountId, height: Height, account: &Account, proof: Option<AccountProof>) -> Self {
+        let frozen = Frozen { debits: account.are_debits_frozen(), credits: account.are_credits_frozen() };
+        Self {
+            id,
+            height,
+            key: account.key,
+            balance: Amount(account.balance.get()),
+            entry_count: account.entry_count.get(),
+            member: account.get_member(),
+            frozen: (frozen != Frozen::default()).then_some(frozen),
+            proof,
+        }
+    }
 }
 
 /// A finalized block. Height 0 is genesis: its hash is the chain id, and it has no header, body or certificate.
@@ -128,6 +172,7 @@ pub struct StatementEntry {
     pub kind: TransactionKind,
     pub direction: Direction,
     pub counterparty: Option<AccountId>,
+    /// By how much this account's balance changed.
     pub amount: Amount,
     /// The account's balance after this transaction.
     pub balance: Amount,
@@ -137,12 +182,15 @@ impl StatementEntry {
     /// `receipt` must be settled and involve `account`.
     pub fn new(account: AccountId, height: Height, index: u32, time_ms: u64, receipt: &Receipt) -> Self {
         let view = ReceiptView::new(height, index, receipt);
-        let (direction, counterparty, entry, balance) = if view.from == account {
-            (Direction::Debit, view.to, view.from_entry_count, view.from_balance)
+        let change = receipt.find_entry(account).map_or(0, |entry| entry.balance_change);
+        let (is_debit, counterparty, entry, balance) = if view.from == account {
+            (change <= 0, view.to, view.from_entry_count, view.from_balance)
         } else {
-            (Direction::Credit, Some(view.from), view.to_entry_count, view.to_balance)
+            (change < 0, Some(view.from), view.to_entry_count, view.to_balance)
         };
-        let ReceiptView { id, reference, kind, amount, .. } = view;
+        let direction = if is_debit { Direction::Debit } else { Direction::Credit };
+        let amount = if change == 0 { Amount(0) } else { view.amount };
+        let ReceiptView { id, reference, kind, .. } = view;
         Self { entry, height, index, time_ms, id, reference, kind, direction, counterparty, amount, balance }
     }
 }

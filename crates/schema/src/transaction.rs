@@ -1,85 +1,10 @@
-//! Transactions, receipts and their status as JSON.
+//! Receipts and a transaction's status as JSON.
 
-use qledger_types::{
-    AccountId, Action, Hash, Height, MalformedTransaction, NO_ACCOUNT, PublicKey, Receipt, Reference, Signature,
-    Transaction, TransactionBody, TransactionId, TransactionKind,
-};
+use qledger_types::{AccountId, Height, MemberId, NO_ACCOUNT, Receipt, Reference, TransactionId, TransactionKind};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Amount, MerkleProof};
-
-/// A signed transaction. The fields are those of E4 in `spec/execution.md`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct TransactionRequest {
-    pub version: u8,
-    pub chain_id: Hash,
-    pub kind: TransactionKind,
-    pub from: AccountId,
-    /// Only in a transfer.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub to: Option<AccountId>,
-    /// Only when opening an account or rotating a key.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub new_key: Option<PublicKey>,
-    /// "0" in a key rotation.
-    pub amount: Amount,
-    pub expiry_height: Height,
-    /// The latest block time at which it can settle, in Unix milliseconds; 0 means none.
-    #[serde(default)]
-    pub deadline_ms: u64,
-    pub reference: Reference,
-    pub key: PublicKey,
-    pub signature: Signature,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("a transfer needs `to` and no `new_key`; open_account and rotate_key need `new_key` and no `to`")]
-pub struct TargetError;
-
-impl TransactionRequest {
-    pub fn from_transaction(chain_id: Hash, transaction: &Transaction) -> Result<Self, MalformedTransaction> {
-        let body = &transaction.body;
-        let (kind, to, new_key) = match body.parse_action()? {
-            Action::Transfer { to, .. } => (TransactionKind::Transfer, Some(to), None),
-            Action::OpenAccount { key, .. } => (TransactionKind::OpenAccount, None, Some(key)),
-            Action::RotateKey { key } => (TransactionKind::RotateKey, None, Some(key)),
-        };
-        Ok(Self {
-            version: body.version,
-            chain_id,
-            kind,
-            from: body.from.get(),
-            to,
-            new_key,
-            amount: Amount(body.amount.get()),
-            expiry_height: body.expiry_height.get(),
-            deadline_ms: body.deadline_ms.get(),
-            reference: body.reference,
-            key: body.key,
-            signature: transaction.signature,
-        })
-    }
-
-    /// The result may still be malformed (E4).
-    pub fn to_transaction(&self) -> Result<Transaction, TargetError> {
-        let amount = self.amount.0;
-        let action = match (self.kind, self.to, self.new_key) {
-            (TransactionKind::Transfer, Some(to), None) => Action::Transfer { to, amount },
-            (TransactionKind::OpenAccount, None, Some(key)) => Action::OpenAccount { key, amount },
-            (TransactionKind::RotateKey, None, Some(key)) => Action::RotateKey { key },
-            _ => return Err(TargetError),
-        };
-        let body = TransactionBody {
-            version: self.version,
-            amount: amount.into(),
-            deadline_ms: self.deadline_ms.into(),
-            ..TransactionBody::new(self.from, self.key, action, self.reference, self.expiry_height)
-        };
-        Ok(Transaction { body, signature: self.signature })
-    }
-}
+use crate::{Amount, Frozen, MerkleProof};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -102,7 +27,7 @@ pub struct ReceiptView {
     pub index: u32,
     /// `settled` or `rejected`.
     pub status: TransactionState,
-    /// Why it was rejected: a name of E9.
+    /// Why it was rejected: a name of E9 or V14.
     pub reason: Option<String>,
     pub kind: TransactionKind,
     pub reference: Reference,
@@ -112,19 +37,43 @@ pub struct ReceiptView {
     pub from_balance: Amount,
     pub from_entry_count: u64,
     pub to_balance: Amount,
+    /// 0 if the transaction did not change the account `to`, as for a hold.
     pub to_entry_count: u64,
+    /// Whether `from` and `reference` are a payment id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unique: bool,
+    /// Only for `open_member_account` and `join_member`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<MemberId>,
+    /// Only for `freeze`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frozen: Option<Frozen>,
+    /// Only for `release`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<ReleaseCause>,
+}
+
+/// Why a hold returned its amount.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReleaseCause {
+    Post = 1,
+    Void,
+    Expiry,
 }
 
 impl ReceiptView {
     pub fn new(height: Height, index: u32, receipt: &Receipt) -> Self {
+        // A body of any other kind is skipped without a receipt (E7).
+        let (kind, detail) = (receipt.get_kind().unwrap_or(TransactionKind::Transfer), receipt.detail.get());
+        let mut causes = [ReleaseCause::Post, ReleaseCause::Void, ReleaseCause::Expiry].into_iter();
         Self {
             id: receipt.id,
             height,
             index,
             status: if receipt.is_settled() { TransactionState::Settled } else { TransactionState::Rejected },
             reason: receipt.get_rejection_reason().map(String::from),
-            // A body of any other kind is skipped without a receipt (E7).
-            kind: TransactionKind::from_code(receipt.kind).unwrap_or(TransactionKind::Transfer),
+            kind,
             reference: receipt.reference,
             from: receipt.from.get(),
             to: Some(receipt.to.get()).filter(|to| *to != NO_ACCOUNT),
@@ -133,6 +82,11 @@ impl ReceiptView {
             from_entry_count: receipt.from_entry_count.get(),
             to_balance: Amount(receipt.to_balance.get()),
             to_entry_count: receipt.to_entry_count.get(),
+            unique: receipt.is_unique == 1,
+            member: matches!(kind, TransactionKind::OpenMemberAccount | TransactionKind::JoinMember).then_some(detail),
+            frozen: (kind == TransactionKind::Freeze)
+                .then_some(Frozen { debits: detail & 1 != 0, credits: detail & 2 != 0 }),
+            cause: causes.find(|cause| kind == TransactionKind::Release && *cause as u16 == detail),
         }
     }
 }

@@ -11,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::Mutex;
 use qledger_files::rename_durably;
-use qledger_types::{Block, Certificate, FinalizedBlock, Height, Proposal, Receipt, Records, Signed, encode};
+use qledger_types::{
+    Block, Certificate, FinalizedBlock, Height, Outputs, Proposal, Receipt, Records, Salt, Signed, encode,
+};
 use rangemap::RangeSet;
 use zerocopy::IntoBytes;
 
@@ -246,13 +248,13 @@ impl BlockLog {
         if let Some(FinalizedBlock { block, certificate, proposal, outputs }) = finalized {
             let (receipts, changes) = (outputs.get_receipts(), outputs.get_changes());
             let prefix = encode(&(block, certificate, proposal, size_of_val(receipts) as u32));
-            let changes_length = (size_of_val(changes) as u32).to_le_bytes();
+            let infix = outputs.encode_infix();
             let layout = Layout {
                 receipts_offset: prefix.len() as u32,
                 receipt_count: receipts.len() as u32,
                 change_count: changes.len() as u32,
             };
-            let parts = [&prefix, receipts.as_bytes(), &changes_length, changes.as_bytes()];
+            let parts = [&prefix, receipts.as_bytes(), &infix, changes.as_bytes()];
             append_record(Key::Block { height, layout }, &parts)?;
         }
         file.sync_data()?;
@@ -322,6 +324,15 @@ impl BlockLog {
             Records::from_bytes(bytes).map_err(|_| file.build_damage_error(extent.offset))
         };
         self.read_record(height, |slot| &mut slot.block, read_receipts)
+    }
+
+    /// The inner value is `None` under rule version 1.
+    pub fn read_salt(&self, height: Height) -> Result<Option<Option<Salt>>> {
+        let read_salt = |file: &LogFile, extent, layout: Layout| {
+            let start = layout.receipts_offset as usize + layout.receipt_count as usize * size_of::<Receipt>();
+            Outputs::read_salt(|length| file.read_range(extent, start..start + length))
+        };
+        self.read_record(height, |slot| &mut slot.block, read_salt)
     }
 
     /// Deletes the segments below `first_kept_height`, which must start a segment.

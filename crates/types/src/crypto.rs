@@ -66,6 +66,14 @@ define_byte_array!(
     /// Sixteen bytes chosen by the sender of a transaction.
     Reference, 16
 );
+define_byte_array!(
+    /// Hides the balances in one block's receipts from a third party (V20).
+    Salt, 16
+);
+define_byte_array!(
+    /// Commits to every leg of a group (V9).
+    GroupHash, 24
+);
 
 /// The first byte of every hash input, so that no two kinds of object share a digest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -80,6 +88,13 @@ pub enum HashTag {
     Receipts = 0x06,
     Changes = 0x07,
     Transaction = 0x08,
+    Salt = 0x09,
+    Auxiliary = 0x0A,
+    Payment = 0x0B,
+    Holds = 0x0C,
+    Balances = 0x0D,
+    SaltedReceipts = 0x0E,
+    WriteSet = 0x0F,
     Genesis = 0x10,
     Header = 0x11,
     Body = 0x12,
@@ -87,6 +102,7 @@ pub enum HashTag {
     Progress = 0x14,
     Batch = 0x15,
     BatchPayload = 0x16,
+    Group = 0x20,
 }
 
 impl Hash {

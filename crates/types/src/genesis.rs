@@ -1,5 +1,6 @@
 //! The genesis document, whose hash is the chain id.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,10 +9,13 @@ use utoipa::ToSchema;
 
 use crate::{
     ChainTip, Domain, ExecutionResult, Hash, HashTag, LaneTip, Membership, Parameters, Penalty, Progress, Registry,
-    Signable, Validator, ValidatorEntry,
+    Rules, Signable, Validator, ValidatorEntry,
 };
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+/// The version of a genesis with `rules`. One of version 1 has none.
+pub const GENESIS_VERSION: u16 = 2;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub version: u16,
@@ -23,6 +27,36 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub implementations: Vec<String>,
     pub validators: Vec<ValidatorEntry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<Rules>,
+}
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, network_name, time_ms, state_root, account_count, .. } = self;
+        borsh::to_writer(&mut *writer, &(version, network_name, time_ms, state_root, account_count))?;
+        borsh::to_writer(&mut *writer, &(&self.parameters, &self.implementations, &self.validators))?;
+        self.rules.iter().try_for_each(|rules| borsh::to_writer(&mut *writer, rules))
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, network_name, time_ms, state_root, account_count, parameters, implementations, validators) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let rules = (version == GENESIS_VERSION).then(|| Rules::deserialize_reader(reader)).transpose()?;
+        Ok(Self {
+            version,
+            network_name,
+            time_ms,
+            state_root,
+            account_count,
+            parameters,
+            implementations,
+            validators,
+            rules,
+        })
+    }
 }
 
 impl Signable for ValidatorEntry {
@@ -41,6 +75,7 @@ impl Genesis {
             parameters: self.parameters,
             implementations: self.implementations.clone(),
             validators: self.validators.iter().cloned().map(Validator::new).collect(),
+            rules: self.rules.clone(),
         }
     }
 

@@ -2,31 +2,43 @@
 //!
 //! Fixed-size records use the layouts of `spec/execution.md`. Everything else is Borsh.
 
+mod account;
+mod action;
 mod batch;
 mod block;
 mod crypto;
 mod genesis;
+mod group;
 mod membership;
 pub mod merkle;
 mod message;
 mod operation;
 mod outputs;
+mod receipt;
+mod receipt_tree;
 mod records;
+mod rules;
 mod signing_record;
 pub mod testing;
 mod transaction;
 mod verifier;
 mod vote;
 
+pub use account::*;
+pub use action::*;
 pub use batch::*;
 pub use block::*;
 pub use crypto::*;
 pub use genesis::*;
+pub use group::*;
 pub use membership::*;
 pub use message::*;
 pub use operation::*;
 pub use outputs::*;
+pub use receipt::*;
+pub use receipt_tree::*;
 pub use records::*;
+pub use rules::*;
 pub use signing_record::*;
 pub use transaction::*;
 pub use verifier::*;

@@ -1,12 +1,16 @@
 //! The registry: who validates (membership), and what changes with every block (progress).
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Hash, HashTag, Height, ImplementationId, LaneTip, PublicKey, ValidatorId};
+use crate::{
+    BlockSettings, Hash, HashTag, Height, ImplementationId, LaneTip, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME,
+    MAX_VERSION_2_BLOCK_TRANSACTIONS, PublicKey, Rules, ValidatorId,
+};
 
 /// Includes removed validators, whose ids are never reused.
 pub const MAX_VALIDATORS: usize = 2048;
@@ -122,7 +126,7 @@ impl std::ops::Deref for Validator {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Membership {
     /// Grows by one with every block that changes the membership.
     pub epoch: u64,
@@ -131,9 +135,61 @@ pub struct Membership {
     pub parameters: Parameters,
     pub implementations: Vec<String>,
     pub validators: Vec<Validator>,
+    /// Absent under rule version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<Rules>,
+}
+
+/// Set in the encoded `epoch` if `rules` follows, so that memberships without rules keep their hashes.
+const RULES_FLAG: u64 = 1 << 63;
+
+impl BorshSerialize for Membership {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, change_count, parameters, implementations, validators, rules } = self;
+        // An epoch from JSON is unchecked, and must not imitate the flag.
+        let flagged_epoch = (*epoch).min(!RULES_FLAG) | if rules.is_some() { RULES_FLAG } else { 0 };
+        borsh::to_writer(&mut *writer, &(flagged_epoch, change_count, parameters, implementations, validators))?;
+        rules.iter().try_for_each(|rules| borsh::to_writer(&mut *writer, rules))
+    }
+}
+
+impl BorshDeserialize for Membership {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (flagged_epoch, change_count, parameters, implementations, validators): (u64, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let rules = (flagged_epoch & RULES_FLAG != 0).then(|| Rules::deserialize_reader(reader)).transpose()?;
+        Ok(Self { epoch: flagged_epoch & !RULES_FLAG, change_count, parameters, implementations, validators, rules })
+    }
 }
 
 impl Membership {
+    pub fn get_rule_version(&self) -> u16 {
+        self.rules.as_ref().map_or(1, |rules| rules.version)
+    }
+
+    /// In heights, for unique transactions. `None` under rule version 1, which has none.
+    pub fn get_max_lifetime(&self) -> Option<u16> {
+        self.rules.as_ref().map(|rules| rules.compute_max_lifetime(self.parameters.block_interval_ms))
+    }
+
+    /// The most heights for which a transaction of any version can stay executable, or in the replay window.
+    pub fn get_window_heights(&self) -> u64 {
+        self.get_max_lifetime().map_or(0, u64::from).max(MAX_LIFETIME)
+    }
+
+    /// The most transactions in a valid block. A window spans [`Self::get_window_heights`] blocks, so it never holds
+    /// more than `window_limit` hashes.
+    pub fn get_block_limit(&self) -> u64 {
+        self.rules.as_ref().map_or(MAX_BLOCK_TRANSACTIONS as u64, |rules| {
+            (rules.window_limit / self.get_window_heights()).min(MAX_VERSION_2_BLOCK_TRANSACTIONS)
+        })
+    }
+
+    /// What executors are told with each block. `None` under rule version 1.
+    pub fn build_block_settings(&self) -> Option<BlockSettings> {
+        self.rules.as_ref().map(|rules| rules.build_block_settings(self.parameters.block_interval_ms))
+    }
+
     pub fn compute_hash(&self) -> Hash {
         Hash::from_value(HashTag::Membership, self)
     }

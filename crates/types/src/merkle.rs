@@ -14,7 +14,7 @@ pub const BUCKET_GROUP_SIZE: usize = 256;
 const HASH_BATCH_SIZE: usize = 64;
 
 /// Appends `H(tag ‖ input)` to `digests` for each input. Inputs of equal length hash in parallel lanes.
-pub fn hash_many<'a>(tag: HashTag, inputs: impl IntoIterator<Item = &'a [u8]>, digests: &mut Vec<Hash>) {
+pub fn hash_many(tag: HashTag, inputs: impl IntoIterator<Item: AsRef<[u8]>>, digests: &mut Vec<Hash>) {
     let mut inputs = inputs.into_iter().peekable();
     let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
     while inputs.peek().is_some() {
@@ -22,7 +22,7 @@ pub fn hash_many<'a>(tag: HashTag, inputs: impl IntoIterator<Item = &'a [u8]>, d
         for input in inputs.by_ref().take(HASH_BATCH_SIZE) {
             let start = buffer.len();
             buffer.push(tag as u8);
-            buffer.extend_from_slice(input);
+            buffer.extend_from_slice(input.as_ref());
             ranges.push(start..buffer.len());
         }
         let messages: Vec<&[u8]> = ranges.drain(..).map(|range| &buffer[range]).collect();
@@ -81,8 +81,9 @@ pub fn compute_window_root(buckets: impl IntoIterator<Item = (Height, Hash)>) ->
     commit_records(HashTag::Window, &records, GROUP_SIZE)
 }
 
-pub fn compute_state_root(height: Height, accounts_root: &Hash, window_root: &Hash) -> Hash {
-    Hash::from_parts(HashTag::State, &[&height.to_le_bytes(), &accounts_root.0, &window_root.0])
+/// Under rule version 1, `auxiliary_root` is the `window_root`.
+pub fn compute_state_root(height: Height, accounts_root: &Hash, auxiliary_root: &Hash) -> Hash {
+    Hash::from_parts(HashTag::State, &[&height.to_le_bytes(), &accounts_root.0, &auxiliary_root.0])
 }
 
 /// The `(level, index)` of each sibling on the path from a leaf to the root. Unpaired nodes have none.
@@ -91,6 +92,16 @@ pub fn list_sibling_positions(leaf_index: u64, leaf_count: u64) -> impl Iterator
         let sibling_index = (leaf_index >> level) ^ 1;
         (sibling_index < leaf_count.div_ceil(1 << level)).then_some((level, sibling_index))
     })
+}
+
+/// The `merkle_root` that a leaf and its siblings imply, or `None` if the index or the number of siblings is wrong.
+pub fn fold_siblings(leaf: Hash, leaf_index: u64, leaf_count: u64, siblings: &[Hash]) -> Option<Hash> {
+    let (mut digest, mut siblings) = (leaf, siblings.iter());
+    for (_, sibling_index) in list_sibling_positions(leaf_index, leaf_count) {
+        let sibling = siblings.next()?;
+        digest = if sibling_index % 2 == 0 { hash_pair(sibling, &digest) } else { hash_pair(&digest, sibling) };
+    }
+    (leaf_index < leaf_count && siblings.next().is_none()).then_some(digest)
 }
 
 /// Proves one record of a list committed with [`GROUP_SIZE`].
@@ -112,14 +123,9 @@ impl<T: Record> RecordProof<T> {
         {
             return None;
         }
-        let mut digest = Hash::from_parts(HashTag::Leaf, &[self.group.as_bytes()]);
-        let mut siblings = self.siblings.iter();
-        for (_, sibling_index) in list_sibling_positions(leaf_index, self.record_count.div_ceil(group_size)) {
-            let sibling = siblings.next()?;
-            digest = if sibling_index % 2 == 0 { hash_pair(sibling, &digest) } else { hash_pair(&digest, sibling) };
-        }
-        let record = self.group[(index % group_size) as usize];
-        siblings.next().is_none().then(|| (record, seal_root(tag, self.record_count, &digest)))
+        let leaf = Hash::from_parts(HashTag::Leaf, &[self.group.as_bytes()]);
+        let root = fold_siblings(leaf, leaf_index, self.record_count.div_ceil(group_size), &self.siblings)?;
+        Some((self.group[(index % group_size) as usize], seal_root(tag, self.record_count, &root)))
     }
 }
 
@@ -130,20 +136,28 @@ pub struct RecordTree {
 
 impl RecordTree {
     pub fn new<T: Record>(records: &[T]) -> Self {
-        let mut levels = vec![hash_leaves(records, GROUP_SIZE)];
+        Self::from_leaves(hash_leaves(records, GROUP_SIZE))
+    }
+
+    pub fn from_leaves(leaves: Vec<Hash>) -> Self {
+        let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             levels.push(build_parent_level(level));
         }
         Self { levels }
     }
 
+    pub fn list_siblings(&self, leaf_index: usize) -> Vec<Hash> {
+        list_sibling_positions(leaf_index as u64, self.levels[0].len() as u64)
+            .map(|(level, sibling_index)| self.levels[level][sibling_index as usize])
+            .collect()
+    }
+
     /// `records` must be the list that the tree was built from.
     pub fn build_proof<T: Record>(&self, records: &[T], index: usize) -> Option<RecordProof<T>> {
         records.get(index)?;
         let leaf_index = index / GROUP_SIZE;
-        let siblings = list_sibling_positions(leaf_index as u64, self.levels[0].len() as u64)
-            .map(|(level, sibling_index)| self.levels[level][sibling_index as usize])
-            .collect();
+        let siblings = self.list_siblings(leaf_index);
         let group = records.chunks(GROUP_SIZE).nth(leaf_index)?.to_vec();
         Some(RecordProof { record_count: records.len() as u64, group, siblings })
     }

@@ -1,72 +1,20 @@
-//! Accounts, receipts and write sets (E2, E12, E13, E16).
+//! A block's receipts and write set, and the result that commits to them (E13, E16, V20, V21).
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::IntoBytes;
 
 use crate::merkle::{self, GROUP_SIZE};
-use crate::{AccountId, Hash, HashTag, PublicKey, Records, Reference, TransactionId};
+use crate::transaction::truncate_digest;
+use crate::{
+    AccountChange, Hash, HashTag, Height, HoldChange, Receipt, Records, Salt, TransactionHash, compute_receipts_root,
+    encode,
+};
 
-/// The `to` of a receipt that has no recipient.
-pub const NO_ACCOUNT: AccountId = u32::MAX;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct Account {
-    pub key: PublicKey,
-    pub balance: U64,
-    pub entry_count: U64,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct AccountChange {
-    pub id: U32,
-    pub account: Account,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct Receipt {
-    pub id: TransactionId,
-    pub reference: Reference,
-    pub kind: u8,
-    pub status: u8,
-    pub reserved: [u8; 6],
-    pub from: U32,
-    pub to: U32,
-    pub amount: U64,
-    pub from_balance: U64,
-    pub from_entry_count: U64,
-    pub to_balance: U64,
-    pub to_entry_count: U64,
-}
-
-impl Receipt {
-    pub fn is_settled(&self) -> bool {
-        self.status == 0
-    }
-
-    /// The name of the status in E9, or `None` if the transaction settled.
-    pub fn get_rejection_reason(&self) -> Option<&'static str> {
-        Some(match self.status {
-            0 => return None,
-            1 => "unknown_sender",
-            2 => "wrong_key",
-            3 => "deadline_passed",
-            4 => "unknown_recipient",
-            5 => "self_transfer",
-            6 => "zero_amount",
-            7 => "insufficient_funds",
-            8 => "balance_overflow",
-            9 => "account_limit",
-            _ => "unknown_status",
-        })
-    }
-}
+/// Precedes an [`OutputExtension`] of rule version 2, where version 1 has the length of the changes.
+const EXTENSION_MARKER: u32 = 0xFFFF_0002;
 
 #[derive(
     Debug,
@@ -88,22 +36,50 @@ pub struct ExecutionResult {
     pub write_set_digest: Hash,
 }
 
-/// A block's receipts and changes. Their digests are computed on construction and on decoding, never trusted.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+/// The summary of V20.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutputSummary {
+    pub salt: Salt,
+    pub supply: u64,
+    pub payments_after: Height,
+}
+
+/// The outputs that rule version 2 adds.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutputExtension {
+    pub summary: OutputSummary,
+    pub hold_changes: Records<HoldChange>,
+}
+
+/// Their digests are computed on construction and on decoding, never trusted.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outputs {
     receipts: Records<Receipt>,
+    extension: Option<OutputExtension>,
     changes: Records<AccountChange>,
-    #[borsh(skip)]
     receipts_root: Hash,
-    #[borsh(skip)]
     write_set_digest: Hash,
 }
 
 impl Outputs {
+    /// The outputs of a block under rule version 1.
     pub fn new(receipts: Records<Receipt>, changes: Records<AccountChange>) -> Self {
-        let receipts_root = merkle::commit_records(HashTag::Receipts, &receipts, GROUP_SIZE);
-        let write_set_digest = merkle::commit_records(HashTag::Changes, &changes, GROUP_SIZE);
-        Self { receipts, changes, receipts_root, write_set_digest }
+        Self::with_extension(receipts, changes, None)
+    }
+
+    pub fn with_extension(
+        receipts: Records<Receipt>,
+        changes: Records<AccountChange>,
+        extension: Option<OutputExtension>,
+    ) -> Self {
+        let receipts_root =
+            compute_receipts_root(extension.as_ref().map(|extension| &extension.summary.salt), &receipts);
+        let changes_root = merkle::commit_records(HashTag::Changes, &changes, GROUP_SIZE);
+        let write_set_digest = extension.as_ref().map_or(changes_root, |OutputExtension { summary, hold_changes }| {
+            let hold_changes_root = merkle::commit_records(HashTag::Changes, hold_changes, GROUP_SIZE);
+            Hash::from_value(HashTag::WriteSet, &(summary, changes_root, hold_changes_root))
+        });
+        Self { receipts, extension, changes, receipts_root, write_set_digest }
     }
 
     pub fn get_receipts(&self) -> &[Receipt] {
@@ -114,6 +90,27 @@ impl Outputs {
         &self.changes
     }
 
+    /// `None` under rule version 1.
+    pub fn get_summary(&self) -> Option<&OutputSummary> {
+        self.extension.as_ref().map(|extension| &extension.summary)
+    }
+
+    pub fn get_salt(&self) -> Option<&Salt> {
+        self.get_summary().map(|summary| &summary.salt)
+    }
+
+    pub fn get_hold_changes(&self) -> &[HoldChange] {
+        self.extension.as_ref().map_or(&[], |extension| &extension.hold_changes)
+    }
+
+    /// The block's payment bucket (V3).
+    pub fn compute_payment_hashes(&self) -> Vec<TransactionHash> {
+        let payments = self.receipts.iter().filter_map(Receipt::get_consumed_payment);
+        let mut digests = Vec::new();
+        merkle::hash_many(HashTag::Payment, payments.map(|payment| payment.encode()), &mut digests);
+        digests.iter().map(truncate_digest).collect()
+    }
+
     pub fn build_result(&self, state_root: Hash) -> ExecutionResult {
         ExecutionResult { state_root, receipts_root: self.receipts_root, write_set_digest: self.write_set_digest }
     }
@@ -121,10 +118,43 @@ impl Outputs {
     pub fn matches_result(&self, result: &ExecutionResult) -> bool {
         self.build_result(result.state_root) == *result
     }
+
+    /// The bytes of the encoding between the receipts and the changes, so that a writer need not copy those.
+    pub fn encode_infix(&self) -> Vec<u8> {
+        let changes_length = size_of_val(self.get_changes()) as u32;
+        match &self.extension {
+            None => encode(&changes_length),
+            Some(extension) => encode(&(EXTENSION_MARKER, extension, changes_length)),
+        }
+    }
+
+    /// Finds the salt in stored outputs. `read_infix` returns that many bytes from the start of the infix.
+    pub fn read_salt<E>(read_infix: impl Fn(usize) -> Result<Vec<u8>, E>) -> Result<Option<Salt>, E> {
+        let marker = EXTENSION_MARKER.to_le_bytes();
+        if read_infix(marker.len())? != marker {
+            return Ok(None);
+        }
+        Ok(read_infix(marker.len() + size_of::<Salt>())?.last_chunk().copied().map(Salt))
+    }
+}
+
+impl BorshSerialize for Outputs {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.receipts.serialize(writer)?;
+        writer.write_all(&self.encode_infix())?;
+        writer.write_all(self.changes.as_bytes())
+    }
 }
 
 impl BorshDeserialize for Outputs {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self::new(Records::deserialize_reader(reader)?, Records::deserialize_reader(reader)?))
+        let receipts = Records::deserialize_reader(reader)?;
+        let (extension, changes) = match u32::deserialize_reader(reader)? {
+            EXTENSION_MARKER => {
+                (Some(OutputExtension::deserialize_reader(reader)?), Records::deserialize_reader(reader)?)
+            }
+            length => (None, Records::deserialize_reader(&mut length.to_le_bytes().as_slice().chain(reader))?),
+        };
+        Ok(Self::with_extension(receipts, changes, extension))
     }
 }

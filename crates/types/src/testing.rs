@@ -42,6 +42,7 @@ pub fn build_genesis(stakes: &[(ImplementationId, u64)], state_root: Hash, accou
         parameters: Parameters::default(),
         implementations: ["flat", "sharded", "paged", "tree"].map(String::from).into(),
         validators: (0..).zip(stakes).map(|(id, (kind, stake))| build_entry(id, *kind, *stake)).collect(),
+        rules: None,
     }
 }
 

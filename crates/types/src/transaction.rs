@@ -1,58 +1,32 @@
-//! Transactions (E4, E5).
+//! Transactions (E4, E5, V7, V8).
 
-use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{AccountId, Domain, Hash, HashTag, Height, PublicKey, Reference, SecretKey, Signature, TransactionId};
+use crate::{
+    AccountId, Action, Domain, Hash, HashTag, Height, MalformedTransaction, PublicKey, Reference, SecretKey, Signature,
+    TransactionId, TransactionKind,
+};
 
 pub const TRANSACTION_VERSION: u8 = 1;
-/// A block at height `h` executes expiry heights from `h` to `h + MAX_LIFETIME - 1`.
+/// The version of a body that has a payment id. It executes only under rule version 2.
+pub const UNIQUE_TRANSACTION_VERSION: u8 = 2;
+/// A block at height `h` executes bodies of version 1 with expiry heights from `h` to `h + MAX_LIFETIME - 1`.
 pub const MAX_LIFETIME: u64 = 1024;
+/// The largest `max_lifetime` of unique bodies that a chain can set.
+pub const LIFETIME_LIMIT: u64 = 65_535;
+/// Under rule version 1. No block of any version has more receipts than this.
 pub const MAX_BLOCK_TRANSACTIONS: usize = 524_288;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[repr(u8)]
-pub enum TransactionKind {
-    Transfer = 1,
-    OpenAccount = 2,
-    RotateKey = 3,
-}
-
-impl TransactionKind {
-    pub fn from_code(code: u8) -> Option<Self> {
-        [Self::Transfer, Self::OpenAccount, Self::RotateKey].into_iter().find(|kind| *kind as u8 == code)
-    }
-}
-
-/// What a transaction does.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Action {
-    Transfer { to: AccountId, amount: u64 },
-    OpenAccount { key: PublicKey, amount: u64 },
-    RotateKey { key: PublicKey },
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum MalformedTransaction {
-    #[error("transaction version is {0}, expected {TRANSACTION_VERSION}")]
-    Version(u8),
-    #[error("transaction kind is {0}, expected 1, 2 or 3")]
-    Kind(u8),
-    #[error("the reserved bytes or the padding after `to` are not zero")]
-    Padding,
-    #[error("amount is {0} in a key rotation, expected 0")]
-    RotationAmount(u64),
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct TransactionBody {
     pub version: u8,
     pub kind: u8,
-    pub reserved: [u8; 2],
+    /// `expiry_height - unused_through` in a unique body, and else 0.
+    pub lifetime: U16,
     pub from: U32,
+    /// The `value` of V7, which some kinds use for another argument: see [`Self::parse_action`].
     pub amount: U64,
     pub expiry_height: U64,
     pub deadline_ms: U64,
@@ -62,23 +36,15 @@ pub struct TransactionBody {
 }
 
 impl TransactionBody {
-    /// Builds a body without a deadline.
+    /// Builds a body of version 1 without a deadline.
     pub fn new(from: AccountId, key: PublicKey, action: Action, reference: Reference, expiry_height: Height) -> Self {
-        let (kind, amount, target) = match action {
-            Action::Transfer { to, amount } => {
-                let mut target = [0; 32];
-                target[..4].copy_from_slice(&to.to_le_bytes());
-                (TransactionKind::Transfer, amount, target)
-            }
-            Action::OpenAccount { key, amount } => (TransactionKind::OpenAccount, amount, key.0),
-            Action::RotateKey { key } => (TransactionKind::RotateKey, 0, key.0),
-        };
+        let (value, target) = action.encode_arguments();
         Self {
             version: TRANSACTION_VERSION,
-            kind: kind as u8,
-            reserved: [0; 2],
+            kind: action.get_kind() as u8,
+            lifetime: U16::ZERO,
             from: from.into(),
-            amount: amount.into(),
+            amount: value.into(),
             expiry_height: expiry_height.into(),
             deadline_ms: U64::ZERO,
             reference,
@@ -87,33 +53,54 @@ impl TransactionBody {
         }
     }
 
+    /// Builds a unique body without a deadline, which can execute in the `lifetime` heights after `unused_through`.
+    /// The caller must know that no block up to `unused_through` consumed `payment`.
+    pub fn new_unique(
+        payment: PaymentId,
+        key: PublicKey,
+        action: Action,
+        unused_through: Height,
+        lifetime: u16,
+    ) -> Self {
+        let expiry_height = unused_through.saturating_add(lifetime.into());
+        Self {
+            version: UNIQUE_TRANSACTION_VERSION,
+            lifetime: lifetime.into(),
+            ..Self::new(payment.from, key, action, payment.reference, expiry_height)
+        }
+    }
+
+    pub fn is_unique(&self) -> bool {
+        self.version == UNIQUE_TRANSACTION_VERSION
+    }
+
+    pub fn get_payment_id(&self) -> Option<PaymentId> {
+        self.is_unique().then_some(PaymentId { from: self.from.get(), reference: self.reference })
+    }
+
+    /// The heights that can execute the body, if it is well-formed.
+    pub fn list_heights(&self) -> std::ops::RangeInclusive<Height> {
+        let lifetime = if self.is_unique() { self.lifetime.get().into() } else { MAX_LIFETIME };
+        self.expiry_height.get().saturating_sub(lifetime).saturating_add(1)..=self.expiry_height.get()
+    }
+
     pub fn parse_action(&self) -> Result<Action, MalformedTransaction> {
-        if self.version != TRANSACTION_VERSION {
-            return Err(MalformedTransaction::Version(self.version));
-        }
-        if self.reserved != [0; 2] {
-            return Err(MalformedTransaction::Padding);
-        }
-        let (amount, key) = (self.amount.get(), PublicKey(self.target));
-        match TransactionKind::from_code(self.kind).ok_or(MalformedTransaction::Kind(self.kind))? {
-            TransactionKind::Transfer => match self.target.split_first_chunk() {
-                Some((to, padding)) if padding == [0; 28] => {
-                    Ok(Action::Transfer { to: u32::from_le_bytes(*to), amount })
-                }
-                _ => Err(MalformedTransaction::Padding),
-            },
-            TransactionKind::OpenAccount => Ok(Action::OpenAccount { key, amount }),
-            TransactionKind::RotateKey if amount == 0 => Ok(Action::RotateKey { key }),
-            TransactionKind::RotateKey => Err(MalformedTransaction::RotationAmount(amount)),
-        }
+        let (lifetime, expiry_height) = (self.lifetime.get(), self.expiry_height.get());
+        let last_kind = match self.version {
+            TRANSACTION_VERSION if lifetime == 0 => TransactionKind::RotateKey,
+            TRANSACTION_VERSION => return Err(MalformedTransaction::Padding),
+            UNIQUE_TRANSACTION_VERSION if (1..=expiry_height).contains(&lifetime.into()) => TransactionKind::Leg,
+            UNIQUE_TRANSACTION_VERSION => return Err(MalformedTransaction::Lifetime { lifetime, expiry_height }),
+            version => return Err(MalformedTransaction::Version(version)),
+        };
+        let kind = (TransactionKind::from_code(self.kind).filter(|kind| *kind <= last_kind))
+            .ok_or(MalformedTransaction::Kind { kind: self.kind, version: self.version, last_kind: last_kind as u8 })?;
+        Action::decode_arguments(kind, self.amount.get(), &self.target)
     }
 
     pub fn compute_id(&self, chain_id: &Hash) -> TransactionId {
         let digest = Hash::from_parts(HashTag::Transaction, &[&chain_id.0, self.as_bytes()]);
-        let mut id = [0; 32];
-        id[..8].copy_from_slice(&self.expiry_height.get().to_be_bytes());
-        id[8..].copy_from_slice(&digest.0[..24]);
-        TransactionId(id)
+        TransactionId::new(self.expiry_height.get(), &truncate_digest(&digest))
     }
 
     pub fn sign(self, chain_id: &Hash, key: &SecretKey) -> Transaction {
@@ -132,7 +119,39 @@ pub struct Transaction {
 /// The part of an id that the replay window stores.
 pub type TransactionHash = [u8; 24];
 
+pub(crate) fn truncate_digest(digest: &Hash) -> TransactionHash {
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
+
+/// What a unique transaction consumes. It has one result, however often it is signed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PaymentId {
+    pub from: AccountId,
+    pub reference: Reference,
+}
+
+impl PaymentId {
+    pub(crate) fn encode(&self) -> [u8; 20] {
+        let mut bytes = [0; 20];
+        bytes[..4].copy_from_slice(&self.from.to_le_bytes());
+        bytes[4..].copy_from_slice(&self.reference.0);
+        bytes
+    }
+
+    /// The `payment_hash` of V8.
+    pub fn compute_hash(&self) -> TransactionHash {
+        truncate_digest(&Hash::from_parts(HashTag::Payment, &[&self.encode()]))
+    }
+}
+
 impl TransactionId {
+    pub fn new(expiry_height: Height, hash: &TransactionHash) -> Self {
+        let mut id = [0; 32];
+        id[..8].copy_from_slice(&expiry_height.to_be_bytes());
+        id[8..].copy_from_slice(hash);
+        Self(id)
+    }
+
     pub fn get_expiry_height(&self) -> Height {
         u64::from_be_bytes(*self.0.first_chunk().expect("an id has 32 bytes"))
     }

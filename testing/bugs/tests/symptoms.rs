@@ -58,7 +58,7 @@ fn find_divergence(bug: &Bug, blocks: &[Vec<TransactionBody>], checkpoint_path: 
 fn each_bug_is_dormant_until_its_trigger() {
     let directory = tempfile::tempdir().unwrap();
     let checkpoint_path = directory.path().join("genesis.checkpoint");
-    let account = Account { key: PublicKey::ZERO, balance: CONTEXT.balance.into(), entry_count: 0.into() };
+    let account = Account::new(PublicKey::ZERO, CONTEXT.balance);
     qledger_state::write_genesis(&checkpoint_path, &vec![account; CONTEXT.account_count as usize]).unwrap();
     for bug in BUGS {
         let mut blocks = vec![Vec::new(); DORMANT_BLOCK_COUNT as usize];

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use qledger_schema::{AccountProof, AccountView, Amount, ErrorCode, StatementEntry, StatementPage};
+use qledger_schema::{AccountProof, AccountView, ErrorCode, StatementEntry, StatementPage};
 use qledger_storage::{Ledger, LocatedReceipt};
 use qledger_types::{AccountId, Height};
 use serde::Deserialize;
@@ -65,14 +65,8 @@ async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_pr
         let message = format!("account {id} does not exist at height {height}, which has {account_count} accounts");
         ApiError::new(ErrorCode::NotFound, message)
     })?;
-    Ok(AccountView {
-        id,
-        height,
-        key: account.key,
-        balance: Amount(account.balance.get()),
-        entry_count: account.entry_count.get(),
-        proof: read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root }),
-    })
+    let proof = read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root });
+    Ok(AccountView::new(id, height, &account, proof))
 }
 
 #[derive(Default, Deserialize, ToSchema)]

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use qledger_schema::{BlockView, ErrorCode};
+use qledger_schema::{BlockView, ErrorCode, encode_salted_records};
 use qledger_storage::Ledger;
-use qledger_types::{Block, ExecutionResult, Hash, Height, Receipt, Transaction};
+use qledger_types::{Block, ExecutionResult, Hash, Height, Transaction};
 
 use super::{BinaryList, build_history_error};
 use crate::context::Context;
@@ -88,9 +88,9 @@ pub async fn get_block_receipts(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<BinaryList> {
     let read = |ledger: &Ledger, height| {
-        let receipts = if height == 0 { Some(Vec::new()) } else { ledger.read_receipts(height, 0..u32::MAX)? };
-        let receipts: Vec<Receipt> = receipts.ok_or_else(|| build_history_error("receipts", height))?;
-        Ok(BinaryList::new(&ledger.get_chain_id(), height, &receipts))
+        let list = if height == 0 { Some((None, Vec::new())) } else { ledger.read_salted_receipts(height)? };
+        let (salt, receipts) = list.ok_or_else(|| build_history_error("receipts", height))?;
+        Ok(BinaryList(encode_salted_records(&ledger.get_chain_id(), height, salt, &receipts)))
     };
     read_height(&context, &height, query, read).await
 }

@@ -107,6 +107,7 @@ impl TestNode {
             key: derive_key(id).get_public_key(),
             balance: INITIAL_BALANCE.into(),
             entry_count: 0.into(),
+            attributes: 0.into(),
         };
         let model = ModelState::new((0..ACCOUNT_COUNT).map(build_account).collect());
         let checkpoint_path = directory.path().join("genesis.checkpoint");
@@ -273,18 +274,18 @@ impl TestNode {
             match action {
                 Action::Transfer { to, .. } => receipt.to = to.into(),
                 Action::RotateKey { key } => sender.key = key,
-                Action::OpenAccount { .. } => panic!("the test executor opens no account"),
+                _ => panic!("the test executor does not implement {action:?}"),
             }
             if amount > sender.balance {
                 receipts.push(Receipt { status: 7, ..receipt });
                 continue;
             }
             (sender.balance, sender.entry_count) = (sender.balance - amount, sender.entry_count + 1);
-            (receipt.from_balance, receipt.from_entry_count) = (sender.balance, sender.entry_count);
+            (receipt.from_balance, receipt.from_entry_count) = (sender.balance, sender.entry_count.into());
             changed_ids.insert(from.get());
             if let Some(recipient) = accounts.get_mut(receipt.to.get() as usize) {
                 (recipient.balance, recipient.entry_count) = (recipient.balance + amount, recipient.entry_count + 1);
-                (receipt.to_balance, receipt.to_entry_count) = (recipient.balance, recipient.entry_count);
+                (receipt.to_balance, receipt.to_entry_count) = (recipient.balance, recipient.entry_count.into());
                 changed_ids.insert(receipt.to.get());
             }
             receipts.push(receipt);

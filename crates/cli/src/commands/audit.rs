@@ -187,10 +187,8 @@ mod tests {
     #[test]
     fn minted_unit_fails_the_supply_check() {
         let build_changes = |balances: [(u32, u64); 2]| {
-            balances.map(|(id, balance)| AccountChange {
-                id: id.into(),
-                account: Account { key: PublicKey::ZERO, balance: balance.into(), entry_count: 1.into() },
-            })
+            balances
+                .map(|(id, balance)| AccountChange { id: id.into(), account: Account::new(PublicKey::ZERO, balance) })
         };
         let mut balances = vec![10, 10];
         apply_changes(&mut balances, &build_changes([(0, 7), (2, 3)])).unwrap();

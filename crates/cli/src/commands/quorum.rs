@@ -143,6 +143,7 @@ fn build_split(shares: &[(String, u32)]) -> Result<Membership> {
         Validator::new(ValidatorEntry { name, operator, operator_key: key, key, address, stake, implementation })
     });
     Ok(Membership {
+        rules: None,
         epoch: 0,
         change_count: 0,
         parameters: Parameters::default(),

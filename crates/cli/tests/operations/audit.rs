@@ -15,7 +15,7 @@ use crate::fixture::Workspace;
 const AUDIT: &str = "audit archive --genesis genesis.json";
 
 fn build_account(balance: u64) -> Account {
-    Account { key: PublicKey([1; 32]), balance: balance.into(), entry_count: 0.into() }
+    Account::new(PublicKey([1; 32]), balance)
 }
 
 /// Both accounts open with 10. The block sets `new_balances`, and every validator signs that result.

@@ -25,7 +25,7 @@ impl Chain {
     fn new(state_height: Height) -> Self {
         let (directory, key) = (tempfile::tempdir().unwrap(), derive_validator_key(0));
         let path = directory.path().join("checkpoint");
-        let account = Account { key: key.get_public_key(), balance: 1000.into(), entry_count: 0.into() };
+        let account = Account::new(key.get_public_key(), 1000);
         let state_roots = vec![qledger_state::write_genesis(&path, &[account; 4]).unwrap().state_root];
         let mut chain = Self { directory, state_roots, batches: Vec::new(), blocks: Vec::new(), state_height };
         let mut process = ExecutorProcess::start(&crate::build_flat_program(), &CHAIN_ID, 1).unwrap();

@@ -97,9 +97,9 @@ impl Network {
                 to: to.into(),
                 amount: body.amount,
                 from_balance: sender.balance,
-                from_entry_count: sender.entry_count,
+                from_entry_count: sender.entry_count.into(),
                 to_balance: recipient.balance,
-                to_entry_count: recipient.entry_count,
+                to_entry_count: recipient.entry_count.into(),
                 ..Receipt::new_zeroed()
             });
         }
@@ -187,10 +187,10 @@ impl Network {
             ["accounts", id] => {
                 let id: u32 = id.parse().ok()?;
                 let accounts = RecordTree::new(&chain.accounts).build_proof(&chain.accounts, id as usize)?.into();
-                let Account { key, balance, entry_count } = chain.accounts[id as usize];
+                let Account { key, balance, entry_count, .. } = chain.accounts[id as usize];
                 let (balance, entry_count) = (Amount(balance.get()), entry_count.get());
                 let proof = Some(AccountProof { accounts, window_root: Hash::ZERO });
-                to_vec(&AccountView { id, height, key, balance, entry_count, proof }).ok()
+                to_vec(&AccountView { id, height, key, balance, entry_count, member: None, frozen: None, proof }).ok()
             }
             _ => None,
         }

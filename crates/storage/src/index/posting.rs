@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use qledger_types::{AccountId, Height, NO_ACCOUNT, Receipt, TransactionId};
+use qledger_types::{AccountId, Height, Receipt, TransactionId};
 
 pub type Posting = u128;
 
@@ -74,12 +74,8 @@ pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
     for (index, receipt) in receipts.iter().enumerate() {
         let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | index as u64);
         postings.push(encode_id_key(receipt.id.get_expiry_height(), get_hash_prefix(&receipt.id)) | position);
-        if receipt.is_settled() {
-            postings.push(encode_entry_key(receipt.from.get(), receipt.from_entry_count.get()) | position);
-            if receipt.to != NO_ACCOUNT {
-                postings.push(encode_entry_key(receipt.to.get(), receipt.to_entry_count.get()) | position);
-            }
-        }
+        postings
+            .extend(receipt.list_entries().map(|entry| encode_entry_key(entry.account, entry.entry_count) | position));
     }
     postings
 }

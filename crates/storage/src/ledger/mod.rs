@@ -15,10 +15,9 @@ use std::thread::JoinHandle;
 use crossbeam_channel::Sender;
 use parking_lot::{Condvar, Mutex};
 use qledger_state::{AccountRead, CertifiedState};
-use qledger_types::merkle::{RecordProof, RecordTree};
 use qledger_types::{
     AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height,
-    MembershipTransition, PublicKey, Receipt,
+    MembershipTransition, PublicKey, Receipt, ReceiptPath, ReceiptTree, Salt,
 };
 use rangemap::RangeSet;
 use tokio::sync::watch;
@@ -75,7 +74,7 @@ pub struct StorageStatistics {
 
 struct CachedBlock {
     finalized: Arc<FinalizedBlock>,
-    receipt_tree: OnceLock<RecordTree>,
+    receipt_tree: OnceLock<ReceiptTree>,
 }
 
 /// The durable parts that need no chain tip to open.
@@ -268,11 +267,18 @@ impl Ledger {
         self.shared.read_height(height, read_cached, read_stored)
     }
 
+    /// All that a reader needs to compute the block's `receipts_root`. May read the disk.
+    pub fn read_salted_receipts(&self, height: Height) -> Result<Option<(Option<Salt>, Vec<Receipt>)>> {
+        let read_cached = |cached: Arc<CachedBlock>| cached.finalized.outputs.get_salt().copied();
+        let salt = self.shared.read_height(height, read_cached, |blocks| blocks.read_salt(height))?;
+        Ok(salt.zip(self.read_receipts(height, 0..u32::MAX)?))
+    }
+
     /// The first proof for a block hashes all of its receipts. May read the disk.
-    pub fn prove_receipt(&self, height: Height, index: u32) -> Result<Option<RecordProof<Receipt>>> {
+    pub fn prove_receipt(&self, height: Height, index: u32) -> Result<Option<ReceiptPath>> {
         Ok(self.load_cached_block(height, true)?.and_then(|cached| {
-            let receipts = cached.finalized.outputs.get_receipts();
-            cached.receipt_tree.get_or_init(|| RecordTree::new(receipts)).build_proof(receipts, index as usize)
+            let (salt, receipts) = (cached.finalized.outputs.get_salt(), cached.finalized.outputs.get_receipts());
+            cached.receipt_tree.get_or_init(|| ReceiptTree::new(salt, receipts)).build_proof(receipts, index as usize)
         }))
     }
 

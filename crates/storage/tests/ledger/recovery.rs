@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use qledger_storage::{Ledger, LedgerOptions, RecordedEvidence, StorageError, StorageEvent};
-use qledger_types::{HashTag, Operation, encode};
+use qledger_types::{Operation, encode};
 
 use crate::support::*;
 
@@ -34,7 +34,7 @@ fn a_restart_restores_the_head_blocks_transitions_and_evidence() {
         assert_eq!(ledger.list_transitions(u64::MAX, 9).unwrap(), []);
         let proof = ledger.prove_receipt(71, 699).unwrap().unwrap();
         let receipts_root = chain.get_block(71).tip.result.receipts_root;
-        assert_eq!(proof.open(HashTag::Receipts, 699), Some((chain.get_receipts(71)[699], receipts_root)));
+        assert_eq!(proof.open(699), Some((chain.get_receipts(71)[699], receipts_root)));
         assert_eq!(ledger.read_receipts(71, 650..9999).unwrap().unwrap(), chain.get_receipts(71)[650..]);
         assert_eq!(ledger.read_receipts(71, 9000..9999).unwrap().unwrap(), []);
     }

@@ -83,9 +83,9 @@ impl Chain {
             if seed % 5 == 0 {
                 receipt.status = 7;
             } else {
-                [0, to].into_iter().for_each(|id| accounts[id].entry_count += 1);
+                [0, to].into_iter().for_each(|id| accounts[id].entry_count = accounts[id].entry_count + 1);
                 (receipt.from_entry_count, receipt.to_entry_count) =
-                    (accounts[0].entry_count, accounts[to].entry_count);
+                    (accounts[0].entry_count.into(), accounts[to].entry_count.into());
             }
             receipt
         });

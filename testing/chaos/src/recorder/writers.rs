@@ -86,7 +86,7 @@ impl Recorder {
             4 => body.target[..4].copy_from_slice(&(AccountId::MAX - 1).to_le_bytes()),
             5 => body.deadline_ms = 1.into(),
             6 => body.expiry_height = (height + 2 * MAX_LIFETIME).into(),
-            7 => body.reserved = [1, 0],
+            7 => body.lifetime = 1.into(),
             8 => body.from = (AccountId::MAX - 1).into(),
             // Races with its own expiry.
             _ => body.expiry_height = (height + random.random_range(0..4)).into(),

@@ -41,6 +41,7 @@ pub fn print_first_difference(
                 Ok(Action::Transfer { to, amount }) => format!("transfers {amount} to account {to}"),
                 Ok(Action::OpenAccount { amount, .. }) => format!("opens an account with {amount}"),
                 Ok(Action::RotateKey { .. }) => "rotates its key".into(),
+                Ok(action) => format!("sends {action:?}"),
                 Err(error) => format!("sends a malformed body: {error}"),
             };
             print_line!("  first transaction: index {index}, in which account {} {action}", body.from);
@@ -92,7 +93,8 @@ fn describe_receipt(receipt: &Receipt) -> String {
 }
 
 fn describe_account(account: &Account) -> String {
-    format!("balance {}, entry count {}, key {:?}", account.balance, account.entry_count, account.key)
+    let Account { key, balance, entry_count, attributes } = account;
+    format!("balance {balance}, entry count {entry_count:?}, key {key:?}, attributes {attributes:#06x}")
 }
 
 #[cfg(test)]

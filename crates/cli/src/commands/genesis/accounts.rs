@@ -30,7 +30,7 @@ pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<State
             if key == PublicKey::ZERO && balance > 0 {
                 first_zero_key_line.get_or_insert(row.line);
             }
-            accounts.push(Account { key, balance: balance.into(), entry_count: 0.into() });
+            accounts.push(Account::new(key, balance));
             if accounts.len() >= ACCOUNTS_PER_WRITE {
                 writer.append_accounts(&std::mem::take(&mut accounts))?;
             }

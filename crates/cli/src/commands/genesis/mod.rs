@@ -86,6 +86,7 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     check_distinct(&validators)?;
     let time = arguments.time.unwrap_or_else(jiff::Timestamp::now);
     let mut genesis = Genesis {
+        rules: None,
         version: PROTOCOL_VERSION,
         network_name,
         time_ms: time.as_millisecond().try_into().with_context(|| format!("--time {time} is before 1970"))?,

@@ -1,0 +1,233 @@
+//! The kinds of transactions and their arguments (E4, V7).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, GroupHash, Height, MAX_GROUP_LEGS, MAX_MEMBERS, MemberId, PublicKey, Reference};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum TransactionKind {
+    Transfer = 1,
+    OpenAccount,
+    RotateKey,
+    Cancel,
+    OpenMemberAccount,
+    JoinMember,
+    Freeze,
+    ReplaceKey,
+    Fund,
+    Defund,
+    Hold,
+    Post,
+    Void,
+    Leg,
+    /// Only in receipts: a hold returned its amount (V16).
+    Release,
+}
+
+const KIND_NAMES: [(TransactionKind, &str); 15] = [
+    (TransactionKind::Transfer, "transfer"),
+    (TransactionKind::OpenAccount, "open_account"),
+    (TransactionKind::RotateKey, "rotate_key"),
+    (TransactionKind::Cancel, "cancel"),
+    (TransactionKind::OpenMemberAccount, "open_member_account"),
+    (TransactionKind::JoinMember, "join_member"),
+    (TransactionKind::Freeze, "freeze"),
+    (TransactionKind::ReplaceKey, "replace_key"),
+    (TransactionKind::Fund, "fund"),
+    (TransactionKind::Defund, "defund"),
+    (TransactionKind::Hold, "hold"),
+    (TransactionKind::Post, "post"),
+    (TransactionKind::Void, "void"),
+    (TransactionKind::Leg, "leg"),
+    (TransactionKind::Release, "release"),
+];
+
+impl TransactionKind {
+    pub fn from_code(code: u8) -> Option<Self> {
+        KIND_NAMES.get(usize::from(code).checked_sub(1)?).map(|(kind, _)| *kind)
+    }
+}
+
+impl std::fmt::Display for TransactionKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(KIND_NAMES[*self as usize - 1].1)
+    }
+}
+
+/// What a transaction does. Only the first three exist in bodies of version 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    Transfer { to: AccountId, amount: u64 },
+    OpenAccount { key: PublicKey, amount: u64 },
+    RotateKey { key: PublicKey },
+    Cancel,
+    OpenMemberAccount { member: MemberId, key: PublicKey },
+    JoinMember { member: MemberId },
+    Freeze { to: AccountId, debits: bool, credits: bool },
+    ReplaceKey { to: AccountId, key: PublicKey },
+    Fund { to: AccountId, amount: u64 },
+    Defund { to: AccountId, amount: u64 },
+    Hold { to: AccountId, amount: u64, expires_ms: u64 },
+    Post { hold_reference: Reference, amount: u64 },
+    Void { hold_reference: Reference },
+    Leg { to: AccountId, amount: u64, leg_index: u16, leg_count: u16, group_hash: GroupHash },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum MalformedTransaction {
+    #[error("transaction version is {0}, expected 1 or 2")]
+    Version(u8),
+    #[error("transaction kind is {kind}, expected 1 to {last_kind} in version {version}")]
+    Kind { kind: u8, version: u8, last_kind: u8 },
+    #[error("the reserved bytes or the padding of `target` are not zero")]
+    Padding,
+    #[error("{field} is {value} in a {kind} transaction, expected {minimum} to {maximum}")]
+    Range { kind: TransactionKind, field: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("lifetime is {lifetime}, expected 1 to expiry_height {expiry_height}")]
+    Lifetime { lifetime: u16, expiry_height: Height },
+}
+
+fn build_target(parts: &[&[u8]]) -> [u8; 32] {
+    let (mut target, mut offset) = ([0; 32], 0);
+    for part in parts {
+        target[offset..offset + part.len()].copy_from_slice(part);
+        offset += part.len();
+    }
+    target
+}
+
+fn read_field<const N: usize>(target: &[u8; 32], offset: usize) -> [u8; N] {
+    *target[offset..].first_chunk().expect("every field lies within the target")
+}
+
+impl Action {
+    pub fn get_kind(&self) -> TransactionKind {
+        match self {
+            Self::Transfer { .. } => TransactionKind::Transfer,
+            Self::OpenAccount { .. } => TransactionKind::OpenAccount,
+            Self::RotateKey { .. } => TransactionKind::RotateKey,
+            Self::Cancel => TransactionKind::Cancel,
+            Self::OpenMemberAccount { .. } => TransactionKind::OpenMemberAccount,
+            Self::JoinMember { .. } => TransactionKind::JoinMember,
+            Self::Freeze { .. } => TransactionKind::Freeze,
+            Self::ReplaceKey { .. } => TransactionKind::ReplaceKey,
+            Self::Fund { .. } => TransactionKind::Fund,
+            Self::Defund { .. } => TransactionKind::Defund,
+            Self::Hold { .. } => TransactionKind::Hold,
+            Self::Post { .. } => TransactionKind::Post,
+            Self::Void { .. } => TransactionKind::Void,
+            Self::Leg { .. } => TransactionKind::Leg,
+        }
+    }
+
+    /// The second account that the body names.
+    pub fn get_to(&self) -> Option<AccountId> {
+        match *self {
+            Self::Transfer { to, .. }
+            | Self::Freeze { to, .. }
+            | Self::ReplaceKey { to, .. }
+            | Self::Fund { to, .. }
+            | Self::Defund { to, .. }
+            | Self::Hold { to, .. }
+            | Self::Leg { to, .. } => Some(to),
+            _ => None,
+        }
+    }
+
+    /// 0 for a kind without an amount.
+    pub fn get_amount(&self) -> u64 {
+        match *self {
+            Self::Transfer { amount, .. }
+            | Self::OpenAccount { amount, .. }
+            | Self::Fund { amount, .. }
+            | Self::Defund { amount, .. }
+            | Self::Hold { amount, .. }
+            | Self::Post { amount, .. }
+            | Self::Leg { amount, .. } => amount,
+            _ => 0,
+        }
+    }
+
+    /// The key that the action stores in an account.
+    pub fn get_new_key(&self) -> Option<PublicKey> {
+        match *self {
+            Self::OpenAccount { key, .. }
+            | Self::RotateKey { key }
+            | Self::OpenMemberAccount { key, .. }
+            | Self::ReplaceKey { key, .. } => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The `detail` of its receipt (V19).
+    pub fn get_detail(&self) -> u16 {
+        match *self {
+            Self::OpenMemberAccount { member, .. } | Self::JoinMember { member } => member,
+            Self::Freeze { debits, credits, .. } => u16::from(debits) | u16::from(credits) << 1,
+            _ => 0,
+        }
+    }
+
+    /// The body's `value` and `target`.
+    pub(crate) fn encode_arguments(&self) -> (u64, [u8; 32]) {
+        let value = match *self {
+            Self::ReplaceKey { to, .. } => to.into(),
+            _ => self.get_amount() | u64::from(self.get_detail()),
+        };
+        let target = match *self {
+            Self::Hold { to, expires_ms, .. } => build_target(&[&to.to_le_bytes(), &expires_ms.to_le_bytes()]),
+            Self::Post { hold_reference, .. } | Self::Void { hold_reference } => build_target(&[&hold_reference.0]),
+            Self::Leg { to, leg_index, leg_count, group_hash, .. } => {
+                build_target(&[&to.to_le_bytes(), &leg_index.to_le_bytes(), &leg_count.to_le_bytes(), &group_hash.0])
+            }
+            _ => (self.get_new_key().map(|key| key.0))
+                .unwrap_or_else(|| build_target(&[&self.get_to().unwrap_or(0).to_le_bytes()])),
+        };
+        (value, target)
+    }
+
+    pub(crate) fn decode_arguments(
+        kind: TransactionKind,
+        value: u64,
+        target: &[u8; 32],
+    ) -> Result<Self, MalformedTransaction> {
+        let check_range = |field, value: u64, minimum, maximum| {
+            let is_within = (minimum..=maximum).contains(&value);
+            is_within.then_some(value).ok_or(MalformedTransaction::Range { kind, field, value, minimum, maximum })
+        };
+        let read_member = || check_range("member", value, 1, MAX_MEMBERS as u64).map(|member| member as MemberId);
+        let require_zero = |action| check_range("amount", value, 0, 0).map(|_| action);
+        let (to, amount, key) = (u32::from_le_bytes(read_field(target, 0)), value, PublicKey(*target));
+        let hold_reference = Reference(read_field(target, 0));
+        let action = match kind {
+            TransactionKind::Transfer => Self::Transfer { to, amount },
+            TransactionKind::OpenAccount => Self::OpenAccount { key, amount },
+            TransactionKind::RotateKey => require_zero(Self::RotateKey { key })?,
+            TransactionKind::Cancel => require_zero(Self::Cancel)?,
+            TransactionKind::OpenMemberAccount => Self::OpenMemberAccount { member: read_member()?, key },
+            TransactionKind::JoinMember => Self::JoinMember { member: read_member()? },
+            TransactionKind::Freeze => {
+                let flags = check_range("flags", value, 0, 3)?;
+                Self::Freeze { to, debits: flags & 1 != 0, credits: flags & 2 != 0 }
+            }
+            TransactionKind::ReplaceKey => {
+                Self::ReplaceKey { to: check_range("to", value, 0, u32::MAX.into())? as AccountId, key }
+            }
+            TransactionKind::Fund => Self::Fund { to, amount },
+            TransactionKind::Defund => Self::Defund { to, amount },
+            TransactionKind::Hold => Self::Hold { to, amount, expires_ms: u64::from_le_bytes(read_field(target, 4)) },
+            TransactionKind::Post => Self::Post { hold_reference, amount },
+            TransactionKind::Void => require_zero(Self::Void { hold_reference })?,
+            TransactionKind::Leg => {
+                let [leg_index, leg_count] = [4, 6].map(|offset| u16::from_le_bytes(read_field(target, offset)));
+                let count = check_range("leg_count", leg_count.into(), 1, MAX_GROUP_LEGS as u64)?;
+                check_range("leg_index", leg_index.into(), 0, count - 1)?;
+                Self::Leg { to, amount, leg_index, leg_count, group_hash: GroupHash(read_field(target, 8)) }
+            }
+            TransactionKind::Release => unreachable!("parse_action refuses the kinds after Leg"),
+        };
+        if action.encode_arguments().1 == *target { Ok(action) } else { Err(MalformedTransaction::Padding) }
+    }
+}

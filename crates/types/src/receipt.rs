@@ -1,0 +1,123 @@
+//! Receipts (E12, V19).
+
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::{AccountId, NO_ACCOUNT, PaymentId, Reference, TransactionId, TransactionKind};
+
+/// By status, from 1 (E9, V13, V14, V17).
+const REJECTION_NAMES: [&str; 25] = [
+    "unknown_sender",
+    "wrong_key",
+    "deadline_passed",
+    "unknown_recipient",
+    "self_transfer",
+    "zero_amount",
+    "insufficient_funds",
+    "balance_overflow",
+    "account_limit",
+    "duplicate",
+    "unusable_key",
+    "debits_frozen",
+    "credits_frozen",
+    "unknown_member",
+    "not_authorized",
+    "account_quota",
+    "has_member",
+    "no_member",
+    "supply_overflow",
+    "unknown_hold",
+    "hold_expired",
+    "hold_exists",
+    "hold_quota",
+    "exceeds_hold",
+    "group_failed",
+];
+
+pub const STATUS_UNKNOWN_SENDER: u8 = 1;
+pub const STATUS_WRONG_KEY: u8 = 2;
+/// Another transaction consumed the payment id. That one's receipt is the payment's result, and may be a settlement.
+pub const STATUS_DUPLICATE: u8 = 10;
+
+/// The name of a status, or `None` for a settlement.
+pub fn get_rejection_reason(status: u8) -> Option<&'static str> {
+    Some(REJECTION_NAMES.get(usize::from(status).checked_sub(1)?).unwrap_or(&"unknown_status"))
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Receipt {
+    pub id: TransactionId,
+    pub reference: Reference,
+    pub kind: u8,
+    pub status: u8,
+    /// 1 for a unique body.
+    pub is_unique: U16,
+    /// A member id, the flags of a freeze, or the cause of a release: 1 post, 2 void, 3 expiry.
+    pub detail: U16,
+    pub reserved: [u8; 2],
+    pub from: U32,
+    pub to: U32,
+    pub amount: U64,
+    pub from_balance: U64,
+    pub from_entry_count: U64,
+    pub to_balance: U64,
+    pub to_entry_count: U64,
+}
+
+/// A settled receipt's effect on one account: one line of that account's statement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Entry {
+    pub account: AccountId,
+    pub balance_change: i128,
+    pub balance: u64,
+    pub entry_count: u64,
+}
+
+impl Receipt {
+    pub fn is_settled(&self) -> bool {
+        self.status == 0
+    }
+
+    /// The name of the status, or `None` if the transaction settled.
+    pub fn get_rejection_reason(&self) -> Option<&'static str> {
+        get_rejection_reason(self.status)
+    }
+
+    pub fn get_kind(&self) -> Option<TransactionKind> {
+        TransactionKind::from_code(self.kind)
+    }
+
+    /// The payment id that the transaction consumed, and whose result this receipt therefore is (V20).
+    pub fn get_consumed_payment(&self) -> Option<PaymentId> {
+        let has_consumed =
+            self.is_unique == 1 && !matches!(self.status, STATUS_UNKNOWN_SENDER | STATUS_WRONG_KEY | STATUS_DUPLICATE);
+        has_consumed.then_some(PaymentId { from: self.from.get(), reference: self.reference })
+    }
+
+    /// The sender's entry, then the recipient's (V15). A rejected receipt has none.
+    pub fn list_entries(&self) -> impl Iterator<Item = Entry> + use<> {
+        let amount = i128::from(self.amount.get());
+        let (from_change, to_change) = match self.get_kind() {
+            Some(TransactionKind::Fund) => (0, Some(amount)),
+            Some(TransactionKind::Defund) => (0, Some(-amount)),
+            Some(TransactionKind::Hold | TransactionKind::Void) => (-amount, None),
+            Some(TransactionKind::Release) => (amount, None),
+            _ => (-amount, (self.to != NO_ACCOUNT).then_some(amount)),
+        };
+        let build_entry = |account: U32, change: Option<i128>, balance: U64, entry_count: U64| {
+            change.filter(|_| self.is_settled()).map(|balance_change| Entry {
+                account: account.get(),
+                balance_change,
+                balance: balance.get(),
+                entry_count: entry_count.get(),
+            })
+        };
+        let sender = build_entry(self.from, Some(from_change), self.from_balance, self.from_entry_count);
+        sender.into_iter().chain(build_entry(self.to, to_change, self.to_balance, self.to_entry_count))
+    }
+
+    pub fn find_entry(&self, account: AccountId) -> Option<Entry> {
+        self.list_entries().find(|entry| entry.account == account)
+    }
+}

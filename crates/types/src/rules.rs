@@ -1,0 +1,86 @@
+//! The chain's settings under rule version 2 (V10).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{AccountId, NO_ACCOUNT};
+
+/// The newest version of the execution rules that this build implements.
+pub const RULE_VERSION: u16 = 2;
+pub const MAX_MEMBERS: usize = 4095;
+pub const MAX_VERSION_2_BLOCK_TRANSACTIONS: u64 = 245_760;
+/// The most expired holds that one block releases.
+pub const MAX_BLOCK_EXPIRIES: usize = 32_768;
+
+/// One plus an index into [`Rules::members`]. Never reused; 0 stands for no member.
+pub type MemberId = u16;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    /// The account whose key acts for the member. Absent while the member is suspended.
+    pub account: Option<AccountId>,
+    /// The most accounts that the member can open.
+    pub account_quota: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    pub version: u16,
+    /// `max_lifetime` is this time in block intervals, so that shorter blocks do not shorten it.
+    pub max_lifetime_ms: u32,
+    /// The most hashes in the replay window, and in the payment window. It bounds every node's memory.
+    pub window_limit: u64,
+    /// The most open holds of one member.
+    pub hold_quota: u32,
+    /// The account whose key funds and defunds members' accounts.
+    pub issuer: Option<AccountId>,
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, MAX_MEMBERS>")]
+    pub members: Vec<Member>,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            version: RULE_VERSION,
+            max_lifetime_ms: 1_024_000,
+            window_limit: 1 << 27,
+            hold_quota: 250_000,
+            issuer: None,
+            members: Vec::new(),
+        }
+    }
+}
+
+impl Rules {
+    pub fn get_member(&self, id: MemberId) -> Option<&Member> {
+        self.members.get(usize::from(id).checked_sub(1)?)
+    }
+
+    pub fn compute_max_lifetime(&self, block_interval_ms: u32) -> u16 {
+        u16::try_from(self.max_lifetime_ms.div_ceil(block_interval_ms.max(1)).max(1)).unwrap_or(u16::MAX)
+    }
+
+    pub fn build_block_settings(&self, block_interval_ms: u32) -> BlockSettings {
+        let encode_member = |member: &Member| (member.account.unwrap_or(NO_ACCOUNT), member.account_quota);
+        BlockSettings {
+            max_lifetime: self.compute_max_lifetime(block_interval_ms).into(),
+            hold_quota: self.hold_quota,
+            issuer: self.issuer.unwrap_or(NO_ACCOUNT),
+            members: self.members.iter().map(encode_member).collect(),
+        }
+    }
+}
+
+/// Its Borsh encoding is that part of an execute request (X9).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockSettings {
+    pub max_lifetime: u32,
+    pub hold_quota: u32,
+    pub issuer: AccountId,
+    /// Each member's account and account quota.
+    pub members: Vec<(AccountId, u32)>,
+}
