@@ -58,15 +58,18 @@ fn sigterm_stores_every_finalized_block_and_exits_with_status_0() {
 fn executor_that_ignores_its_input_terminates_with_its_node() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
-    let path = workspace.get_path("executor.pid");
-    let script = format!("echo $$ > '{}'; exec sleep 600", path.display());
+    let script = "echo executor_pid=$$ >&2; exec sleep 600".into();
     let program = Program { path: "/bin/sh".into(), arguments: vec!["-c".into(), script] };
     let name = devnet.get_implementation(TARGET_VALIDATOR).unwrap().to_owned();
     devnet.get_layout().edit_config(TARGET_VALIDATOR, |config| drop(config.executors.insert(name, program))).unwrap();
     devnet.restart_node(TARGET_VALIDATOR).unwrap();
-    wait_until(|| fs::read_to_string(&path).is_ok_and(|text| text.ends_with('\n')));
+    let find_executor_pid = || {
+        let log = fs::read_to_string(devnet.get_layout().get_log_path(TARGET_VALIDATOR)).unwrap();
+        log.lines().find_map(|line| line.strip_prefix("executor_pid=")).map(String::from)
+    };
+    wait_until(|| find_executor_pid().is_some());
 
-    let status_path = format!("/proc/{}/status", workspace.read_file("executor.pid").trim());
+    let status_path = format!("/proc/{}/status", find_executor_pid().unwrap());
     let is_running = || fs::read_to_string(&status_path).is_ok_and(|status| !status.contains("zombie"));
     assert!(is_running());
     send_signal("KILL", devnet.get_pid(TARGET_VALIDATOR).unwrap());

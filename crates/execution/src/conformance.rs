@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use qledger_types::Hash;
 use serde::Deserialize;
+use tempfile::NamedTempFile;
 
 use crate::{ExecutorError, ExecutorProcess, Program};
 
@@ -48,13 +49,13 @@ pub fn check_conformance(program: &Program) -> Vec<VectorOutcome> {
     let mut outcomes = Vec::new();
     for (name, text) in VECTORS {
         let vector: Vector = serde_json::from_str(text).expect("the embedded vectors are valid");
-        match ExecutorProcess::start_with(program, &vector.chain_id, THREAD_COUNT, Stdio::null(), Arc::default()) {
-            Ok(process) => {
-                let failure = replay_vector(process, &vector).err().map(|error| format!("{error:#}"));
+        match start_process(program, &vector) {
+            Ok((process, file)) => {
+                let failure = replay_vector(process, &file, &vector).err().map(|error| format!("{error:#}"));
                 outcomes.push(VectorOutcome { name, failure });
             }
             Err(error) => {
-                outcomes.push(VectorOutcome { name, failure: Some(format!("hello: {error}")) });
+                outcomes.push(VectorOutcome { name, failure: Some(format!("{error:#}")) });
                 break;
             }
         }
@@ -62,9 +63,16 @@ pub fn check_conformance(program: &Program) -> Vec<VectorOutcome> {
     outcomes
 }
 
-fn replay_vector(mut process: ExecutorProcess, vector: &Vector) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new()?;
+/// Also returns the vector's checkpoint file.
+fn start_process(program: &Program, vector: &Vector) -> Result<(ExecutorProcess, NamedTempFile)> {
+    let mut file = NamedTempFile::new()?;
     file.write_all(&vector.checkpoint)?;
+    let (chain_id, path) = (&vector.chain_id, Some(file.path()));
+    let process = ExecutorProcess::start_with(program, chain_id, THREAD_COUNT, path, Stdio::null(), Arc::default());
+    Ok((process.context("hello")?, file))
+}
+
+fn replay_vector(mut process: ExecutorProcess, file: &NamedTempFile, vector: &Vector) -> Result<()> {
     let imported = process.import_checkpoint(file.path());
     let Some(expected_root) = vector.state_root else {
         return expect_failure(&mut process, imported).context("import");

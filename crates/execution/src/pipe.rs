@@ -3,13 +3,15 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+
+use crate::sandbox::confine_command;
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 30;
 const FAILURE_TYPE: u8 = 255;
@@ -72,20 +74,32 @@ pub(crate) struct Pipe {
 }
 
 impl Pipe {
-    /// The kernel kills the child when the calling thread ends.
-    pub(crate) fn spawn(program: &Program, stderr: Stdio, is_cancelled: Arc<AtomicBool>) -> Result<Self> {
+    /// The kernel kills the child when the calling thread ends. A piped `stderr` is copied to this process's.
+    pub(crate) fn spawn(
+        program: &Program,
+        checkpoint_path: Option<&Path>,
+        stderr: Stdio,
+        is_cancelled: Arc<AtomicBool>,
+    ) -> Result<Self> {
         let mut command = Command::new(&program.path);
         command.args(&program.arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(stderr);
         let parent_id = std::process::id();
         // SAFETY: `isolate_child` only makes system calls, which is allowed between fork and exec.
         unsafe { command.pre_exec(move || isolate_child(parent_id)) };
-        let mut child = command.spawn().map_err(|cause| ExecutorError::Spawn { path: program.path.clone(), cause })?;
+        let mut child = confine_command(&mut command, program, checkpoint_path)
+            .map_err(|error| io::Error::other(format!("{error:#}")))
+            .and_then(|()| command.spawn())
+            .map_err(|cause| ExecutorError::Spawn { path: program.path.clone(), cause })?;
+        let diagnostics = child.stderr.take();
         let input = child.stdin.take().expect("stdin is piped");
         let output = child.stdout.take().expect("stdout is piped");
         let descriptors = [input.as_raw_fd(), output.as_raw_fd()];
         let (timeout, waited) = (Duration::ZERO, Duration::ZERO);
         let pipe = Self { child, input: Some(input), output, is_cancelled, timeout, waited };
         descriptors.into_iter().try_for_each(configure_descriptor)?;
+        if let Some(diagnostics) = diagnostics {
+            std::thread::Builder::new().name("exec-stderr".into()).spawn(|| forward_diagnostics(diagnostics))?;
+        }
         Ok(pipe)
     }
 
@@ -214,6 +228,15 @@ impl Drop for Pipe {
         // Both calls fail only if the process is already gone.
         let _ = self.child.kill();
         let _ = self.child.wait();
+    }
+}
+
+/// With an inherited descriptor, the executor could truncate the node's log or read its terminal.
+fn forward_diagnostics(mut diagnostics: ChildStderr) {
+    let mut buffer = [0; libc::PIPE_BUF];
+    while let Ok(length @ 1..) = diagnostics.read(&mut buffer) {
+        // A failed write to the log must not stop the executor.
+        let _ = io::stderr().write_all(&buffer[..length]);
     }
 }
 

@@ -48,8 +48,14 @@ pub struct ExecutorProcess {
 }
 
 impl ExecutorProcess {
-    pub fn start(program: &Program, chain_id: &Hash, thread_count: usize) -> Result<Self> {
-        Self::start_with(program, chain_id, thread_count, Stdio::inherit(), Arc::default())
+    /// `checkpoint_path` is the only data file that the sandbox lets the executor read.
+    pub fn start(
+        program: &Program,
+        chain_id: &Hash,
+        thread_count: usize,
+        checkpoint_path: Option<&Path>,
+    ) -> Result<Self> {
+        Self::start_with(program, chain_id, thread_count, checkpoint_path, Stdio::piped(), Arc::default())
     }
 
     /// Setting `is_cancelled` makes a blocked call fail.
@@ -57,10 +63,11 @@ impl ExecutorProcess {
         program: &Program,
         chain_id: &Hash,
         thread_count: usize,
+        checkpoint_path: Option<&Path>,
         stderr: Stdio,
         is_cancelled: Arc<AtomicBool>,
     ) -> Result<Self> {
-        let mut pipe = Pipe::spawn(program, stderr, is_cancelled)?;
+        let mut pipe = Pipe::spawn(program, checkpoint_path, stderr, is_cancelled)?;
         let version = PROTOCOL_VERSION.to_le_bytes();
         pipe.send_request(HELLO, &[&version, &(thread_count as u32).to_le_bytes(), &chain_id.0], START_TIMEOUT)?;
         let reply = pipe.read_reply(HELLO, version.len() + MAX_NAME_BYTES)?;

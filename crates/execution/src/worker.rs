@@ -172,10 +172,11 @@ impl<'a> Follower<'a> {
     fn import_state(options: &'a WorkerOptions, shared: &'a Shared) -> Result<Self> {
         let WorkerOptions { name, program, chain_id, thread_count, .. } = options;
         let start = Instant::now();
-        let mut process =
-            ExecutorProcess::start_with(program, chain_id, *thread_count, Stdio::inherit(), shared.is_stopped.clone())?;
-        process.check_name(name, &options.registered_names)?;
         let export = options.source.export_state()?;
+        let (path, is_stopped) = (Some(export.checkpoint_path.as_path()), shared.is_stopped.clone());
+        let mut process =
+            ExecutorProcess::start_with(program, chain_id, *thread_count, path, Stdio::piped(), is_stopped)?;
+        process.check_name(name, &options.registered_names)?;
         let mut height = export.checkpoint_height;
         compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;
         let WriteSet { new_height, changes, transaction_ids } = &export.write_set;

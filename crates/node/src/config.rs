@@ -243,7 +243,17 @@ impl Config {
         for (name, program) in &self.executors {
             ensure!(program.path.is_file(), "executors.{name}.path {} is not a file", program.path.display());
         }
-        Ok(())
+        self.check_sandbox()
+    }
+
+    /// Checks that executors can be confined, and that no private file is in a directory that they can read.
+    pub(crate) fn check_sandbox(&self) -> Result<()> {
+        qledger_execution::check_sandbox_support()?;
+        let secret_paths = [&self.key_path, &self.api.tls_key, &self.api.tokens_file];
+        let private_paths: Vec<_> = secret_paths.into_iter().flatten().chain([&self.data_dir]).collect();
+        let built_in = Program { path: std::env::current_exe()?, arguments: Vec::new() };
+        let mut programs = self.executors.values().chain([&built_in]);
+        programs.try_for_each(|program| qledger_execution::check_private_paths(program, &private_paths))
     }
 }
 

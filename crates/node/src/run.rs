@@ -38,6 +38,7 @@ pub fn run(config: Config) -> Result<()> {
 
 pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
     config.validate_settings()?;
+    config.check_sandbox()?;
     install_subscriber(&config.log);
     // Each validator takes two sockets, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {

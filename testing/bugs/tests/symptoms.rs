@@ -12,7 +12,9 @@ const DORMANT_BLOCK_COUNT: Height = 20;
 
 fn start_executor(binary_name: &str, checkpoint_path: &Path) -> (ExecutorProcess, Hash) {
     let path = Path::new(env!("CARGO_BIN_EXE_qledger-bug-none")).with_file_name(binary_name);
-    let mut process = ExecutorProcess::start(&Program { path, arguments: Vec::new() }, &Hash::ZERO, 1).unwrap();
+    let mut process =
+        ExecutorProcess::start(&Program { path, arguments: Vec::new() }, &Hash::ZERO, 1, Some(checkpoint_path))
+            .unwrap();
     let state_root = process.import_checkpoint(checkpoint_path).unwrap();
     (process, state_root)
 }

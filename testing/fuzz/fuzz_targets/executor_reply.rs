@@ -23,7 +23,8 @@ fn encode_replies() -> Vec<u8> {
 
 fn run_conversation(program: &Program) -> Result<(), ExecutorError> {
     let transactions = [Transaction::new_zeroed(); 2];
-    let mut process = ExecutorProcess::start(program, &Hash::ZERO, 1)?;
+    // The sandbox lets `cat` read the file of replies as its checkpoint.
+    let mut process = ExecutorProcess::start(program, &Hash::ZERO, 1, Some(program.arguments[0].as_ref()))?;
     assert!((1..=32).contains(&process.get_name().len()));
     process.import_checkpoint("checkpoint".as_ref())?;
     let (result, outputs) = process.execute_block(1, 1, &[&transactions], true)?;

@@ -74,7 +74,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         None => arguments.executor.build_program()?,
     };
     let thread_count = rayon::current_num_threads().min(MAX_EXECUTOR_THREADS);
-    let mut executor = ExecutorProcess::start(&program, &chain_id, thread_count)?;
+    let mut executor = ExecutorProcess::start(&program, &chain_id, thread_count, Some(&checkpoint_path))?;
     let root = executor.import_checkpoint(&std::path::absolute(checkpoint_path)?)?;
     ensure!(root == genesis.state_root, "the executor imports state root {root}, expected {}", genesis.state_root);
 

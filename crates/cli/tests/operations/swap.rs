@@ -61,14 +61,15 @@ fn declaration_signed_offline_swaps_only_its_validator_and_only_once() {
 fn program_replaces_the_executor_without_a_declaration_and_survives_a_restart() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
-    let script = format!("#!/bin/sh\necho >> \"$0.starts\"\nexec '{PROGRAM}' executor run \"$1\"\n");
+    let script = format!("#!/bin/sh\necho wrapper started >&2\nexec '{PROGRAM}' executor run \"$1\"\n");
     workspace.write_file("patched", &script);
     std::fs::set_permissions(workspace.get_path("patched"), PermissionsExt::from_mode(0o700)).unwrap();
-    let count_starts = || workspace.read_file("patched.starts").len();
+    let count_starts = || workspace.read_file("devnet/nodes/0/node.log").matches("wrapper started").count();
 
     let swap = "swap --config devnet/nodes/0/node.toml --program";
     workspace.assert_failure(&format!("{swap} missing"), 1, "is not a file");
     workspace.assert_failure(&format!("{swap} patched --program-argument tree"), 1, "Swapped 0 of 1");
+    wait_until(|| count_starts() > 0);
     let refused_start_count = count_starts();
     workspace.run_command(&format!("{swap} patched --program-argument flat"));
     // The node starts the program once as a probe, and once as its executor.

@@ -1,6 +1,7 @@
 //! Runs real and faulty executor processes.
 
 mod process;
+mod sandbox;
 mod worker;
 
 use std::process::ExitCode;
@@ -26,11 +27,22 @@ fn main() -> ExitCode {
     if std::env::args().skip(1).eq(["executor", "run", "flat"]) {
         return qledger_executor_flat::run();
     }
+    if let [_, mode, directory, address] = &std::env::args().collect::<Vec<_>>()[..]
+        && mode == "probe"
+    {
+        return sandbox::run_probe(directory.as_ref(), address);
+    }
+    // SAFETY: no other thread has started.
+    unsafe { std::env::set_var(sandbox::SECRET_VARIABLE, "secret") };
     let trials = list_trials![
         process::conformance_passes_a_real_executor_and_fails_others,
         process::invalid_replies_are_refused,
         process::hung_executor_times_out,
         process::child_inherits_no_descriptor,
+        sandbox::executor_beside_the_key_reads_only_its_checkpoint,
+        sandbox::shell_and_python_wrappers_run,
+        sandbox::kernel_without_landlock_starts_no_executor,
+        sandbox::key_in_a_library_directory_is_refused,
         worker::commits_a_pending_block_and_discards_a_losing_one,
         worker::catches_up_from_the_ledger_before_executing,
         worker::reports_each_kind_of_contradiction,

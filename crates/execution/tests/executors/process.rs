@@ -20,7 +20,7 @@ fn build_mock(prelude: &str, output: &[u8], epilogue: &str) -> Program {
 }
 
 fn execute_empty_block(output: &[u8], epilogue: &str) -> ExecutorError {
-    let mut process = ExecutorProcess::start(&build_mock(":", output, epilogue), &Hash::ZERO, 1).unwrap();
+    let mut process = ExecutorProcess::start(&build_mock(":", output, epilogue), &Hash::ZERO, 1, None).unwrap();
     process.execute_block(1, 1, &[], true).unwrap_err()
 }
 
@@ -60,7 +60,7 @@ pub fn hung_executor_times_out() {
 pub fn child_inherits_no_descriptor() {
     // SAFETY: `F_DUPFD` returns a new descriptor, without close-on-exec, that nothing else owns.
     let inheritable = unsafe { OwnedFd::from_raw_fd(libc::fcntl(2, libc::F_DUPFD, 100)) };
-    let prelude = format!("[ -e /proc/$$/fd/{} ] && exit 1", inheritable.as_raw_fd());
-    let process = ExecutorProcess::start(&build_mock(&prelude, &[], "exec sleep 60"), &Hash::ZERO, 1).unwrap();
+    let prelude = format!("[ -L /proc/$$/fd/{} ] && exit 1; [ -L /proc/$$/fd/0 ] || exit 1", inheritable.as_raw_fd());
+    let process = ExecutorProcess::start(&build_mock(&prelude, &[], "exec sleep 60"), &Hash::ZERO, 1, None).unwrap();
     assert_eq!(process.get_name(), "mock");
 }

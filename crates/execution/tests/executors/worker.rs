@@ -28,7 +28,7 @@ impl Chain {
         let account = Account::new(key.get_public_key(), 1000);
         let state_roots = vec![qledger_state::write_genesis(&path, &[account; 4]).unwrap().state_root];
         let mut chain = Self { directory, state_roots, batches: Vec::new(), blocks: Vec::new(), state_height };
-        let mut process = ExecutorProcess::start(&crate::build_flat_program(), &CHAIN_ID, 1).unwrap();
+        let mut process = ExecutorProcess::start(&crate::build_flat_program(), &CHAIN_ID, 1, Some(&path)).unwrap();
         process.import_checkpoint(&path).unwrap();
         for height in 1..=BLOCK_COUNT {
             let action = Action::Transfer { to: 1 + height as u32 % 3, amount: height };

@@ -148,7 +148,7 @@ async fn swap_executor(
         let chain_id = node.chain_id;
         // A program that cannot even start must not replace one that works.
         let probe = move || {
-            ExecutorProcess::start(&program, &chain_id, 1)?.check_name(&name, &names)?;
+            ExecutorProcess::start(&program, &chain_id, 1, None)?.check_name(&name, &names)?;
             anyhow::Ok((id as u8, name, program))
         };
         replaced = Some(spawn_blocking(probe).await??);

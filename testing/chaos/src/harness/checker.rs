@@ -89,7 +89,7 @@ impl<'a> Checker<'a> {
         checkpoint_path: &Path,
     ) -> Result<Self> {
         let chain_id = genesis.compute_chain_id();
-        let mut replay = ExecutorProcess::start(unpatched, &chain_id, REPLAY_THREAD_COUNT)?;
+        let mut replay = ExecutorProcess::start(unpatched, &chain_id, REPLAY_THREAD_COUNT, Some(checkpoint_path))?;
         replay.import_checkpoint(checkpoint_path)?;
         let locked = history.lock();
         let outcomes: Vec<_> = locked.submissions.iter().map(|submission| submission.outcomes.clone()).collect();

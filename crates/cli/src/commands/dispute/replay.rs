@@ -52,8 +52,9 @@ impl<'a> Replayer<'a> {
 
     fn start_process(&self) -> Result<ExecutorProcess> {
         let SavedBlock { directory, export, .. } = self.block;
-        let mut process = ExecutorProcess::start(self.program, &export.chain_id, THREAD_COUNT)?;
-        let mut root = process.import_checkpoint(&directory.join(&export.checkpoint_path))?;
+        let checkpoint_path = directory.join(&export.checkpoint_path);
+        let mut process = ExecutorProcess::start(self.program, &export.chain_id, THREAD_COUNT, Some(&checkpoint_path))?;
+        let mut root = process.import_checkpoint(&checkpoint_path)?;
         for path in &export.write_set_paths {
             root = process.apply_encoded_write_set(&read_file(&directory.join(path))?)?;
         }
