@@ -5,17 +5,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use qledger_types::{Genesis, Hash};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
-}
-
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis> {

@@ -4,6 +4,7 @@ mod commands;
 mod connection;
 mod files;
 mod output;
+mod output_file;
 mod signals;
 mod table;
 
@@ -18,18 +19,22 @@ struct Cli {
     command: commands::Command,
 }
 
-fn parse_arguments() -> Cli {
+fn parse_arguments() -> Result<Cli, clap::Error> {
     let mut command = Cli::command();
     if std::env::args_os().any(|argument| argument.to_string_lossy().split('=').next() == Some("--devnet")) {
         command = connection::remove_network_variables(command);
     }
-    Cli::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit())
+    Cli::from_arg_matches(&command.try_get_matches()?)
 }
 
 fn main() -> ExitCode {
-    commands::run_command(parse_arguments().command).unwrap_or_else(|error| {
-        output::print_progress!("error: {error:#}");
-        ExitCode::FAILURE
+    output::finish_command(match parse_arguments() {
+        Ok(arguments) => commands::run_command(arguments.command),
+        Err(error) if error.use_stderr() => error.exit(),
+        Err(help) => {
+            output::check_stdout_write(help.print());
+            Ok(ExitCode::SUCCESS)
+        }
     })
 }
 

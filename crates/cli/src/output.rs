@@ -1,20 +1,26 @@
-//! Terminal output. Results go to standard output, and progress to standard error.
+//! Terminal output and exit statuses. Results go to standard output, and progress to standard error.
 
+use std::io;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 
+/// The exit status for an invalid command line, including a refused output path. This run sent nothing.
+pub const USAGE_ERROR_STATUS: u8 = 2;
 /// The exit status when a transaction or an operation may still take effect.
-/// A definite failure is 1, and a usage error 2.
+/// A definite failure is 1.
 pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
+/// The exit status when a command succeeded, but its output could not be written. A payment has settled.
+pub const OUTPUT_FAILURE_STATUS: u8 = 4;
 
-/// Like `println!`, but a closed pipe (`qledger status | head -1`) is not a panic.
+static HAS_OUTPUT_FAILED: AtomicBool = AtomicBool::new(false);
+
+/// Like `println!`, but a failed write does not interrupt the command: [`finish_command`] sets the exit status.
 macro_rules! print_line {
-    ($($argument:tt)*) => {{
-        use std::io::Write;
-        let _ = writeln!(std::io::stdout(), $($argument)*);
-    }};
+    () => { $crate::output::write_line("") };
+    ($($argument:tt)*) => { $crate::output::write_line(&format!($($argument)*)) };
 }
 
 /// Like `eprintln!`, but a closed pipe is not a panic.
@@ -26,6 +32,65 @@ macro_rules! print_progress {
 }
 
 pub(crate) use {print_line, print_progress};
+
+/// A line that cannot be written goes to standard error, because it may hold the only copy of a transaction id.
+pub fn write_line(line: &str) {
+    use io::Write;
+    if !check_stdout_write(writeln!(io::stdout(), "{line}")) {
+        print_progress!("{line}");
+    }
+}
+
+/// Returns false for a failed write. A reader that closes its pipe (`qledger status | head -1`) is no failure.
+pub fn check_stdout_write(result: io::Result<()>) -> bool {
+    static FIRST_FAILURE: std::sync::Once = std::sync::Once::new();
+    let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe) else { return true };
+    FIRST_FAILURE.call_once(|| report_output_failure(&anyhow::anyhow!("cannot write standard output: {error}")));
+    false
+}
+
+/// For a command that continues, so that its exit status can still describe a payment.
+pub fn report_output_failure(error: &anyhow::Error) {
+    HAS_OUTPUT_FAILED.store(true, Ordering::Relaxed);
+    print_progress!("error: {error:#}");
+}
+
+#[derive(Debug)]
+struct StatusMessage {
+    status: u8,
+    message: String,
+}
+
+impl std::fmt::Display for StatusMessage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+pub trait ExitStatusContext {
+    /// Like `context`, and makes the error exit with `status` instead of 1. The outermost status applies.
+    fn with_exit_status(self, status: u8, message: impl Into<String>) -> Self;
+}
+
+impl<T> ExitStatusContext for Result<T> {
+    fn with_exit_status(self, status: u8, message: impl Into<String>) -> Self {
+        self.with_context(|| StatusMessage { status, message: message.into() })
+    }
+}
+
+/// Prints a command's error, and returns the exit status of the process.
+pub fn finish_command(result: Result<ExitCode>) -> ExitCode {
+    match result {
+        Ok(code) if code == ExitCode::SUCCESS && HAS_OUTPUT_FAILED.load(Ordering::Relaxed) => {
+            OUTPUT_FAILURE_STATUS.into()
+        }
+        Ok(code) => code,
+        Err(error) => {
+            print_progress!("error: {error:#}");
+            error.downcast_ref::<StatusMessage>().map_or(ExitCode::FAILURE, |context| context.status.into())
+        }
+    }
+}
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     print_line!("{}", serde_json::to_string(value)?);

@@ -1,7 +1,7 @@
 //! `qledger bench`.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,8 @@ use qledger_load::trace::{TraceRow, read_trace, sort_trace, write_trace};
 use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
 
 use crate::connection::NetworkArguments;
-use crate::output::{convert_to_exit_code, print_json, print_line, print_progress};
+use crate::output::{convert_to_exit_code, print_json, print_line, print_progress, report_output_failure};
+use crate::output_file::OutputFile;
 use crate::signals::Interrupts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -74,9 +75,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let seed = arguments.trace.is_none().then(|| arguments.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let (rows, transfer_indexes) = build_rows(&arguments, &target, seed.unwrap_or_default())?;
     if let Some(path) = &arguments.write_trace {
-        return write_trace(create_file(path)?, rows).map(|()| ExitCode::SUCCESS);
+        // An existing trace may be a recording.
+        OutputFile::prepare_new(path)?.write_content(|writer| write_trace(writer, rows))?;
+        return Ok(ExitCode::SUCCESS);
     }
-    let receipts_file = arguments.receipts.as_deref().map(create_file).transpose()?;
+    let prepare_receipts = |path| OutputFile::prepare_csv(path, "row,status,height,index,latency_ms");
+    let receipts_file = arguments.receipts.as_deref().map(prepare_receipts).transpose()?;
     let options = BenchOptions {
         group_interval: Duration::from_millis(arguments.group_ms.into()),
         stall_timeout: Duration::from_millis(arguments.stall_ms.into()),
@@ -89,7 +93,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let bench = Bench::start(target, options, rows)?;
     watch_bench(&bench)?;
     let output = bench.wait_for_output()?;
-    receipts_file.map(|file| write_receipts(file, &output.transfers, transfer_indexes.as_deref())).transpose()?;
+    if let Some(file) = receipts_file {
+        file.write_content(|writer| write_receipts(writer, &output.transfers, transfer_indexes.as_deref()))
+            .unwrap_or_else(|error| report_output_failure(&error));
+    }
     if arguments.json {
         #[derive(serde::Serialize)]
         struct SeededReport<'a> {
@@ -103,10 +110,6 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         print_report(&output.report);
     }
     Ok(convert_to_exit_code(output.report.check.passed && output.report.unresolved == 0))
-}
-
-fn create_file(path: &Path) -> Result<File> {
-    File::create(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
 fn build_target(network: &NetworkArguments) -> Result<Target> {

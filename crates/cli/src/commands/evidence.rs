@@ -5,11 +5,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use qledger_client::EvidenceProof;
 use qledger_types::{Evidence, Membership};
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::files::write_json;
 use crate::output::print_line;
+use crate::output_file::OutputFile;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -54,7 +55,10 @@ pub fn run_command(Command::List { output_directory, network }: Command) -> Resu
             std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
             let (offender, (height, round)) = (proof.evidence.get_offender(), proof.evidence.get_slot());
             let kind = get_message_kind(&proof.evidence);
-            write_json(&directory.join(format!("validator-{offender}-{kind}-{height}-{round}.json")), proof)?;
+            let path = directory.join(format!("validator-{offender}-{kind}-{height}-{round}.json"));
+            let chain_id = proof.chain_id;
+            OutputFile::prepare_json(&path, move |existing: EvidenceProof| existing.chain_id == chain_id)?
+                .write_json(proof)?;
         }
     }
     print_line!("{} verified proofs of equivocation", proofs.len());

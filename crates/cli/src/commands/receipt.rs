@@ -8,10 +8,10 @@ use anyhow::{Result, bail};
 use qledger_client::TransactionOutcome;
 use qledger_types::TransactionId;
 
-use super::transfer::save_proof;
+use super::transfer::{prepare_proof_file, save_proof};
 use super::verify::print_receipt_fields;
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
+use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,6 +28,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let proof_file = arguments.output.as_deref().map(prepare_proof_file).transpose()?;
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
     run_async(async {
         let outcome = client.get_transaction(&arguments.id).await;
@@ -45,9 +46,11 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             }
         };
         print_receipt_fields(&receipt);
-        if let Some(path) = &arguments.output {
-            save_proof(&client, &receipt, path).await?;
-            print_line!("Saved the proof to {}", path.display());
+        if let Some(file) = &proof_file {
+            save_proof(&client, &receipt, file)
+                .await
+                .with_exit_status(OUTPUT_FAILURE_STATUS, "the proof was not saved")?;
+            print_line!("Saved the proof to {}", file.get_path().display());
         }
         Ok(ExitCode::SUCCESS)
     })

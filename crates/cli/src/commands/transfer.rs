@@ -5,15 +5,19 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use qledger_client::{Client, DEFAULT_LIFETIME, TransactionOutcome};
+use qledger_client::{Client, DEFAULT_LIFETIME, ReceiptProof, TransactionOutcome};
 use qledger_devnet::NETWORK_NAME;
 use qledger_node::key_file::read_key;
 use qledger_schema::{Amount, ReceiptView, TransactionRequest, TransactionState};
 use qledger_types::{AccountId, Action, PublicKey, Reference, Transaction, TransactionBody};
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::files::{check_chain_id, read_json, write_json};
-use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line, print_progress};
+use crate::files::{check_chain_id, read_json};
+use crate::output::{
+    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line, print_progress,
+    report_output_failure,
+};
+use crate::output_file::OutputFile;
 use crate::signals::Interrupts;
 
 #[derive(clap::Args)]
@@ -46,12 +50,24 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
+/// The context of an error that prevents a resend.
+const RESEND_FAILURE_MESSAGE: &str = "the outcome of the earlier attempt is still unknown";
+
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    let receipt_file = arguments.receipt.as_deref().map(prepare_proof_file).transpose().context("nothing was sent")?;
+    let client = match arguments.network.build_client(Duration::from_secs(arguments.timeout.into())) {
+        result if arguments.resend.is_some() => {
+            result.with_exit_status(UNKNOWN_OUTCOME_STATUS, RESEND_FAILURE_MESSAGE)?
+        }
+        result => result?,
+    };
     run_async(async {
         let start = Instant::now();
         let (transaction, path) = match &arguments.resend {
-            Some(path) => (load_transaction(&client, path)?, path.clone()),
+            Some(path) => {
+                let transaction = load_transaction(&client, path);
+                (transaction.with_exit_status(UNKNOWN_OUTCOME_STATUS, RESEND_FAILURE_MESSAGE)?, path.clone())
+            }
             None => {
                 let parties = arguments.from.zip(arguments.to).zip(arguments.amount);
                 let ((from, to), Amount(amount)) = parties.context("--from, --to and --amount are required")?;
@@ -69,11 +85,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         } else {
             print_receipt(&receipt, start.elapsed());
         }
-        if let Some(path) = &arguments.receipt
-            && let Err(error) = save_proof(&client, &receipt, path).await
+        if let Some(file) = &receipt_file
+            && let Err(error) = save_proof(&client, &receipt, file).await
         {
             // The exit status describes the transfer: a failure here would invite a second payment.
-            print_progress!("warning: the receipt was not saved: {error:#}");
+            let advice = format!("the receipt was not saved; use `qledger receipt {} --output FILE`", receipt.id);
+            report_output_failure(&error.context(advice));
         }
         Ok(convert_to_exit_code(receipt.status == TransactionState::Settled))
     })
@@ -154,8 +171,13 @@ fn load_transaction(client: &Client, path: &Path) -> Result<Transaction> {
     Ok(request.to_transaction()?)
 }
 
-pub async fn save_proof(client: &Client, receipt: &ReceiptView, path: &Path) -> Result<()> {
-    write_json(path, &client.get_receipt_proof(&receipt.id).await?.context("no node serves its proof")?)
+/// An earlier proof may be replaced, because an archive node can serve it again.
+pub fn prepare_proof_file(path: &Path) -> Result<OutputFile> {
+    OutputFile::prepare_json(path, |_: ReceiptProof| true)
+}
+
+pub async fn save_proof(client: &Client, receipt: &ReceiptView, file: &OutputFile) -> Result<()> {
+    file.write_json(&client.get_receipt_proof(&receipt.id).await?.context("no node serves its proof")?)
 }
 
 pub fn print_receipt(receipt: &ReceiptView, elapsed: Duration) {

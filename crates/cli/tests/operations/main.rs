@@ -6,5 +6,6 @@ mod fixture;
 mod genesis;
 mod membership;
 mod mistakes;
+mod output_files;
 mod pay;
 mod swap;

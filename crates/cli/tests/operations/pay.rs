@@ -55,7 +55,7 @@ fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
     let halted_height = read_height();
 
     workspace.write_file("batch.csv", &original.replace(",10,", ",11,"));
-    workspace.assert_failure("pay batch.csv", 1, "The first is: from 1, to 2, amount 10");
+    workspace.assert_failure("pay batch.csv", 3, "The first is: from 1, to 2, amount 10");
     workspace.write_file("copy.csv", original);
     workspace.assert_failure("pay copy.csv", 1, "line 2 equals a payment in");
     workspace.assert_failure("pay batch.csv.result.csv", 1, "already sent");
@@ -70,9 +70,9 @@ fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
     workspace.run_command("pay batch.csv");
 
     workspace.write_file("batch.csv.pay-journal", "");
-    workspace.assert_failure("pay batch.csv", 1, "Restore the journal");
+    workspace.assert_failure("pay batch.csv", 3, "Restore the journal");
     std::fs::remove_file(workspace.get_path("batch.csv.pay-journal")).unwrap();
-    workspace.assert_failure("pay batch.csv", 1, "Restore the journal");
+    workspace.assert_failure("pay batch.csv", 3, "Restore the journal");
     assert_received(&workspace, 2, 10);
     assert_received(&workspace, 3, 20);
 }

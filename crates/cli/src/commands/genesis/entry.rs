@@ -9,8 +9,9 @@ use qledger_types::{ChainVerifier, Hash, HashTag, PublicKey, Signable, Signed, V
 use serde::{Deserialize, Serialize};
 
 use crate::commands::key::parse_public_key;
-use crate::files::{check_version, read_json, write_json};
+use crate::files::{check_version, read_json};
 use crate::output::print_line;
+use crate::output_file::OutputFile;
 
 const ENTRY_FILE_VERSION: u32 = 1;
 
@@ -65,7 +66,13 @@ pub fn write_entry(arguments: Arguments) -> Result<()> {
     let entry = ValidatorEntry { name, operator, operator_key, key, address, stake, implementation: 0 };
     check_entry(&entry)?;
     let entry = entry.sign(&compute_signing_context(&network_name, &implementation), &secret_key);
-    write_json(&arguments.output, &EntryFile { version: ENTRY_FILE_VERSION, network_name, implementation, entry })?;
+    let is_own_entry = move |existing: EntryFile| existing.entry.operator_key == operator_key;
+    OutputFile::prepare_json(&arguments.output, is_own_entry)?.write_json(&EntryFile {
+        version: ENTRY_FILE_VERSION,
+        network_name,
+        implementation,
+        entry,
+    })?;
     print_line!("Wrote {}, signed by operator key {operator_key}. It holds no secret.", arguments.output.display());
     Ok(())
 }

@@ -14,8 +14,9 @@ use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, ValidatorEntry}
 use self::accounts::{convert_accounts, read_opening_balances, sum_balances};
 use self::entry::read_entry;
 use super::quorum::{PolicyArguments, print_analysis};
-use crate::files::{read_genesis, write_json};
+use crate::files::read_genesis;
 use crate::output::{format_share, print_line};
+use crate::output_file::OutputFile;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -103,9 +104,16 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     ensure!(!genesis_path.exists(), "{} exists; use another --output-directory", genesis_path.display());
     std::fs::create_dir_all(&output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
-    let summary = convert_accounts(&arguments.accounts, &checkpoint_path)?;
+    let genesis_file = OutputFile::prepare_new(&genesis_path)?;
+    OutputFile::prepare_new(&checkpoint_path)?;
+    // The checkpoint writer truncates a file with a fixed temporary name.
+    let staging_directory = tempfile::tempdir_in(&output_directory)?;
+    let staging_path = staging_directory.path().join("checkpoint");
+    let summary = convert_accounts(&arguments.accounts, &staging_path)?;
+    qledger_files::rename_durably(&staging_path, &checkpoint_path)
+        .with_context(|| format!("cannot write {}", checkpoint_path.display()))?;
     (genesis.state_root, genesis.account_count) = (summary.state_root, summary.account_count);
-    write_json(&genesis_path, &genesis)?;
+    genesis_file.write_json(&genesis)?;
     print_summary(&genesis, &checkpoint_path)
 }
 

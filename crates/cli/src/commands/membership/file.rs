@@ -7,7 +7,8 @@ use qledger_types::{ChangeAction, Hash, Operation, ValidatorEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::quorum::format_policy;
-use crate::files::{check_chain_id, check_version, read_json, write_json};
+use crate::files::{check_chain_id, check_version, read_json};
+use crate::output_file::OutputFile;
 
 const OPERATION_FILE_VERSION: u32 = 1;
 
@@ -19,8 +20,22 @@ struct OperationFile {
     operation: Operation,
 }
 
-pub fn write_operation(path: &Path, chain_id: Hash, operation: Operation) -> Result<()> {
-    write_json(path, &OperationFile { version: OPERATION_FILE_VERSION, chain_id, operation })
+/// Replaces an existing operation only if no other operator's usable signature is lost. `change_count` is the number
+/// of changes that are known to be recorded: their approvals have no further use.
+pub fn write_operation(path: &Path, chain_id: Hash, change_count: u64, operation: Operation) -> Result<()> {
+    let content = OperationFile { version: OPERATION_FILE_VERSION, chain_id, operation: operation.clone() };
+    let is_replaceable = move |existing: OperationFile| match (&existing.operation, &operation) {
+        (Operation::Change(old), _) if old.approvals.is_empty() => true,
+        _ if existing.chain_id != chain_id => false,
+        (Operation::Change(old), _) if old.change.sequence <= change_count => true,
+        (Operation::Change(old), Operation::Change(new)) => {
+            let is_kept = |key| new.approvals.iter().any(|approval| approval.operator_key == key);
+            old.change == new.change && old.approvals.iter().all(|approval| is_kept(approval.operator_key))
+        }
+        (Operation::Rotation(old), Operation::Rotation(new)) => old.validator == new.validator,
+        _ => false,
+    };
+    OutputFile::prepare_json(path, is_replaceable)?.write_json(&content)
 }
 
 pub fn read_operation(path: &Path, expected_chain_id: Hash) -> Result<Operation> {

@@ -189,7 +189,7 @@ fn propose_change(proposal: &Proposal) -> Result<()> {
     );
     print_analysis(&changed);
     let operation = Operation::Change(ApprovedChange { change, approvals: Vec::new() });
-    write_operation(&destination.output, genesis.compute_chain_id(), operation)?;
+    write_operation(&destination.output, genesis.compute_chain_id(), membership.change_count, operation)?;
     print_line!("\nWrote {}. Operators with over 2/3 of the stake must approve it.", destination.output.display());
     Ok(())
 }
@@ -208,7 +208,7 @@ fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<(
     let Change { sequence, action } = &approved.change;
     let (description, approval_count) = (describe_action(action, &genesis.implementations), approved.approvals.len());
     let message = format!("Approved change {sequence}: {description}\nApprovals in the file: {approval_count}");
-    write_operation(path, chain_id, Operation::Change(approved))?;
+    write_operation(path, chain_id, 0, Operation::Change(approved))?;
     print_line!("{message}");
     Ok(())
 }
@@ -240,7 +240,7 @@ fn sign_rotation(arguments: RotateArguments) -> Result<()> {
         (genesis.compute_chain_id(), Rotation { validator, sequence: current.rotation_count + 1, key, address });
     let operation = Operation::Rotation(rotation.sign(&chain_id, &read_key(&operator_key)?));
     apply_operation(&mut Membership::clone(&membership), &ChainVerifier(chain_id), 0, &operation)?;
-    write_operation(&destination.output, chain_id, operation)?;
+    write_operation(&destination.output, chain_id, membership.change_count, operation)?;
     print_line!("Wrote {}. Once it is submitted, {description}.", destination.output.display());
     Ok(())
 }

@@ -72,6 +72,15 @@ pub struct Journal {
     attempts: Vec<Attempt>,
 }
 
+/// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
+pub fn may_hold_attempts(path: &Path) -> bool {
+    match File::open(path) {
+        Ok(file) => !Journal::read_file(file)
+            .is_ok_and(|journal| journal.attempts.is_empty() && journal.file.try_lock().is_ok()),
+        Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+    }
+}
+
 impl Journal {
     /// Creates the journal if it does not exist, and locks it until it is dropped. `path` must be absolute.
     pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {

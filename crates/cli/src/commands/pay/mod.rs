@@ -7,7 +7,7 @@ mod report;
 mod sender;
 mod signer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -18,13 +18,18 @@ use qledger_client::{Client, DEFAULT_LIFETIME};
 use qledger_types::{AccountId, MAX_LIFETIME};
 
 use self::input::{PaymentRow, read_payments};
-use self::journal::{Journal, Resolution};
+use self::journal::{Journal, Resolution, may_hold_attempts};
 use self::matching::{JOURNAL_SUFFIX, check_sibling_journals, match_attempts};
-use self::report::{Status, write_results};
+use self::report::{RESULT_HEADER, Status, write_results};
 use self::sender::Sender;
 use self::signer::Signer;
 use crate::connection::NetworkArguments;
-use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress};
+use crate::output::{
+    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress,
+};
+use crate::output_file::OutputFile;
+
+const MAY_HAVE_PAID_MESSAGE: &str = "rows of this file may already have settled";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -63,6 +68,19 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let result = pay_file(&arguments);
+    let may_have_paid = || {
+        let input_path = arguments.file.canonicalize().unwrap_or_else(|_| arguments.file.clone());
+        resolve_path(arguments.journal.as_deref(), &input_path, JOURNAL_SUFFIX)
+            .is_ok_and(|path| may_hold_attempts(&path))
+    };
+    if result.is_err() && !arguments.dry_run && may_have_paid() {
+        return result.with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE);
+    }
+    result
+}
+
+fn pay_file(arguments: &Arguments) -> Result<ExitCode> {
     let rows = read_payments(&arguments.file, arguments.from);
     let rows = rows.with_context(|| format!("cannot use {}, so nothing was sent", arguments.file.display()))?;
     print_totals(&rows);
@@ -76,13 +94,16 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     ensure!(distinct_paths.len() == 3, "the payment file, --journal and --result must be three different files");
     // An empty file, such as a failed copy, is a lost journal.
     let has_journal = journal_path.metadata().is_ok_and(|metadata| metadata.len() > 0);
-    ensure!(
-        has_journal || !result_path.exists(),
-        "{} exists, but its journal {} is missing or empty. Nothing was sent. Restore the journal, or, to pay every \
-         row as new, remove the result file",
-        result_path.display(),
-        journal_path.display()
-    );
+    if !has_journal && result_path.is_file() {
+        print_progress!(
+            "error: {MAY_HAVE_PAID_MESSAGE}: {} exists, but its journal {} is missing or empty. Nothing was sent. \
+             Restore the journal, or, to pay every row as new, name another --result",
+            result_path.display(),
+            journal_path.display()
+        );
+        return Ok(UNKNOWN_OUTCOME_STATUS.into());
+    }
+    let result_file = OutputFile::prepare_csv(&result_path, RESULT_HEADER).context("nothing was sent")?;
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
     if !arguments.new_batch && !has_journal {
         check_sibling_journals(&journal_path, client.get_chain_id(), &rows)?;
@@ -97,12 +118,16 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     }
 
     let sender = Sender::new(client.clone(), rows, journal);
-    tokio::runtime::Runtime::new()?.block_on(send_payments(&arguments, &client, &sender, matches))?;
+    tokio::runtime::Runtime::new()?.block_on(send_payments(arguments, &client, &sender, matches))?;
 
     let journal = sender.journal.lock();
     let matches = match_attempts(&sender.rows, journal.get_attempts())?;
-    let counts = write_results(&result_path, &sender.rows, &matches, &journal)
-        .with_context(|| format!("cannot write {}; a rerun writes it and pays nobody twice", result_path.display()))?;
+    let mut counts = BTreeMap::new();
+    let write_result = result_file.write_content(|writer| {
+        counts = write_results(writer, &sender.rows, &matches, &journal)?;
+        Ok(())
+    });
+    write_result.context("run the same command again, which writes the results and pays nobody twice")?;
     let summary: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
     print_line!("{}; see {}", summary.join(", "), result_path.display());
     if counts.keys().any(|status| !matches!(status, Status::Settled | Status::Rejected)) {

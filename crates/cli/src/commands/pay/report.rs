@@ -1,9 +1,9 @@
 //! The result file.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::io::Write;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use qledger_types::{AccountId, Height};
 use serde::Serialize;
 
@@ -21,6 +21,9 @@ pub enum Status {
     NotSent,
 }
 
+/// The field names of [`ResultRow`].
+pub const RESULT_HEADER: &str = "line,from,to,amount,reference,status,reason,height,index,transaction_id";
+
 #[derive(Serialize)]
 struct ResultRow<'a> {
     line: u64,
@@ -35,15 +38,14 @@ struct ResultRow<'a> {
     transaction_id: Option<String>,
 }
 
-/// Replaces `path` atomically, and returns the row count of each status.
+/// Returns the row count of each status.
 pub fn write_results(
-    path: &Path,
+    output: &mut dyn Write,
     rows: &[PaymentRow],
     matches: &[Option<usize>],
     journal: &Journal,
 ) -> Result<BTreeMap<Status, usize>> {
-    let file = tempfile::NamedTempFile::new_in(path.parent().context("it has no parent directory")?)?;
-    let (mut writer, mut counts) = (csv::Writer::from_writer(file.as_file()), BTreeMap::new());
+    let (mut writer, mut counts) = (csv::Writer::from_writer(output), BTreeMap::new());
     for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(matches) {
         let attempt = attempt_index.map(|index| &journal.get_attempts()[index]);
         let (status, position, reason) = match attempt.map(|attempt| &attempt.resolution) {
@@ -74,7 +76,5 @@ pub fn write_results(
         })?;
     }
     writer.flush()?;
-    drop(writer);
-    file.persist(path)?;
     Ok(counts)
 }

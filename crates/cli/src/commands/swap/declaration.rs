@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::find_implementation;
 use super::nodes::Node;
-use crate::files::{check_chain_id, check_version, read_genesis, read_json, write_json};
+use crate::files::{check_chain_id, check_version, read_genesis, read_json};
 use crate::output::print_line;
+use crate::output_file::OutputFile;
 
 const DECLARATION_FILE_VERSION: u32 = 1;
 
@@ -60,7 +61,12 @@ pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
         find_implementation(&genesis.implementations, to).or_else(|error| to.parse().or(Err(error)))?;
     let chain_id = genesis.compute_chain_id();
     let declaration = Declaration { validator, implementation, sequence }.sign(&chain_id, &key);
-    write_json(&arguments.output, &DeclarationFile { version: DECLARATION_FILE_VERSION, chain_id, declaration })?;
+    let is_own_declaration = move |existing: DeclarationFile| existing.declaration.validator == validator;
+    OutputFile::prepare_json(&arguments.output, is_own_declaration)?.write_json(&DeclarationFile {
+        version: DECLARATION_FILE_VERSION,
+        chain_id,
+        declaration,
+    })?;
     print_line!("Signed: validator {validator} swaps to {to}, with sequence number {sequence}.");
     Ok(())
 }

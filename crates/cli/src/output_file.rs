@@ -1,0 +1,118 @@
+//! The only way in which a command writes to a path that its user names.
+//!
+//! The check is on the existing content, not on the path. It therefore also protects a file behind a link, and a key,
+//! journal or genesis that the command line does not mention.
+
+use std::fs::{self, File, Permissions};
+use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+
+use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, USAGE_ERROR_STATUS};
+
+/// A checked destination. Prepare it before anything is sent.
+pub struct OutputFile {
+    path: PathBuf,
+    is_replaceable: Box<dyn Fn(File) -> bool + Send + Sync>,
+}
+
+enum Destination {
+    /// A pipe or a character device, which has no content to lose.
+    Stream,
+    Regular {
+        temporary_file: NamedTempFile,
+        resolved_path: PathBuf,
+    },
+}
+
+impl OutputFile {
+    /// Accepts only a missing or empty file.
+    pub fn prepare_new(path: &Path) -> Result<Self> {
+        Self::prepare(path, |_| false)
+    }
+
+    /// Also accepts a file that parses as `T` and satisfies `is_replaceable`.
+    pub fn prepare_json<T: DeserializeOwned>(
+        path: &Path,
+        is_replaceable: impl Fn(T) -> bool + Send + Sync + 'static,
+    ) -> Result<Self> {
+        Self::prepare(path, move |file| serde_json::from_reader(BufReader::new(file)).is_ok_and(&is_replaceable))
+    }
+
+    /// Also accepts a file whose first line is `header`.
+    pub fn prepare_csv(path: &Path, header: &str) -> Result<Self> {
+        let expected = format!("{header}\n");
+        Self::prepare(path, move |file| {
+            std::io::read_to_string(file.take(expected.len() as u64)).is_ok_and(|actual| actual == expected)
+        })
+    }
+
+    fn prepare(path: &Path, is_replaceable: impl Fn(File) -> bool + Send + Sync + 'static) -> Result<Self> {
+        let output = Self { path: path.into(), is_replaceable: Box::new(is_replaceable) };
+        (output.open_destination())
+            .with_exit_status(USAGE_ERROR_STATUS, format!("cannot use {} as an output file", path.display()))?;
+        Ok(output)
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn write_json(&self, value: &impl Serialize) -> Result<()> {
+        self.write_content(|writer| {
+            serde_json::to_writer_pretty(&mut *writer, value)?;
+            Ok(writeln!(writer)?)
+        })
+    }
+
+    /// Replaces the file atomically and durably. Repeats the check, because the file may have changed meanwhile.
+    pub fn write_content(&self, serialize: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+        let write_buffered = |file: &File| {
+            let mut writer = BufWriter::new(file);
+            serialize(&mut writer)?;
+            anyhow::Ok(writer.flush()?)
+        };
+        let result = self.open_destination().and_then(|destination| match destination {
+            Destination::Stream => write_buffered(&File::options().write(true).open(&self.path)?),
+            Destination::Regular { temporary_file, resolved_path } => {
+                write_buffered(temporary_file.as_file())?;
+                temporary_file.as_file().sync_all()?;
+                temporary_file.persist(&resolved_path)?;
+                Ok(qledger_files::sync_parent(&resolved_path)?)
+            }
+        });
+        result.with_exit_status(OUTPUT_FAILURE_STATUS, format!("cannot write {}", self.path.display()))
+    }
+
+    fn open_destination(&self) -> Result<Destination> {
+        let (resolved_path, permissions) = match fs::metadata(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                ensure!(!self.path.is_symlink(), "it is a symbolic link to a missing file");
+                ensure!(!self.path.to_string_lossy().ends_with('/'), "it names a directory");
+                (std::path::absolute(&self.path)?, Permissions::from_mode(0o666))
+            }
+            Err(error) => return Err(error.into()),
+            Ok(metadata) if metadata.file_type().is_fifo() || metadata.file_type().is_char_device() => {
+                return Ok(Destination::Stream);
+            }
+            Ok(metadata) => {
+                ensure!(metadata.is_file(), "it is not a regular file");
+                ensure!(
+                    metadata.len() == 0 || (self.is_replaceable)(File::open(&self.path)?),
+                    "it holds data that this command cannot reproduce. Name another path, or move the file"
+                );
+                ensure!(!metadata.permissions().readonly(), "it is read-only");
+                (self.path.canonicalize()?, metadata.permissions())
+            }
+        };
+        let directory = resolved_path.parent().context("it has no parent directory")?;
+        ensure!(directory.is_dir(), "directory {} does not exist", directory.display());
+        let temporary_file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        Ok(Destination::Regular { temporary_file, resolved_path })
+    }
+}
