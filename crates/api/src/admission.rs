@@ -87,6 +87,9 @@ fn screen_transactions(
             Refusal::Malformed
         } else if body.expiry_height.get() > lookup.height + MAX_LIFETIME {
             Refusal::ExpiryTooFar
+        } else if *verdict == Ok(Outcome::Expired) {
+            log.record_expired(&lookup.ids[index]);
+            continue;
         } else if *verdict != Ok(Outcome::Unexpired) || log.contains_id(&lookup.ids[index]) {
             // `Unknown` means executed or past its expiry, so it is neither admitted nor checked against the key.
             continue;

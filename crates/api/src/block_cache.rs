@@ -50,7 +50,7 @@ impl<T: From<Arc<Outputs>> + Send + Sync + 'static> BlockCache<T> {
 }
 
 /// Eight bytes of the transaction hash.
-pub fn get_fingerprint(id: &TransactionId) -> u64 {
+fn get_fingerprint(id: &TransactionId) -> u64 {
     u64::from_le_bytes(*id.0.last_chunk().expect("an id has 32 bytes"))
 }
 

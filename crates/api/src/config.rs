@@ -60,7 +60,7 @@ pub struct Limits {
     pub max_recent_admissions: u32,
     /// Blocking threads for each kind of work: submissions, history reads, statements and streams.
     pub worker_count: u32,
-    /// The cap on `wait_ms`.
+    /// The cap on `wait_ms`. With the other waits of a request, the default stays below a proxy's usual 60 s timeout.
     pub max_wait_ms: u32,
     /// How long a request waits for its `min_height`.
     pub min_height_timeout_ms: u32,
@@ -83,7 +83,7 @@ impl Default for Limits {
             max_response_bytes: 256 << 20,
             max_recent_admissions: 4_000_000,
             worker_count: 2,
-            max_wait_ms: 60_000,
+            max_wait_ms: 50_000,
             min_height_timeout_ms: 2000,
             io_timeout_ms: 30_000,
             requests_per_second: const { NonZeroU32::new(10_000).unwrap() },

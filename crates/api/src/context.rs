@@ -89,7 +89,26 @@ impl Context {
         Some(earlier_height.min(status.finalized_height))
     }
 
-    /// The only way in which a handler gets the ledger.
+    /// A read without `min_height` is linearizable: it sees every block that any node finalized before this call.
+    pub async fn get_ledger_for_read(&self, min_height: Option<Height>) -> ApiResult<Arc<Ledger>> {
+        let ledger = self.get_ready_ledger(min_height.unwrap_or(0)).await?;
+        if min_height.is_none() {
+            let barrier_height = self.confirm_read_height().await?;
+            self.require_height(&ledger, barrier_height).await.map_err(|_| {
+                let height = ledger.get_height();
+                let message =
+                    format!("the node's height is {height}, and validators may have finalized {barrier_height}");
+                ApiError::new(ErrorCode::HeightNotReached, message)
+            })?;
+        }
+        Ok(ledger)
+    }
+
+    pub async fn confirm_read_height(&self) -> ApiResult<Height> {
+        self.node.confirm_read_height().await.map_err(|reason| ApiError::new(ErrorCode::Partitioned, reason))
+    }
+
+    /// Every handler's ledger comes through here.
     pub async fn get_ready_ledger(&self, min_height: Height) -> ApiResult<Arc<Ledger>> {
         let build_error = ApiError::from_syncing;
         let status = self.node.get_replica_status().ok_or_else(build_error)?;

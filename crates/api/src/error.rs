@@ -13,14 +13,14 @@ use qledger_storage::StorageError;
 pub const DEFAULT_RETRY_AFTER_MS: u64 = 1000;
 
 #[derive(Debug, Clone)]
-pub struct ApiError(pub ErrorDetail);
+pub struct ApiError(pub ErrorResponse);
 
 pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
         let retry_after_ms = matches!(code.get_http_status(), 429 | 503).then_some(DEFAULT_RETRY_AFTER_MS);
-        Self(ErrorDetail { code, message: message.to_string(), retry_after_ms })
+        Self(ErrorResponse { error: ErrorDetail { code, message: message.to_string(), retry_after_ms }, absence: None })
     }
 
     pub fn from_request(message: impl ToString) -> Self {
@@ -41,8 +41,9 @@ impl ApiError {
         Self::new(ErrorCode::Internal, "the node failed to answer; its log has the cause")
     }
 
-    pub fn with_retry_after(self, delay: Duration) -> Self {
-        Self(ErrorDetail { retry_after_ms: Some(delay.as_millis() as u64 + 1), ..self.0 })
+    pub fn with_retry_after(mut self, delay: Duration) -> Self {
+        self.0.error.retry_after_ms = Some(delay.as_millis() as u64 + 1);
+        self
     }
 }
 
@@ -58,9 +59,9 @@ impl From<StorageError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let ErrorDetail { code, retry_after_ms, .. } = self.0;
+        let ErrorDetail { code, retry_after_ms, .. } = self.0.error;
         let status = StatusCode::from_u16(code.get_http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        let mut response = (status, Json(ErrorResponse { error: self.0 })).into_response();
+        let mut response = (status, Json(self.0)).into_response();
         if let Some(delay_ms) = retry_after_ms {
             response.headers_mut().insert(RETRY_AFTER, delay_ms.div_ceil(1000).into());
         }

@@ -42,8 +42,8 @@ impl From<PathRejection> for ApiError {
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReadQuery {
-    /// Answer from this finalized height or a later one.
-    pub min_height: Height,
+    /// Answer locally, from this finalized height or a later one. Without it a ledger read is linearizable.
+    pub min_height: Option<Height>,
 }
 
 /// The body counts against `max_request_bytes` until its last reference is dropped.

@@ -1,15 +1,18 @@
-//! What this node admitted lately: which ids, so that resends stay out of the lane, and how many.
+//! What this node received lately and has no receipt for: which ids, so that resends stay out of the lane and lookups
+//! can tell them from mistyped ids, and how many.
 //!
-//! No answer's truth depends on it. An id that is forgotten is admitted again, and execution skips the second copy.
+//! Forgetting an id is safe. A lookup then says `unknown`, and execution skips a copy that is admitted again.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use foldhash::quality::RandomState;
 use qledger_replica::ReplicaStatus;
-use qledger_types::{Height, TransactionId};
+use qledger_types::{Height, Receipt, TransactionId};
 
-use crate::block_cache::get_fingerprint;
-
+/// The size of each of the two generations of unexecuted ids.
+const UNEXECUTED_GENERATION_SIZE: usize = 200_000;
 /// An id is remembered to the end of its period and through the next: 3 to 6 finalized blocks. After that its batch
 /// may have been lost, so a resend must get through.
 const PERIOD_BLOCK_COUNT: u64 = 3;
@@ -19,6 +22,10 @@ pub struct IntakeLog {
     period: u64,
     current_ids: HashSet<u64>,
     previous_ids: HashSet<u64>,
+    /// Ids that expired, or left `previous_ids` without a receipt: the current generation, then the previous one.
+    unexecuted_ids: [HashSet<u64>; 2],
+    /// Covers the whole id, so that a mistyped one has another fingerprint.
+    hasher: RandomState,
     /// The snapshot whose `intake_capacity` is being used up.
     status: Option<Arc<ReplicaStatus>>,
     capacity: u64,
@@ -26,23 +33,44 @@ pub struct IntakeLog {
 
 impl IntakeLog {
     pub fn new(max_id_count: usize) -> Self {
-        let (current_ids, previous_ids) = Default::default();
-        Self { max_id_count, period: 0, current_ids, previous_ids, status: None, capacity: 0 }
+        let (current_ids, previous_ids, unexecuted_ids, hasher) = Default::default();
+        Self { max_id_count, period: 0, current_ids, previous_ids, unexecuted_ids, hasher, status: None, capacity: 0 }
     }
 
     pub fn advance_height(&mut self, height: Height) {
         let period = height / PERIOD_BLOCK_COUNT;
-        if period > self.period {
-            // Sized like the last period, so that steady load never rehashes, and memory falls with load.
-            let next_ids = HashSet::with_capacity_and_hasher(self.current_ids.len(), Default::default());
-            let ids = std::mem::replace(&mut self.current_ids, next_ids);
-            self.previous_ids = if period == self.period + 1 { ids } else { HashSet::default() };
-            self.period = period;
+        for _ in 0..period.saturating_sub(self.period).min(2) {
+            let overdue_ids = std::mem::replace(&mut self.previous_ids, std::mem::take(&mut self.current_ids));
+            overdue_ids.into_iter().for_each(|fingerprint| self.insert_unexecuted(fingerprint));
+        }
+        self.period = self.period.max(period);
+    }
+
+    fn insert_unexecuted(&mut self, fingerprint: u64) {
+        if self.unexecuted_ids[0].len() == UNEXECUTED_GENERATION_SIZE {
+            self.unexecuted_ids[1] = std::mem::take(&mut self.unexecuted_ids[0]);
+        }
+        self.unexecuted_ids[0].insert(fingerprint);
+    }
+
+    pub fn record_expired(&mut self, id: &TransactionId) {
+        self.insert_unexecuted(self.hasher.hash_one(id));
+    }
+
+    /// The ledger answers for this id from now on.
+    pub fn record_receipt(&mut self, receipt: &Receipt) {
+        let fingerprint = self.hasher.hash_one(receipt.id);
+        if !self.current_ids.remove(&fingerprint) {
+            self.previous_ids.remove(&fingerprint);
         }
     }
 
+    pub fn has_received(&self, id: &TransactionId) -> bool {
+        self.contains_id(id) || self.unexecuted_ids.iter().any(|ids| ids.contains(&self.hasher.hash_one(id)))
+    }
+
     pub fn contains_id(&self, id: &TransactionId) -> bool {
-        let fingerprint = get_fingerprint(id);
+        let fingerprint = self.hasher.hash_one(id);
         self.current_ids.contains(&fingerprint) || self.previous_ids.contains(&fingerprint)
     }
 
@@ -50,14 +78,14 @@ impl IntakeLog {
     pub fn insert_id(&mut self, id: &TransactionId) {
         self.capacity = self.capacity.saturating_sub(1);
         if self.current_ids.len() + self.previous_ids.len() < self.max_id_count {
-            self.current_ids.insert(get_fingerprint(id));
+            self.current_ids.insert(self.hasher.hash_one(id));
         }
     }
 
     /// Undoes [`Self::insert_id`].
     pub fn remove_id(&mut self, id: &TransactionId) {
         self.capacity += 1;
-        self.current_ids.remove(&get_fingerprint(id));
+        self.current_ids.remove(&self.hasher.hash_one(id));
     }
 
     /// The `intake_capacity` of `status`, less what was admitted since it first appeared.

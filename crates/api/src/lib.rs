@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod admission_window;
 mod block_cache;
+mod block_follower;
 mod budget;
 mod config;
 mod context;

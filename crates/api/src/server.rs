@@ -17,6 +17,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
+use crate::block_follower::follow_blocks;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::error::ApiError;
@@ -65,6 +66,7 @@ impl ApiServer {
         let refusing_router = Router::new().fallback(move || async move { ([(CONNECTION, "close")], refusal) });
         let refused_connections = Budget::new("refused connections", MAX_REFUSED_CONNECTIONS);
         let (tasks, mut shutdown) = (TaskTracker::new(), pin!(shutdown));
+        tasks.spawn(context.shutdown.clone().run_until_cancelled_owned(follow_blocks(Arc::clone(&context))));
         loop {
             let socket = tokio::select! {
                 () = &mut shutdown => break,

@@ -4,9 +4,8 @@ import { createElement, createTable, fetchJson, formatInteger, getElement, setCh
 
 const RECENT_ENTRY_COUNT = 8;
 const STATUS_NOTES = {
-  pending: "No result yet. A node says this of any unexpired id, even one that was never sent.",
-  expired: "This node reports that the expiry height passed without execution.",
-  unknown: "This node lacks the history to know. Ask an archive node.",
+  pending: "This node received the transaction. It has no result yet.",
+  expired: "This node received the transaction, and its expiry height passed without execution.",
 };
 
 function createFieldList(fields) {
@@ -39,10 +38,10 @@ async function lookUpAccount(id) {
 }
 
 async function lookUpTransaction(id) {
-  const { status, receipt } = await fetchJson(`transactions/${id}`);
+  const { status, message, receipt } = await fetchJson(`transactions/${id}`);
   const className = { settled: "good", rejected: "bad" }[status] ?? "warning";
   const badge = { Status: [createElement("span", `badge ${className}`, status)] };
-  if (!receipt) return [createFieldList(badge), createElement("p", "muted", STATUS_NOTES[status])];
+  if (!receipt) return [createFieldList(badge), createElement("p", "muted", message ?? STATUS_NOTES[status])];
   return [createFieldList({
     ...badge,
     Reason: receipt.reason,

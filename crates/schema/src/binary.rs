@@ -12,6 +12,9 @@ const SALTED_VERSION: u16 = 2;
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 /// The most transactions in one binary submission.
 pub const MAX_SUBMISSION_TRANSACTIONS: usize = 16_384;
+/// The most that a client should send at once: it fits nginx's default body limit of 1 MiB.
+pub const CLIENT_BATCH_TRANSACTIONS: usize = 4096;
+const _: () = assert!(size_of::<BinaryHeader>() + CLIENT_BATCH_TRANSACTIONS * size_of::<Transaction>() <= 1 << 20);
 
 #[derive(Debug, Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -118,14 +121,27 @@ pub enum Refusal {
     WrongKey = 5,
     #[error("the backlog is full; send the same bytes again later")]
     BacklogFull = 6,
+    #[error("the current state would reject it, and its sender or member has used up the budget for rejections")]
+    RejectionBudget = 7,
+    #[error("the sender or its member has used up the budget for account openings; send the same bytes again later")]
+    OpeningBudget = 8,
 }
 
 impl Refusal {
     fn from_code(code: u8) -> Option<Self> {
         use Refusal::*;
-        [Malformed, InvalidSignature, ExpiryTooFar, UnknownSender, WrongKey, BacklogFull]
-            .into_iter()
-            .find(|refusal| *refusal as u8 == code)
+        [
+            Malformed,
+            InvalidSignature,
+            ExpiryTooFar,
+            UnknownSender,
+            WrongKey,
+            BacklogFull,
+            RejectionBudget,
+            OpeningBudget,
+        ]
+        .into_iter()
+        .find(|refusal| *refusal as u8 == code)
     }
 
     pub fn get_error_code(self) -> ErrorCode {
@@ -136,7 +152,13 @@ impl Refusal {
             Self::UnknownSender => ErrorCode::UnknownSender,
             Self::WrongKey => ErrorCode::WrongKey,
             Self::BacklogFull => ErrorCode::BacklogFull,
+            Self::RejectionBudget | Self::OpeningBudget => ErrorCode::RateLimited,
         }
+    }
+
+    /// Whether the same node may admit the same bytes later.
+    pub fn is_retryable(self) -> bool {
+        self.get_error_code().is_retryable()
     }
 }
 

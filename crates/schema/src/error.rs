@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::AccountAbsence;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -14,6 +16,8 @@ pub enum ErrorCode {
     UnknownSender,
     WrongKey,
     Unauthorized,
+    /// The token's scope excludes this endpoint, or the `Host` header is not allowed.
+    Forbidden,
     NotFound,
     MethodNotAllowed,
     RequestTimeout,
@@ -24,6 +28,8 @@ pub enum ErrorCode {
     /// The node has not caught up yet.
     Syncing,
     HeightNotReached,
+    /// The node reaches too few validators to confirm that its height is the latest.
+    Partitioned,
     BacklogFull,
     Overloaded,
     /// The node cannot work until its operator intervenes.
@@ -39,6 +45,7 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest | Self::WrongChain | Self::MalformedTransaction => 400,
             Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
@@ -47,7 +54,12 @@ impl ErrorCode {
             Self::InvalidSignature | Self::ExpiryTooFar | Self::UnknownSender | Self::WrongKey => 422,
             Self::RateLimited => 429,
             Self::Internal | Self::Other => 500,
-            Self::Syncing | Self::HeightNotReached | Self::BacklogFull | Self::Overloaded | Self::Unhealthy => 503,
+            Self::Syncing
+            | Self::HeightNotReached
+            | Self::Partitioned
+            | Self::BacklogFull
+            | Self::Overloaded
+            | Self::Unhealthy => 503,
         }
     }
 
@@ -70,4 +82,7 @@ pub struct ErrorDetail {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorResponse {
     pub error: ErrorDetail,
+    /// Accompanies `not_found` for an account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence: Option<Box<AccountAbsence>>,
 }

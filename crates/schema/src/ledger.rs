@@ -65,6 +65,14 @@ pub struct AccountProof {
     pub window_root: Hash,
 }
 
+/// Proves that no account with an id of `proof.accounts.record_count` or above exists at `height`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountAbsence {
+    pub height: Height,
+    /// The proof of account 0. The commitment covers the account count (E15).
+    pub proof: AccountProof,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountView {
     pub id: AccountId,

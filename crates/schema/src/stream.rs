@@ -54,3 +54,11 @@ pub fn list_parties(receipt: &Receipt) -> impl Iterator<Item = AccountId> {
 pub fn is_streamed(sorted_accounts: &[AccountId], receipt: &Receipt) -> bool {
     sorted_accounts.is_empty() || list_parties(receipt).any(|id| sorted_accounts.binary_search(&id).is_ok())
 }
+
+/// The body of `POST /v1/stream`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StreamFilter {
+    #[schema(min_items = 1, max_items = 1024)]
+    pub accounts: Vec<AccountId>,
+}

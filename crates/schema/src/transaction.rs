@@ -9,13 +9,32 @@ use crate::{Amount, Frozen, MerkleProof};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionState {
-    /// No terminal result yet. It does not say that any node holds the transaction.
+    /// This node received the transaction, and it has no terminal result yet.
     Pending,
     Settled,
     Rejected,
+    /// This node received the transaction, and no block up to its expiry height executed it.
     Expired,
-    /// This node lacks the history to know.
+    /// This node cannot state an outcome, for the `unknown_reason`.
     Unknown,
+}
+
+/// An id has no checksum, so a node that did not receive the body cannot tell it from a mistyped one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum UnknownReason {
+    #[error(
+        "this node has no receipt and no submission with this id: it may be mistyped, or pending at another node; \
+         check the id, or send the signed transaction again"
+    )]
+    NotReceived,
+    #[error(
+        "no block has a receipt with this id, and none will: it may be mistyped, or its transaction expired; \
+         check the id, or send the signed transaction again"
+    )]
+    NotInHistory,
+    #[error("this node lacks blocks that may hold a receipt with this id; ask an archive node")]
+    HistoryUnavailable,
 }
 
 /// A receipt (E12) and its position in the chain.
@@ -95,6 +114,12 @@ impl ReceiptView {
 pub struct TransactionStatus {
     pub id: TransactionId,
     pub status: TransactionState,
+    /// Present if `status` is `unknown`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown_reason: Option<UnknownReason>,
+    /// `unknown_reason` as a sentence, with the next step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
     /// The node's finalized height. The receipt has its own.
     pub height: Height,
     pub receipt: Option<ReceiptView>,

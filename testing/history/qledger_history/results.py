@@ -124,6 +124,10 @@ class ResultChecker:
         for row, (exchange, _) in enumerate(answers):
             view = exchange.parse_json()
             outcome, receipt = Outcome[view["status"].upper()], view["receipt"] or {}
+            if outcome == Outcome.UNKNOWN and not exchange.sent:
+                # These reasons claim the same facts about the chain as the two statuses.
+                claims = {"not_received": Outcome.PENDING, "not_in_history": Outcome.EXPIRED}
+                outcome = claims.get(view.get("unknown_reason"), outcome)
             reason = Status[(receipt.get("reason") or "settled").upper()]
             results[row] = (outcome, reason, 0, receipt.get("index", 0), receipt.get("height", 0))
             expected_id = exchange.split_path()[-1]

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use qledger_schema::{AccountProof, AccountView, ErrorCode, StatementEntry, StatementPage};
+use qledger_schema::{AccountAbsence, AccountProof, AccountView, ErrorCode, StatementEntry, StatementPage};
 use qledger_storage::{Ledger, LocatedReceipt};
 use qledger_types::{AccountId, Height};
 use serde::Deserialize;
@@ -36,8 +36,8 @@ const CSV_COLUMNS: [&str; 11] = [
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct AccountQuery {
-    /// Answer from this finalized height or a later one.
-    min_height: Height,
+    /// Answer locally, from this finalized height or a later one. Without it the read is linearizable.
+    min_height: Option<Height>,
     /// Include the proof against the state root.
     proof: bool,
 }
@@ -50,7 +50,7 @@ pub async fn get_account(
     Path(id): Path<AccountId>,
     Query(query): Query<AccountQuery>,
 ) -> ApiResult<Json<AccountView>> {
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     read_account(&context, &ledger, id, query.proof).await.map(Json)
 }
 
@@ -59,14 +59,29 @@ async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_pr
     // in `Ledger::read_account`, blocks no thread.
     let read = ledger.get_state().read_account(id, with_proof).map_err(ApiError::from_internal)?;
     let (height, window_root) = (read.summary.height, read.summary.window_root);
+    let Some(account) = read.account else {
+        refuse_absent_account(context, ledger, id).await?;
+        // A block opened the account between the two reads. Accounts are never removed, so this repeats only once.
+        return Box::pin(read_account(context, ledger, id, with_proof)).await;
+    };
     context.require_height(ledger, height).await?;
-    let account = read.account.ok_or_else(|| {
-        let account_count = read.summary.account_count;
-        let message = format!("account {id} does not exist at height {height}, which has {account_count} accounts");
-        ApiError::new(ErrorCode::NotFound, message)
-    })?;
     let proof = read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root });
     Ok(AccountView::new(id, height, &account, proof))
+}
+
+/// Fails with a proof of absence, unless account `id` exists.
+async fn refuse_absent_account(context: &Context, ledger: &Ledger, id: AccountId) -> ApiResult<()> {
+    let read = ledger.get_state().read_account(0, true).map_err(ApiError::from_internal)?;
+    let (height, account_count) = (read.summary.height, read.summary.account_count);
+    if u64::from(id) < account_count {
+        return Ok(());
+    }
+    context.require_height(ledger, height).await?;
+    let message = format!("account {id} does not exist at height {height}, which has {account_count} accounts");
+    let mut error = ApiError::new(ErrorCode::NotFound, message);
+    let proof = read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root: read.summary.window_root });
+    error.0.absence = proof.map(|proof| Box::new(AccountAbsence { height, proof }));
+    Err(error)
 }
 
 #[derive(Default, Deserialize, ToSchema)]
@@ -80,8 +95,8 @@ enum StatementFormat {
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct StatementQuery {
-    /// Answer from this finalized height or a later one.
-    min_height: Height,
+    /// Answer locally, from this finalized height or a later one. Without it the read is linearizable.
+    min_height: Option<Height>,
     /// Start after this entry number. The first entry is 1.
     after_entry: u64,
     /// The page size: 100 by default, at most 50,000.
@@ -105,7 +120,7 @@ pub async fn get_statement(
     if !(1..=MAX_STATEMENT_LIMIT).contains(&limit) {
         return Err(ApiError::from_request(format!("limit is {limit}, expected 1 to {MAX_STATEMENT_LIMIT}")));
     }
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     let account = read_account(&context, &ledger, id, false).await?;
     let build_response = move || {
         let page = read_statement(&ledger, &account, query.after_entry, limit)?;

@@ -23,7 +23,7 @@ async fn read_height<T: Send + 'static>(
     let requested_height = (height_text != "latest").then(|| height_text.parse()).transpose().map_err(|_| {
         ApiError::from_request(format!("height is {height_text:.40}, expected a whole number or `latest`"))
     })?;
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     let latest_height = ledger.get_height();
     let height = requested_height.unwrap_or(latest_height);
     if height > latest_height {

@@ -23,7 +23,7 @@ pub async fn get_genesis(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<GenesisView>> {
-    context.check_min_height(query.min_height).await?;
+    context.check_min_height(query.min_height.unwrap_or(0)).await?;
     Ok(Json(GenesisView { chain_id: context.chain_id, genesis: Genesis::clone(&context.genesis) }))
 }
 
@@ -34,15 +34,15 @@ pub async fn get_membership(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<MembershipView>> {
-    let head = context.get_ready_ledger(query.min_height).await?.get_head();
+    let head = context.get_ledger_for_read(query.min_height).await?.get_head();
     Ok(Json(MembershipView { height: head.tip.height, membership: Membership::clone(&head.tip.registry.membership) }))
 }
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct TransitionQuery {
-    /// Answer from this finalized height or a later one.
-    min_height: Height,
+    /// Answer locally, from this finalized height or a later one. Without it the read is linearizable.
+    min_height: Option<Height>,
     /// The last epoch that the client has verified. Genesis is epoch 0.
     after_epoch: u64,
 }
@@ -54,7 +54,7 @@ pub async fn get_transitions(
     State(context): State<Arc<Context>>,
     Query(query): Query<TransitionQuery>,
 ) -> ApiResult<Json<TransitionPage>> {
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     let read_page = move || {
         let head = ledger.get_head();
         let latest_epoch = head.tip.registry.membership.epoch;
@@ -73,7 +73,7 @@ pub async fn get_evidence(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<EvidenceList>> {
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     let status = context.node.get_replica_status();
     let height = ledger.get_height();
     let build_entry = |recorded_height, evidence: Evidence| EvidenceEntry {

@@ -64,7 +64,7 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .routes(routes!(chain::get_membership))
         .routes(routes!(chain::get_transitions))
         .routes(routes!(chain::get_evidence))
-        .routes(routes!(stream::get_stream))
+        .routes(routes!(stream::get_stream, stream::post_stream))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_halt))
         .routes(routes!(status::get_metrics))

@@ -46,7 +46,7 @@ pub async fn get_status(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<Status>> {
-    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height).await?;
+    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
     let replica = replica.as_deref();
     let membership = replica.map_or(&tip.registry.membership, |status| &status.membership);
     let get_name = |id: ImplementationId| membership.implementations.get(usize::from(id)).cloned();
@@ -95,7 +95,7 @@ pub async fn get_halt(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<HaltReport>> {
-    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height).await?;
+    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
     let replica = replica.ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
     Ok(Json(build_halt_report(&replica, state, tip.height)))
 }
@@ -130,7 +130,7 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
 
 /// Check that the node should get member traffic
 ///
-/// It fails while the node syncs. A halted or diverged node still serves reads and takes submissions.
+/// It fails while the node syncs or is partitioned. A halted or diverged node still serves reads and takes submissions.
 #[utoipa::path(get, path = "/health/ready", security(()),
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
@@ -138,6 +138,6 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
         Health { state: NodeState::Syncing, height } => {
             Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}")))
         }
-        health => Ok(Json(health)),
+        health => context.confirm_read_height().await.map(|_| Json(health)),
     }
 }

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
-use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress, is_streamed};
+use qledger_schema::{ReceiptView, StreamCursor, StreamFilter, StreamProgress, is_streamed};
 use qledger_storage::Ledger;
 use qledger_types::{AccountId, Height, Receipt};
 use serde::{Deserialize, Serialize};
@@ -25,9 +25,12 @@ use super::build_history_error;
 use crate::budget::Reservation;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::Query;
+use crate::extract::{Query, read_body};
 
 const MAX_STREAM_ACCOUNTS: usize = 1024;
+const MAX_FILTER_BYTES: usize = 32 * MAX_STREAM_ACCOUNTS;
+/// Without this header nginx buffers the events.
+const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// About 120 KB, which with the write buffer is all that a stalled reader holds.
 const MAX_PAGE_EVENTS: usize = 256;
 /// Receipts read from the ledger in one step, where no index applies.
@@ -37,10 +40,19 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct StreamQuery {
-    /// Start only once the node has this finalized height.
-    min_height: Height,
+    /// Start only once the node has this finalized height. By default, the latest of any node.
+    min_height: Option<Height>,
     /// Up to 1,024 account ids, separated by commas. By default, every account.
     accounts: Option<String>,
+    /// The `id` of the last event received, or `HEIGHT-0`. By default, the next block. `Last-Event-ID` overrides it.
+    cursor: Option<String>,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct StartQuery {
+    /// Start only once the node has this finalized height. By default, the latest of any node.
+    min_height: Option<Height>,
     /// The `id` of the last event received, or `HEIGHT-0`. By default, the next block. `Last-Event-ID` overrides it.
     cursor: Option<String>,
 }
@@ -67,12 +79,37 @@ pub async fn get_stream(
     Query(query): Query<StreamQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let accounts = query.accounts.as_deref().map(parse_accounts).transpose()?.unwrap_or_default().into();
+    let accounts = query.accounts.as_deref().map(parse_accounts).transpose()?.unwrap_or_default();
+    open_stream(context, StartQuery { min_height: query.min_height, cursor: query.cursor }, &headers, accounts).await
+}
+
+/// Stream the finalized receipts of many accounts
+///
+/// Like `GET /v1/stream`, with the accounts in the body, because proxies limit the length of a URL.
+#[utoipa::path(post, path = "/v1/stream", params(StartQuery), request_body = StreamFilter,
+    responses((status = 200, description = "Server-sent events", body = String, content_type = "text/event-stream")))]
+pub async fn post_stream(
+    State(context): State<Arc<Context>>,
+    Query(query): Query<StartQuery>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Response> {
+    let StreamFilter { accounts } = serde_json::from_slice(&read_body(&context, body, MAX_FILTER_BYTES).await?)
+        .map_err(|error| ApiError::from_request(format!("the body is not a stream filter: {error}")))?;
+    open_stream(context, query, &headers, sort_accounts(accounts)?).await
+}
+
+async fn open_stream(
+    context: Arc<Context>,
+    query: StartQuery,
+    headers: &HeaderMap,
+    accounts: Arc<[AccountId]>,
+) -> ApiResult<Response> {
     let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(query.cursor).map(|text: String| text.parse::<StreamCursor>());
     let cursor = cursor.transpose().map_err(ApiError::from_request)?;
     let _reservation = context.streams.reserve_units(1)?;
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     let cursor = cursor.unwrap_or(StreamCursor { height: ledger.get_height() + 1, index: 0 });
     let cursor = cursor.max(StreamCursor::FIRST);
     let mut subscriber = Subscriber { context, accounts, cursor, _reservation };
@@ -89,29 +126,31 @@ pub async fn get_stream(
             Ok(chunk) => (chunk, Some(subscriber)),
             Err(error) => {
                 let mut chunk = Vec::new();
-                append_event(&mut chunk, "error", subscriber.cursor, &ErrorResponse { error: error.0 });
+                append_event(&mut chunk, "error", subscriber.cursor, &error.0);
                 (chunk, None)
             }
         })
     });
     let chunks = futures_util::stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>);
-    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")], Body::from_stream(chunks)).into_response())
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store"), (PROXY_BUFFERING, "no")];
+    Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
-fn parse_accounts(text: &str) -> ApiResult<Vec<AccountId>> {
+fn parse_accounts(text: &str) -> ApiResult<Arc<[AccountId]>> {
     let parse_id = |id: &str| {
         id.trim().parse().map_err(|_| ApiError::from_request(format!("accounts holds `{id:.40}`, expected an id")))
     };
-    let mut accounts: Vec<AccountId> = text.split(',').map(parse_id).collect::<Result<_, _>>()?;
+    sort_accounts(text.split(',').map(parse_id).collect::<Result<_, _>>()?)
+}
+
+fn sort_accounts(mut accounts: Vec<AccountId>) -> ApiResult<Arc<[AccountId]>> {
     accounts.sort_unstable();
     accounts.dedup();
-    if accounts.len() > MAX_STREAM_ACCOUNTS {
+    if !(1..=MAX_STREAM_ACCOUNTS).contains(&accounts.len()) {
         let count = accounts.len();
-        return Err(ApiError::from_request(format!(
-            "accounts has {count} ids, expected at most {MAX_STREAM_ACCOUNTS}"
-        )));
+        return Err(ApiError::from_request(format!("accounts has {count} ids, expected 1 to {MAX_STREAM_ACCOUNTS}")));
     }
-    Ok(accounts)
+    Ok(accounts.into())
 }
 
 impl Subscriber {

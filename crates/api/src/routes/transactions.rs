@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use qledger_schema::{
     BinaryError, BinaryHeader, ErrorCode, Outcome, ReceiptView, Refusal, SubmissionResult, TransactionRequest,
-    TransactionState, TransactionStatus, decode_records,
+    TransactionState, TransactionStatus, UnknownReason, decode_records,
 };
 use qledger_storage::{Ledger, LocatedReceipt, Outcome as LedgerOutcome};
 use qledger_types::{Height, Transaction, TransactionId};
@@ -29,8 +29,8 @@ use crate::waiting::Wait;
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct TransactionQuery {
-    /// Answer from this finalized height or a later one.
-    min_height: Height,
+    /// Answer locally, from this finalized height or a later one. Without it a lookup is linearizable.
+    min_height: Option<Height>,
     /// Wait up to this long for a terminal result.
     wait_ms: u64,
     /// Include the receipt's proof.
@@ -98,14 +98,14 @@ pub async fn submit_transaction(
     let transaction =
         request.to_transaction().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     transaction.body.parse_action().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
-    let batch_query = BatchQuery { min_height: query.min_height, wait_ms: query.wait_ms };
+    let batch_query = BatchQuery { min_height: query.min_height.unwrap_or(0), wait_ms: query.wait_ms };
     let (ledger, lookup) = run_submission(&context, member, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {
         let (TransactionRequest { from, key, expiry_height, .. }, height) = (request, lookup.height);
         let message = format!("{refusal} (from {from}, key {key}, expiry_height {expiry_height}, height {height})");
         ApiError::new(refusal.get_error_code(), message)
     })?;
-    build_status(&context, ledger, &lookup, outcome, query.proof).await
+    build_status(&context, ledger, &lookup, outcome, query.proof).await.map(Json)
 }
 
 /// Submit up to 16,384 transactions in binary
@@ -125,8 +125,8 @@ pub async fn submit_batch(
     let (_, lookup) = run_submission(&context, member, query, BinarySubmission(body)).await?;
     let results: Vec<SubmissionResult> =
         lookup.verdicts.iter().map(|verdict| convert_verdict(verdict).into()).collect();
-    let is_backlog_full = lookup.verdicts.iter().any(|verdict| matches!(verdict, Err(Refusal::BacklogFull)));
-    let retry_after = is_backlog_full.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
+    let needs_retry = lookup.verdicts.iter().any(|verdict| verdict.is_err_and(Refusal::is_retryable));
+    let retry_after = needs_retry.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
     Ok((retry_after, BinaryList::new(&context.chain_id, lookup.height, &results)).into_response())
 }
 
@@ -143,6 +143,8 @@ fn convert_verdict(verdict: &Verdict) -> Outcome {
 }
 
 /// Get a transaction's status
+///
+/// Without a receipt the status is `unknown`, unless this node received the transaction: the id may be mistyped.
 #[utoipa::path(get, path = "/v1/transactions/{id}",
     params(("id" = String, Path, description = "64 hexadecimal digits"), TransactionQuery),
     responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
@@ -153,13 +155,24 @@ pub async fn get_transaction(
 ) -> ApiResult<Json<TransactionStatus>> {
     let id: TransactionId =
         id.parse().map_err(|error| ApiError::from_request(format!("invalid transaction id: {error}")))?;
-    let ledger = context.get_ready_ledger(query.min_height).await?;
+    let ledger = context.get_ledger_for_read(query.min_height).await?;
     let wait = Wait::reserve_transactions(&context, query.wait_ms, 1)?;
     let reader = Arc::clone(&ledger);
     let mut lookup = context.history_workers.run_blocking(move || Lookup::read_ledger(&reader, vec![id])).await?;
     wait.wait_for_results(&context, &ledger, &mut lookup).await;
     let outcome = lookup.verdicts[0].map_err(ApiError::from_internal)?;
-    build_status(&context, ledger, &lookup, outcome, query.proof).await
+    let answer = build_status(&context, ledger, &lookup, outcome, query.proof).await?;
+    let was_received = || context.intake_log.lock().has_received(&id);
+    Ok(Json(match answer.status {
+        TransactionState::Pending if !was_received() => mark_unknown(answer, UnknownReason::NotReceived),
+        TransactionState::Expired if !was_received() => mark_unknown(answer, UnknownReason::NotInHistory),
+        _ => answer,
+    }))
+}
+
+fn mark_unknown(answer: TransactionStatus, reason: UnknownReason) -> TransactionStatus {
+    let (unknown_reason, message) = (Some(reason), Some(reason.to_string()));
+    TransactionStatus { status: TransactionState::Unknown, unknown_reason, message, ..answer }
 }
 
 async fn build_status(
@@ -168,13 +181,14 @@ async fn build_status(
     lookup: &Lookup,
     outcome: LedgerOutcome,
     with_proof: bool,
-) -> ApiResult<Json<TransactionStatus>> {
-    let status = match outcome {
-        LedgerOutcome::Expired => TransactionState::Expired,
-        LedgerOutcome::Unknown => TransactionState::Unknown,
-        _ => TransactionState::Pending,
-    };
-    let mut answer = TransactionStatus { id: lookup.ids[0], status, height: lookup.height, receipt: None, proof: None };
+) -> ApiResult<TransactionStatus> {
+    let status = if outcome == LedgerOutcome::Expired { TransactionState::Expired } else { TransactionState::Pending };
+    let (id, height) = (lookup.ids[0], lookup.height);
+    let mut answer =
+        TransactionStatus { id, status, unknown_reason: None, message: None, height, receipt: None, proof: None };
+    if outcome == LedgerOutcome::Unknown {
+        return Ok(mark_unknown(answer, UnknownReason::HistoryUnavailable));
+    }
     if let LedgerOutcome::Executed(LocatedReceipt { height, index, receipt }) = outcome {
         answer.status = answer.receipt.insert(ReceiptView::new(height, index, &receipt)).status;
         if with_proof {
@@ -182,5 +196,5 @@ async fn build_status(
             answer.proof = Some(proof.ok_or_else(|| build_history_error("receipts", height))?.into());
         }
     }
-    Ok(Json(answer))
+    Ok(answer)
 }

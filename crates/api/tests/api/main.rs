@@ -4,6 +4,7 @@ mod client;
 mod fixture;
 mod halt;
 mod limits;
+mod lookups;
 mod lying_node;
 mod reads;
 mod stream;
