@@ -6,7 +6,7 @@ use std::sync::Arc;
 use qledger_replica::ReplicaStatus;
 use qledger_schema::SyncProgress;
 use qledger_storage::Ledger;
-use qledger_types::{Records, Transaction};
+use qledger_types::{Height, Records, Transaction};
 
 pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -19,6 +19,9 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).
     fn get_ledger(&self) -> Option<Arc<Ledger>>;
+    /// Resolves to a height above which no block was final anywhere at the time of the call, or to the reason why the
+    /// node cannot confirm one. That height is finalized here, but may not be durable yet.
+    fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>>;
     /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Public, through /health/live.
     fn get_failure(&self) -> Option<String>;
     /// The indexes of the invalid signatures. At most 16,384 well-formed transactions per call, often just one.

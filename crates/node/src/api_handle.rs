@@ -8,7 +8,7 @@ use qledger_replica::ReplicaStatus;
 use qledger_schema::SyncProgress;
 use qledger_storage::Ledger;
 use qledger_sync::SyncPhase;
-use qledger_types::{Records, Transaction};
+use qledger_types::{Height, Records, Transaction};
 
 use crate::node::Node;
 
@@ -40,6 +40,11 @@ impl NodeHandle for Node {
 
     fn get_ledger(&self) -> Option<Arc<Ledger>> {
         Node::get_ledger(self)
+    }
+
+    fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>> {
+        let height = self.get_status().map(|status| status.finalized_height);
+        Box::pin(std::future::ready(height.ok_or_else(|| "the node is syncing".into())))
     }
 
     fn get_failure(&self) -> Option<String> {

@@ -67,6 +67,10 @@ impl NodeHandle for TestNode {
         Some(Arc::clone(&self.ledger))
     }
 
+    fn confirm_read_height(&self) -> BoxFuture<Result<u64, String>> {
+        Box::pin(std::future::ready(Ok(self.ledger.get_height())))
+    }
+
     fn get_failure(&self) -> Option<String> {
         self.failure.lock().clone()
     }
