@@ -127,7 +127,7 @@ class ResultChecker:
             if outcome == Outcome.UNKNOWN and not exchange.sent:
                 # These reasons claim the same facts about the chain as the two statuses.
                 claims = {"not_received": Outcome.PENDING, "not_in_history": Outcome.EXPIRED}
-                outcome = claims.get(view.get("unknown_reason"), outcome)
+                outcome = claims.get(view.get("unknown_reason", ""), outcome)
             reason = Status[(receipt.get("reason") or "settled").upper()]
             results[row] = (outcome, reason, 0, receipt.get("index", 0), receipt.get("height", 0))
             expected_id = exchange.split_path()[-1]
