@@ -66,7 +66,8 @@ fn write_script(directory: &Path, text: &str) -> Program {
 
 fn assert_import_succeeds(program: &Program, directory: &Path) {
     let path = directory.join("checkpoint");
-    let account = Account { key: PublicKey::ZERO, balance: 1.into(), entry_count: 0.into() };
+    let account =
+        Account { key: PublicKey::ZERO, balance: 1.into(), entry_count: 0.into(), attributes: Default::default() };
     let expected_root = qledger_state::write_genesis(&path, &[account]).unwrap().state_root;
     let mut process = ExecutorProcess::start(program, &Hash::ZERO, 2, Some(&path)).unwrap();
     assert_eq!(process.import_checkpoint(&path).unwrap(), expected_root);
