@@ -5,6 +5,7 @@ use qledger_types::{
     MembershipTransition, Phase, SignatureVerifier, Signed, ValidatorId, Vote,
 };
 
+use crate::batch::verify_in_one_batch;
 use crate::{Voter, evaluate_quorum};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +30,8 @@ pub enum VerificationError {
     NoQuorum(Vec<&'static str>),
     #[error("the certificate is not a precommit certificate for the header at height {0}")]
     WrongSubject(Height),
+    #[error("the message of validator {0} is no precommit or timeout of the certificate's height and round")]
+    WrongRoundExit(ValidatorId),
     #[error("the header names membership epoch {actual}, expected {expected}")]
     WrongEpoch { actual: u64, expected: u64 },
     #[error("the membership is not the successor that the header at height {0} commits to")]
@@ -99,7 +102,9 @@ pub fn verify_certificate(
     if !evaluation.is_quorum() {
         return Err(VerificationError::NoQuorum(evaluation.list_failed_clauses()));
     }
-    certificate.list_votes().try_for_each(|vote| verify_vote(membership, verifier, &vote))
+    verify_in_one_batch(verifier, |verifier| {
+        certificate.list_votes().try_for_each(|vote| verify_vote(membership, verifier, &vote))
+    })
 }
 
 /// Checks that `certificate` finalizes `header`, given the membership of the header's epoch.

@@ -1,11 +1,14 @@
 //! The quorum rule (Q1 to Q3 of `spec/consensus.md`), and the verification of votes and certificates.
 
 mod analysis;
+mod batch;
 mod certificate;
 mod cross_check;
+mod round_certificate;
 mod rule;
 
 pub use analysis::*;
 pub use certificate::*;
 pub use cross_check::*;
+pub use round_certificate::*;
 pub use rule::*;

@@ -103,6 +103,7 @@ pub enum HashTag {
     Batch = 0x15,
     BatchPayload = 0x16,
     Group = 0x20,
+    RecoveryNonce = 0x17,
 }
 
 impl Hash {
@@ -124,6 +125,8 @@ pub enum Domain {
     Batch,
     Proposal,
     Vote,
+    Timeout,
+    RecoveryStatement,
     Declaration,
     Rotation,
     Change,
@@ -139,6 +142,8 @@ impl Domain {
             Self::Batch => "qledger-batch",
             Self::Proposal => "qledger-proposal",
             Self::Vote => "qledger-vote",
+            Self::Timeout => "qledger-timeout",
+            Self::RecoveryStatement => "qledger-recovery",
             Self::Declaration => "qledger-declaration",
             Self::Rotation => "qledger-rotation",
             Self::Change => "qledger-change",
@@ -201,15 +206,39 @@ impl SecretKey {
     }
 }
 
+impl crate::SigningKey for SecretKey {
+    fn get_public_key(&self) -> PublicKey {
+        self.get_public_key()
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Signature, crate::KeyError> {
+        Ok(Signature(self.0.sign(message).to_bytes()))
+    }
+}
+
 impl std::fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "SecretKey(for {:?})", self.get_public_key())
     }
 }
 
-/// Verifies single signatures for one chain. The simulator memoizes it; everything else uses [`ChainVerifier`].
+/// The arguments of [`SignatureVerifier::verify`].
+#[derive(Debug, Clone)]
+pub struct SignedPayload {
+    pub key: PublicKey,
+    pub domain: Domain,
+    pub payload: Vec<u8>,
+    pub signature: Signature,
+}
+
+/// Verifies signatures for one chain. The simulator memoizes it; everything else uses [`ChainVerifier`].
 pub trait SignatureVerifier: Send + Sync {
     fn verify(&self, key: &PublicKey, domain: Domain, payload: &[u8], signature: &Signature) -> bool;
+
+    /// Whether every signature is valid.
+    fn verify_batch(&self, items: &[SignedPayload]) -> bool {
+        items.iter().all(|item| self.verify(&item.key, item.domain, &item.payload, &item.signature))
+    }
 }
 
 /// ZIP-215 verification for the chain with this id.
@@ -223,6 +252,15 @@ impl SignatureVerifier for ChainVerifier {
             .and_then(|key| key.verify(&signature, &domain.build_message(&self.0, payload)))
             .is_ok()
     }
+
+    fn verify_batch(&self, items: &[SignedPayload]) -> bool {
+        let mut verifier = ed25519_zebra::batch::Verifier::new();
+        for SignedPayload { key, domain, payload, signature } in items {
+            let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+            verifier.queue((key.0.into(), signature, &domain.build_message(&self.0, payload)));
+        }
+        verifier.verify(rand::rng()).is_ok()
+    }
 }
 
 /// A value that is signed as its Borsh encoding.
@@ -232,6 +270,11 @@ pub trait Signable: BorshSerialize + Sized {
     fn sign(self, chain_id: &Hash, key: &SecretKey) -> Signed<Self> {
         let signature = key.sign(Self::DOMAIN, chain_id, &crate::encode(&self));
         Signed { content: self, signature }
+    }
+
+    fn try_sign(self, chain_id: &Hash, key: &dyn crate::SigningKey) -> Result<Signed<Self>, crate::KeyError> {
+        let signature = key.sign_message(&Self::DOMAIN.build_message(chain_id, &crate::encode(&self)))?;
+        Ok(Signed { content: self, signature })
     }
 }
 

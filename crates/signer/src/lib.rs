@@ -1,0 +1,17 @@
+//! The only code that signs proposals, votes and timeouts (`spec/signer.md`).
+//!
+//! Agreement (S1) rests on this crate and `qledger-quorum`, whatever the caller requests. It performs no I/O.
+
+#![forbid(unsafe_code)]
+#![deny(clippy::indexing_slicing, clippy::arithmetic_side_effects)]
+#![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
+
+mod host;
+mod protocol;
+mod recovery;
+mod signer;
+
+pub use host::call_with_memberships;
+pub use protocol::{Output, Refusal, Request, Response, State, Status};
+pub use recovery::{RecoveryProof, is_recovery_ready};
+pub use signer::Signer;

@@ -1,0 +1,66 @@
+//! What a signer keeps across a restart, and what it tells a recovering peer (`spec/signer.md`).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    CertifiedHeader, Declaration, Domain, Hash, Height, Proposal, PublicKey, Round, RoundCertificate, Signable, Signed,
+    SigningRecord, ValidBlock,
+};
+
+/// Synced before any signature is released. The default stands for a missing or damaged record.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignerRecord {
+    /// The latest finalized block that the signer has verified. The current height is the next one.
+    pub parent: Option<Arc<CertifiedHeader>>,
+    /// The epoch of the current height's membership.
+    pub membership_epoch: u64,
+    /// The highest one of the current height.
+    pub round_certificate: Option<Arc<RoundCertificate>>,
+    /// The latest height and round in which the key may have voted or proposed.
+    pub used_slot: (Height, Round),
+    /// The latest proposal that was signed before its parent was final.
+    pub early_proposal: Option<Proposal>,
+    /// The prevote quorum of the latest precommit for a value, or a higher one that recovery adopted.
+    pub lock: Option<ValidBlock>,
+    /// False if the key may have signed messages that the other fields do not cover.
+    pub is_complete: bool,
+    /// Up to this height the key may have had a lock that `lock` does not cover.
+    pub abstain_through: Height,
+    /// Up to this height the key may have proposed or prevoted in round 0, even above `used_slot`.
+    pub skip_first_round_through: Height,
+    /// The operator's latest swap.
+    pub declaration: Option<Signed<Declaration>>,
+}
+
+impl From<SigningRecord> for SignerRecord {
+    /// Adopts a version 1 record. One that may still be abstaining repeats its recovery.
+    fn from(record: SigningRecord) -> Self {
+        Self {
+            used_slot: (record.height, record.round),
+            lock: record.valid,
+            is_complete: record.abstain_through < record.height,
+            declaration: record.declaration,
+            ..Self::default()
+        }
+    }
+}
+
+/// A signer's answer to a recovery query, taken from its synced record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryStatement {
+    pub nonce: Hash,
+    pub responder: PublicKey,
+    /// The responder has not voted after this height and round, and will not vote before them.
+    pub height: Height,
+    pub round: Round,
+    /// The round of the responder's lock at `height`.
+    pub lock_round: Option<Round>,
+    /// The responder has lost a record, so the other fields may understate what it signed.
+    pub is_abstaining: bool,
+}
+
+impl Signable for RecoveryStatement {
+    const DOMAIN: Domain = Domain::RecoveryStatement;
+}
