@@ -70,7 +70,8 @@ fn screen_transactions(
 ) -> ApiResult<(Lookup, Candidates)> {
     let ids = transactions.iter().map(|transaction| transaction.body.compute_id(&context.chain_id)).collect();
     let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
-    let (key_height, keys) = ledger.read_keys(&senders);
+    let (key_height, accounts) = ledger.read_accounts(&senders)?;
+    let keys: Vec<_> = accounts.iter().map(|account| account.map(|account| account.key)).collect();
     // A block may execute a transaction and then rotate its key. A resend must get its receipt, not `wrong_key`, so
     // the outcomes are read after the keys, and at no lower height if a key differs.
     if transactions.iter().zip(&keys).any(|(transaction, key)| key.is_some_and(|key| key != transaction.body.key)) {

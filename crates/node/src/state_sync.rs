@@ -1,4 +1,5 @@
-//! Opens the ledger and starts the replica, and replaces both whenever state sync beats block catch-up.
+//! Opens the ledger and starts the replica, and replaces both whenever state sync beats block catch-up or
+//! the state is damaged.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use crate::inbox::Input;
 use crate::node::Node;
 
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this lag peers are not even asked for checkpoints.
 const MIN_SYNC_LAG: Height = 32;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -45,18 +47,34 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
 
 /// Returns only with a fatal error.
 pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
-    let options = build_ledger_options(node);
-    let mut ledger = spawn_blocking(|| Ledger::open(options)).await?.context("cannot open the ledger")?;
+    let mut ledger = open_ledger(node).await?;
     loop {
         let snapshot = match ledger {
             Some(ledger) => run_until_replaced(node, ledger).await?,
-            None => fetch_first_snapshot(node).await?,
+            None => Some(fetch_first_snapshot(node).await?),
+        };
+        let Some(snapshot) = snapshot else {
+            ledger = open_ledger(node).await?;
+            continue;
         };
         let (options, height) = (build_ledger_options(node), snapshot.tip.height);
         let installed = spawn_blocking(|| Ledger::open_snapshot(options, snapshot)).await?;
         ledger = Some(installed.with_context(|| format!("cannot install the synced state of height {height}"))?);
         tracing::info!(height, "installed the synced state");
     }
+}
+
+async fn open_ledger(node: &Arc<Node>) -> Result<Option<Arc<Ledger>>> {
+    let options = build_ledger_options(node);
+    spawn_blocking(|| Ledger::open(options)).await?.context("cannot open the ledger")
+}
+
+async fn wait_for_state_damage(ledger: &Ledger) {
+    while !ledger.is_state_damaged() {
+        tokio::time::sleep(DAMAGE_POLL_INTERVAL).await;
+    }
+    let checkpoint = ledger.get_state().get_checkpoint();
+    tracing::error!(path = %checkpoint.get_path().display(), "the checkpoint is damaged; rebuilding the state");
 }
 
 async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
@@ -69,8 +87,9 @@ async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
     }
 }
 
-/// Runs a replica on `ledger`, also during the download of a later state. Returns once both are closed.
-async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Snapshot> {
+/// Runs a replica on `ledger`, also during the download of a later state. Returns once both are closed, with
+/// that state, or with `None` if the ledger's own is damaged.
+async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Option<Snapshot>> {
     *node.ledger.write() = Some(ledger.clone());
     let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
     *node.sync_source.write() = Some(server.clone());
@@ -79,7 +98,8 @@ async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Sna
     let is_archive = node.config.archive;
     let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), node.genesis.clone(), verifier, is_archive);
     let snapshot = tokio::select! {
-        snapshot = fetch_later_snapshot(node) => snapshot?,
+        snapshot = fetch_later_snapshot(node) => Some(snapshot?),
+        () = wait_for_state_damage(&ledger) => None,
         _ = backfill => anyhow::bail!("backfill stopped"),
         // Moved, because `server` holds the ledger and must be dropped before the wait below.
         never = async move { server.run_release_timer().await } => match never {},

@@ -113,7 +113,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut heights = 0..block_count;
     run_phase(&state, &workload, directory, || heights.next().is_some());
     let ids: Vec<u32> = (0..1_000_000).map(|_| workload.draw_id()).collect();
-    println!("key lookup {:.0?}", measure_time(|| state.read_keys(&ids)).1 / ids.len() as u32);
+    println!(
+        "key lookup {:.0?}",
+        measure_time(|| state.read_accounts(&ids).expect("the file is intact")).1 / ids.len() as u32
+    );
     println!("export {:.1?}", measure_time(|| state.export_write_set()).1);
     let (job, elapsed) = measure_time(|| state.begin_checkpoint());
     println!("freeze {elapsed:.1?}; while the checkpoint is written:");

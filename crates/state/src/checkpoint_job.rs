@@ -108,18 +108,17 @@ impl CheckpointJob {
         let StateSummary { height, account_count, .. } = self.summary;
         let buckets = self.buckets.iter().map(|bucket| bucket.size).collect();
         writer.write_bytes(&Layout { height, account_count, buckets }.encode_header())?;
-        let mut accounts = Vec::new();
+        let mut base_shards = self.base.read_shards();
         for (index, overlay) in self.overlays.iter().enumerate() {
             let ids = index * SHARD_ACCOUNTS..(account_count as usize).min((index + 1) * SHARD_ACCOUNTS);
-            accounts.clear();
-            accounts.extend_from_slice(self.base.get_accounts(ids.clone()));
+            let mut accounts = base_shards.next().transpose()?.unwrap_or_default();
             accounts.resize(ids.len(), Account::new_zeroed());
             overlay.list_accounts().for_each(|(offset, account)| accounts[offset] = *account);
             writer.write_bytes(accounts.as_bytes())?;
         }
         for bucket in &self.buckets {
             writer.write_bytes(&bucket.size.encode_header())?;
-            writer.write_bytes(self.base.get_bucket(bucket.size.expiry).as_bytes())?;
+            writer.write_bytes(self.base.read_bucket(bucket.size.expiry)?.as_bytes())?;
             bucket.segments.iter().try_for_each(|segment| writer.write_bytes(segment.as_bytes()))?;
         }
         Ok(())

@@ -11,7 +11,7 @@ use qledger_types::{Account, AccountChange, Hash, HashTag};
 use zerocopy::IntoBytes;
 
 use crate::Checkpoint;
-use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
+use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard};
 
 /// Changes per delta: enough to fill the hash lanes at every level, few enough to stay in cache.
 const TARGET_CHANGE_COUNT: usize = 2048;
@@ -152,12 +152,13 @@ fn hash_changed_leaves(
         for leaf_index in get_batch(batch_index + 1) {
             let (shard, ids) =
                 (shards.get_shard(0, *leaf_index), leaf_index * GROUP_SIZE..(leaf_index + 1) * GROUP_SIZE);
-            prefetch_value(checkpoint.get_accounts(ids.clone()));
+            checkpoint.prefetch_group(*leaf_index);
             ids.for_each(|id| shard.prefetch_changed_account(id));
         }
         groups.clear();
         for leaf_index in batch {
-            let mut group = shards.get_shard(0, *leaf_index).read_group(checkpoint, *leaf_index);
+            let mut group = checkpoint.read_unverified_group(*leaf_index);
+            shards.get_shard(0, *leaf_index).update_group(*leaf_index, &mut group);
             while let Some(change) = changes.next_if(|change| get_leaf_index(change) == *leaf_index) {
                 group[get_id(change) % GROUP_SIZE] = change.account;
             }

@@ -8,6 +8,7 @@ use qledger_types::{Account, Hash, HashTag, Height, MAX_LIFETIME, TransactionHas
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::mapping::Mapping;
 use crate::shard::SHARD_ACCOUNTS;
 
 pub(crate) const HEADER_BYTES: usize = 4096;
@@ -62,7 +63,7 @@ pub struct Layout {
 
 pub(crate) struct ChunkRange {
     pub bytes: Range<usize>,
-    leaf_bytes: usize,
+    pub leaf_bytes: usize,
 }
 
 impl ChunkRange {
@@ -77,11 +78,19 @@ impl ChunkRange {
     }
 }
 
+fn read_value<T: FromBytes + IntoBytes>(file: &Mapping, offset: usize) -> Result<T, String> {
+    if offset + size_of::<T>() > file.count_bytes() {
+        return Err(format!("the file is truncated at {} bytes", file.count_bytes()));
+    }
+    let mut value = T::new_zeroed();
+    file.copy_bytes(offset, value.as_mut_bytes());
+    Ok(value)
+}
+
 impl Layout {
     /// Reads the layout of a whole file, and checks every rule of E18.
-    pub(crate) fn parse_file(file: &[u8]) -> Result<Self, String> {
-        let describe_truncation = || format!("the file is truncated at {} bytes", file.len());
-        let (header, _) = FileHeader::ref_from_prefix(file).map_err(|_| describe_truncation())?;
+    pub(crate) fn parse_file(file: &Mapping) -> Result<Self, String> {
+        let header: FileHeader = read_value(file, 0)?;
         if header.magic != MAGIC || header.padding.iter().any(|byte| *byte != 0) {
             return Err("the header's magic or padding is wrong".into());
         }
@@ -93,15 +102,14 @@ impl Layout {
         layout.check_limits()?;
         let mut offset = layout.locate_accounts().end;
         for _ in 0..header.bucket_count.get() {
-            let fields = file.get(offset..).and_then(|rest| <[U64; 2]>::read_from_prefix(rest).ok());
-            let ([expiry, hash_count], _) = fields.ok_or_else(describe_truncation)?;
+            let [expiry, hash_count]: [U64; 2] = read_value(file, offset)?;
             let bucket = BucketSize { expiry: expiry.get(), hash_count: hash_count.get() };
             layout.check_bucket(&bucket, layout.buckets.last())?;
             offset += BUCKET_HEADER_BYTES + bucket.count_bytes();
             layout.buckets.push(bucket);
         }
-        if offset != file.len() {
-            return Err(format!("the file has {} bytes, expected {offset}", file.len()));
+        if offset != file.count_bytes() {
+            return Err(format!("the file has {} bytes, expected {offset}", file.count_bytes()));
         }
         Ok(layout)
     }

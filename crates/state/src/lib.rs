@@ -12,6 +12,7 @@ mod file;
 mod genesis;
 mod layout;
 mod manifest;
+mod mapping;
 mod partial;
 mod shard;
 mod state;

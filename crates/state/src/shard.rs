@@ -4,9 +4,6 @@ use std::sync::Arc;
 
 use qledger_types::merkle::{self, GROUP_SIZE};
 use qledger_types::{Account, Hash};
-use zerocopy::FromZeros;
-
-use crate::Checkpoint;
 
 /// The level of a shard's root. Leaves are at level 0.
 pub(crate) const SHARD_DEPTH: usize = 12;
@@ -110,16 +107,13 @@ impl Shard {
         self.active.get_account(offset).or_else(|| self.frozen.get_account(offset))
     }
 
-    /// The accounts of a leaf. Those that do not exist are zero.
-    pub fn read_group(&self, checkpoint: &Checkpoint, leaf_index: usize) -> [Account; GROUP_SIZE] {
-        let first_id = leaf_index * GROUP_SIZE;
-        let stored = checkpoint.get_accounts(first_id..first_id + GROUP_SIZE);
-        std::array::from_fn(|offset| {
-            self.get_changed_account(first_id + offset)
-                .or(stored.get(offset))
-                .copied()
-                .unwrap_or_else(Account::new_zeroed)
-        })
+    /// Overwrites the accounts in `group`, the checkpoint's version of a leaf, that have changed since.
+    pub fn update_group(&self, leaf_index: usize, group: &mut [Account; GROUP_SIZE]) {
+        for (id, account) in (leaf_index * GROUP_SIZE..).zip(group) {
+            if let Some(changed) = self.get_changed_account(id) {
+                *account = *changed;
+            }
+        }
     }
 
     pub fn prefetch_slots(&self, id: usize) {
@@ -151,7 +145,10 @@ impl Shard {
 
 /// Starts loading `value` into the cache, so that the misses of many random reads overlap.
 pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
-    let (start, length) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+pub(crate) fn prefetch_bytes(start: *const i8, length: usize) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     for offset in (0..misalignment + length).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));

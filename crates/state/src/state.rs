@@ -8,8 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
-use qledger_types::{Account, AccountChange, AccountId, Hash, HashTag, Height, Outputs, PublicKey, TransactionId};
-use zerocopy::IntoBytes;
+use qledger_types::{Account, AccountChange, AccountId, Hash, HashTag, Height, Outputs, TransactionId};
 
 use crate::delta::{Delta, SharedShard, get_id, split_changes};
 use crate::layout::{ChunkRange, MAX_ACCOUNTS};
@@ -18,8 +17,8 @@ use crate::window::Window;
 use crate::workers::Workers;
 use crate::{Checkpoint, CheckpointJob, StateError, StateSummary};
 
-/// Key lookups whose cache misses overlap.
-const KEY_BATCH_SIZE: usize = 32;
+/// Lookups whose cache misses overlap.
+const LOOKUP_BATCH_SIZE: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct AccountRead {
@@ -75,7 +74,7 @@ impl CertifiedState {
                 LoadedChunk::BucketLeaves(leaves) => bucket_leaves.push(leaves),
             }
         }
-        let window = Mutex::new(Window::new(&checkpoint, bucket_leaves.into_iter()));
+        let window = Mutex::new(Window::new(&checkpoint, bucket_leaves.into_iter())?);
         let head = RwLock::new(Head {
             summary: checkpoint.get_summary(),
             top_levels: build_top_levels(checkpoint.get_manifest().chunk_roots[..shards.len()].to_vec()),
@@ -109,8 +108,14 @@ impl CertifiedState {
         deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
         let top_levels = build_top_levels(shard_roots);
         let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
-        let summary = StateSummary::new(height, account_count, accounts_root, window_update.window_root)
-            .check_root(state_root)?;
+        let summary =
+            StateSummary::new(height, account_count, accounts_root, window_update.window_root).check_root(state_root);
+        if summary.is_err() {
+            // The root covers every byte that the deltas read, so only a mismatch needs the checksums.
+            let mut leaf_indexes = outputs.get_changes().iter().map(|change| get_id(change) / GROUP_SIZE);
+            leaf_indexes.try_for_each(|leaf_index| checkpoint.read_group(leaf_index).map(drop))?;
+        }
+        let summary = summary?;
 
         *self.shared.head.write() =
             Head { summary, checkpoint, shards: Arc::clone(&shards), top_levels, deltas: Arc::clone(&deltas) };
@@ -129,7 +134,7 @@ impl CertifiedState {
         Arc::clone(&self.shared.head.read().checkpoint)
     }
 
-    /// Fails only if the account's leaf no longer matches the tree: the mapped file was damaged after it was opened.
+    /// Fails only if the account's leaf in the checkpoint is damaged.
     pub fn read_account(&self, id: AccountId, with_proof: bool) -> Result<AccountRead, StateError> {
         let head = self.shared.head.read();
         let (summary, id) = (head.summary, id as usize);
@@ -145,14 +150,12 @@ impl CertifiedState {
             }
         };
         let leaf_index = id / GROUP_SIZE;
+        let mut stored_group = head.checkpoint.read_group(leaf_index)?;
+        shard.update_group(leaf_index, &mut stored_group);
         let group: Vec<Account> = (leaf_index * GROUP_SIZE..account_count)
-            .zip(shard.read_group(&head.checkpoint, leaf_index))
+            .zip(stored_group)
             .map(|(id, stored)| delta.and_then(|delta| delta.get_account(id)).copied().unwrap_or(stored))
             .collect();
-        if Hash::from_parts(HashTag::Leaf, &[group.as_bytes()]) != get_node(0, leaf_index) {
-            let reason = format!("the leaf of account {id} changed after the file was verified");
-            return Err(StateError::InvalidCheckpoint { path: head.checkpoint.get_path().to_owned(), reason });
-        }
         let account = Some(group[id % GROUP_SIZE]);
         let proof = with_proof.then(|| {
             let positions =
@@ -163,25 +166,37 @@ impl CertifiedState {
         Ok(AccountRead { summary, account, proof })
     }
 
-    /// The key of each account, or `None` for an unknown id, all at the returned height.
-    pub fn read_keys(&self, ids: &[AccountId]) -> (Height, Vec<Option<PublicKey>>) {
+    /// Each account, or `None` for an unknown id, all at the returned height.
+    /// Fails only if a leaf that it reads from the checkpoint is damaged.
+    pub fn read_accounts(&self, ids: &[AccountId]) -> Result<(Height, Vec<Option<Account>>), StateError> {
         let head = self.shared.head.read();
-        let get_stored = |id: usize| head.checkpoint.get_accounts(id..id + 1).first();
+        let mut accounts = Vec::with_capacity(ids.len());
+        let mut stored_indexes = Vec::with_capacity(LOOKUP_BATCH_SIZE);
         let lock_shard = |id: usize| head.shards.get(id / SHARD_ACCOUNTS).map(|shard| shard.read());
-        let mut keys = Vec::with_capacity(ids.len());
-        for batch in ids.chunks(KEY_BATCH_SIZE) {
+        for batch in ids.chunks(LOOKUP_BATCH_SIZE) {
             let batch = batch.iter().map(|id| *id as usize);
             for id in batch.clone() {
-                get_stored(id).into_iter().for_each(prefetch_value);
                 lock_shard(id).into_iter().for_each(|shard| shard.prefetch_slots(id));
             }
-            keys.extend(batch.map(|id| {
-                let shard = lock_shard(id)?;
+            for id in batch {
                 let unmerged = Delta::find_covering(&head.deltas, id).and_then(|delta| delta.get_account(id));
-                Some(unmerged.or_else(|| shard.get_changed_account(id)).or_else(|| get_stored(id))?.key)
-            }));
+                let changed =
+                    lock_shard(id).and_then(|shard| unmerged.or_else(|| shard.get_changed_account(id)).copied());
+                if changed.is_none() && (id as u64) < head.summary.account_count {
+                    stored_indexes.push(accounts.len());
+                }
+                accounts.push(changed);
+            }
+            for leaf_index in stored_indexes.iter().map(|index| ids[*index] as usize / GROUP_SIZE) {
+                head.checkpoint.prefetch_group(leaf_index);
+                head.checkpoint.get_group_checksum(leaf_index).into_iter().for_each(prefetch_value);
+            }
+            for index in stored_indexes.drain(..) {
+                let id = ids[index] as usize;
+                accounts[index] = Some(head.checkpoint.read_group(id / GROUP_SIZE)?[id % GROUP_SIZE]);
+            }
         }
-        (head.summary.height, keys)
+        Ok((head.summary.height, accounts))
     }
 
     /// The heap bytes that a checkpoint would free. Waits for a running apply.

@@ -7,7 +7,7 @@ use qledger_types::merkle::{self, BUCKET_GROUP_SIZE};
 use qledger_types::{Hash, HashTag, Height, MAX_LIFETIME, Receipt, TransactionHash};
 
 use crate::accumulator::Accumulator;
-use crate::{BucketSize, Checkpoint};
+use crate::{BucketSize, Checkpoint, StateError};
 
 /// What one block added to one bucket. Shared with checkpoint jobs.
 pub(crate) type Segment = Arc<[TransactionHash]>;
@@ -37,15 +37,16 @@ pub(crate) struct Window {
 
 impl Window {
     /// `chunk_leaves` holds the leaves of each bucket chunk, in order.
-    pub fn new(checkpoint: &Checkpoint, mut chunk_leaves: impl Iterator<Item = Vec<Hash>>) -> Self {
+    pub fn new(checkpoint: &Checkpoint, mut chunk_leaves: impl Iterator<Item = Vec<Hash>>) -> Result<Self, StateError> {
         let load_bucket = |size: &BucketSize| {
             let leaves: Vec<_> = chunk_leaves.by_ref().take(size.count_chunks()).collect();
             let accumulator =
-                Accumulator::from_leaves(checkpoint.get_bucket(size.expiry), leaves.into_iter().flatten());
+                Accumulator::from_leaves(&checkpoint.read_bucket(size.expiry)?, leaves.into_iter().flatten());
             let root = accumulator.compute_commitment(HashTag::Bucket);
-            (size.expiry, Bucket { accumulator, root, segments: Vec::new() })
+            Ok((size.expiry, Bucket { accumulator, root, segments: Vec::new() }))
         };
-        Self { buckets: checkpoint.get_manifest().layout.buckets.iter().map(load_bucket).collect() }
+        let buckets = checkpoint.get_manifest().layout.buckets.iter().map(load_bucket);
+        Ok(Self { buckets: buckets.collect::<Result<_, StateError>>()? })
     }
 
     /// Steps 2 and 3 of E17, without changing the window.

@@ -60,8 +60,7 @@ impl Fixture {
         for (id, account) in ids.iter().zip(&expected) {
             assert_eq!(read_proved_account(&self.state, *id).1, *account, "account {id}");
         }
-        let keys = expected.iter().map(|account| account.map(|account| account.key)).collect();
-        assert_eq!(self.state.read_keys(&ids), (self.model.height, keys));
+        assert_eq!(self.state.read_accounts(&ids).unwrap(), (self.model.height, expected));
     }
 }
 
@@ -222,8 +221,8 @@ fn concurrent_readers_see_one_whole_height() {
                 let (height, account) = read_proved_account(state, sample[0]);
                 assert_eq!(account, Some(build_account(height)));
                 let sample = [sample[0], ids[0], ids[ids.len() / 2], ids[ids.len() - 1]];
-                let (height, keys) = state.read_keys(&sample);
-                assert_eq!(keys, [Some(build_account(height).key); 4]);
+                let (height, accounts) = state.read_accounts(&sample).unwrap();
+                assert_eq!(accounts, [Some(build_account(height)); 4]);
             }
         });
         for (height, (state_root, outputs)) in (1..).zip(&blocks).skip(1) {
@@ -276,7 +275,7 @@ fn chunks_rebuild_the_checkpoint_and_wrong_ones_are_refused() {
     for index in 0..manifest.chunk_roots.len() {
         let partial = PartialCheckpoint::open(&path, manifest, &state_root).unwrap();
         assert_eq!(partial.list_missing_chunks(2).unwrap(), Vec::from_iter(index..partial.count_chunks()));
-        let chunk = source.get_chunk(index).unwrap();
+        let chunk = &source.read_chunk(index).unwrap().unwrap();
         for wrong in [&chunk[1..], &[&[!chunk[0]], &chunk[1..]].concat()] {
             assert!(matches!(partial.write_chunk(index, wrong), Err(StateError::InvalidChunk { .. })));
         }

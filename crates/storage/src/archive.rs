@@ -21,7 +21,7 @@ pub struct Archive {
 impl Archive {
     pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
         check_identity(path, &chain_id)?;
-        let blocks = BlockLog::open(path.join(BLOCK_DIRECTORY), false, Monitor::new(Arc::new(drop)))?;
+        let blocks = BlockLog::open(path.join(BLOCK_DIRECTORY), false, Monitor::new(Arc::new(drop), Arc::default()))?;
         Ok(Self { blocks, batch_directory: path.join(BATCH_DIRECTORY) })
     }
 

@@ -136,6 +136,11 @@ impl BlockLog {
         Ok(log)
     }
 
+    /// A reader can outlive its stopped ledger, and must not repair files that the next ledger is writing.
+    fn can_write(&self) -> bool {
+        self.is_writable && !self.monitor.is_stopping()
+    }
+
     pub fn get_coverage(&self) -> Coverage {
         self.coverage.lock().clone()
     }
@@ -176,9 +181,9 @@ impl BlockLog {
     fn scan_segment(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
         let mut slots = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
         for is_sealed in [false, true] {
-            let Some(file) = LogFile::open(&self.build_path(segment, is_sealed), self.is_writable)? else { continue };
+            let Some(file) = LogFile::open(&self.build_path(segment, is_sealed), self.can_write())? else { continue };
             let scan =
-                if self.is_writable { file.recover_records(&self.monitor) } else { file.scan_records(&self.monitor) }?;
+                if self.can_write() { file.recover_records(&self.monitor) } else { file.scan_records(&self.monitor) }?;
             scan.records.into_iter().for_each(|(key, extent)| segment.insert_record(&mut slots, key, extent));
             *tail = Tail { end: scan.end, is_sealed };
             segment.file.get_or_init(|| file);
@@ -210,7 +215,7 @@ impl BlockLog {
     fn update_name(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
         let is_complete =
             segment.slots.lock().iter().all(|slot| slot.block.is_some() && matches!(slot.manifest, Some((_, true))));
-        if self.is_writable && is_complete != tail.is_sealed {
+        if self.can_write() && is_complete != tail.is_sealed {
             let target = self.build_path(segment, is_complete);
             rename_durably(&self.build_path(segment, tail.is_sealed), &target).map_write_error(&target)?;
             tail.is_sealed = is_complete;
@@ -225,9 +230,12 @@ impl BlockLog {
         finalized: Option<&FinalizedBlock>,
         manifest: Option<&Manifest>,
     ) -> Result<()> {
-        self.monitor.check_failure()?;
         let segment = self.load_segment(height)?;
         let mut tail = segment.tail.lock();
+        self.monitor.check_failure()?;
+        if !self.can_write() {
+            return Err(self.monitor.build_stop_error());
+        }
         let file = match segment.file.get() {
             Some(file) => file,
             None => {
@@ -279,7 +287,7 @@ impl BlockLog {
         let record = *select(&mut segment.slots.lock()[index]);
         let (Some(file), Some((extent, metadata))) = (segment.file.get(), record) else { return Ok(None) };
         let value = self.monitor.filter_damage(read(file, extent, metadata))?;
-        if value.is_none() && self.is_writable {
+        if value.is_none() && self.can_write() {
             let mut tail = segment.tail.lock();
             self.update_slots(&segment, |slots| _ = select(&mut slots[index]).take_if(|(other, _)| *other == extent));
             let result = self.update_name(&segment, &mut tail).and_then(|()| file.delete_record(extent));

@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use qledger_files::{sync_parent, sync_path, write_atomically};
 use qledger_types::{Hash, Operation, SigningRecord};
@@ -28,6 +29,8 @@ const IDENTITY_BYTES: usize = 48;
 pub struct DataDirectory {
     path: PathBuf,
     chain_id: Hash,
+    /// Outlives each ledger, because damage can end one.
+    pub(crate) damage_count: Arc<AtomicU64>,
     _lock: File,
 }
 
@@ -82,7 +85,7 @@ impl DataDirectory {
             sync_path(&subdirectory).map_write_error(&subdirectory)?;
         }
         sync_path(path).and_then(|()| sync_parent(path)).map_write_error(path)?;
-        Ok(Arc::new(Self { path: path.into(), chain_id, _lock: lock }))
+        Ok(Arc::new(Self { path: path.into(), chain_id, damage_count: Arc::default(), _lock: lock }))
     }
 
     pub fn get_path(&self) -> &Path {

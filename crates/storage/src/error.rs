@@ -22,6 +22,9 @@ pub enum StorageError {
     InvalidInput(String),
     #[error("the certified state failed: {0}")]
     State(String),
+    /// See [`crate::Ledger::is_state_damaged`].
+    #[error("{0}; the node is rebuilding its state")]
+    StateDamaged(String),
     #[error("{unindexed_height_count} heights are not indexed yet; retry later")]
     IndexLagging { unindexed_height_count: u64 },
     #[error("storage has stopped: {0}")]
@@ -30,7 +33,10 @@ pub enum StorageError {
 
 impl From<qledger_state::StateError> for StorageError {
     fn from(error: qledger_state::StateError) -> Self {
-        Self::State(error.to_string())
+        match error {
+            qledger_state::StateError::InvalidCheckpoint { .. } => Self::StateDamaged(error.to_string()),
+            _ => Self::State(error.to_string()),
+        }
     }
 }
 

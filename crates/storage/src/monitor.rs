@@ -26,13 +26,13 @@ pub type EventHandler = Arc<dyn Fn(StorageEvent) + Send + Sync>;
 pub struct Monitor {
     on_event: EventHandler,
     failure: OnceLock<StorageError>,
-    damage_count: AtomicU64,
+    damage_count: Arc<AtomicU64>,
     pub is_stopping: AtomicBool,
 }
 
 impl Monitor {
-    pub fn new(on_event: EventHandler) -> Arc<Self> {
-        Arc::new(Self { on_event, failure: OnceLock::new(), damage_count: 0.into(), is_stopping: false.into() })
+    pub fn new(on_event: EventHandler, damage_count: Arc<AtomicU64>) -> Arc<Self> {
+        Arc::new(Self { on_event, failure: OnceLock::new(), damage_count, is_stopping: false.into() })
     }
 
     /// Does nothing after a failure, because a sync that succeeds after a failed one proves nothing.
@@ -75,10 +75,10 @@ impl Monitor {
         tracing::warn!(%error, "dropping damaged data");
     }
 
-    /// Reports `Damaged` and maps it to `None`.
+    /// Reports damage and maps it to `None`.
     pub fn filter_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
         match result {
-            Err(error @ StorageError::Damaged { .. }) => {
+            Err(error @ (StorageError::Damaged { .. } | StorageError::StateDamaged(_))) => {
                 self.report_damage(&error);
                 Ok(None)
             }

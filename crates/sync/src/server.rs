@@ -84,9 +84,7 @@ impl Server {
             Request::Offers { min_height } => Some(encode(&self.list_offers(min_height))),
             Request::Manifest { height } => self.lease_checkpoint(height).map(|leased| encode(leased.get_manifest())),
             Request::Chunk { height, index } => {
-                return Ok(self
-                    .lease_checkpoint(height)
-                    .and_then(|leased| leased.get_chunk(index as usize).map(wrap_payload)));
+                self.lease_checkpoint(height).map_or(Ok(None), |leased| leased.read_chunk(index as usize))?
             }
         };
         Ok(payload.as_deref().map(wrap_payload))
@@ -109,6 +107,7 @@ impl Server {
     fn list_served(&self) -> Vec<ServedCheckpoint> {
         let mut served = self.ledger.list_checkpoints();
         served.extend(self.leases.lock().iter().map(|(served, _)| served.clone()));
+        served.retain(|served| !served.checkpoint.is_damaged());
         served.sort_by_key(|served| Reverse(served.head.tip.height));
         served.dedup_by_key(|served| served.head.tip.height);
         served

@@ -40,10 +40,11 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
 
     let partial = PartialCheckpoint::open(&directory.path().join("mutated"), checkpoint.get_manifest(), &root).unwrap();
     for index in partial.list_missing_chunks(1).unwrap() {
-        partial.write_chunk(index, checkpoint.get_chunk(index).unwrap()).unwrap();
+        partial.write_chunk(index, &checkpoint.read_chunk(index).unwrap().unwrap()).unwrap();
     }
     let index = usize::from(input.chunk_index % 16);
-    let chunk = apply_mutations(checkpoint.get_chunk(index).unwrap_or_default(), &input.mutations);
-    assert_eq!(partial.write_chunk(index, &chunk).is_ok(), checkpoint.get_chunk(index) == Some(&chunk));
+    let original_chunk = checkpoint.read_chunk(index).unwrap();
+    let chunk = apply_mutations(original_chunk.as_deref().unwrap_or_default(), &input.mutations);
+    assert_eq!(partial.write_chunk(index, &chunk).is_ok(), original_chunk == Some(chunk));
     assert!(std::fs::read(directory.path().join("mutated")).unwrap() == original, "the download was not repaired");
 });

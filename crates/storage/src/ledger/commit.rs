@@ -52,6 +52,14 @@ impl Shared {
         Ok(manifest)
     }
 
+    /// Returns any other `error`, which is fatal.
+    fn record_state_damage(&self, error: StorageError) -> Result<()> {
+        let StorageError::StateDamaged(_) = error else { return Err(error) };
+        self.stores.monitor.report_damage(&error);
+        self.is_state_damaged.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
     fn publish_head(&self, head: Arc<Head>) {
         let height = head.tip.height;
         let mut current = self.head.lock();
@@ -92,7 +100,10 @@ impl Committer {
 
     fn process_tasks(&mut self, tasks: &Receiver<Task>) -> Result<()> {
         while let Ok(Task::Commit(finalized, tip)) = tasks.recv() {
-            self.commit_block(finalized, tip)?;
+            if !self.shared.is_state_damaged.load(Ordering::Relaxed) {
+                let result = self.commit_block(finalized, tip);
+                result.or_else(|error| self.shared.record_state_damage(error))?;
+            }
         }
         Ok(())
     }
@@ -109,8 +120,9 @@ impl Committer {
         let manifest = std::thread::scope(|scope| {
             let writer = scope.spawn(|| shared.store_block(&finalized, &parent.tip, &head));
             scope.spawn(|| shared.unexpired_ids.insert_block(height, receipts, height));
-            state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root)?;
-            join_scoped(writer)
+            let applied = state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root);
+            let manifest = join_scoped(writer)?;
+            Result::Ok(applied.map(|()| manifest)?)
         })?;
         shared.stores.monitor.check_failure()?;
         shared.cache_block(Arc::clone(&finalized));
@@ -144,7 +156,8 @@ impl Committer {
             let path = checkpoints.build_state_path(head.tip.height);
             match job.write_checkpoint(&path, settings.checkpoint_bytes_per_second, &cancellation_flag) {
                 Err(_) if cancellation_flag.load(Ordering::Relaxed) => {}
-                result => checkpoints.publish_checkpoint(result?, head),
+                Err(error) => shared.record_state_damage(error.into())?,
+                Ok(checkpoint) => checkpoints.publish_checkpoint(checkpoint, head),
             }
             shared.trigger_maintenance();
             Ok(())

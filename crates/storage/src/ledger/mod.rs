@@ -8,7 +8,7 @@ mod recovery;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
@@ -16,8 +16,8 @@ use crossbeam_channel::Sender;
 use parking_lot::{Condvar, Mutex};
 use qledger_state::{AccountRead, CertifiedState};
 use qledger_types::{
-    AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height,
-    MembershipTransition, PublicKey, Receipt, ReceiptPath, ReceiptTree, Salt,
+    Account, AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height,
+    MembershipTransition, Receipt, ReceiptPath, ReceiptTree, Salt,
 };
 use rangemap::RangeSet;
 use tokio::sync::watch;
@@ -68,7 +68,7 @@ pub struct StorageStatistics {
     pub missing_block_count: u64,
     /// Stored blocks that lack some of their batches.
     pub incomplete_block_count: u64,
-    /// Records dropped as damaged since the start.
+    /// Detections of damage since the data directory was opened.
     pub damaged_record_count: u64,
 }
 
@@ -94,6 +94,8 @@ struct Shared {
     cache: Mutex<ByteCache<Height, Arc<CachedBlock>>>,
     /// One height ahead of `head` while a block is being synced.
     state: Arc<CertifiedState>,
+    /// Set once damage has failed a commit or a checkpoint. Later commits are discarded.
+    is_state_damaged: AtomicBool,
     /// The published head: what clients may see.
     head: Mutex<Arc<Head>>,
     head_changed: Condvar,
@@ -303,10 +305,16 @@ impl Ledger {
         Ok(Arc::clone(&head))
     }
 
-    /// For admission: each account's key, or `None` for an unknown account, all at the returned height, which may not
+    /// For admission: each account, or `None` for an unknown account, all at the returned height, which may not
     /// be published yet.
-    pub fn read_keys(&self, ids: &[AccountId]) -> (Height, Vec<Option<PublicKey>>) {
-        self.shared.state.read_keys(ids)
+    pub fn read_accounts(&self, ids: &[AccountId]) -> Result<(Height, Vec<Option<Account>>)> {
+        Ok(self.shared.state.read_accounts(ids)?)
+    }
+
+    /// Whether the checkpoint under the state is damaged. Reads of the damaged part fail, and commits may be discarded.
+    /// The owner must then stop this ledger and call [`Self::open`], which rebuilds the state.
+    pub fn is_state_damaged(&self) -> bool {
+        self.shared.is_state_damaged.load(Ordering::Relaxed) || self.shared.state.get_checkpoint().is_damaged()
     }
 
     /// The transitions to the consecutive epochs after `after_epoch`. Reads the disk.

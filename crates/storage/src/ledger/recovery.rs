@@ -46,7 +46,7 @@ impl Stores {
             let reason = format!("its chain id is {}, expected {chain_id}", options.directory.get_chain_id());
             return Err(StorageError::Format { path: path.into(), reason });
         }
-        let monitor = Monitor::new(Arc::clone(&options.on_event));
+        let monitor = Monitor::new(Arc::clone(&options.on_event), Arc::clone(&options.directory.damage_count));
         Ok(Self {
             blocks: BlockLog::open(path.join(BLOCK_DIRECTORY), true, Arc::clone(&monitor))?,
             memberships: MembershipLog::open(path, Arc::clone(&monitor))?,
@@ -90,19 +90,17 @@ impl Stores {
         }
         let Some(path) = &self.options.genesis_checkpoint else { return Ok(None) };
         let head = Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None };
-        self.recover_from_checkpoint(path, Arc::new(head)).map(Some).map_err(|error| match error {
-            StorageError::Damaged { path, .. } => StorageError::InvalidInput(format!(
-                "genesis checkpoint {} does not hold the genesis state root {}",
-                path.display(),
-                self.options.genesis.state_root
-            )),
-            error => error,
-        })
+        let recovered = self.monitor.filter_damage(self.recover_from_checkpoint(path, Arc::new(head)))?;
+        if recovered.is_none() {
+            let (path, state_root) = (path.display(), self.options.genesis.state_root);
+            tracing::error!("genesis checkpoint {path} does not hold the genesis state root {state_root}");
+        }
+        Ok(recovered)
     }
 
     fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
         match CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count) {
-            Err(error) if error.is_damage() => {
+            Err(error) if error.is_damage() || matches!(path.try_exists(), Ok(false)) => {
                 tracing::warn!(%error, "a checkpoint failed verification");
                 Err(StorageError::Damaged { path: path.into(), offset: 0 })
             }
@@ -136,7 +134,7 @@ impl Stores {
             }
             join_scoped(loader).map(|()| (head, state))
         })?;
-        self.load_window_buckets(&unexpired_ids, &state.get_checkpoint());
+        self.load_window_buckets(&unexpired_ids, &state.get_checkpoint())?;
         unexpired_ids.evict_expired(head.tip.height);
         self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
         Ok(Recovered { head, state, schedule, unexpired_ids, is_checkpoint_overdue })
@@ -189,14 +187,15 @@ impl Stores {
     }
 
     /// Loads each replay window bucket of `checkpoint` that may contain ids executed by a block that is not stored.
-    fn load_window_buckets(&self, unexpired_ids: &UnexpiredIds, checkpoint: &Checkpoint) {
+    fn load_window_buckets(&self, unexpired_ids: &UnexpiredIds, checkpoint: &Checkpoint) -> Result<()> {
         let stored = self.blocks.get_coverage().stored;
         for bucket in &checkpoint.get_manifest().layout.buckets {
             let heights = compute_lifetime(bucket.expiry).start..checkpoint.get_height() + 1;
             if stored.gaps(&heights).next().is_some() {
-                unexpired_ids.insert_bucket(bucket.expiry, checkpoint.get_bucket(bucket.expiry));
+                unexpired_ids.insert_bucket(bucket.expiry, &checkpoint.read_bucket(bucket.expiry)?);
             }
         }
+        Ok(())
     }
 
     /// The first batch segment that can hold a batch beyond `tip_height`.
@@ -242,6 +241,7 @@ impl Ledger {
             retention_floor: stores.compute_retention_floor(tip.height).into(),
             head: Mutex::new(head),
             state,
+            is_state_damaged: false.into(),
             head_changed: Condvar::new(),
             manifest_lock: Mutex::new(()),
             maintenance_trigger,

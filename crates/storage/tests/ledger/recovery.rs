@@ -138,6 +138,8 @@ fn refuses_a_wrong_genesis_file_and_a_block_out_of_order() {
     )));
     drop(ledger);
     flip_bit(&node.root.path().join("genesis.state"), 4100);
-    let error = Ledger::open(node.build_options(&chain)).err().unwrap();
-    assert!(error.to_string().contains("does not hold the genesis state root"), "{error}");
+    assert!(Ledger::open(node.build_options(&chain)).unwrap().is_none(), "the node needs a state sync");
+    let options = node.build_options(&chain);
+    fs::remove_file(node.root.path().join("genesis.state")).unwrap();
+    assert!(Ledger::open(options).unwrap().is_none(), "the node needs a state sync");
 }

@@ -61,7 +61,11 @@ pub fn open_genesis_checkpoint(genesis: &Genesis, checkpoint_path: &Path) -> Res
 /// Returns the balances by account id.
 pub fn read_opening_balances(genesis: &Genesis, checkpoint_path: &Path) -> Result<Vec<u64>> {
     let checkpoint = open_genesis_checkpoint(genesis, checkpoint_path)?;
-    Ok(checkpoint.get_accounts(0..usize::MAX).iter().map(|account| account.balance.get()).collect())
+    let mut balances = Vec::new();
+    for accounts in checkpoint.read_shards() {
+        balances.extend(accounts?.iter().map(|account| account.balance.get()));
+    }
+    Ok(balances)
 }
 
 pub fn sum_balances(balances: &[u64]) -> u128 {

@@ -1,0 +1,108 @@
+//! A read-only file mapping whose reads survive truncation and I/O errors.
+//!
+//! The kernel reports both with `SIGBUS`. If the fault is inside [`Mapping::copy_bytes`], the handler replaces the page
+//! with zeros, which the caller's checksum then rejects. No reference into the mapping leaves this module.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::ops::Range;
+use std::sync::atomic::{Ordering, compiler_fence};
+use std::sync::{Once, OnceLock};
+use std::{io, mem, ptr};
+
+use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
+
+use crate::shard::prefetch_bytes;
+
+const UNMAP_STEP_BYTES: usize = 16 << 20;
+
+struct HandlerContext {
+    previous_action: libc::sigaction,
+    page_bytes: usize,
+}
+
+static HANDLER_CONTEXT: OnceLock<HandlerContext> = OnceLock::new();
+
+thread_local! {
+    /// The start and end address of the mapping that this thread is copying from.
+    static GUARDED_ADDRESSES: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+}
+
+extern "C" fn handle_bus_error(signal: c_int, information: *mut libc::siginfo_t, _context: *mut c_void) {
+    let Some(HandlerContext { previous_action, page_bytes }) = HANDLER_CONTEXT.get() else { return };
+    let (start, end) = GUARDED_ADDRESSES.get();
+    // SAFETY: the kernel passes a valid `information`. The replaced page belongs to a mapping that this thread borrows.
+    unsafe {
+        let address = (*information).si_addr();
+        let page = address.map_addr(|address| address - address % page_bytes);
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED;
+        if !(start..end).contains(&address.addr())
+            || libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) != page
+        {
+            libc::sigaction(signal, previous_action, ptr::null_mut());
+            libc::raise(signal);
+        }
+    }
+}
+
+fn install_handler() {
+    // SAFETY: all-zero bytes are a valid `sigaction`, and the handler only makes system calls.
+    unsafe {
+        let (mut action, mut previous_action): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        libc::sigaction(libc::SIGBUS, ptr::null(), &raw mut previous_action);
+        let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+        HANDLER_CONTEXT.get_or_init(|| HandlerContext { previous_action, page_bytes });
+        action.sa_sigaction = handle_bus_error as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGBUS, &raw const action, ptr::null_mut());
+    }
+}
+
+pub(crate) struct Mapping(MmapRaw);
+
+impl Mapping {
+    pub fn new(file: &File) -> io::Result<Self> {
+        static INSTALLATION: Once = Once::new();
+        INSTALLATION.call_once(install_handler);
+        MmapOptions::new().map_raw_read_only(file).map(Self)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Fills `output` from `offset` on. The bytes are unverified: the file can change at any time.
+    #[inline]
+    pub fn copy_bytes(&self, offset: usize, output: &mut [u8]) {
+        let (start, length) = (self.0.as_ptr(), self.0.len());
+        assert!(offset <= length && output.len() <= length - offset, "offset {offset} is outside the mapping");
+        GUARDED_ADDRESSES.set((start.addr(), start.addr() + length));
+        compiler_fence(Ordering::SeqCst);
+        // SAFETY: the range is inside the mapping, and any byte values are valid.
+        unsafe { ptr::copy_nonoverlapping(start.add(offset), output.as_mut_ptr(), output.len()) };
+        compiler_fence(Ordering::SeqCst);
+        GUARDED_ADDRESSES.set((0, 0));
+    }
+
+    pub fn copy_range(&self, range: Range<usize>) -> Vec<u8> {
+        let mut bytes = vec![0; range.len()];
+        self.copy_bytes(range.start, &mut bytes);
+        bytes
+    }
+
+    pub fn prefetch_range(&self, range: Range<usize>) {
+        prefetch_bytes(self.0.as_ptr().wrapping_add(range.start).cast(), range.len());
+    }
+}
+
+impl Drop for Mapping {
+    /// One `munmap` of gigabytes would hold the address-space lock, and so delay other threads' allocations.
+    fn drop(&mut self) {
+        for offset in (0..self.0.len()).step_by(UNMAP_STEP_BYTES) {
+            let length = UNMAP_STEP_BYTES.min(self.0.len() - offset);
+            // SAFETY: nothing borrows the map any more. If the call fails, `munmap` frees the pages.
+            let _ = unsafe { self.0.unchecked_advise_range(UncheckedAdvice::DontNeed, offset, length) };
+        }
+    }
+}
