@@ -2,16 +2,18 @@
 """Show that the checks detect deliberate defects in the node.
 
 For each patch, this copies the working tree, applies the patch, builds it in a separate target directory and runs
-the commands that the patch names. Each command must first pass on the unpatched tree.
-The text before a patch's first `diff --git` line holds a description and:
+the commands that the patch names. Each command must also pass on the unpatched tree.
+The text before a patch's first `diff --git` line holds a description, and pairs of a check and an `Expect` line:
 
-    Build: -p qledger-simulator     optional arguments of `cargo build --release`; the default builds the scenarios
-    Check: COMMAND                  runs in the patched tree, with its binaries on PATH; must exit with a failure
-    Expect: REGEX                   must match the output of the preceding command, which rules out other failures
+    Test: TARGET FILTER        an integration test target, or `lib:PACKAGE` for unit tests, and a test name
+    Simulate: ARGUMENTS        arguments of qledger-simulator
+    Scenario: ARGUMENTS        arguments of `qledger-chaos run`; runs only with --scenarios
+    Expect: REGEX              must match the output of the failed check, which rules out other failures
 """
 
 import argparse
 import os
+import queue
 import re
 import shlex
 import shutil
@@ -19,45 +21,65 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-DEFAULT_BUILD_ARGUMENTS = "-p qledger -p qledger-bugs -p qledger-chaos -p qledger-simulator"
-CHECK_TIMEOUT_SECONDS = 1800
+COMMAND_TIMEOUT_SECONDS = 1800
 OUTPUT_TAIL_LINE_COUNT = 30
+CORES_PER_TREE = 6
 
 
 class DefectError(Exception):
-    """A patch is malformed, does not apply or does not build, or a check fails without it."""
+    """A patch is malformed or does not apply, or the unpatched tree does not build."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, order=True)
 class Check:
+    build_command: str
     command: str
-    expected_pattern: re.Pattern[str]
 
 
 @dataclass(frozen=True)
 class Defect:
     path: Path
-    build_arguments: list[str]
-    checks: list[Check]
+    expected_patterns: dict[Check, re.Pattern[str]]
 
 
-def parse_defect(path: Path) -> Defect:
+def build_check(kind: str, arguments: str) -> Check:
+    # With --workspace and a test target, Cargo selects the same features for each check, so dependencies build once.
+    if kind == "Simulate":
+        return Check("cargo build --release --workspace --test simulation", f"qledger-simulator {arguments}")
+    if kind == "Scenario":
+        return Check("cargo build --release --workspace --bins", f"qledger-chaos run {arguments}")
+    target, _, test_name = arguments.partition(" ")
+    package = target.removeprefix("lib:")
+    selection = f"--workspace --test {target}" if package == target else f"--package {package} --lib"
+    return Check(f"cargo test --release {selection} --no-run", f"cargo test --release {selection} {test_name}")
+
+
+def parse_defect(path: Path, selects_scenarios: bool) -> Defect:
     header = path.read_text().partition("diff --git ")[0]
-    builds, commands, patterns = (
-        re.findall(rf"^{name}: (.+)$", header, re.MULTILINE) for name in ("Build", "Check", "Expect")
-    )
-    if not commands or len(commands) != len(patterns):
-        raise DefectError(
-            f"{path} has {len(commands)} Check and {len(patterns)} Expect lines, expected 1 or more pairs"
-        )
-    checks = [
-        Check(command, re.compile(pattern, re.MULTILINE)) for command, pattern in zip(commands, patterns, strict=True)
+    pairs = re.findall(r"^(Test|Simulate|Scenario): (.+)\nExpect: (.+)$", header, re.MULTILINE)
+    if all(kind == "Scenario" for kind, _, _ in pairs) or len(pairs) != header.count("\nExpect: "):
+        raise DefectError(f"{path} needs a Test or Simulate line, and one Expect line after each check")
+    expected_patterns = {
+        build_check(kind, arguments): re.compile(pattern, re.MULTILINE)
+        for kind, arguments, pattern in pairs
+        if (kind == "Scenario") == selects_scenarios
+    }
+    return Defect(path.resolve(), expected_patterns)
+
+
+def require_patches_apply(defects: list[Defect]) -> None:
+    stale_names = [
+        defect.path.name
+        for defect in defects
+        if subprocess.run(["git", "apply", "--check", defect.path], cwd=REPOSITORY, check=False).returncode != 0
     ]
-    return Defect(path.resolve(), shlex.split(" ".join(builds) or DEFAULT_BUILD_ARGUMENTS), checks)
+    if stale_names:
+        raise DefectError(f"these patches do not apply: {', '.join(stale_names)}")
 
 
 def mirror_tree(source_directory: Path) -> None:
@@ -75,98 +97,144 @@ def mirror_tree(source_directory: Path) -> None:
             shutil.copy(original, copy)
 
 
-def build_tree(defect: Defect, is_patched: bool, source_directory: Path, environment: dict[str, str]) -> None:
-    mirror_tree(source_directory)
-    # Inside an enclosing repository, `git apply` would silently skip every path.
-    environment = environment | {"GIT_CEILING_DIRECTORIES": str(source_directory.parent)}
-    build_command = ["cargo", "build", "--quiet", "--release", *defect.build_arguments]
-    apply_command = ["git", "apply", *([] if is_patched else ["--check"]), str(defect.path)]
-    for command in (apply_command, build_command):
-        if subprocess.run(command, cwd=source_directory, env=environment, check=False).returncode != 0:
-            raise DefectError(f"`{shlex.join(command)}` failed for {defect.path.name}")
+def copy_artifact(source: str, destination: str) -> None:
+    """Hard-link the compiled dependencies, which no patch changes. Cargo overwrites other files in place."""
+    if Path(source).parent.name == "deps" and Path(source).suffix != ".d" and "qledger" not in Path(source).name:
+        os.link(source, destination)
+    else:
+        shutil.copy2(source, destination)
 
 
-def run_command(command: str, source_directory: Path, environment: dict[str, str]) -> subprocess.CompletedProcess[str]:
+def run_command(command: str, tree: Path) -> subprocess.CompletedProcess[str]:
     # A failed scenario keeps its network's files in TMPDIR.
     with tempfile.TemporaryDirectory() as temporary_directory:
+        environment = os.environ | {
+            "CARGO_TARGET_DIR": str(tree / "target"),
+            # Inside an enclosing repository, `git apply` would silently skip every path.
+            "GIT_CEILING_DIRECTORIES": str(tree),
+            "PATH": f"{tree / 'target/release'}{os.pathsep}{os.environ['PATH']}",
+            "TMPDIR": temporary_directory,
+        }
         return subprocess.run(
             shlex.split(command),
-            cwd=source_directory,
-            env=environment | {"TMPDIR": temporary_directory},
+            cwd=tree / "source",
+            env=environment,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
-            timeout=CHECK_TIMEOUT_SECONDS,
+            timeout=COMMAND_TIMEOUT_SECONDS,
             check=False,
         )
 
 
-def require_unpatched_success(defects: list[Defect], source_directory: Path, environment: dict[str, str]) -> None:
-    """Run each distinct command once on the unpatched tree."""
-    passed_commands: set[str] = set()
-    for defect in defects:
-        commands = {check.command for check in defect.checks} - passed_commands
-        if commands:
-            build_tree(defect, False, source_directory, environment)
-        for command in sorted(commands):
-            completed = run_command(command, source_directory, environment)
-            if completed.returncode != 0:
-                tail = "\n".join(completed.stdout.splitlines()[-OUTPUT_TAIL_LINE_COUNT:])
-                raise DefectError(f"`{command}` exits with {completed.returncode} without any patch:\n{tail}")
-            print(f"passes without a patch: `{command}`", flush=True)
-        passed_commands |= commands
+def describe_exit(completed: subprocess.CompletedProcess[str]) -> str:
+    tail = "\n".join(completed.stdout.splitlines()[-OUTPUT_TAIL_LINE_COUNT:])
+    return f"`{shlex.join(completed.args)}` exited with status {completed.returncode}:\n{tail}"
 
 
-def run_check(check: Check, source_directory: Path, environment: dict[str, str]) -> bool:
-    """Return whether `check` detected the defect."""
-    start = time.monotonic()
-    completed = run_command(check.command, source_directory, environment)
-    is_caught = completed.returncode != 0 and check.expected_pattern.search(completed.stdout) is not None
-    print(
-        f"  {'caught' if is_caught else 'MISSED'} by `{check.command}` ({time.monotonic() - start:.0f} s)", flush=True
-    )
-    if not is_caught:
-        print(f"  exit status {completed.returncode}, expected a failure matching {check.expected_pattern.pattern!r}:")
-        print("\n".join(completed.stdout.splitlines()[-OUTPUT_TAIL_LINE_COUNT:]), flush=True)
-    return is_caught
+def require_success(command: str, tree: Path) -> None:
+    completed = run_command(command, tree)
+    if completed.returncode != 0:
+        raise DefectError(describe_exit(completed))
 
 
-def check_defects(paths: list[Path], work_directory: Path) -> bool:
-    patch_paths = [patch for path in paths for patch in (sorted(path.glob("*.patch")) if path.is_dir() else [path])]
-    if not patch_paths:
-        raise DefectError(f"no patch was found in {', '.join(map(str, paths))}")
-    source_directory, target_directory = work_directory / "source", work_directory / "target"
-    environment = dict(os.environ, CARGO_TARGET_DIR=str(target_directory))
-    environment["PATH"] = f"{target_directory / 'release'}{os.pathsep}{environment['PATH']}"
-    defects = [parse_defect(path) for path in patch_paths]
-    require_unpatched_success(defects, source_directory, environment)
-    outcomes = []
-    for defect in defects:
-        print(defect.path.stem, flush=True)
-        build_tree(defect, True, source_directory, environment)
-        outcomes += [run_check(check, source_directory, environment) for check in defect.checks]
-    print(f"{sum(outcomes)} of {len(outcomes)} checks caught their defect")
+def prepare_trees(checks: list[Check], work_directory: Path, tree_count: int) -> list[Path]:
+    """Build the unpatched tree once, and return it with `tree_count - 1` copies."""
+    trees = [work_directory / str(index) for index in range(tree_count)]
+    mirror_tree(trees[0] / "source")
+    for build_command in sorted({check.build_command for check in checks}):
+        require_success(build_command, trees[0])
+    for tree in trees[1:]:
+        shutil.rmtree(tree, ignore_errors=True)
+        # The incremental cache is valid only at its own path.
+        shutil.copytree(trees[0], tree, copy_function=copy_artifact, ignore=shutil.ignore_patterns("incremental"))
+    return trees
+
+
+def require_detection(defect: Defect, tree: Path) -> None:
+    require_success(shlex.join(["git", "apply", str(defect.path)]), tree)
+    for check, pattern in defect.expected_patterns.items():
+        require_success(check.build_command, tree)
+        completed = run_command(check.command, tree)
+        if completed.returncode == 0 or not pattern.search(completed.stdout):
+            raise DefectError(f"expected a failure matching {pattern.pattern!r}, but {describe_exit(completed)}")
+
+
+def run_job(job: Check | Defect, idle_trees: queue.SimpleQueue[Path]) -> bool:
+    """Return whether a `Check` passes without a patch, or whether a `Defect` is detected."""
+    tree, start_time = idle_trees.get(), time.monotonic()
+    name = f"without a patch: {job.command}" if isinstance(job, Check) else f"detection of {job.path.stem}"
+    try:
+        mirror_tree(tree / "source")
+        if isinstance(job, Check):
+            require_success(job.build_command, tree)
+            require_success(job.command, tree)
+        else:
+            require_detection(job, tree)
+    except DefectError as error:
+        print(f"FAILED {name}: {error}", flush=True)
+        return False
+    finally:
+        idle_trees.put(tree)
+    print(f"ok {time.monotonic() - start_time:4.0f} s  {name}", flush=True)
+    return True
+
+
+def check_defects(defects: list[Defect], work_directory: Path, tree_count: int) -> bool:
+    checks = sorted({check for defect in defects for check in defect.expected_patterns})
+    trees = prepare_trees(checks, work_directory, max(1, min(tree_count, len(defects))))
+    idle_trees: queue.SimpleQueue[Path] = queue.SimpleQueue()
+    for tree in trees:
+        idle_trees.put(tree)
+    jobs: list[Check | Defect] = [*checks, *defects]
+    with ThreadPoolExecutor(len(trees)) as pool:
+        outcomes = list(pool.map(lambda job: run_job(job, idle_trees), jobs))
+    for tree in trees[1:]:
+        shutil.rmtree(tree)
+    print(f"{sum(outcomes[len(checks) :])} of {len(defects)} defects were detected")
     return all(outcomes)
 
 
-def main() -> int:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("patches", nargs="*", type=Path, help="default: every patch in testing/defects")
+    parser.add_argument("--apply-only", action="store_true", help="only check that each patch applies")
+    parser.add_argument("--scenarios", action="store_true", help="run the Scenario checks, with an optimized build")
     parser.add_argument(
-        "paths",
-        nargs="*",
-        type=Path,
-        default=[REPOSITORY / "testing/defects"],
-        help="patches, or directories of them (default: testing/defects)",
+        "--jobs",
+        type=int,
+        default=len(os.sched_getaffinity(0)) // CORES_PER_TREE,
+        help=f"patches checked in parallel (default: one per {CORES_PER_TREE} cores)",
     )
     parser.add_argument(
         "--work-directory",
         type=Path,
         default=REPOSITORY / "target/defects",
-        help="holds the patched tree and its build between runs (default: target/defects)",
+        help="holds a copy of the tree and its build between runs (default: target/defects)",
     )
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if not arguments.scenarios:
+        # Compilation takes most of the time.
+        os.environ.update(
+            CARGO_PROFILE_RELEASE_OPT_LEVEL="1",
+            CARGO_PROFILE_RELEASE_INCREMENTAL="true",
+            CARGO_PROFILE_RELEASE_LTO="off",
+        )
     try:
-        return 0 if check_defects(arguments.paths, arguments.work_directory.resolve()) else 1
+        paths = arguments.patches or sorted((REPOSITORY / "testing/defects").glob("*.patch"))
+        defects = [parse_defect(path, arguments.scenarios) for path in paths]
+        require_patches_apply(defects)
+        if arguments.apply_only:
+            print(f"all {len(defects)} patches apply")
+            return 0
+        selected = [defect for defect in defects if defect.expected_patterns]
+        if not selected:
+            raise DefectError("no patch has a check of the selected kind")
+        return 0 if check_defects(selected, arguments.work_directory.resolve(), arguments.jobs) else 1
     except (DefectError, OSError, re.error, subprocess.SubprocessError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

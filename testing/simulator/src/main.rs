@@ -20,6 +20,9 @@ struct Arguments {
     /// Print each seed's scenario and events, on one thread.
     #[arg(long)]
     trace: bool,
+    /// Exit at the first seed that violates a property.
+    #[arg(long)]
+    fail_fast: bool,
     /// Use this validator count instead of the one that the seed selects.
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..=320))]
     validators: Option<u16>,
@@ -39,7 +42,7 @@ thread_local! {
 }
 
 fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
-    let Arguments { seeds, threads, trace, validators } = Arguments::parse();
+    let Arguments { seeds, threads, trace, fail_fast, validators } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(if trace { 1 } else { threads }).build_global()?;
     // Release builds abort on a panic, so the hook is the only chance to name the seed.
     std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", CURRENT_SEED.get())));
@@ -50,6 +53,9 @@ fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
         let outcome = run_scenario(&Scenario::generate(seed, validators.map(usize::from)), trace);
         if let Some(violation) = &outcome.violation {
             println!("seed {seed} failed {violation}");
+            if fail_fast {
+                std::process::exit(1);
+            }
         }
         if trace {
             println!("seed {seed} has event digest {:016x}", outcome.event_digest);

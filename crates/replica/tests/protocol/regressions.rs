@@ -5,7 +5,9 @@ use std::sync::Arc;
 use qledger_registry::select_proposer;
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Batch, HeldTip, LaneTip, Message, Records, Transaction};
+use qledger_types::{
+    Batch, HeldTip, LaneTip, Message, Operation, PeerStatus, Proposal, Records, Signable, Transaction,
+};
 
 use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_empty_block, build_genesis_tip};
 
@@ -47,4 +49,42 @@ fn proposer_does_not_repropose_a_block_of_a_later_round() {
     }
     assert_eq!(fixture.get_status().round, 3);
     assert_eq!(fixture.take_proposed_blocks(), []);
+}
+
+/// No batch arrives between the two proposals, and the rounds between them have no proposal.
+#[test]
+fn pruned_block_is_resolved_again_when_it_is_proposed_again() {
+    let tip = build_genesis_tip();
+    let get_proposer = |round| select_proposer(&tip.registry, 1, round);
+    let validator = if get_proposer(2) == 3 { 2 } else { 3 };
+    let mut fixture = Fixture::boot_validator(validator, Options::default());
+    fixture.complete_recovery();
+    let block = build_empty_block(&tip, 2, BOOT_UNIX_MS);
+    let block_hash = fixture.deliver_proposal(&block).block_hash;
+
+    let round = (20..).find(|round| get_proposer(*round) != validator).unwrap();
+    let status = PeerStatus { finalized_height: 0, round, lane_head: LaneTip::EMPTY, is_diverged: false };
+    fixture.deliver_message(0, Message::Status(status));
+    let proposer = get_proposer(round);
+    let proposal = Proposal { height: 1, round, proposer, block_hash }.sign(&CHAIN_ID, &derive_validator_key(proposer));
+    fixture.deliver_message(proposer, Message::Proposal { proposal, block, justification: None });
+
+    let prevoted_hashes = fixture.take_effects(|effect| match effect {
+        Effect::Broadcast(Message::Vote { vote, .. }) if vote.round == round => Some(vote.choice.get_block_hash()),
+        _ => None,
+    });
+    assert_eq!(prevoted_hashes, [Some(block_hash)]);
+}
+
+#[test]
+fn conflicting_votes_become_evidence() {
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    for time_ms in [1, 2] {
+        fixture.deliver_failed_prevote(3, &build_empty_block(&fixture.tip, 0, time_ms));
+    }
+    let offenders = fixture.take_effects(|effect| match effect {
+        Effect::Broadcast(Message::Operation(Operation::Evidence(evidence))) => Some(evidence.get_offender()),
+        _ => None,
+    });
+    assert_eq!(offenders, [3]);
 }
