@@ -32,5 +32,21 @@ The unpatched replica passed those checks on 3,000 further seeds with 4 validato
 
 ## Limits
 
-- Double-vote detection has only a coverage count: it catches detection that never happens, but not one that sometimes fails.
 - The voting-gate check accepts any ready executor of the process, not only the primary.
+
+## Pinned seeds, and running the patches in CI
+
+A review reverted 12 fixes, one at a time, and 8 of their 13 pinned-seed tests still passed: one RNG draws every delay, so any
+later change in message order had given those seeds other schedules. All 17 pinned-seed tests were deleted. Three of them
+guarded the simulator's own operator model. The other fixes have scripted tests, and 13 reverts are now patches. Two scripted
+tests are new: a pruned block that is proposed again, which nothing had caught, and a double vote.
+
+| Option | Outcome |
+|---|---|
+| Search for new seeds after each change | Rejected: some took a million seeds to find, and the next change loses them again |
+| One build with a run-time switch per defect | Rejected: production code would hold the switches |
+| `cargo test -p CRATE` per patch | Each package selects other features, so dependencies were compiled again |
+| `--workspace --test TARGET`, `opt-level=1`, incremental, in parallel copies of one built tree | Chosen |
+
+Measured on a loaded 32-core machine: 2 to 10 s per patch, and 21 s for the API's. The first build of the dependencies takes
+longer than all patches together. Simulator checks stop at the first failing seed of 300.
