@@ -6,31 +6,9 @@ use qledger_quorum::Evaluation;
 use qledger_types::{
     Declaration, ExecutionResult, Hash, Height, ImplementationId, Membership, Operation, Round, ValidatorId,
 };
+pub use qledger_types::{ExecutorState, NodeState};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeState {
-    /// The node does not know the certified tip yet, or is well behind it.
-    Syncing,
-    Live,
-    /// No block has been finalized for several block intervals.
-    Halted,
-    /// The primary executor contradicted a certificate. The node follows certified write sets and does not vote.
-    Diverged,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ExecutorState {
-    Importing,
-    Ready,
-    /// Crashed or hung, and about to be restarted.
-    Failed,
-    /// Contradicted a certificate. Stays stopped until a swap or a replaced program.
-    Contradicted,
-}
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ExecutorStatus {

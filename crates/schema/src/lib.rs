@@ -13,7 +13,7 @@ pub use amount::*;
 pub use binary::*;
 pub use error::*;
 pub use ledger::*;
-pub use qledger_replica::{ExecutorState, NodeState};
+pub use qledger_types::{ExecutorState, NodeState};
 pub use request::*;
 pub use status::*;
 pub use stream::*;

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use qledger_quorum::Evaluation;
-use qledger_replica::{ExecutorState, NodeState};
-use qledger_types::{Declaration, ExecutionResult, Hash, Height, Round, ValidatorId};
+use qledger_types::{Declaration, ExecutionResult, ExecutorState, Hash, Height, NodeState, Round, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
