@@ -7,10 +7,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let directory = PathBuf::from(env::var("CARGO_MANIFEST_DIR")?).join("../../spec/vectors");
     println!("cargo::rerun-if-changed={}", directory.display());
     let mut entries = Vec::new();
-    for entry in fs::read_dir(&directory)? {
-        let entry = entry?;
-        if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".json") {
-            entries.push(format!("({name:?}, include_str!({:?}))", entry.path()));
+    for prefix in ["", "version-2/"] {
+        for entry in fs::read_dir(directory.join(prefix)).into_iter().flatten() {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".json") {
+                entries.push(format!("(\"{prefix}{name}\", include_str!({:?}))", entry.path()));
+            }
         }
     }
     entries.sort();

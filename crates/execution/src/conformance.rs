@@ -21,12 +21,14 @@ const THREAD_COUNT: usize = 2;
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
 pub struct VectorOutcome {
     pub name: &'static str,
+    pub rule_version: u16,
     /// `None` if the executor passed.
     pub failure: Option<String>,
 }
 
 #[derive(Deserialize)]
 struct Vector {
+    version: u16,
     chain_id: Hash,
     #[serde(with = "hex")]
     checkpoint: Vec<u8>,
@@ -44,18 +46,28 @@ struct Step {
     reply: Option<String>,
 }
 
-/// Runs each vector in a fresh process. It stops early only if `program` cannot start or fails `hello`.
+/// Runs each vector of the rule versions that `program` accepts, in a fresh process.
+/// It stops early only if `program` cannot start or fails `hello`.
 pub fn check_conformance(program: &Program) -> Vec<VectorOutcome> {
     let mut outcomes = Vec::new();
+    let rule_version =
+        ExecutorProcess::start(program, &Hash::ZERO, 1, None).map_or(1, |process| process.get_rule_version());
     for (name, text) in VECTORS {
         let vector: Vector = serde_json::from_str(text).expect("the embedded vectors are valid");
+        if vector.version > rule_version {
+            continue;
+        }
         match start_process(program, &vector) {
             Ok((process, file)) => {
                 let failure = replay_vector(process, &file, &vector).err().map(|error| format!("{error:#}"));
-                outcomes.push(VectorOutcome { name, failure });
+                outcomes.push(VectorOutcome { name, rule_version: vector.version, failure });
             }
             Err(error) => {
-                outcomes.push(VectorOutcome { name, failure: Some(format!("{error:#}")) });
+                outcomes.push(VectorOutcome {
+                    name,
+                    rule_version: vector.version,
+                    failure: Some(format!("{error:#}")),
+                });
                 break;
             }
         }
@@ -68,7 +80,15 @@ fn start_process(program: &Program, vector: &Vector) -> Result<(ExecutorProcess,
     let mut file = NamedTempFile::new()?;
     file.write_all(&vector.checkpoint)?;
     let (chain_id, path) = (&vector.chain_id, Some(file.path()));
-    let process = ExecutorProcess::start_with(program, chain_id, THREAD_COUNT, path, Stdio::null(), Arc::default());
+    let process = ExecutorProcess::start_with(
+        vector.version,
+        program,
+        chain_id,
+        THREAD_COUNT,
+        path,
+        Stdio::null(),
+        Arc::default(),
+    );
     Ok((process.context("hello")?, file))
 }
 

@@ -5,11 +5,9 @@ mod pipe;
 mod process;
 mod sandbox;
 mod worker;
-mod write_set;
 
 pub use conformance::{VectorOutcome, check_conformance};
 pub use pipe::{ExecutorError, Program};
 pub use process::ExecutorProcess;
 pub use sandbox::{check_private_paths, check_sandbox_support};
 pub use worker::{ChainSource, StateExport, Worker, WorkerOptions};
-pub use write_set::WriteSet;

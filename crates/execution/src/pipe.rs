@@ -41,6 +41,8 @@ impl Program {
 /// After any of these the process is unusable.
 #[derive(Debug, thiserror::Error)]
 pub enum ExecutorError {
+    #[error("the executor implements rule version {supported}, but the chain needs version {required}")]
+    RuleVersion { supported: u16, required: u16 },
     #[error("cannot start executor {}: {cause}", path.display())]
     Spawn { path: PathBuf, cause: io::Error },
     #[error("the executor exceeded the timeout of {0:.1?}")]

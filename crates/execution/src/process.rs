@@ -1,4 +1,4 @@
-//! The six requests (X4 to X8) as blocking calls.
+//! The requests (X4 to X9) as blocking calls.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -8,23 +8,24 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use qledger_types::{
-    AccountChange, ExecutionResult, Hash, Height, Outputs, Receipt, Records, Transaction, TransactionBody,
-    TransactionId,
+    AccountChange, BlockSettings, ExecutionResult, Hash, Height, HoldChange, MAX_BLOCK_EXPIRIES, OutputExtension,
+    OutputSummary, Outputs, RULE_VERSION, Receipt, Record, Records, Transaction, TransactionBody, WriteSet, encode,
 };
 use zerocopy::IntoBytes;
 
 use crate::pipe::{ExecutorError, Pipe, Program, Result};
-use crate::write_set::encode_apply_header;
 
-const PROTOCOL_VERSION: u32 = 1;
 const HELLO: u8 = 1;
 const IMPORT: u8 = 2;
 const APPLY: u8 = 3;
 const EXECUTE: u8 = 4;
 const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
+const APPLY_VERSION_2: u8 = 7;
+const EXECUTE_VERSION_2: u8 = 8;
 const MAX_NAME_BYTES: usize = 32;
 const RESULT_BYTES: usize = 96;
+const SUMMARY_BYTES: usize = 32;
 /// Bodies are copied through a buffer that fits the L2 cache.
 const BODY_BUFFER_BYTES: usize = 128 << 10;
 
@@ -43,6 +44,7 @@ fn compute_timeout(record_count: usize) -> Duration {
 pub struct ExecutorProcess {
     pub(crate) pipe: Pipe,
     name: String,
+    rule_version: u16,
     /// Scales the timeout of `commit` and `discard`.
     pending_count: usize,
 }
@@ -55,11 +57,37 @@ impl ExecutorProcess {
         thread_count: usize,
         checkpoint_path: Option<&Path>,
     ) -> Result<Self> {
-        Self::start_with(program, chain_id, thread_count, checkpoint_path, Stdio::piped(), Arc::default())
+        Self::negotiate_version(program, chain_id, thread_count, checkpoint_path, &Arc::default())
+    }
+
+    /// Starts the program with the highest rule version that it accepts (X4).
+    pub(crate) fn negotiate_version(
+        program: &Program,
+        chain_id: &Hash,
+        thread_count: usize,
+        checkpoint_path: Option<&Path>,
+        is_cancelled: &Arc<AtomicBool>,
+    ) -> Result<Self> {
+        let start_version = |version| {
+            Self::start_with(
+                version,
+                program,
+                chain_id,
+                thread_count,
+                checkpoint_path,
+                Stdio::piped(),
+                Arc::clone(is_cancelled),
+            )
+        };
+        match start_version(RULE_VERSION) {
+            Err(ExecutorError::Reported(_) | ExecutorError::Protocol(_)) => start_version(1),
+            outcome => outcome,
+        }
     }
 
     /// Setting `is_cancelled` makes a blocked call fail.
     pub(crate) fn start_with(
+        rule_version: u16,
         program: &Program,
         chain_id: &Hash,
         thread_count: usize,
@@ -68,16 +96,16 @@ impl ExecutorProcess {
         is_cancelled: Arc<AtomicBool>,
     ) -> Result<Self> {
         let mut pipe = Pipe::spawn(program, checkpoint_path, stderr, is_cancelled)?;
-        let version = PROTOCOL_VERSION.to_le_bytes();
+        let version = u32::from(rule_version).to_le_bytes();
         pipe.send_request(HELLO, &[&version, &(thread_count as u32).to_le_bytes(), &chain_id.0], START_TIMEOUT)?;
         let reply = pipe.read_reply(HELLO, version.len() + MAX_NAME_BYTES)?;
         let is_name_byte = |byte: &u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
         match reply.strip_prefix(&version) {
             Some(name) if !name.is_empty() && name.iter().all(is_name_byte) => {
-                Ok(Self { pipe, name: String::from_utf8_lossy(name).into(), pending_count: 0 })
+                Ok(Self { pipe, name: String::from_utf8_lossy(name).into(), rule_version, pending_count: 0 })
             }
             _ => Err(ExecutorError::Protocol(format!(
-                "the hello reply is {}, expected version {PROTOCOL_VERSION} and a name",
+                "the hello reply is {}, expected version {rule_version} and a name",
                 hex::encode(reply)
             ))),
         }
@@ -86,6 +114,19 @@ impl ExecutorProcess {
     /// The implementation name that the executor claims.
     pub fn get_name(&self) -> &str {
         &self.name
+    }
+
+    /// The highest rule version that the executor implements.
+    pub fn get_rule_version(&self) -> u16 {
+        self.rule_version
+    }
+
+    /// The frame type for `rule_version`, out of those of each version.
+    fn select_frame_type(&self, rule_version: u16, frame_types: [u8; RULE_VERSION as usize]) -> Result<u8> {
+        if !(1..=self.rule_version).contains(&rule_version) {
+            return Err(ExecutorError::RuleVersion { supported: self.rule_version, required: rule_version });
+        }
+        Ok(frame_types[usize::from(rule_version) - 1])
     }
 
     /// Refuses an executor that claims another registered name, because its validator would attest an implementation
@@ -107,40 +148,41 @@ impl ExecutorProcess {
     }
 
     /// Returns the new state's root.
-    pub fn apply_write_set(
-        &mut self,
-        new_height: Height,
-        changes: &[AccountChange],
-        ids: &[TransactionId],
-    ) -> Result<Hash> {
-        self.send_apply(&[&encode_apply_header(new_height, changes, ids), changes.as_bytes(), ids.as_bytes()])
+    pub fn apply_write_set(&mut self, write_set: &WriteSet) -> Result<Hash> {
+        let header = write_set.encode_header();
+        self.send_apply(write_set.get_rule_version(), &[&[header.as_slice()], &write_set.list_sections()[..]].concat())
     }
 
-    /// Like [`Self::apply_write_set`], for the output of [`crate::WriteSet::encode`].
-    pub fn apply_encoded_write_set(&mut self, payload: &[u8]) -> Result<Hash> {
-        self.send_apply(&[payload])
+    /// Like [`Self::apply_write_set`], for the output of [`WriteSet::encode`].
+    pub fn apply_encoded_write_set(&mut self, rule_version: u16, payload: &[u8]) -> Result<Hash> {
+        self.send_apply(rule_version, &[payload])
     }
 
-    fn send_apply(&mut self, parts: &[&[u8]]) -> Result<Hash> {
+    fn send_apply(&mut self, rule_version: u16, parts: &[&[u8]]) -> Result<Hash> {
+        let frame_type = self.select_frame_type(rule_version, [APPLY, APPLY_VERSION_2])?;
         let record_count = parts.iter().map(|part| part.len()).sum::<usize>() / size_of::<AccountChange>();
-        self.pipe.send_request(APPLY, parts, compute_timeout(record_count))?;
-        self.read_exact_reply(APPLY).map(Hash)
+        self.pipe.send_request(frame_type, parts, compute_timeout(record_count))?;
+        self.read_exact_reply(frame_type).map(Hash)
     }
 
-    /// Executes the concatenation of `batches`. Outputs are present if requested, and match the result.
+    /// Executes the concatenation of `batches`, under rule version 2 if there are `settings`. Outputs are present if
+    /// requested, and match the result.
     pub fn execute_block(
         &mut self,
         height: Height,
         time_ms: u64,
+        settings: Option<&BlockSettings>,
         batches: &[&[Transaction]],
         with_outputs: bool,
     ) -> Result<(ExecutionResult, Option<Outputs>)> {
+        let frame_type =
+            self.select_frame_type(if settings.is_some() { 2 } else { 1 }, [EXECUTE, EXECUTE_VERSION_2])?;
         let body_count: usize = batches.iter().map(|batch| batch.len()).sum();
         self.pending_count = body_count;
-        let count = (body_count as u32).to_le_bytes();
-        let mut buffer = [&height.to_le_bytes()[..], &time_ms.to_le_bytes(), &[with_outputs.into()], &count].concat();
+        let mut buffer = encode(&(height, time_ms, with_outputs, body_count as u32));
+        buffer.extend(settings.map(encode).unwrap_or_default());
         let length = buffer.len() + body_count * size_of::<TransactionBody>();
-        self.pipe.begin_request(EXECUTE, length, compute_timeout(body_count))?;
+        self.pipe.begin_request(frame_type, length, compute_timeout(body_count))?;
         for transaction in batches.iter().copied().flatten() {
             buffer.extend_from_slice(transaction.body.as_bytes());
             if buffer.len() >= BODY_BUFFER_BYTES {
@@ -150,32 +192,54 @@ impl ExecutorProcess {
         }
         self.pipe.write_bytes(&buffer)?;
         if with_outputs {
-            self.read_outputs(body_count).map(|(result, outputs)| (result, Some(outputs)))
+            self.read_outputs(frame_type, body_count).map(|(result, outputs)| (result, Some(outputs)))
         } else {
-            Ok((decode_result(&self.read_exact_reply(EXECUTE)?), None))
+            Ok((decode_result(&self.read_exact_reply(frame_type)?), None))
         }
     }
 
-    fn read_outputs(&mut self, body_count: usize) -> Result<(ExecutionResult, Outputs)> {
-        let (receipt_size, change_size) = (size_of::<Receipt>(), size_of::<AccountChange>());
-        let compute_length = |receipts, changes| RESULT_BYTES + 8 + receipts * receipt_size + changes * change_size;
-        // A transaction yields at most one receipt and changes at most two accounts.
-        let length = self.pipe.read_header(EXECUTE, compute_length(body_count, 2 * body_count))?;
-        if length < compute_length(0, 0) {
+    fn read_count(&mut self) -> Result<usize> {
+        Ok(u32::from_le_bytes(self.pipe.read_array()?) as usize)
+    }
+
+    fn read_records<T: Record>(&mut self, count: usize) -> Result<Records<T>> {
+        Ok(Records::from_bytes(self.pipe.read_bytes(count * size_of::<T>())?).expect("the length is whole records"))
+    }
+
+    fn read_outputs(&mut self, frame_type: u8, body_count: usize) -> Result<(ExecutionResult, Outputs)> {
+        let has_extension = frame_type == EXECUTE_VERSION_2;
+        // A transaction changes at most two accounts, and yields a second receipt only by releasing a hold.
+        let (header_bytes, max_receipts, max_changes, max_hold_changes) = if has_extension {
+            let max_records = 2 * body_count + MAX_BLOCK_EXPIRIES;
+            (RESULT_BYTES + SUMMARY_BYTES + 12, max_records, max_records, body_count + MAX_BLOCK_EXPIRIES)
+        } else {
+            (RESULT_BYTES + 8, body_count, 2 * body_count, 0)
+        };
+        let compute_length = |receipts, changes, hold_changes| {
+            header_bytes
+                + receipts * size_of::<Receipt>()
+                + changes * size_of::<AccountChange>()
+                + hold_changes * size_of::<HoldChange>()
+        };
+        let length = self.pipe.read_header(frame_type, compute_length(max_receipts, max_changes, max_hold_changes))?;
+        if length < header_bytes {
             return Err(ExecutorError::Protocol(format!("an execute reply of length {length} cannot hold outputs")));
         }
         let result = decode_result(&self.pipe.read_array()?);
-        let receipt_count = u32::from_le_bytes(self.pipe.read_array()?) as usize;
-        let change_count = u32::from_le_bytes(self.pipe.read_array()?) as usize;
-        if receipt_count > body_count || length != compute_length(receipt_count, change_count) {
+        let summary = has_extension.then(|| self.pipe.read_array::<SUMMARY_BYTES>()).transpose()?;
+        let (receipt_count, change_count) = (self.read_count()?, self.read_count()?);
+        let hold_change_count = if has_extension { self.read_count()? } else { 0 };
+        if receipt_count > max_receipts || length != compute_length(receipt_count, change_count, hold_change_count) {
             return Err(ExecutorError::Protocol(format!(
-                "receipt_count {receipt_count} and change_count {change_count} do not fit length {length} and \
-                 body_count {body_count}"
+                "receipt_count {receipt_count}, change_count {change_count} and hold_change_count {hold_change_count} \
+                 do not fit length {length} and body_count {body_count}"
             )));
         }
-        let receipts = Records::from_bytes(self.pipe.read_bytes(receipt_count * receipt_size)?);
-        let changes = Records::from_bytes(self.pipe.read_bytes(change_count * change_size)?);
-        let outputs = Outputs::new(receipts.expect("whole receipts"), changes.expect("whole changes"));
+        let (receipts, changes) = (self.read_records(receipt_count)?, self.read_records(change_count)?);
+        let hold_changes = self.read_records(hold_change_count)?;
+        let extension =
+            summary.map(|bytes| OutputExtension { summary: OutputSummary::from_bytes(&bytes), hold_changes });
+        let outputs = Outputs::with_extension(receipts, changes, extension);
         if !outputs.matches_result(&result) {
             let message = "its receipts or changes do not match its own receipts_root and write_set_digest";
             return Err(ExecutorError::Protocol(message.into()));

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -11,9 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
-use qledger_types::{Batch, FinalizedBlock, Hash, Height, Value};
+use qledger_types::{Batch, FinalizedBlock, Hash, Height, Value, WriteSet};
 
-use crate::{ExecutorProcess, Program, WriteSet};
+use crate::pipe::MAX_REQUEST_BYTES;
+use crate::{ExecutorProcess, Program};
 
 /// Older blocks are read from the ledger, so a slow executor holds no more memory than this.
 const MAX_QUEUED_BLOCKS: usize = 4;
@@ -173,17 +173,16 @@ impl<'a> Follower<'a> {
         let WorkerOptions { name, program, chain_id, thread_count, .. } = options;
         let start = Instant::now();
         let export = options.source.export_state()?;
-        let (path, is_stopped) = (Some(export.checkpoint_path.as_path()), shared.is_stopped.clone());
+        let path = Some(export.checkpoint_path.as_path());
         let mut process =
-            ExecutorProcess::start_with(program, chain_id, *thread_count, path, Stdio::piped(), is_stopped)?;
+            ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped)?;
         process.check_name(name, &options.registered_names)?;
         let mut height = export.checkpoint_height;
         compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;
-        let WriteSet { new_height, changes, transaction_ids } = &export.write_set;
         // An oversized write set is replaced by the smaller ones of `advance_height`.
-        if *new_height > height && export.write_set.fits_request() {
-            height = *new_height;
-            let root = process.apply_write_set(height, changes, transaction_ids)?;
+        if export.write_set.new_height > height && export.write_set.count_bytes() <= MAX_REQUEST_BYTES {
+            height = export.write_set.new_height;
+            let root = process.apply_write_set(&export.write_set)?;
             compare_with_certificate(height, root, export.state_root)?;
         }
         (options.record_duration)("import", start.elapsed());
@@ -251,7 +250,7 @@ impl<'a> Follower<'a> {
             blocks.push(next.outputs.clone());
         }
         let merged = WriteSet::merge_outputs(self.height, blocks.iter().map(Arc::as_ref));
-        let root = self.process.apply_write_set(self.height, &merged.changes, &merged.transaction_ids)?;
+        let root = self.process.apply_write_set(&merged)?;
         (self.options.record_duration)("apply", start.elapsed());
         compare_with_certificate(self.height, root, expected_root)
     }
@@ -275,7 +274,7 @@ impl<'a> Follower<'a> {
         self.discard_pending()?;
         let (result, outputs) = self
             .process
-            .execute_block(request.height, request.time_ms, &batches, with_outputs)
+            .execute_block(request.height, request.time_ms, request.settings.as_ref(), &batches, with_outputs)
             .with_context(|| format!("cannot execute height {}", request.height))?;
         let (executor, block_hash) = (self.options.executor, request.block_hash);
         self.pending = Some(Value { block_hash, result });

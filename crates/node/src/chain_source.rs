@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use qledger_execution::{ChainSource, StateExport, WriteSet};
+use qledger_execution::{ChainSource, StateExport};
 use qledger_storage::Ledger;
 use qledger_types::{Batch, FinalizedBlock, Hash, Height};
 
@@ -17,11 +17,7 @@ impl ChainSource for LedgerSource {
             checkpoint_height: merged.checkpoint.get_height(),
             checkpoint_root: merged.checkpoint.get_state_root(),
             pin: Box::new(merged.checkpoint),
-            write_set: WriteSet {
-                new_height: merged.height,
-                changes: merged.changes,
-                transaction_ids: merged.transaction_ids,
-            },
+            write_set: merged.write_set,
             state_root: merged.state_root,
         })
     }

@@ -89,6 +89,8 @@ pub struct ExecutorId {
 pub struct ExecutionRequest {
     pub height: Height,
     pub time_ms: u64,
+    /// `None` under rule version 1.
+    pub settings: Option<qledger_types::BlockSettings>,
     pub block_hash: Hash,
     /// The block's batches in execution order. Each was given to [`Effect::StoreBatch`] or was in [`Boot::batches`].
     pub batches: Vec<Hash>,

@@ -271,7 +271,13 @@ impl Replica {
         let Some(block) = self.ballot.get_block(&block_hash) else { return };
         if self.execution.begin_resolution(block_hash, self.mempool.get_last_ordinal()) {
             let cut = self.mempool.resolve_cut(&self.context, block_hash, &block.body.cut);
-            self.execution.finish_resolution(&mut self.outbox, block_hash, &block.header, cut);
+            self.execution.finish_resolution(
+                &mut self.outbox,
+                block_hash,
+                &block.header,
+                self.context.get_membership(),
+                cut,
+            );
         }
         self.execution.execute_block(&self.context, &mut self.outbox, &block_hash);
     }

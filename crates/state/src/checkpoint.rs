@@ -1,5 +1,6 @@
 //! A mapped checkpoint file, verified when it is opened and again on every read.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -7,14 +8,15 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use qledger_types::merkle::{self, GROUP_SIZE};
-use qledger_types::{Account, Hash, Height, TransactionHash};
+use qledger_types::{Account, Hash, Height, Hold, TransactionHash};
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::layout::ChunkRange;
+use crate::layout::{ChunkKind, ChunkRange};
 use crate::mapping::Mapping;
 use crate::shard::SHARD_DEPTH;
+use crate::window::WindowKind;
 use crate::workers::Workers;
-use crate::{Layout, Manifest, StateError, StateSummary};
+use crate::{HoldTable, Layout, Manifest, StateError, StateSummary};
 
 pub struct Checkpoint {
     pub(crate) path: PathBuf,
@@ -23,6 +25,8 @@ pub struct Checkpoint {
     manifest: Manifest,
     summary: StateSummary,
     chunks: Vec<ChunkRange>,
+    /// By key. Those of payment buckets are at most the height, and the others above it.
+    buckets: BTreeMap<Height, Range<usize>>,
     /// By chunk, the CRC-32 of each leaf's bytes, computed from the copy that matched the certified root.
     leaf_checksums: Vec<Vec<u32>>,
     is_damaged: AtomicBool,
@@ -49,6 +53,7 @@ impl Checkpoint {
         let describe_damage = |reason| StateError::InvalidCheckpoint { path: path.to_owned(), reason };
         let layout = Layout::parse_file(&mapping).map_err(describe_damage)?;
         let chunks = layout.list_chunks();
+        let buckets = layout.locate_buckets().map(|(bucket, range)| (bucket.expiry, range)).collect();
         let load_chunk = |chunk: &ChunkRange| {
             let bytes = mapping.copy_range(chunk.bytes.clone());
             let checksums: Vec<u32> = bytes.chunks(chunk.leaf_bytes).map(crc32fast::hash).collect();
@@ -58,7 +63,7 @@ impl Checkpoint {
         let manifest = Manifest { layout, chunk_roots };
         let summary = manifest.verify_root(state_root).map_err(|error| describe_damage(error.to_string()))?;
         let (path, is_damaged) = (path.to_owned(), AtomicBool::new(false));
-        Ok((Self { path, inode, mapping, manifest, summary, chunks, leaf_checksums, is_damaged }, values))
+        Ok((Self { path, inode, mapping, manifest, summary, chunks, buckets, leaf_checksums, is_damaged }, values))
     }
 
     pub fn get_path(&self) -> &Path {
@@ -122,18 +127,37 @@ impl Checkpoint {
 
     /// All accounts in id order, a shard at a time.
     pub fn read_shards(&self) -> impl Iterator<Item = Result<Vec<Account>, StateError>> {
-        self.chunks.iter().filter(|chunk| chunk.holds_accounts()).map(|chunk| {
-            let mut accounts = vec![Account::new_zeroed(); chunk.bytes.len() / size_of::<Account>()];
-            self.copy_chunks(chunk.bytes.start, accounts.as_mut_bytes())?;
-            Ok(accounts)
+        self.read_records(ChunkKind::Accounts)
+    }
+
+    fn read_records<T: qledger_types::Record>(
+        &self,
+        kind: ChunkKind,
+    ) -> impl Iterator<Item = Result<Vec<T>, StateError>> {
+        self.chunks.iter().filter(move |chunk| chunk.kind == kind).map(|chunk| {
+            let mut records = vec![T::new_zeroed(); chunk.bytes.len() / size_of::<T>()];
+            self.copy_chunks(chunk.bytes.start, records.as_mut_bytes())?;
+            Ok(records)
         })
     }
 
-    /// Empty if the bucket did not exist at this height.
+    pub fn read_holds(&self) -> Result<HoldTable, StateError> {
+        let mut table = HoldTable::default();
+        for slots in self.read_records::<Hold>(ChunkKind::Holds) {
+            table.append_slots(&slots?);
+        }
+        Ok(table)
+    }
+
+    /// A bucket of the replay window. Empty if it did not exist at this height.
     pub fn read_bucket(&self, expiry: Height) -> Result<Vec<TransactionHash>, StateError> {
-        let mut buckets = self.manifest.layout.locate_buckets();
-        let Some((bucket, range)) = buckets.find(|(bucket, _)| bucket.expiry == expiry) else { return Ok(Vec::new()) };
-        let mut hashes = vec![TransactionHash::new_zeroed(); bucket.hash_count as usize];
+        self.read_hashes(WindowKind::Replay, expiry)
+    }
+
+    pub(crate) fn read_hashes(&self, kind: WindowKind, key: Height) -> Result<Vec<TransactionHash>, StateError> {
+        let is_of_kind = (key > self.get_height()) == (kind == WindowKind::Replay);
+        let Some(range) = self.buckets.get(&key).filter(|_| is_of_kind) else { return Ok(Vec::new()) };
+        let mut hashes = vec![TransactionHash::new_zeroed(); range.len() / size_of::<TransactionHash>()];
         self.copy_chunks(range.start, hashes.as_mut_bytes())?;
         Ok(hashes)
     }

@@ -13,8 +13,8 @@ use zerocopy::{FromZeros, IntoBytes};
 use crate::file::TemporaryFile;
 use crate::shard::{Overlay, SHARD_ACCOUNTS};
 use crate::state::Shared;
-use crate::window::FrozenBucket;
-use crate::{Checkpoint, Layout, MAX_CHUNK_BYTES, StateError, StateSummary};
+use crate::window::{FrozenBucket, WindowKind};
+use crate::{Checkpoint, HoldTable, Layout, LayoutExtension, MAX_CHUNK_BYTES, StateError, StateSummary};
 
 /// Leaves a third of a small virtual machine's disk bandwidth to the logs.
 pub const DEFAULT_CHECKPOINT_BYTES_PER_SECOND: u64 = 200_000_000;
@@ -30,6 +30,8 @@ pub struct CheckpointJob {
     base: Arc<Checkpoint>,
     overlays: Vec<Arc<Overlay>>,
     buckets: Vec<FrozenBucket>,
+    payment_buckets: Vec<FrozenBucket>,
+    holds: HoldTable,
 }
 
 impl CheckpointJob {
@@ -37,14 +39,16 @@ impl CheckpointJob {
         if shared.has_checkpoint_job.swap(true, Ordering::AcqRel) {
             return Err(StateError::CheckpointInProgress);
         }
-        let window = shared.window.lock();
+        let windows = shared.windows.lock();
         let head = shared.head.read();
         Ok(Self {
             shared: Arc::clone(shared),
             summary: head.summary,
             base: Arc::clone(&head.checkpoint),
             overlays: head.shards.iter().map(|shard| shard.write().freeze_overlay()).collect(),
-            buckets: window.freeze_buckets(),
+            buckets: windows.replay.freeze_buckets(),
+            payment_buckets: windows.payments.freeze_buckets(),
+            holds: head.holds.clone(),
         })
     }
 
@@ -70,13 +74,14 @@ impl CheckpointJob {
             worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         let checkpoint = Arc::new(checkpoint);
-        let mut window = self.shared.window.lock();
+        let mut windows = self.shared.windows.lock();
         // The frozen changes equal the new base, so readers see the same values before and after each step. The job
         // holds the last references, so nothing is freed under a lock.
         self.shared.head.write().checkpoint = Arc::clone(&checkpoint);
         let empty = Arc::<Overlay>::default();
         self.shared.head.read().shards.iter().for_each(|shard| shard.write().frozen = Arc::clone(&empty));
-        window.release_segments(&self.buckets);
+        windows.replay.release_segments(&self.buckets);
+        windows.payments.release_segments(&self.payment_buckets);
         Ok(checkpoint)
     }
 
@@ -106,8 +111,15 @@ impl CheckpointJob {
 
     fn write_content(&self, writer: &mut PacedWriter) -> Result<(), StateError> {
         let StateSummary { height, account_count, .. } = self.summary;
-        let buckets = self.buckets.iter().map(|bucket| bucket.size).collect();
-        writer.write_bytes(&Layout { height, account_count, buckets }.encode_header())?;
+        let [buckets, payment_buckets] =
+            [&self.buckets, &self.payment_buckets].map(|buckets| buckets.iter().map(|bucket| bucket.size).collect());
+        let extension = self.summary.auxiliary.map(|auxiliary| LayoutExtension {
+            supply: auxiliary.supply,
+            payments_after: auxiliary.payments_after,
+            payment_buckets,
+            slot_count: self.holds.get_slot_count(),
+        });
+        writer.write_bytes(&Layout { height, account_count, buckets, extension }.encode_header())?;
         let mut base_shards = self.base.read_shards();
         for (index, overlay) in self.overlays.iter().enumerate() {
             let ids = index * SHARD_ACCOUNTS..(account_count as usize).min((index + 1) * SHARD_ACCOUNTS);
@@ -116,12 +128,14 @@ impl CheckpointJob {
             overlay.list_accounts().for_each(|(offset, account)| accounts[offset] = *account);
             writer.write_bytes(accounts.as_bytes())?;
         }
-        for bucket in &self.buckets {
-            writer.write_bytes(&bucket.size.encode_header())?;
-            writer.write_bytes(self.base.read_bucket(bucket.size.expiry)?.as_bytes())?;
-            bucket.segments.iter().try_for_each(|segment| writer.write_bytes(segment.as_bytes()))?;
+        for (kind, buckets) in [(WindowKind::Replay, &self.buckets), (WindowKind::Payments, &self.payment_buckets)] {
+            for bucket in buckets {
+                writer.write_bytes(&bucket.size.encode_header())?;
+                writer.write_bytes(self.base.read_hashes(kind, bucket.size.expiry)?.as_bytes())?;
+                bucket.segments.iter().try_for_each(|segment| writer.write_bytes(segment.as_bytes()))?;
+            }
         }
-        Ok(())
+        self.holds.list_slots().try_for_each(|hold| writer.write_bytes(hold.as_bytes()))
     }
 }
 

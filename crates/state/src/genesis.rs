@@ -33,13 +33,14 @@ impl GenesisWriter {
     }
 
     pub fn finish_file(self) -> Result<StateSummary, StateError> {
-        let layout = Layout { height: 0, account_count: self.accounts.count_records(), buckets: Vec::new() };
+        let layout =
+            Layout { height: 0, account_count: self.accounts.count_records(), buckets: Vec::new(), extension: None };
         let path = &self.output.path;
         layout.check_limits().map_err(|reason| StateError::InvalidCheckpoint { path: path.clone(), reason })?;
         self.output.file.write_all_at(&layout.encode_header(), 0).map_err(StateError::wrap_io(path))?;
         self.output.publish_file()?;
         let accounts_root = self.accounts.compute_commitment(HashTag::Accounts);
-        Ok(StateSummary::new(0, layout.account_count, accounts_root, merkle::compute_window_root([])))
+        Ok(StateSummary::new(0, layout.account_count, accounts_root, merkle::compute_window_root([]), None))
     }
 }
 

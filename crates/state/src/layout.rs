@@ -1,10 +1,10 @@
-//! The checkpoint file format (E18), and its division into chunks.
+//! The checkpoint file format (E18, V24), and its division into chunks.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::merkle::{self, BUCKET_GROUP_SIZE, GROUP_SIZE};
-use qledger_types::{Account, Hash, HashTag, Height, MAX_LIFETIME, TransactionHash};
+use qledger_types::{Account, Hash, HashTag, Height, Hold, LIFETIME_LIMIT, MAX_HOLDS, MAX_LIFETIME, TransactionHash};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -17,10 +17,9 @@ pub(crate) const MAX_ACCOUNTS: u64 = u32::MAX as u64;
 pub const MAX_CHUNK_BYTES: usize = SHARD_ACCOUNTS * size_of::<Account>();
 const ACCOUNT_LEAF_BYTES: usize = GROUP_SIZE * size_of::<Account>();
 const BUCKET_HEADER_BYTES: usize = 16;
-/// Above anything that `MAX_LIFETIME` full blocks can add, and small enough that no offset overflows.
+/// Above anything that `LIFETIME_LIMIT` full blocks can add, and small enough that no offset overflows.
 const MAX_BUCKET_HASHES: u64 = 1 << 40;
 const MAGIC: [u8; 8] = *b"QLEDGERC";
-const FORMAT_VERSION: u32 = 1;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -30,16 +29,42 @@ struct FileHeader {
     bucket_count: U32,
     height: U64,
     account_count: U64,
-    padding: [u8; HEADER_BYTES - 32],
+    /// These four are zero in version 1.
+    payment_bucket_count: U32,
+    slot_count: U32,
+    supply: U64,
+    payments_after: U64,
+    padding: [u8; HEADER_BYTES - 56],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BucketSize {
+    /// For a payment bucket, the height that filled it.
     pub expiry: Height,
     pub hash_count: u64,
 }
 
+/// The keys must ascend strictly, from above `previous_key` to at most `last_key`.
+fn check_buckets(buckets: &[BucketSize], mut previous_key: Height, last_key: Height) -> Result<(), String> {
+    for bucket in buckets {
+        let keys = previous_key + 1..=last_key;
+        if !keys.contains(&bucket.expiry) {
+            return Err(format!("a bucket's expiry is {}, expected {keys:?}", bucket.expiry));
+        }
+        bucket.check_hash_count()?;
+        previous_key = bucket.expiry;
+    }
+    Ok(())
+}
+
 impl BucketSize {
+    fn check_hash_count(&self) -> Result<(), String> {
+        if !(1..=MAX_BUCKET_HASHES).contains(&self.hash_count) {
+            return Err(format!("hash_count is {}, expected 1 to {MAX_BUCKET_HASHES}", self.hash_count));
+        }
+        Ok(())
+    }
+
     pub(crate) fn encode_header(&self) -> Vec<u8> {
         [self.expiry.to_le_bytes(), self.hash_count.to_le_bytes()].concat()
     }
@@ -59,18 +84,32 @@ pub struct Layout {
     pub height: Height,
     pub account_count: u64,
     pub buckets: Vec<BucketSize>,
+    /// `None` in a state of version 1.
+    pub extension: Option<LayoutExtension>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LayoutExtension {
+    pub supply: u64,
+    pub payments_after: Height,
+    pub payment_buckets: Vec<BucketSize>,
+    pub slot_count: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChunkKind {
+    Accounts,
+    Hashes,
+    Holds,
 }
 
 pub(crate) struct ChunkRange {
+    pub kind: ChunkKind,
     pub bytes: Range<usize>,
     pub leaf_bytes: usize,
 }
 
 impl ChunkRange {
-    pub fn holds_accounts(&self) -> bool {
-        self.leaf_bytes == ACCOUNT_LEAF_BYTES
-    }
-
     pub fn hash_leaves(&self, chunk: &[u8]) -> Vec<Hash> {
         let mut leaves = Vec::with_capacity(chunk.len().div_ceil(self.leaf_bytes));
         merkle::hash_many(HashTag::Leaf, chunk.chunks(self.leaf_bytes), &mut leaves);
@@ -94,20 +133,42 @@ impl Layout {
         if header.magic != MAGIC || header.padding.iter().any(|byte| *byte != 0) {
             return Err("the header's magic or padding is wrong".into());
         }
-        if header.version != FORMAT_VERSION {
-            return Err(format!("the format version is {}, expected {FORMAT_VERSION}", header.version));
-        }
-        let mut layout =
-            Self { height: header.height.get(), account_count: header.account_count.get(), buckets: Vec::new() };
+        let extension = LayoutExtension {
+            supply: header.supply.get(),
+            payments_after: header.payments_after.get(),
+            payment_buckets: Vec::new(),
+            slot_count: header.slot_count.get().into(),
+        };
+        let extension = match header.version.get() {
+            1 if extension == LayoutExtension::default() && header.payment_bucket_count == 0 => None,
+            1 => return Err("the header's padding is wrong".into()),
+            2 => Some(extension),
+            version => return Err(format!("the format version is {version}, expected 1 or 2")),
+        };
+        let mut layout = Self {
+            height: header.height.get(),
+            account_count: header.account_count.get(),
+            buckets: Vec::new(),
+            extension,
+        };
         layout.check_limits()?;
         let mut offset = layout.locate_accounts().end;
-        for _ in 0..header.bucket_count.get() {
-            let [expiry, hash_count]: [U64; 2] = read_value(file, offset)?;
-            let bucket = BucketSize { expiry: expiry.get(), hash_count: hash_count.get() };
-            layout.check_bucket(&bucket, layout.buckets.last())?;
-            offset += BUCKET_HEADER_BYTES + bucket.count_bytes();
-            layout.buckets.push(bucket);
+        let mut read_buckets = |bucket_count: U32| {
+            let read_bucket = |_| {
+                let [expiry, hash_count]: [U64; 2] = read_value(file, offset)?;
+                let bucket = BucketSize { expiry: expiry.get(), hash_count: hash_count.get() };
+                bucket.check_hash_count()?;
+                offset += BUCKET_HEADER_BYTES + bucket.count_bytes();
+                Ok(bucket)
+            };
+            (0..bucket_count.get()).map(read_bucket).collect::<Result<Vec<_>, String>>()
+        };
+        layout.buckets = read_buckets(header.bucket_count)?;
+        if let Some(extension) = &mut layout.extension {
+            extension.payment_buckets = read_buckets(header.payment_bucket_count)?;
         }
+        layout.check_limits()?;
+        let offset = layout.count_file_bytes();
         if offset != file.count_bytes() {
             return Err(format!("the file has {} bytes, expected {offset}", file.count_bytes()));
         }
@@ -126,28 +187,39 @@ impl Layout {
         if !(1..=MAX_ACCOUNTS).contains(&self.account_count) {
             return Err(format!("account_count is {}, expected 1 to {MAX_ACCOUNTS}", self.account_count));
         }
-        let predecessors = [None].into_iter().chain(self.buckets.iter().map(Some));
-        self.buckets.iter().zip(predecessors).try_for_each(|(bucket, previous)| self.check_bucket(bucket, previous))
+        let Some(extension) = &self.extension else {
+            return check_buckets(&self.buckets, self.height, self.height + MAX_LIFETIME);
+        };
+        if extension.payments_after > self.height {
+            return Err(format!("payments_after is {}, expected at most {}", extension.payments_after, self.height));
+        }
+        if extension.slot_count > MAX_HOLDS {
+            return Err(format!("slot_count is {}, expected at most {MAX_HOLDS}", extension.slot_count));
+        }
+        check_buckets(&self.buckets, self.height, self.height + LIFETIME_LIMIT)?;
+        check_buckets(&extension.payment_buckets, extension.payments_after, self.height)
     }
 
-    fn check_bucket(&self, bucket: &BucketSize, previous: Option<&BucketSize>) -> Result<(), String> {
-        let expiries = previous.map_or(self.height, |previous| previous.expiry) + 1..=self.height + MAX_LIFETIME;
-        if !expiries.contains(&bucket.expiry) {
-            return Err(format!("a bucket's expiry is {}, expected {expiries:?}", bucket.expiry));
-        }
-        if !(1..=MAX_BUCKET_HASHES).contains(&bucket.hash_count) {
-            return Err(format!("hash_count is {}, expected 1 to {MAX_BUCKET_HASHES}", bucket.hash_count));
-        }
-        Ok(())
+    pub fn get_payment_buckets(&self) -> &[BucketSize] {
+        self.extension.as_ref().map_or(&[], |extension| &extension.payment_buckets)
+    }
+
+    pub(crate) fn get_slot_count(&self) -> u64 {
+        self.extension.as_ref().map_or(0, |extension| extension.slot_count)
     }
 
     pub(crate) fn encode_header(&self) -> Vec<u8> {
+        let extension = self.extension.as_ref();
         let header = FileHeader {
             magic: MAGIC,
-            version: FORMAT_VERSION.into(),
+            version: if extension.is_some() { 2 } else { 1 }.into(),
             bucket_count: (self.buckets.len() as u32).into(),
             height: self.height.into(),
             account_count: self.account_count.into(),
+            payment_bucket_count: (self.get_payment_buckets().len() as u32).into(),
+            slot_count: (self.get_slot_count() as u32).into(),
+            supply: extension.map_or(0, |extension| extension.supply).into(),
+            payments_after: extension.map_or(0, |extension| extension.payments_after).into(),
             padding: [0; _],
         };
         header.as_bytes().to_vec()
@@ -157,32 +229,42 @@ impl Layout {
         HEADER_BYTES..HEADER_BYTES + self.account_count as usize * size_of::<Account>()
     }
 
-    /// Each bucket with the byte range of its hashes. Its header precedes that range.
+    /// Each bucket of both windows with the byte range of its hashes. Its header precedes that range.
     pub(crate) fn locate_buckets(&self) -> impl Iterator<Item = (&BucketSize, Range<usize>)> {
-        self.buckets.iter().scan(self.locate_accounts().end, |end, bucket| {
+        self.buckets.iter().chain(self.get_payment_buckets()).scan(self.locate_accounts().end, |end, bucket| {
             let start = *end + BUCKET_HEADER_BYTES;
             *end = start + bucket.count_bytes();
             Some((bucket, start..*end))
         })
     }
 
+    pub(crate) fn locate_holds(&self) -> Range<usize> {
+        let start = self.locate_buckets().last().map_or(self.locate_accounts().end, |(_, range)| range.end);
+        start..start + self.get_slot_count() as usize * size_of::<Hold>()
+    }
+
     pub(crate) fn count_file_bytes(&self) -> usize {
-        self.locate_buckets().last().map_or(self.locate_accounts().end, |(_, range)| range.end)
+        self.locate_holds().end
     }
 
     pub(crate) fn count_shards(&self) -> usize {
         (self.account_count as usize).div_ceil(SHARD_ACCOUNTS)
     }
 
-    /// The account chunks, then each bucket's.
+    /// The account chunks, then each bucket's, then the hold table's.
     pub(crate) fn list_chunks(&self) -> Vec<ChunkRange> {
-        let accounts = (self.locate_accounts(), ACCOUNT_LEAF_BYTES);
-        let buckets = self.locate_buckets().map(|(_, range)| (range, BUCKET_GROUP_SIZE * size_of::<TransactionHash>()));
-        let split_list = |(list, leaf_bytes): (Range<usize>, usize)| {
+        let accounts = (ChunkKind::Accounts, self.locate_accounts(), ACCOUNT_LEAF_BYTES);
+        let buckets = (self.locate_buckets())
+            .map(|(_, range)| (ChunkKind::Hashes, range, BUCKET_GROUP_SIZE * size_of::<TransactionHash>()));
+        let holds = (ChunkKind::Holds, self.locate_holds(), GROUP_SIZE * size_of::<Hold>());
+        let split_list = |(kind, list, leaf_bytes): (ChunkKind, Range<usize>, usize)| {
             let end = list.end;
-            list.step_by(MAX_CHUNK_BYTES)
-                .map(move |start| ChunkRange { bytes: start..end.min(start + MAX_CHUNK_BYTES), leaf_bytes })
+            list.step_by(MAX_CHUNK_BYTES).map(move |start| ChunkRange {
+                kind,
+                bytes: start..end.min(start + MAX_CHUNK_BYTES),
+                leaf_bytes,
+            })
         };
-        [accounts].into_iter().chain(buckets).flat_map(split_list).collect()
+        [accounts].into_iter().chain(buckets).chain([holds]).flat_map(split_list).collect()
     }
 }

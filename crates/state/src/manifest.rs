@@ -1,24 +1,34 @@
 //! The link between a state root and the chunks of its checkpoint (`spec/sync.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_types::{Hash, HashTag, Height, merkle};
+use qledger_types::{AuxiliaryState, Hash, HashTag, Height, merkle};
 
-use crate::{BucketSize, Layout, StateError};
+use crate::{BucketSize, Layout, MAX_CHUNK_BYTES, StateError};
 
-/// The commitments of one height (E16).
+/// The commitments of one height (E16, V21).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StateSummary {
     pub height: Height,
     pub state_root: Hash,
     pub accounts_root: Hash,
-    pub window_root: Hash,
+    /// In a state of version 1, the `window_root`.
+    pub auxiliary_root: Hash,
+    /// `None` in a state of version 1.
+    pub auxiliary: Option<AuxiliaryState>,
     pub account_count: u64,
 }
 
 impl StateSummary {
-    pub(crate) fn new(height: Height, account_count: u64, accounts_root: Hash, window_root: Hash) -> Self {
-        let state_root = merkle::compute_state_root(height, &accounts_root, &window_root);
-        Self { height, state_root, accounts_root, window_root, account_count }
+    pub(crate) fn new(
+        height: Height,
+        account_count: u64,
+        accounts_root: Hash,
+        window_root: Hash,
+        auxiliary: Option<AuxiliaryState>,
+    ) -> Self {
+        let auxiliary_root = auxiliary.as_ref().map_or(window_root, AuxiliaryState::compute_root);
+        let state_root = merkle::compute_state_root(height, &accounts_root, &auxiliary_root);
+        Self { height, state_root, accounts_root, auxiliary_root, auxiliary, account_count }
     }
 
     pub(crate) fn check_root(self, expected: &Hash) -> Result<Self, StateError> {
@@ -32,7 +42,7 @@ impl StateSummary {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
     pub layout: Layout,
-    /// The Merkle root of each chunk's leaves: the account chunks, then each bucket's.
+    /// The Merkle root of each chunk's leaves: the accounts', each bucket's, then the hold table's.
     pub chunk_roots: Vec<Hash>,
 }
 
@@ -41,7 +51,9 @@ impl Manifest {
     pub fn verify_root(&self, state_root: &Hash) -> Result<StateSummary, StateError> {
         let layout = &self.layout;
         layout.check_limits().map_err(StateError::InvalidManifest)?;
-        let chunk_count = layout.count_shards() + layout.buckets.iter().map(BucketSize::count_chunks).sum::<usize>();
+        let hold_chunk_count = layout.locate_holds().len().div_ceil(MAX_CHUNK_BYTES);
+        let bucket_chunk_count: usize = layout.locate_buckets().map(|(bucket, _)| bucket.count_chunks()).sum();
+        let chunk_count = layout.count_shards() + bucket_chunk_count + hold_chunk_count;
         if self.chunk_roots.len() != chunk_count {
             let reason = format!("it has {} chunk roots, expected {chunk_count}", self.chunk_roots.len());
             return Err(StateError::InvalidManifest(reason));
@@ -52,10 +64,19 @@ impl Manifest {
             merkle::seal_root(tag, record_count, &merkle::compute_root(&self.chunk_roots[start - chunk_count..start]))
         };
         let accounts_root = commit_chunks(HashTag::Accounts, layout.account_count, layout.count_shards());
-        let window_root =
-            merkle::compute_window_root((layout.buckets.iter()).map(|bucket| {
+        let [window_root, payments_root] = [&layout.buckets, layout.get_payment_buckets()].map(|buckets| {
+            merkle::compute_window_root(buckets.iter().map(|bucket: &BucketSize| {
                 (bucket.expiry, commit_chunks(HashTag::Bucket, bucket.hash_count, bucket.count_chunks()))
-            }));
-        StateSummary::new(layout.height, layout.account_count, accounts_root, window_root).check_root(state_root)
+            }))
+        });
+        let auxiliary = layout.extension.as_ref().map(|extension| AuxiliaryState {
+            window_root,
+            payments_root,
+            holds_root: commit_chunks(HashTag::Holds, extension.slot_count, hold_chunk_count),
+            supply: extension.supply,
+            payments_after: extension.payments_after,
+        });
+        StateSummary::new(layout.height, layout.account_count, accounts_root, window_root, auxiliary)
+            .check_root(state_root)
     }
 }

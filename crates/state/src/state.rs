@@ -1,6 +1,6 @@
 //! Opening, advancing and reading the certified state.
 //!
-//! Lock order: `window`, `head`, shards. `window` serializes all writers, and readers never take it.
+//! Lock order: `windows`, `head`, shards. `windows` serializes all writers, and readers never take it.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,14 +8,17 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
-use qledger_types::{Account, AccountChange, AccountId, Hash, HashTag, Height, Outputs, TransactionId};
+use qledger_types::{
+    Account, AccountChange, AccountId, AuxiliaryState, Hash, HashTag, Height, LIFETIME_LIMIT, MAX_HOLDS, MAX_LIFETIME,
+    Outputs, WriteSet,
+};
 
 use crate::delta::{Delta, SharedShard, get_id, split_changes};
-use crate::layout::{ChunkRange, MAX_ACCOUNTS};
+use crate::layout::{ChunkKind, ChunkRange, MAX_ACCOUNTS};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
-use crate::window::Window;
+use crate::window::{FrozenBucket, Window, WindowKind, Windows, group_by_expiry};
 use crate::workers::Workers;
-use crate::{Checkpoint, CheckpointJob, StateError, StateSummary};
+use crate::{Checkpoint, CheckpointJob, HoldTable, StateError, StateSummary};
 
 /// Lookups whose cache misses overlap.
 const LOOKUP_BATCH_SIZE: usize = 32;
@@ -33,11 +36,9 @@ pub struct AccountRead {
 #[derive(Debug)]
 pub struct MergedWriteSet {
     pub checkpoint: Arc<Checkpoint>,
-    pub height: Height,
     pub state_root: Hash,
-    pub changes: Vec<AccountChange>,
-    /// Grouped by expiry, and without the expired ones.
-    pub transaction_ids: Vec<TransactionId>,
+    /// Its ids are grouped by expiry, and lack the expired ones.
+    pub write_set: WriteSet,
 }
 
 /// What readers see. They hold its read lock for a whole read, so the next height's merge cannot start under them.
@@ -45,6 +46,7 @@ pub(crate) struct Head {
     pub summary: StateSummary,
     pub checkpoint: Arc<Checkpoint>,
     pub shards: Arc<Vec<SharedShard>>,
+    pub holds: HoldTable,
     /// From the shard roots up to the root.
     top_levels: Vec<Vec<Hash>>,
     /// The last block's changes, until all are merged into the shards.
@@ -52,7 +54,7 @@ pub(crate) struct Head {
 }
 
 pub(crate) struct Shared {
-    pub window: Mutex<Window>,
+    pub windows: Mutex<Windows>,
     pub head: RwLock<Head>,
     pub has_checkpoint_job: AtomicBool,
 }
@@ -74,30 +76,62 @@ impl CertifiedState {
                 LoadedChunk::BucketLeaves(leaves) => bucket_leaves.push(leaves),
             }
         }
-        let window = Mutex::new(Window::new(&checkpoint, bucket_leaves.into_iter())?);
+        let bucket_leaves = &mut bucket_leaves.into_iter();
+        let windows = Mutex::new(Windows {
+            replay: Window::new(&checkpoint, WindowKind::Replay, bucket_leaves)?,
+            payments: Window::new(&checkpoint, WindowKind::Payments, bucket_leaves)?,
+        });
         let head = RwLock::new(Head {
             summary: checkpoint.get_summary(),
             top_levels: build_top_levels(checkpoint.get_manifest().chunk_roots[..shards.len()].to_vec()),
             shards: Arc::new(shards.into_iter().map(|shard| Arc::new(RwLock::new(shard))).collect()),
+            holds: checkpoint.read_holds()?,
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
         });
-        Ok(Self { shared: Arc::new(Shared { window, head, has_checkpoint_job: AtomicBool::new(false) }), workers })
+        Ok(Self { shared: Arc::new(Shared { windows, head, has_checkpoint_job: AtomicBool::new(false) }), workers })
     }
 
     /// Applies the outputs of the next block, if they lead to `state_root`. An error leaves the state unchanged.
     pub fn apply_outputs(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
-        let mut window = self.shared.window.lock();
-        let (previous, checkpoint, mut shards, mut shard_roots) = {
+        let mut windows = self.shared.windows.lock();
+        let (previous, checkpoint, mut shards, mut shard_roots, mut holds) = {
             let head = self.shared.head.read();
-            (head.summary, Arc::clone(&head.checkpoint), Arc::clone(&head.shards), head.top_levels[0].clone())
+            (
+                head.summary,
+                Arc::clone(&head.checkpoint),
+                Arc::clone(&head.shards),
+                head.top_levels[0].clone(),
+                head.holds.clone(),
+            )
         };
         let reject = |reason| StateError::InvalidWriteSet { height, reason };
         if height != previous.height + 1 || height >= 1 << 63 {
             return Err(reject(format!("the state is at height {}", previous.height)));
         }
-        let account_count = count_accounts_after(previous.account_count, outputs.get_changes()).map_err(reject)?;
-        let window_update = window.prepare_update(height, outputs.get_receipts()).map_err(reject)?;
+        let account_ids = outputs.get_changes().iter().map(|change| change.id.get());
+        let account_count =
+            count_records_after("account id", previous.account_count, MAX_ACCOUNTS, account_ids).map_err(reject)?;
+        let slot_indexes = outputs.get_hold_changes().iter().map(|change| change.slot_index.get());
+        count_records_after("slot index", holds.get_slot_count(), MAX_HOLDS, slot_indexes).map_err(reject)?;
+        holds.apply_changes(outputs.get_hold_changes());
+        let payments_after = outputs.get_summary().map(|summary| summary.payments_after);
+        let allowed = previous.auxiliary.map(|auxiliary| auxiliary.payments_after)..=Some(height);
+        if !allowed.contains(&payments_after) {
+            return Err(reject(format!("payments_after is {payments_after:?}, expected {allowed:?}")));
+        }
+        let max_lifetime = if payments_after.is_some() { LIFETIME_LIMIT } else { MAX_LIFETIME };
+        let additions = group_by_expiry(outputs.get_receipts(), height, max_lifetime).map_err(reject)?;
+        let window_update = windows.replay.prepare_update(height, additions);
+        let payments = [(height, outputs.compute_payment_hashes())].into();
+        let payments_update = windows.payments.prepare_update(payments_after.unwrap_or(0), payments);
+        let auxiliary = outputs.get_summary().map(|summary| AuxiliaryState {
+            window_root: window_update.window_root,
+            payments_root: payments_update.window_root,
+            holds_root: holds.compute_root(),
+            supply: summary.supply,
+            payments_after: summary.payments_after,
+        });
         let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
         if shard_count > shards.len() {
             Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
@@ -108,8 +142,8 @@ impl CertifiedState {
         deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
         let top_levels = build_top_levels(shard_roots);
         let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
-        let summary =
-            StateSummary::new(height, account_count, accounts_root, window_update.window_root).check_root(state_root);
+        let summary = StateSummary::new(height, account_count, accounts_root, window_update.window_root, auxiliary)
+            .check_root(state_root);
         if summary.is_err() {
             // The root covers every byte that the deltas read, so only a mismatch needs the checksums.
             let mut leaf_indexes = outputs.get_changes().iter().map(|change| get_id(change) / GROUP_SIZE);
@@ -118,15 +152,22 @@ impl CertifiedState {
         let summary = summary?;
 
         *self.shared.head.write() =
-            Head { summary, checkpoint, shards: Arc::clone(&shards), top_levels, deltas: Arc::clone(&deltas) };
+            Head { summary, checkpoint, shards: Arc::clone(&shards), holds, top_levels, deltas: Arc::clone(&deltas) };
         self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
         self.shared.head.write().deltas = Arc::default();
-        window.commit_update(window_update);
+        windows.replay.commit_update(window_update);
+        windows.payments.commit_update(payments_update);
         Ok(())
     }
 
     pub fn get_summary(&self) -> StateSummary {
         self.shared.head.read().summary
+    }
+
+    /// A snapshot, which later blocks do not change, and the summary of its height.
+    pub fn get_holds(&self) -> (StateSummary, HoldTable) {
+        let head = self.shared.head.read();
+        (head.summary, head.holds.clone())
     }
 
     /// The checkpoint under the overlay.
@@ -201,10 +242,10 @@ impl CertifiedState {
 
     /// The heap bytes that a checkpoint would free. Waits for a running apply.
     pub fn get_overlay_bytes(&self) -> u64 {
-        let window = self.shared.window.lock();
+        let windows = self.shared.windows.lock();
         let account_bytes: usize =
             self.shared.head.read().shards.iter().map(|shard| shard.read().count_overlay_bytes()).sum();
-        (account_bytes + window.count_segment_bytes()) as u64
+        (account_bytes + windows.replay.count_segment_bytes() + windows.payments.count_segment_bytes()) as u64
     }
 
     /// Freezes the current height for a checkpoint, without copying it. At most one job exists at a time.
@@ -214,15 +255,16 @@ impl CertifiedState {
 
     /// Holds no lock while it copies. An apply that runs meanwhile first copies the shards that are still unread.
     pub fn export_write_set(&self) -> MergedWriteSet {
-        let window = self.shared.window.lock();
+        let windows = self.shared.windows.lock();
         let head = self.shared.head.read();
         let share_overlays = |shard: &SharedShard| {
             let shard = shard.read();
             (Arc::clone(&shard.frozen), Arc::clone(&shard.active))
         };
         let overlays: Vec<_> = head.shards.iter().map(share_overlays).collect();
-        let (summary, checkpoint, buckets) = (head.summary, Arc::clone(&head.checkpoint), window.freeze_buckets());
-        drop((head, window));
+        let (summary, checkpoint, holds) = (head.summary, Arc::clone(&head.checkpoint), head.holds.clone());
+        let buckets = [&windows.replay, &windows.payments].map(Window::freeze_buckets);
+        drop((head, windows));
         let mut changes = Vec::new();
         for (index, (frozen, active)) in overlays.into_iter().enumerate() {
             changes.extend(active.list_accounts_over(&frozen).map(|(offset, account)| AccountChange {
@@ -230,45 +272,51 @@ impl CertifiedState {
                 account: *account,
             }));
         }
-        let mut transaction_ids = Vec::new();
-        for bucket in buckets {
-            transaction_ids.extend(bucket.segments.iter().flat_map(|segment| segment.iter()).map(|hash| {
-                let mut id = TransactionId::ZERO;
-                id.0[..8].copy_from_slice(&bucket.size.expiry.to_be_bytes());
-                id.0[8..].copy_from_slice(hash);
-                id
-            }));
-        }
-        let (height, state_root) = (summary.height, summary.state_root);
-        MergedWriteSet { checkpoint, height, state_root, changes, transaction_ids }
+        let [transaction_ids, payments] =
+            buckets.map(|buckets| buckets.iter().flat_map(FrozenBucket::list_added_ids).collect());
+        let write_set = WriteSet {
+            new_height: summary.height,
+            changes,
+            transaction_ids,
+            payments_after: summary.auxiliary.map(|auxiliary| auxiliary.payments_after),
+            payments,
+            hold_changes: holds.list_changes(),
+        };
+        MergedWriteSet { checkpoint, state_root: summary.state_root, write_set }
     }
 }
 
 enum LoadedChunk {
     Accounts(Shard),
+    /// Those of the hold table come last, and are not used.
     BucketLeaves(Vec<Hash>),
 }
 
 fn load_chunk(chunk: &ChunkRange, leaves: Vec<Hash>) -> (Hash, LoadedChunk) {
-    if !chunk.holds_accounts() {
+    if chunk.kind != ChunkKind::Accounts {
         return (merkle::compute_root(&leaves), LoadedChunk::BucketLeaves(leaves));
     }
     let (root, shard) = Shard::from_leaves(leaves);
     (root, LoadedChunk::Accounts(shard))
 }
 
-/// Checks the change ids as E17 requires.
-fn count_accounts_after(mut account_count: u64, changes: &[AccountChange]) -> Result<u64, String> {
-    let mut lowest_id = 0;
-    for id in changes.iter().map(|change| get_id(change) as u64) {
-        let allowed = lowest_id..=account_count.min(MAX_ACCOUNTS - 1);
-        if !allowed.contains(&id) {
-            return Err(format!("a change has account id {id}, expected {allowed:?}"));
+/// Checks the indexes of a list's changes as E17 and V23 require.
+fn count_records_after(
+    name: &str,
+    mut record_count: u64,
+    limit: u64,
+    indexes: impl Iterator<Item = u32>,
+) -> Result<u64, String> {
+    let mut lowest_index = 0;
+    for index in indexes.map(u64::from) {
+        let allowed = lowest_index..=record_count.min(limit - 1);
+        if !allowed.contains(&index) {
+            return Err(format!("a change has {name} {index}, expected {allowed:?}"));
         }
-        lowest_id = id + 1;
-        account_count = account_count.max(lowest_id);
+        lowest_index = index + 1;
+        record_count = record_count.max(lowest_index);
     }
-    Ok(account_count)
+    Ok(record_count)
 }
 
 fn build_top_levels(shard_roots: Vec<Hash>) -> Vec<Vec<Hash>> {

@@ -68,7 +68,8 @@ impl ModelState {
         let buckets = (self.window.iter())
             .map(|(expiry, hashes)| BucketSize { expiry: *expiry, hash_count: hashes.len() as u64 })
             .collect();
-        let layout = Layout { height: self.height, account_count: self.accounts.len() as u64, buckets };
+        let layout =
+            Layout { height: self.height, account_count: self.accounts.len() as u64, buckets, extension: None };
         let mut file = layout.encode_header();
         file.extend_from_slice(self.accounts.as_bytes());
         for (size, hashes) in layout.buckets.iter().zip(self.window.values()) {

@@ -73,7 +73,7 @@ fn read_proved_account(state: &CertifiedState, id: u32) -> (u64, Option<qledger_
     assert_eq!(read.proof.is_some(), read.account.is_some());
     if let Some(proof) = read.proof {
         let (account, accounts_root) = proof.open(HashTag::Accounts, id.into()).unwrap();
-        let state_root = merkle::compute_state_root(read.summary.height, &accounts_root, &read.summary.window_root);
+        let state_root = merkle::compute_state_root(read.summary.height, &accounts_root, &read.summary.auxiliary_root);
         assert_eq!((Some(account), state_root), (read.account, read.summary.state_root));
     }
     (read.summary.height, read.account)
@@ -134,7 +134,11 @@ fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
             .map(|state| read_model(&state, merged.checkpoint.get_path()))
             .unwrap();
         assert_eq!(
-            imported.apply_write_set(merged.height, &merged.changes, &merged.transaction_ids),
+            imported.apply_write_set(
+                merged.write_set.new_height,
+                &merged.write_set.changes,
+                &merged.write_set.transaction_ids
+            ),
             merged.state_root
         );
 

@@ -27,6 +27,7 @@ pub mod testing;
 mod transaction;
 mod verifier;
 mod vote;
+mod write_set;
 
 pub use account::*;
 pub use action::*;
@@ -51,6 +52,7 @@ pub use signing_record::*;
 pub use transaction::*;
 pub use verifier::*;
 pub use vote::*;
+pub use write_set::*;
 
 /// Version of the consensus rules and of the formats in this crate.
 pub const PROTOCOL_VERSION: u16 = 1;

@@ -44,6 +44,12 @@ pub struct OutputSummary {
     pub payments_after: Height,
 }
 
+impl OutputSummary {
+    pub fn from_bytes(bytes: &[u8; 32]) -> Self {
+        borsh::from_slice(bytes).expect("any 32 bytes are a summary")
+    }
+}
+
 /// The outputs that rule version 2 adds.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OutputExtension {

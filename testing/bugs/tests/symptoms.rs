@@ -43,8 +43,8 @@ fn find_divergence(bug: &Bug, blocks: &[Vec<TransactionBody>], checkpoint_path: 
     }
     for (height, bodies) in (1..).zip(blocks) {
         let block = build_block(height, bodies);
-        let (expected, _) = unpatched.execute_block(height, TIME_MS, &[&block], true).unwrap();
-        match patched.execute_block(height, TIME_MS, &[&block], true) {
+        let (expected, _) = unpatched.execute_block(height, TIME_MS, None, &[&block], true).unwrap();
+        match patched.execute_block(height, TIME_MS, None, &[&block], true) {
             Err(_) => return Some((height, Symptom::NoResult)),
             Ok((actual, _)) if actual.state_root != expected.state_root => {
                 return Some((height, Symptom::WrongStateRoot));

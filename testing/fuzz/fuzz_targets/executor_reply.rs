@@ -27,13 +27,13 @@ fn run_conversation(program: &Program) -> Result<(), ExecutorError> {
     let mut process = ExecutorProcess::start(program, &Hash::ZERO, 1, Some(program.arguments[0].as_ref()))?;
     assert!((1..=32).contains(&process.get_name().len()));
     process.import_checkpoint("checkpoint".as_ref())?;
-    let (result, outputs) = process.execute_block(1, 1, &[&transactions], true)?;
+    let (result, outputs) = process.execute_block(1, 1, None, &[&transactions], true)?;
     let outputs = outputs.expect("outputs were requested");
     assert!(outputs.matches_result(&result) && outputs.get_receipts().len() <= transactions.len());
     process.commit_block()?;
-    process.execute_block(2, 2, &[&transactions], false)?;
+    process.execute_block(2, 2, None, &[&transactions], false)?;
     process.discard_block()?;
-    process.apply_write_set(2, outputs.get_changes(), &[]).map(drop)
+    process.apply_write_set(&qledger_types::WriteSet::merge_outputs(2, [&outputs].into_iter())).map(drop)
 }
 
 libfuzzer_sys::fuzz_target!(init: ignore_sigpipe(), |input: (bool, Vec<Mutation>)| {

@@ -58,7 +58,7 @@ async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_pr
     // The state is in memory, but may be one height ahead of what is durable. Waiting for that height here, instead of
     // in `Ledger::read_account`, blocks no thread.
     let read = ledger.get_state().read_account(id, with_proof).map_err(ApiError::from_internal)?;
-    let (height, window_root) = (read.summary.height, read.summary.window_root);
+    let (height, window_root) = (read.summary.height, read.summary.auxiliary_root);
     let Some(account) = read.account else {
         refuse_absent_account(context, ledger, id).await?;
         // A block opened the account between the two reads. Accounts are never removed, so this repeats only once.
@@ -79,7 +79,8 @@ async fn refuse_absent_account(context: &Context, ledger: &Ledger, id: AccountId
     context.require_height(ledger, height).await?;
     let message = format!("account {id} does not exist at height {height}, which has {account_count} accounts");
     let mut error = ApiError::new(ErrorCode::NotFound, message);
-    let proof = read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root: read.summary.window_root });
+    let proof =
+        read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root: read.summary.auxiliary_root });
     error.0.absence = proof.map(|proof| Box::new(AccountAbsence { height, proof }));
     Err(error)
 }

@@ -116,8 +116,14 @@ impl Audit {
         batches.par_iter().try_for_each(|batch| check_signatures(&self.verifier, batch))?;
 
         let transactions: Vec<_> = batches.iter().map(|batch| batch.get_transactions()).collect();
-        let (result, _) =
-            self.executor.execute_block(block.header.height, block.header.time_ms, &transactions, false)?;
+        let settings = self.tip.registry.membership.build_block_settings();
+        let (result, _) = self.executor.execute_block(
+            block.header.height,
+            block.header.time_ms,
+            settings.as_ref(),
+            &transactions,
+            false,
+        )?;
         let certified = certificate.value.result;
         ensure!(result == certified, "the executor gives {result:?}, but the certificate has {certified:?}");
         ensure!(stored_outputs.matches_result(&certified), "the stored receipts or changes are not the certified ones");

@@ -21,7 +21,7 @@ fn build_mock(prelude: &str, output: &[u8], epilogue: &str) -> Program {
 
 fn execute_empty_block(output: &[u8], epilogue: &str) -> ExecutorError {
     let mut process = ExecutorProcess::start(&build_mock(":", output, epilogue), &Hash::ZERO, 1, None).unwrap();
-    process.execute_block(1, 1, &[], true).unwrap_err()
+    process.execute_block(1, 1, None, &[], true).unwrap_err()
 }
 
 pub fn conformance_passes_a_real_executor_and_fails_others() {

@@ -2,8 +2,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qledger_execution::{ChainSource, ExecutorProcess, StateExport, Worker, WorkerOptions, WriteSet};
+use qledger_execution::{ChainSource, ExecutorProcess, StateExport, Worker, WorkerOptions};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
+use qledger_types::WriteSet;
 use qledger_types::testing::derive_validator_key;
 use qledger_types::*;
 
@@ -34,7 +35,7 @@ impl Chain {
             let action = Action::Transfer { to: 1 + height as u32 % 3, amount: height };
             let transactions =
                 [TransactionBody::new(0, account.key, action, Reference::ZERO, 50).sign(&CHAIN_ID, &key)];
-            let (result, outputs) = process.execute_block(height, height, &[&transactions], true).unwrap();
+            let (result, outputs) = process.execute_block(height, height, None, &[&transactions], true).unwrap();
             process.commit_block().unwrap();
             chain.state_roots.push(result.state_root);
             chain.batches.push(Batch::seal(&CHAIN_ID, &key, 0, LaneTip::EMPTY, transactions[..].into()).into());
@@ -49,7 +50,7 @@ impl Chain {
 
     fn build_request(&self, height: Height) -> ExecutionRequest {
         let batches = vec![self.batches[height as usize - 1].compute_hash()];
-        ExecutionRequest { height, time_ms: height, block_hash: Hash([height as u8; 32]), batches }
+        ExecutionRequest { height, settings: None, time_ms: height, block_hash: Hash([height as u8; 32]), batches }
     }
 }
 
@@ -142,7 +143,8 @@ impl Fixture {
 pub fn commits_a_pending_block_and_discards_a_losing_one() {
     let fixture = Fixture::start_ready(Chain::new(0));
     let chain = &fixture.chain;
-    let build_empty = |height| ExecutionRequest { height, time_ms: 1, block_hash: Hash::ZERO, batches: Vec::new() };
+    let build_empty =
+        |height| ExecutionRequest { height, settings: None, time_ms: 1, block_hash: Hash::ZERO, batches: Vec::new() };
     assert_ne!(fixture.execute_request(build_empty(1)), chain.state_roots[1]);
     assert_eq!(fixture.execute_request(chain.build_request(1)), chain.state_roots[1]);
     fixture.worker.follow_commit(chain.get_block(1));

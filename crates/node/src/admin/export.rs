@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qledger_execution::{ChainSource, WriteSet};
+use qledger_execution::ChainSource;
 use qledger_replica::{ReplicaStatus, VoteSummary};
-use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+use qledger_types::{Batch, BlockSettings, FinalizedBlock, Hash, Height, WriteSet};
 use zerocopy::IntoBytes;
 
 use super::{ADMIN_VERSION, DisputeExport};
@@ -21,6 +21,7 @@ const BLOCKS_PER_WRITE_SET: usize = 8;
 struct DisputedBlock {
     height: Height,
     time_ms: u64,
+    settings: Option<BlockSettings>,
     block_hash: Hash,
     batches: Vec<Arc<Batch>>,
     votes: VoteSummary,
@@ -36,6 +37,7 @@ fn load_disputed_block(source: &LedgerSource, status: &ReplicaStatus) -> Result<
         return Ok(DisputedBlock {
             height: request.height,
             time_ms: request.time_ms,
+            settings: request.settings.clone(),
             block_hash: request.block_hash,
             batches: request.batches.iter().map(|hash| source.load_batch(hash)).collect::<Result<_>>()?,
             votes: status.current_votes.clone(),
@@ -43,9 +45,13 @@ fn load_disputed_block(source: &LedgerSource, status: &ReplicaStatus) -> Result<
     }
     let votes = status.disputes.iter().max_by_key(|votes| votes.height).context("the node knows of no dispute")?;
     let (height, finalized) = (votes.height, require_block(source, votes.height)?);
+    let epoch = finalized.block.header.membership_epoch;
+    let membership =
+        source.0.read_membership(epoch)?.with_context(|| format!("the membership of epoch {epoch} is damaged"))?;
     Ok(DisputedBlock {
         height,
         time_ms: finalized.block.header.time_ms,
+        settings: membership.build_block_settings(),
         block_hash: finalized.certificate.value.block_hash,
         batches: source.0.read_block_batches(height)?.with_context(|| format!("block {height} lacks batches"))?,
         votes: votes.clone(),
@@ -56,7 +62,7 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
     let name = output_directory.display();
     ensure!(output_directory.is_absolute(), "output_directory {name} is not absolute");
     let source = LedgerSource(node.get_ledger().context("the node has no state yet")?);
-    let DisputedBlock { height, time_ms, block_hash, batches, votes } =
+    let DisputedBlock { height, time_ms, settings, block_hash, batches, votes } =
         load_disputed_block(&source, &*node.require_status()?)?;
     // Holding the checkpoint keeps its file on disk.
     let mut checkpoints = source.0.list_checkpoints().into_iter().map(|served| served.checkpoint);
@@ -70,10 +76,12 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
         chain_id: node.chain_id,
         height,
         time_ms,
+        settings,
         block_hash,
         parent_state_root: checkpoint.get_state_root(),
         checkpoint_path: "checkpoint.bin".into(),
         write_set_paths: Vec::new(),
+        write_set_versions: Vec::new(),
         transactions_path: "transactions.bin".into(),
         votes,
     };
@@ -86,6 +94,7 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
         let path = PathBuf::from(format!("write-set-{}.bin", last.height));
         fs::write(output_directory.join(&path), write_set.encode())?;
         export.write_set_paths.push(path);
+        export.write_set_versions.push(write_set.get_rule_version());
         export.parent_state_root = last.value.result.state_root;
     }
     let mut transactions = BufWriter::new(File::create(output_directory.join(&export.transactions_path))?);

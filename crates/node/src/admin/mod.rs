@@ -87,6 +87,12 @@ pub struct DisputeExport {
     pub checkpoint_path: PathBuf,
     /// The payloads of `apply` requests (X6) that lead from the checkpoint to `height - 1`, in order.
     pub write_set_paths: Vec<PathBuf>,
+    /// The rule version of each write set. A missing entry means 1.
+    #[serde(default)]
+    pub write_set_versions: Vec<u16>,
+    /// The block's settings. Absent under rule version 1.
+    #[serde(default)]
+    pub settings: Option<qledger_types::BlockSettings>,
     /// The block's signed transactions, 176 bytes each, in execution order.
     pub transactions_path: PathBuf,
     pub votes: VoteSummary,

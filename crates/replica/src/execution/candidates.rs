@@ -83,6 +83,7 @@ impl Execution {
         outbox: &mut Outbox,
         block_hash: Hash,
         header: &Header,
+        membership: &qledger_types::Membership,
         cut: Result<ResolvedCut, CutError>,
     ) {
         let resolved = match cut {
@@ -92,7 +93,9 @@ impl Execution {
                     outbox.push_effect(Effect::SyncBatches { ordinal: cut.last_ordinal });
                 }
                 outbox.report_stage(height, Stage::BatchesResolved);
-                let request = Arc::new(ExecutionRequest { height, time_ms, block_hash, batches: cut.batches });
+                let settings = membership.build_block_settings();
+                let request =
+                    Arc::new(ExecutionRequest { height, time_ms, settings, block_hash, batches: cut.batches });
                 Some(Resolved { request, transaction_count: cut.transaction_count, last_ordinal: cut.last_ordinal })
             }
             Err(CutError::Invalid) => None,

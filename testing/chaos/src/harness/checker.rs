@@ -215,7 +215,9 @@ impl<'a> Checker<'a> {
         }
 
         let transactions = self.fetch_transactions(&sources, height)?;
-        let (result, outputs) = self.replay.execute_block(height, next_tip.time_ms, &[&transactions], true)?;
+        let settings = self.tip.registry.membership.build_block_settings();
+        let (result, outputs) =
+            self.replay.execute_block(height, next_tip.time_ms, settings.as_ref(), &[&transactions], true)?;
         self.replay.commit_block()?;
         let outputs = outputs.context("the replay returned no outputs")?;
         if let Some((node_index, view)) = views.iter().find(|(_, view)| get_result(view) != result) {

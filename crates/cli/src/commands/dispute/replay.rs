@@ -55,8 +55,9 @@ impl<'a> Replayer<'a> {
         let checkpoint_path = directory.join(&export.checkpoint_path);
         let mut process = ExecutorProcess::start(self.program, &export.chain_id, THREAD_COUNT, Some(&checkpoint_path))?;
         let mut root = process.import_checkpoint(&checkpoint_path)?;
-        for path in &export.write_set_paths {
-            root = process.apply_encoded_write_set(&read_file(&directory.join(path))?)?;
+        for (index, path) in export.write_set_paths.iter().enumerate() {
+            let rule_version = export.write_set_versions.get(index).copied().unwrap_or(1);
+            root = process.apply_encoded_write_set(rule_version, &read_file(&directory.join(path))?)?;
         }
         let expected = export.parent_state_root;
         ensure!(root == expected, "before the block its state root is {root}, expected {expected}");
@@ -68,7 +69,8 @@ impl<'a> Replayer<'a> {
         let mut execute = || {
             let mut process = self.process.take().map_or_else(|| self.start_process(), Ok)?;
             let (export, prefix) = (&self.block.export, &self.block.transactions[..transaction_count]);
-            let (result, outputs) = process.execute_block(export.height, export.time_ms, &[prefix], true)?;
+            let (result, outputs) =
+                process.execute_block(export.height, export.time_ms, export.settings.as_ref(), &[prefix], true)?;
             self.process = process.discard_block().ok().map(|()| process);
             anyhow::Ok((result, outputs.context("it returned no outputs")?))
         };
