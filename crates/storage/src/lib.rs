@@ -26,8 +26,8 @@ pub use checkpoints::{Head, ServedCheckpoint};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use error::{Result, StorageError};
 pub use ledger::{
-    Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, Snapshot, StatementEntry, StatementPage,
-    StorageStatistics,
+    Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, PaymentLookup, PaymentRecord, Snapshot,
+    StatementEntry, StatementPage, StorageStatistics,
 };
 pub use manifest::MissingBatches;
 pub use membership_log::RecordedEvidence;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use qledger_types::{Block, Evidence, Height, MembershipTransition, Operation, encode};
+use qledger_types::{Block, Evidence, Genesis, Height, LIFETIME_LIMIT, MembershipTransition, Operation, encode};
 
 use crate::error::Result;
 use crate::log_file::{Extent, LogFile};
@@ -30,6 +30,15 @@ struct Contents {
     transitions: BTreeMap<u64, Extent>,
     evidence: BTreeMap<Height, Vec<Evidence>>,
     end: u64,
+    /// The largest window of any membership so far.
+    window_heights: u64,
+}
+
+impl Contents {
+    fn insert_transition(&mut self, epoch: u64, extent: Extent, transition: &MembershipTransition) {
+        self.transitions.insert(epoch, extent);
+        self.window_heights = self.window_heights.max(transition.membership.get_window_heights());
+    }
 }
 
 pub struct MembershipLog {
@@ -39,14 +48,18 @@ pub struct MembershipLog {
 }
 
 impl MembershipLog {
-    pub fn open(data_directory: &Path, monitor: Arc<Monitor>) -> Result<Self> {
+    pub fn open(data_directory: &Path, genesis: &Genesis, monitor: Arc<Monitor>) -> Result<Self> {
         let file = LogFile::create(&data_directory.join("membership.log"))?;
         let scan = file.recover_records(&monitor)?;
-        let mut contents = Contents { end: scan.end, ..Contents::default() };
+        let mut contents = Contents {
+            end: scan.end,
+            window_heights: genesis.build_membership().get_window_heights(),
+            ..Contents::default()
+        };
         for (key, extent) in scan.records {
             match (key, monitor.filter_damage(file.read_payload(extent))?) {
                 (_, None) => file.delete_record(extent)?,
-                (Key::Transition { epoch }, _) => _ = contents.transitions.insert(epoch, extent),
+                (Key::Transition { epoch }, _) => contents.insert_transition(epoch, extent, &file.read_value(extent)?),
                 (Key::Evidence { height }, _) => _ = contents.evidence.insert(height, file.read_value(extent)?),
             }
         }
@@ -62,7 +75,7 @@ impl MembershipLog {
                 let extent =
                     self.file.write_record(contents.end, &Key::Transition { epoch }, &[&encode(transition)])?;
                 contents.end = extent.get_end();
-                contents.transitions.insert(epoch, extent);
+                contents.insert_transition(epoch, extent, transition);
             }
         }
         self.file.sync_data()
@@ -98,6 +111,12 @@ impl MembershipLog {
     pub fn find_missing_epoch(&self, last_epoch: u64) -> Option<u64> {
         let contents = self.contents.lock();
         (1..=last_epoch).find(|epoch| !contents.transitions.contains_key(epoch))
+    }
+
+    /// No transaction up to `last_epoch` had a longer lifetime than this.
+    pub fn get_longest_lifetime(&self, last_epoch: u64) -> u64 {
+        let is_complete = self.find_missing_epoch(last_epoch).is_none();
+        if is_complete { self.contents.lock().window_heights } else { LIFETIME_LIMIT }
     }
 
     pub fn has_evidence(&self, height: Height) -> bool {

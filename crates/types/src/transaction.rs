@@ -142,6 +142,11 @@ impl PaymentId {
     pub fn compute_hash(&self) -> TransactionHash {
         truncate_digest(&Hash::from_parts(HashTag::Payment, &[&self.encode()]))
     }
+
+    /// The id of the receipt that releases a hold with this payment id (V19).
+    pub fn compute_release_id(&self) -> TransactionId {
+        TransactionId::new(0, &self.compute_hash())
+    }
 }
 
 impl TransactionId {

@@ -74,6 +74,10 @@ pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
     for (index, receipt) in receipts.iter().enumerate() {
         let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | index as u64);
         postings.push(encode_id_key(receipt.id.get_expiry_height(), get_hash_prefix(&receipt.id)) | position);
+        // A payment shares the key of its release receipt, so that one search finds both.
+        let payment_key =
+            receipt.get_consumed_payment().map(|payment| build_id_range(&payment.compute_release_id()).start);
+        postings.extend(payment_key.map(|key| key | position));
         postings
             .extend(receipt.list_entries().map(|entry| encode_entry_key(entry.account, entry.entry_count) | position));
     }

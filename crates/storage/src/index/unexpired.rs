@@ -5,16 +5,16 @@ use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::RwLock;
-use qledger_types::{Height, MAX_LIFETIME, Receipt, TransactionHash, TransactionId};
+use qledger_types::{Height, LIFETIME_LIMIT, Receipt, TransactionHash, TransactionId};
 
 use super::posting::{INDEX_BITS, Position, get_hash_prefix, truncate_bits};
 
-const LIFETIME_BITS: u32 = MAX_LIFETIME.ilog2();
+const LIFETIME_BITS: u32 = LIFETIME_LIMIT.ilog2() + 1;
 const POSITION_BITS: u32 = LIFETIME_BITS + INDEX_BITS;
 /// Insertions per acquisition of the write lock, so that admission never waits for a whole block.
 const LOCK_CHUNK_SIZE: usize = 4096;
 
-/// An entry holds a 35-bit fingerprint, the expiry minus the height, and the receipt index.
+/// An entry holds a 29-bit fingerprint, the expiry minus the height, and the receipt index.
 #[derive(Default)]
 pub struct Tables {
     by_expiry: BTreeMap<Height, HashTable<u64>>,
@@ -45,7 +45,7 @@ impl Tables {
     }
 
     pub fn insert_id(&mut self, expiry: Height, hash_prefix: u64, position: Position) {
-        if let Some(remaining @ 1..MAX_LIFETIME) = expiry.checked_sub(position.height) {
+        if let Some(remaining @ 1..LIFETIME_LIMIT) = expiry.checked_sub(position.height) {
             let entry = self.compute_fingerprint(hash_prefix) | remaining << INDEX_BITS | u64::from(position.index);
             self.by_expiry.entry(expiry).or_default().insert_unique(hash_entry(&entry), entry, hash_entry);
         }

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use qledger_types::{AccountId, Height, MAX_LIFETIME, Receipt, TransactionId};
+use qledger_types::{AccountId, Height, Receipt, TransactionId};
 use rangemap::RangeSet;
 
 use super::Ledger;
@@ -51,19 +51,24 @@ pub struct StatementPage {
 }
 
 /// The heights that can execute a transaction with this expiry, which is below `Height::MAX`.
-pub(super) fn compute_lifetime(expiry: Height) -> Range<Height> {
-    expiry.saturating_sub(MAX_LIFETIME) + 1..expiry + 1
+/// Any height can hold a release receipt, whose expiry is 0.
+pub(super) fn compute_lifetime(expiry: Height, longest_lifetime: u64) -> Range<Height> {
+    if expiry == 0 { 1..Height::MAX } else { expiry.saturating_sub(longest_lifetime) + 1..expiry + 1 }
 }
 
 impl Ledger {
-    fn repeat_until_stable<T>(&self, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    fn get_longest_lifetime(&self) -> u64 {
+        self.shared.stores.memberships.get_longest_lifetime(self.get_head().tip.registry.membership.epoch)
+    }
+
+    pub(super) fn repeat_until_stable<T>(&self, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
         (0..MAX_ATTEMPTS).find_map(|_| attempt().transpose()).unwrap_or_else(|| {
             Err(StorageError::IndexLagging { unindexed_height_count: self.get_statistics().unindexed_height_count })
         })
     }
 
     /// Reads the receipts at ascending `positions`. Returns `None` if a block has become unreadable.
-    fn read_positions(&self, positions: &[Position]) -> Result<Option<Vec<LocatedReceipt>>> {
+    pub(super) fn read_positions(&self, positions: &[Position]) -> Result<Option<Vec<LocatedReceipt>>> {
         let mut located = Vec::with_capacity(positions.len());
         let is_near = |left: &Position, right: &Position| {
             left.height == right.height && (left.index..=left.index + MAX_READ_GAP).contains(&right.index)
@@ -113,8 +118,10 @@ impl Ledger {
             }
         }
         candidates.retain(|(position, _)| readable.contains(&position.height));
+        let longest_lifetime = self.get_longest_lifetime();
         for id_index in past_indexes.iter().copied() {
-            let lifetime = compute_lifetime(ids[id_index].get_expiry_height());
+            let lifetime = compute_lifetime(ids[id_index].get_expiry_height(), longest_lifetime);
+            let lifetime = lifetime.start..lifetime.end.min(height + 1);
             let is_covered = lifetime.is_empty() || readable.gaps(&lifetime).next().is_none();
             outcomes[id_index] = if is_covered { Outcome::Expired } else { Outcome::Unknown };
         }
@@ -132,19 +139,22 @@ impl Ledger {
     }
 
     /// Returns the candidate positions of the ids at `id_indexes`, whose expiries have passed.
-    fn search_past_ids(
+    pub(super) fn search_past_ids(
         &self,
         ids: &[TransactionId],
         mut id_indexes: Vec<usize>,
         readable: &RangeSet<Height>,
     ) -> Result<Option<Vec<(Position, usize)>>> {
-        id_indexes.retain(|id_index| ids[*id_index].get_expiry_height() > 0);
+        let longest_lifetime = self.get_longest_lifetime();
         id_indexes.sort_unstable_by_key(|id_index| ids[*id_index]);
         // Equal keys share a query, because queries must be disjoint.
         let groups: Vec<_> =
             id_indexes.chunk_by(|left, right| build_id_range(&ids[*left]) == build_id_range(&ids[*right])).collect();
         let queries: Vec<_> = (groups.iter().map(|group| &ids[group[0]]))
-            .map(|id| Query { postings: build_id_range(id), heights: compute_lifetime(id.get_expiry_height()) })
+            .map(|id| Query {
+                postings: build_id_range(id),
+                heights: compute_lifetime(id.get_expiry_height(), longest_lifetime),
+            })
             .collect();
         let heights = readable & &queries.iter().map(|query| query.heights.clone()).collect();
         let (stores, mut candidates) = (&self.shared.stores, Vec::new());

@@ -4,6 +4,7 @@ mod backfill;
 mod commit;
 mod lookup;
 mod maintenance;
+mod payments;
 mod recovery;
 
 use std::ops::Range;
@@ -17,13 +18,14 @@ use parking_lot::{Condvar, Mutex};
 use qledger_state::{AccountRead, CertifiedState};
 use qledger_types::{
     Account, AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height,
-    MembershipTransition, Receipt, ReceiptPath, ReceiptTree, Salt,
+    Membership, MembershipTransition, Receipt, ReceiptPath, ReceiptTree, Salt,
 };
 use rangemap::RangeSet;
 use tokio::sync::watch;
 
 use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
+pub use self::payments::{PaymentLookup, PaymentRecord};
 use crate::batch_log::BatchLog;
 use crate::block_log::{BlockLog, BlockSummary, clamp_indexes};
 use crate::cache::ByteCache;
@@ -267,6 +269,14 @@ impl Ledger {
         let read_stored =
             |blocks: &BlockLog| Ok(blocks.read_receipts(height, indexes.clone())?.map(|list| list.to_vec()));
         self.shared.read_height(height, read_cached, read_stored)
+    }
+
+    /// `None` if the epoch is in the future, or its transition is damaged. May read the disk.
+    pub fn read_membership(&self, epoch: u64) -> Result<Option<Membership>> {
+        if epoch == 0 {
+            return Ok(Some(self.get_genesis().build_membership()));
+        }
+        Ok(self.shared.stores.memberships.read_transition(epoch)?.map(|transition| transition.membership))
     }
 
     /// All that a reader needs to compute the block's `receipts_root`. May read the disk.

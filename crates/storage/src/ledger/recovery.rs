@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use qledger_state::{CertifiedState, Checkpoint};
-use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MAX_LIFETIME, MembershipTransition};
+use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MembershipTransition};
 use tokio::sync::watch;
 
 use super::commit::{Committer, MAX_QUEUED_COMMITS};
@@ -49,7 +49,7 @@ impl Stores {
         let monitor = Monitor::new(Arc::clone(&options.on_event), Arc::clone(&options.directory.damage_count));
         Ok(Self {
             blocks: BlockLog::open(path.join(BLOCK_DIRECTORY), true, Arc::clone(&monitor))?,
-            memberships: MembershipLog::open(path, Arc::clone(&monitor))?,
+            memberships: MembershipLog::open(path, &options.genesis, Arc::clone(&monitor))?,
             checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY))?,
             index: Index::open(path.join(INDEX_DIRECTORY), Arc::clone(&monitor))?,
             options,
@@ -112,11 +112,12 @@ impl Stores {
         let (unexpired_ids, checkpoint_height) = (UnexpiredIds::default(), checkpoint_head.tip.height);
         let mut schedule = Schedule::new(self.options.settings.checkpoint_interval);
         let mut is_checkpoint_overdue = false;
+        let longest_lifetime = self.memberships.get_longest_lifetime(checkpoint_head.tip.registry.membership.epoch);
         let (head, state) = std::thread::scope(|scope| {
             let (sender, receiver) = crossbeam_channel::bounded(REPLAY_QUEUE_LENGTH);
             let unexpired_ids = &unexpired_ids;
             let loader = scope.spawn(move || {
-                self.load_unexpired_ids(unexpired_ids, checkpoint_height)?;
+                self.load_unexpired_ids(unexpired_ids, longest_lifetime, checkpoint_height)?;
                 for height in checkpoint_height + 1.. {
                     let Some(finalized) = self.blocks.read_block(height)? else { break };
                     unexpired_ids.insert_block(height, finalized.outputs.get_receipts(), height);
@@ -134,7 +135,7 @@ impl Stores {
             }
             join_scoped(loader).map(|()| (head, state))
         })?;
-        self.load_window_buckets(&unexpired_ids, &state.get_checkpoint())?;
+        self.load_window_buckets(&unexpired_ids, longest_lifetime, &state.get_checkpoint())?;
         unexpired_ids.evict_expired(head.tip.height);
         self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
         Ok(Recovered { head, state, schedule, unexpired_ids, is_checkpoint_overdue })
@@ -165,10 +166,10 @@ impl Stores {
     }
 
     /// Loads the ids that stored blocks up to `height` executed and that expire after it.
-    fn load_unexpired_ids(&self, unexpired_ids: &UnexpiredIds, height: Height) -> Result<()> {
+    fn load_unexpired_ids(&self, unexpired_ids: &UnexpiredIds, longest_lifetime: u64, height: Height) -> Result<()> {
         let query = Query {
             postings: build_expiry_range(height + 1),
-            heights: height.saturating_sub(MAX_LIFETIME)..height + 1,
+            heights: height.saturating_sub(longest_lifetime)..height + 1,
         };
         let (mut tables, queries) = (unexpired_ids.tables.write(), [query]);
         // Each repetition has one damaged run or block less. Ids that it inserts again are harmless.
@@ -187,10 +188,15 @@ impl Stores {
     }
 
     /// Loads each replay window bucket of `checkpoint` that may contain ids executed by a block that is not stored.
-    fn load_window_buckets(&self, unexpired_ids: &UnexpiredIds, checkpoint: &Checkpoint) -> Result<()> {
+    fn load_window_buckets(
+        &self,
+        unexpired_ids: &UnexpiredIds,
+        longest_lifetime: u64,
+        checkpoint: &Checkpoint,
+    ) -> Result<()> {
         let stored = self.blocks.get_coverage().stored;
         for bucket in &checkpoint.get_manifest().layout.buckets {
-            let heights = compute_lifetime(bucket.expiry).start..checkpoint.get_height() + 1;
+            let heights = compute_lifetime(bucket.expiry, longest_lifetime).start..checkpoint.get_height() + 1;
             if stored.gaps(&heights).next().is_some() {
                 unexpired_ids.insert_bucket(bucket.expiry, &checkpoint.read_bucket(bucket.expiry)?);
             }
