@@ -1,6 +1,7 @@
 //! Generates a test network's keys, genesis and configurations without starting anything.
 
 use std::fs;
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -10,7 +11,7 @@ use qledger_load::genesis_state::prepare_checkpoint;
 use qledger_node::Config;
 use qledger_node::config::ThreadConfig;
 use qledger_node::key_file::write_key;
-use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, SecretKey, ValidatorEntry};
+use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, PublicKey, SecretKey, ValidatorEntry};
 
 use crate::manifest::write_json;
 use crate::{DEFAULT_SHARES, Layout, list_default_shares, split_stake};
@@ -22,6 +23,7 @@ const DENSE_SILENCE_TIMEOUT_MS: u64 = 20_000;
 /// Marks a network whose accounts have the public test keys.
 pub const NETWORK_NAME: &str = "devnet";
 const CHECKPOINT_NAME: &str = "genesis.checkpoint";
+const OBSERVERS_NAME: &str = "observers.txt";
 
 #[derive(Debug, Clone)]
 pub struct NetworkOptions {
@@ -94,6 +96,8 @@ pub fn generate_network(layout: &Layout, options: &NetworkOptions, addresses: &[
     let mut config = Config::new(root.join("genesis.json"), "data".into());
     config.genesis_checkpoint_path = Some(shared_path.unwrap_or_else(|| root.join(CHECKPOINT_NAME)));
     config.key_path = Some("validator.key".into());
+    config.network.observers_file = Some(root.join(OBSERVERS_NAME));
+    fs::write(directory.join(OBSERVERS_NAME), "# NAME PUBLIC_KEY\n")?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     for (node_index, (node, [validator_key, operator_key])) in addresses.iter().zip(&keys).enumerate() {
         let host_node_count = addresses.iter().filter(|other| other.host == node.host).count();
@@ -107,6 +111,15 @@ pub fn generate_network(layout: &Layout, options: &NetworkOptions, addresses: &[
     }
     write_json(&layout.get_genesis_path(), &genesis)?;
     Ok(genesis)
+}
+
+/// Makes every node of the network serve `key`.
+pub(crate) fn add_observer(layout: &Layout, name: &str, key: PublicKey) -> Result<()> {
+    let path = layout.get_directory().join(OBSERVERS_NAME);
+    let file = fs::OpenOptions::new().append(true).open(&path);
+    // One write, so that a running node never reads half a line.
+    file.and_then(|mut file| file.write_all(format!("{name} {key}\n").as_bytes()))
+        .with_context(|| format!("cannot append to {}", path.display()))
 }
 
 pub(crate) fn write_node(

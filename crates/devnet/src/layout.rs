@@ -1,7 +1,7 @@
 //! The files of a test network.
 //!
 //! ```text
-//! genesis.json  genesis.checkpoint  devnet.json
+//! genesis.json  genesis.checkpoint  devnet.json  observers.txt
 //! operators/N.key
 //! nodes/N/{node.toml, validator.key, node.log, data/}
 //! ```

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_replica::NodeState;
 use qledger_types::{Genesis, SecretKey};
 
-use crate::generate::write_node;
+use crate::generate::{add_observer, write_node};
 use crate::manifest::write_json;
 use crate::process::{ProcessGroup, Spawner};
 use crate::{
@@ -100,8 +100,8 @@ impl Devnet {
         self.nodes.push(Node { command: command.map(String::from).into(), process: None, is_ready: false });
     }
 
-    /// Adds a stopped node with new keys, node 0's settings and no genesis checkpoint, and returns its index. It is an
-    /// observer until a membership change names its key.
+    /// Adds a stopped node with new keys, node 0's settings and no genesis checkpoint, and returns its index. It is a
+    /// listed observer until a membership change names its key.
     pub fn add_node(&mut self) -> Result<usize> {
         let node_index = self.nodes.len();
         let reservation = PortReservation::reserve_free(2)?;
@@ -112,7 +112,9 @@ impl Devnet {
         config.genesis_checkpoint_path = None;
         config.executors.clear();
         config.network.address_overrides.clear();
-        write_node(&self.layout, node_index, config, &addresses, [&SecretKey::generate(), &SecretKey::generate()])?;
+        let key = SecretKey::generate();
+        add_observer(&self.layout, &format!("node-{node_index}"), key.get_public_key())?;
+        write_node(&self.layout, node_index, config, &addresses, [&key, &SecretKey::generate()])?;
         self.reservations.push(reservation);
         self.push_node();
         Ok(node_index)

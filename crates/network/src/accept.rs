@@ -19,7 +19,7 @@ use crate::wire::{self, Purpose, Refusal};
 /// `accept` fails at once, and again, while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDSHAKES_PER_VALIDATOR: usize = 2;
-/// Per source. A handshake that proves a validator's or a seed's key is not counted.
+/// Per source. A handshake that proves a known key is not counted.
 pub(crate) const HANDSHAKES_PER_SECOND: u32 = 100;
 /// Above the two handshakes each of 320 validators that start at once on one machine.
 pub(crate) const HANDSHAKE_BURST_COUNT: u32 = 1024;
@@ -87,23 +87,26 @@ async fn accept_connection(
     let shared = &context.shared;
     let (mut stream, peer) = shared.tls.accept_connection(socket).await?;
     let (role, source) = (shared.peers.read().get_role(&peer), get_source(remote_address));
-    if role != Role::Observer {
+    if role != Role::Unknown {
         shared.handshake_limiter.release_slot(&source);
     }
     let hello = match wire::read_hello(&mut stream, shared.config.chain_id).await {
         Err(error @ (ConnectionError::Version(_) | ConnectionError::Chain { .. })) => {
             // The reply shows the same mismatch to the dialer.
-            write_hello(shared, &mut stream, Ok(Purpose::Control)).await?;
+            write_hello(shared, &mut stream, Ok(Purpose::Control), role.is_served()).await?;
             return Err(error);
         }
         result => result?,
     };
     let purpose = hello.purpose.map_err(|_| ConnectionError::Protocol)?;
     let mut connection = Connection { stream, peer, hello, is_dialer: false, remote_address };
-    let check_admission = || shared.peers.read().check_admission(&peer, remote_address).map(drop);
     match purpose {
         Purpose::Control => {
-            send_reply(context, &mut connection, check_admission()).await?;
+            let admission = match role {
+                Role::Unknown if !hello.is_dialer_known => shared.peers.read().check_access(&peer),
+                _ => shared.peers.read().check_admission(&peer, remote_address).map(drop),
+            };
+            send_reply(context, &mut connection, admission).await?;
             negotiate_session(context, connection).await
         }
         Purpose::Bulk { session_number } => {
@@ -115,9 +118,9 @@ async fn accept_connection(
             sender.send(connection.stream).map_err(|_| ConnectionError::RefusedLocally(Refusal::UnknownSession))
         }
         Purpose::Request => {
-            let permit = check_admission().and_then(|()| {
-                shared.request_permits.admit_connection(peer, role, source).ok_or(Refusal::RequestLimit)
-            });
+            let access = shared.peers.read().check_access(&peer);
+            let permit =
+                access.and_then(|()| shared.request_permits.admit_connection(peer).ok_or(Refusal::RequestLimit));
             let permit = send_reply(context, &mut connection, permit).await?;
             shared.spawn_task(serve_requests(context.clone(), connection, permit));
             Ok(())
@@ -132,7 +135,8 @@ async fn send_reply<T>(
     admission: Result<T, Refusal>,
 ) -> Result<T, ConnectionError> {
     let purpose = admission.as_ref().map_err(|refusal| *refusal).and(connection.hello.purpose);
-    write_hello(&context.shared, &mut connection.stream, purpose).await?;
+    let is_served = context.shared.peers.read().get_role(&connection.peer).is_served();
+    write_hello(&context.shared, &mut connection.stream, purpose, is_served).await?;
     admission.map_err(ConnectionError::RefusedLocally)
 }
 

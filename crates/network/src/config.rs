@@ -15,7 +15,7 @@ pub struct Config {
     pub chain_id: Hash,
     pub key: SecretKey,
     pub listen_address: SocketAddr,
-    /// `host:port` of nodes to stay connected to, whichever key they have.
+    /// `host:port` of nodes to stay connected to, whichever key they have. Being a seed grants no access.
     pub seeds: Vec<String>,
     pub limits: Limits,
 }
@@ -23,11 +23,12 @@ pub struct Config {
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Sessions with keys that are neither validators nor seeds.
-    pub max_observers: usize,
+    /// Sessions with unknown keys, which receive nothing.
+    #[serde(alias = "max_observers")]
+    pub max_unknown_peers: usize,
     /// Inbound handshakes in progress, in addition to two for each validator.
     pub max_pending_handshakes: usize,
-    /// Validators' and seeds' requests that are served at once, in addition to one each. Also their large responses.
+    /// Validators' requests that are served at once, in addition to one each. Also their large responses.
     pub max_validator_requests: usize,
     /// Observers' requests that are served at once.
     pub max_observer_requests: usize,
@@ -47,7 +48,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            max_observers: 64,
+            max_unknown_peers: 64,
             max_pending_handshakes: 128,
             max_validator_requests: 32,
             max_observer_requests: 8,

@@ -62,7 +62,7 @@ impl ConnectionError {
         match self {
             Self::Io(error) => error.kind() == io::ErrorKind::InvalidData,
             Self::Timeout { .. } | Self::RefusedLocally(_) => false,
-            Self::RefusedByPeer(refusal) => matches!(refusal, Refusal::ObserverLimit(_)),
+            Self::RefusedByPeer(refusal) => matches!(refusal, Refusal::UnknownKey | Refusal::UnknownPeerLimit(_)),
             Self::Protocol | Self::Version(_) | Self::Chain { .. } | Self::Key { .. } | Self::FrameTooLarge { .. } => {
                 true
             }

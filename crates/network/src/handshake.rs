@@ -24,6 +24,7 @@ pub(crate) async fn write_hello(
     shared: &Shared,
     stream: &mut Stream,
     purpose: Result<Purpose, Refusal>,
+    is_dialer_known: bool,
 ) -> std::io::Result<()> {
     let limits = &shared.config.limits;
     let hello = Hello {
@@ -31,6 +32,7 @@ pub(crate) async fn write_hello(
         incarnation: shared.incarnation,
         listen_port: shared.local_address.port(),
         timeout_ms: if purpose == Ok(Purpose::Control) { limits.silence_timeout_ms } else { limits.stall_timeout_ms },
+        is_dialer_known,
         purpose,
     };
     wire::write_and_flush(stream, &wire::encode_hello(&hello)).await
@@ -56,10 +58,14 @@ pub(crate) async fn exchange_hellos(
     purpose: Purpose,
 ) -> Result<Connection, ConnectionError> {
     let remote_address = stream.get_ref().0.get_remote_address()?;
-    write_hello(shared, &mut stream, Ok(purpose)).await?;
+    let is_validator = shared.peers.read().is_validator;
+    write_hello(shared, &mut stream, Ok(purpose), is_validator).await?;
     let hello = wire::read_hello(&mut stream, shared.config.chain_id).await?;
     if hello.purpose.map_err(ConnectionError::RefusedByPeer)? != purpose {
         return Err(ConnectionError::Protocol);
+    }
+    if purpose == Purpose::Control && !hello.is_dialer_known {
+        tracing::warn!(address = %remote_address, "the peer does not serve this key: it is behind, or the key was removed");
     }
     Ok(Connection { stream, peer, hello, is_dialer: true, remote_address })
 }

@@ -18,9 +18,19 @@ pub enum Channel {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Validator,
-    /// The key that answered at a configured seed address.
-    Seed,
+    /// Listed by key.
     Observer,
+    /// An otherwise unknown key that answered at a configured seed address.
+    Seed,
+    /// It may be a validator of a membership that this node has not reached.
+    Unknown,
+}
+
+impl Role {
+    /// Whether the peer may receive messages and responses (N17).
+    pub fn is_served(self) -> bool {
+        matches!(self, Self::Validator | Self::Observer)
+    }
 }
 
 /// Receives everything inbound. Its methods run on tokio worker threads and must not block.

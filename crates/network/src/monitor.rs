@@ -15,6 +15,8 @@ const HEARTBEATS_PER_TIMEOUT: u64 = 3;
 const HEARTBEAT_JITTER_FACTOR: f64 = 0.9;
 /// The lag estimate loses this fraction per tick, which halves it in about 5 seconds.
 const LAG_DECAY_DIVISOR: u64 = 32;
+/// Lets a removed validator receive the votes that are already queued, from which it learns of its removal.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Timers {
@@ -77,6 +79,10 @@ fn schedule_heartbeat(session: &Session, timers: &mut Timers, elapsed: Duration)
 }
 
 fn check_liveness(shared: &Shared, session: &Session, timers: &mut Timers, delay: Duration) {
+    if session.revocation_time.get().is_some_and(|time| time.elapsed() >= DRAIN_TIMEOUT) {
+        session.close_connections(&"the key is no longer admitted");
+    }
+
     let is_silent = !take_progress(&session.control);
     timers.silent_duration = if is_silent { timers.silent_duration + delay } else { Duration::ZERO };
     if timers.silent_duration >= shared.extend_timeout(shared.config.limits.silence_timeout_ms) {

@@ -138,7 +138,7 @@ impl Network {
             incarnation: rand::random(),
             local_address,
             tls: Tls::new(&config.key)?,
-            peers: RwLock::new(PeerTable::new(own_key, config.limits.max_observers)),
+            peers: RwLock::new(PeerTable::new(own_key, config.limits.max_unknown_peers)),
             validators_changed: Notify::new(),
             request_pool: RequestPool::default(),
             request_permits: RequestPermits::new(&config.limits),
@@ -153,7 +153,7 @@ impl Network {
     }
 
     /// Accepts and dials on `runtime` until [`Self::shut_down`]. Call [`Self::set_validators`] first, or early
-    /// validators count as observers.
+    /// validators count as unknown.
     pub fn start_tasks(&self, listener: Listener, handler: Arc<dyn Handler>, runtime: &Handle) {
         let _runtime_guard = runtime.enter();
         let context = Context { shared: self.0.clone(), handler };
@@ -173,17 +173,25 @@ impl Network {
         self.0.validators_changed.notify_one();
     }
 
+    /// Replaces the keys that are served in addition to the validators.
+    pub fn set_observers(&self, observers: impl IntoIterator<Item = PublicKey>) {
+        self.0.peers.write().set_observers(observers.into_iter().collect());
+    }
+
     pub fn get_role(&self, peer: &PublicKey) -> Role {
         self.0.peers.read().get_role(peer)
     }
 
-    /// Queues `message`. Returns false if `peer` has no session, the queue is full or the message is too large.
+    /// Queues `message`. Returns false if `peer` is not served or has no session, the queue is full or the message
+    /// is too large.
     pub fn send_message(&self, peer: &PublicKey, channel: Channel, message: Bytes) -> bool {
         let peers = self.0.peers.read();
-        self.0.check_message_size(&message)
+        let role = peers.get_role(peer);
+        role.is_served()
+            && self.0.check_message_size(&message)
             && peers
                 .get_open_session(peer)
-                .is_some_and(|session| self.0.enqueue_message(session, peers.get_role(peer), channel, message))
+                .is_some_and(|session| self.0.enqueue_message(session, role, channel, message))
     }
 
     /// Queues `message` for every connected validator, without copying it.
@@ -197,7 +205,7 @@ impl Network {
         }
     }
 
-    /// Sends `request` to a validator, a seed or a connected observer. `timeout` covers the whole exchange.
+    /// Sends `request` to a validator, a seed or any connected peer. `timeout` covers the whole exchange.
     /// A response above `max_response_bytes` fails before it is buffered.
     /// The peer may receive a request twice, so requests must be idempotent.
     pub async fn send_request(

@@ -1,8 +1,9 @@
-//! The table of validators, seeds and sessions, and the admission rules over it.
+//! The table of validators, observers, seeds and sessions, and the admission rules over it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Instant;
 
 use qledger_types::PublicKey;
 
@@ -13,9 +14,12 @@ use crate::wire::Refusal;
 
 pub(crate) struct PeerTable {
     own_key: PublicKey,
-    max_observers: usize,
+    max_unknown_peers: usize,
     /// Addresses to dial, without the own key.
     pub validators: HashMap<PublicKey, String>,
+    /// Whether the membership has the own key.
+    pub is_validator: bool,
+    observers: HashSet<PublicKey>,
     /// The key last seen at each seed address.
     pub seed_keys: BTreeMap<String, PublicKey>,
     /// A closed session stays here until its last event is delivered, so that its successor can wait for it.
@@ -24,11 +28,13 @@ pub(crate) struct PeerTable {
 }
 
 impl PeerTable {
-    pub(crate) fn new(own_key: PublicKey, max_observers: usize) -> Self {
+    pub(crate) fn new(own_key: PublicKey, max_unknown_peers: usize) -> Self {
         Self {
             own_key,
-            max_observers,
+            max_unknown_peers,
             validators: HashMap::new(),
+            is_validator: false,
+            observers: HashSet::new(),
             seed_keys: BTreeMap::new(),
             sessions: HashMap::new(),
             last_session_number: 0,
@@ -38,10 +44,12 @@ impl PeerTable {
     pub(crate) fn get_role(&self, key: &PublicKey) -> Role {
         if self.validators.contains_key(key) {
             Role::Validator
+        } else if self.observers.contains(key) {
+            Role::Observer
         } else if self.seed_keys.values().any(|seed_key| seed_key == key) {
             Role::Seed
         } else {
-            Role::Observer
+            Role::Unknown
         }
     }
 
@@ -53,8 +61,8 @@ impl PeerTable {
         self.sessions.values().filter(|session| session.is_open())
     }
 
-    fn iterate_observers(&self) -> impl Iterator<Item = &Arc<Session>> {
-        self.iterate_open_sessions().filter(|session| self.get_role(&session.peer) == Role::Observer)
+    fn iterate_unknown_sessions(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.iterate_open_sessions().filter(|session| self.get_role(&session.peer) == Role::Unknown)
     }
 
     /// Checks whether `key` may have any connection.
@@ -65,32 +73,50 @@ impl PeerTable {
     /// Checks whether `key` may have a session from `address`. Returns the session that it would replace (N15).
     pub(crate) fn check_admission(&self, key: &PublicKey, address: SocketAddr) -> Result<Option<&Session>, Refusal> {
         self.check_key(key)?;
-        if self.get_role(key) != Role::Observer {
+        if self.get_role(key) != Role::Unknown {
             return Ok(None);
         }
-        let observers: Vec<_> = self.iterate_observers().filter(|session| session.peer != *key).collect();
-        if observers.len() < self.max_observers {
+        let others: Vec<_> = self.iterate_unknown_sessions().filter(|session| session.peer != *key).collect();
+        if others.len() < self.max_unknown_peers {
             return Ok(None);
         }
         let mut by_source: HashMap<IpAddr, Vec<&Session>> = HashMap::new();
-        for session in observers {
+        for session in others {
             by_source.entry(get_source(session.remote_address)).or_default().push(session);
         }
         // A difference of one would only move the larger count to the other source.
         let min_count = by_source.get(&get_source(address)).map_or(0, Vec::len) + 2;
         let largest = by_source.into_values().max_by_key(Vec::len).filter(|sessions| sessions.len() >= min_count);
         let newest = largest.into_iter().flatten().max_by_key(|session| session.start_time);
-        newest.map(Some).ok_or(Refusal::ObserverLimit(self.max_observers as u64))
+        newest.map(Some).ok_or(Refusal::UnknownPeerLimit(self.max_unknown_peers as u64))
     }
 
-    /// A removed validator stays connected as an observer if the limit allows it.
+    /// Checks whether `key` may send a request.
+    pub(crate) fn check_access(&self, key: &PublicKey) -> Result<(), Refusal> {
+        self.check_key(key)?;
+        if self.get_role(key).is_served() { Ok(()) } else { Err(Refusal::UnknownKey) }
+    }
+
     pub(crate) fn set_validators(&mut self, mut validators: HashMap<PublicKey, String>) {
-        validators.remove(&self.own_key);
+        self.is_validator = validators.remove(&self.own_key).is_some();
         self.validators = validators;
-        let mut observers: Vec<_> = self.iterate_observers().collect();
-        observers.sort_by_key(|session| session.start_time);
-        for session in observers.into_iter().skip(self.max_observers) {
-            session.close_connections(&format_args!("max_observers ({}) is exceeded", self.max_observers));
+        self.update_sessions();
+    }
+
+    pub(crate) fn set_observers(&mut self, observers: HashSet<PublicKey>) {
+        self.observers = observers;
+        self.update_sessions();
+    }
+
+    /// Ends each session whose access has changed (N19).
+    fn update_sessions(&self) {
+        for session in self.iterate_open_sessions() {
+            match (session.is_served, self.get_role(&session.peer).is_served()) {
+                // The next session's connected event makes consensus repeat what this one withheld.
+                (false, true) => session.close_connections(&"the key is now admitted"),
+                (true, false) => _ = session.revocation_time.get_or_init(Instant::now),
+                _ => {}
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 //! Which inbound requests are served at once (N12 to N14).
 
-use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
@@ -15,37 +14,18 @@ use crate::{Limits, Role, SemaphoreMap};
 
 /// Above the client's limit, because the server notices a cancelled request only at its next write.
 const MAX_CONNECTIONS_PER_PEER: usize = 2 * MAX_REQUESTS_PER_PEER;
-const MAX_OBSERVER_CONNECTIONS: usize = 128;
 /// A longer response is large. No checkpoint chunk is, nor a block of fewer than about 20,000 transfers.
 const MAX_SMALL_RESPONSE_BYTES: usize = 4 << 20;
 
-/// A limit on all observers, of which one source may use three quarters. A limit per key would be useless, because
-/// anyone can create keys.
-struct ObserverPermits {
-    by_source: SemaphoreMap<IpAddr>,
-    total: SemaphoreMap<()>,
-}
-
-impl ObserverPermits {
-    fn new(permit_count: usize) -> Self {
-        Self { by_source: SemaphoreMap::new((permit_count * 3 / 4).max(1)), total: SemaphoreMap::new(permit_count) }
-    }
-}
-
 pub(crate) struct RequestPermits {
     peer_connections: SemaphoreMap<PublicKey>,
-    observer_connections: ObserverPermits,
-    observer_requests: ObserverPermits,
+    requests_by_observer: SemaphoreMap<PublicKey>,
+    observer_requests: SemaphoreMap<()>,
     reserved_requests: SemaphoreMap<PublicKey>,
     shared_requests: SemaphoreMap<()>,
-    /// Validators' and seeds' large responses. Observers' are bounded by `observer_requests`.
+    /// Validators' large responses. Observers' are bounded by `observer_requests`.
     large_transfers: Mutex<Vec<Weak<Transfer>>>,
     max_large_transfers: usize,
-}
-
-/// Held for the lifetime of a request connection.
-pub(crate) struct ConnectionPermit {
-    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 /// Held until the response is written, which bounds the memory of responses.
@@ -74,8 +54,8 @@ impl RequestPermits {
     pub(crate) fn new(limits: &Limits) -> Self {
         Self {
             peer_connections: SemaphoreMap::new(MAX_CONNECTIONS_PER_PEER),
-            observer_connections: ObserverPermits::new(MAX_OBSERVER_CONNECTIONS),
-            observer_requests: ObserverPermits::new(limits.max_observer_requests),
+            requests_by_observer: SemaphoreMap::new((limits.max_observer_requests * 3 / 4).max(1)),
+            observer_requests: SemaphoreMap::new(limits.max_observer_requests),
             reserved_requests: SemaphoreMap::new(1),
             shared_requests: SemaphoreMap::new(limits.max_validator_requests),
             large_transfers: Mutex::default(),
@@ -83,19 +63,15 @@ impl RequestPermits {
         }
     }
 
-    pub(crate) fn admit_connection(&self, peer: PublicKey, role: Role, source: IpAddr) -> Option<ConnectionPermit> {
-        let mut permits = vec![self.peer_connections.try_acquire_permit(peer)?];
-        if role == Role::Observer {
-            permits.push(self.observer_connections.by_source.try_acquire_permit(source)?);
-            permits.push(self.observer_connections.total.try_acquire_permit(())?);
-        }
-        Some(ConnectionPermit { _permits: permits })
+    /// The permit is held for the lifetime of a request connection.
+    pub(crate) fn admit_connection(&self, peer: PublicKey) -> Option<OwnedSemaphorePermit> {
+        self.peer_connections.try_acquire_permit(peer)
     }
 
-    pub(crate) async fn admit_request(&self, peer: PublicKey, role: Role, source: IpAddr) -> RequestPermit {
-        if role == Role::Observer {
-            let ObserverPermits { by_source, total } = &self.observer_requests;
-            let _permits = [by_source.acquire_permit(source).await, total.acquire_permit(()).await];
+    pub(crate) async fn admit_request(&self, peer: PublicKey, role: Role) -> RequestPermit {
+        if role != Role::Validator {
+            let _permits =
+                [self.requests_by_observer.acquire_permit(peer).await, self.observer_requests.acquire_permit(()).await];
             return RequestPermit::Observer { _permits };
         }
         tokio::select! {
@@ -151,7 +127,7 @@ mod tests {
         const STEP: Duration = Duration::from_millis(50);
         const BYTES_PER_STEP: usize = 6_250_000;
         let permits = RequestPermits::new(&Limits::default());
-        let permit = permits.admit_request(PublicKey::ZERO, Role::Validator, [127, 0, 0, 1].into()).await;
+        let permit = permits.admit_request(PublicKey::ZERO, Role::Validator).await;
         let (start_time, mut finished_count) = (Instant::now(), 0);
         let mut running: Vec<Arc<Transfer>> = Vec::new();
         // Twice the time that the link needs.

@@ -1,13 +1,12 @@
 //! The server side of requests.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use qledger_types::PublicKey;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -15,9 +14,8 @@ use crate::error::{ConnectionError, run_with_timeout};
 use crate::handshake::Connection;
 use crate::monitor::compute_heartbeat_interval;
 use crate::network::{Context, Shared, increase_counter};
-use crate::permits::{ConnectionPermit, RequestPermit, Transfer};
+use crate::permits::{RequestPermit, Transfer};
 use crate::request::{POOL_IDLE_TIMEOUT, PROGRESS_BYTES};
-use crate::socket::get_source;
 use crate::tls::Stream;
 use crate::wire::{self, MAX_REASON_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, ResponseHeader};
 
@@ -30,7 +28,7 @@ struct Response {
     _permit: RequestPermit,
 }
 
-pub(crate) async fn serve_requests(context: Context, mut connection: Connection, _permit: ConnectionPermit) {
+pub(crate) async fn serve_requests(context: Context, mut connection: Connection, _permit: OwnedSemaphorePermit) {
     let (peer, eviction) = (connection.peer, CancellationToken::new());
     let serve = async {
         loop {
@@ -54,10 +52,12 @@ async fn serve_request(
     let idle_timeout = POOL_IDLE_TIMEOUT + shared.get_stall_timeout();
     let request = run_with_timeout("request", idle_timeout, wire::read_frame(stream, MAX_REQUEST_BYTES)).await?;
     increase_counter(&shared.counters.received_bytes, request.len());
+    let check_access = || shared.peers.read().check_access(&peer).map_err(ConnectionError::RefusedLocally);
+    check_access()?;
 
     let computed = Notify::new();
     let compute = async {
-        let outcome = compute_response(context, peer, connection.remote_address, request, eviction).await;
+        let outcome = compute_response(context, peer, request, eviction).await;
         computed.notify_one();
         outcome
     };
@@ -71,6 +71,8 @@ async fn serve_request(
     // Not `try_join`: blocking work that the handler started cannot be cancelled, so its permit is held until it ends.
     let (outcome, heartbeat_result) = tokio::join!(compute, send_heartbeats);
     heartbeat_result?;
+    // The key may have been removed while the response was computed.
+    check_access()?;
     match outcome {
         Ok(response) => write_response(shared, stream, response).await,
         Err(header) => write_chunk(shared, stream, &wire::encode_record(&header)).await,
@@ -81,12 +83,11 @@ async fn serve_request(
 async fn compute_response(
     context: &Context,
     peer: PublicKey,
-    remote_address: SocketAddr,
     request: Bytes,
     eviction: &CancellationToken,
 ) -> Result<Response, ResponseHeader> {
     let (permits, role) = (&context.shared.request_permits, context.shared.peers.read().get_role(&peer));
-    let admission = timeout(QUEUE_TIMEOUT, permits.admit_request(peer, role, get_source(remote_address)));
+    let admission = timeout(QUEUE_TIMEOUT, permits.admit_request(peer, role));
     let permit = admission.await.map_err(|_| ResponseHeader::Busy)?;
     let body = context.handler.handle_request(peer, request).await.map_err(|mut reason| {
         reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));

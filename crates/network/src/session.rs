@@ -32,6 +32,10 @@ pub(crate) struct Session {
     pub is_dialer: bool,
     pub remote_address: SocketAddr,
     pub start_time: Instant,
+    /// Whether the peer was served at `start_time`.
+    pub is_served: bool,
+    /// When the peer stopped being served.
+    pub revocation_time: OnceLock<Instant>,
     pub control: Link,
     pub bulk: Link,
     /// Makes the control writer add a heartbeat to its next write.
@@ -88,7 +92,7 @@ pub(crate) fn start_session(
         return Err((Refusal::Duplicate, stream));
     }
     if let Some(evicted) = evicted {
-        evicted.close_connections(&"max_observers is reached, and this address has the most sessions");
+        evicted.close_connections(&"max_unknown_peers is reached, and this address has the most sessions");
     }
     peers.last_session_number += 1;
     let (bulk_sender, bulk_receiver) = oneshot::channel();
@@ -99,6 +103,8 @@ pub(crate) fn start_session(
         is_dialer,
         remote_address,
         start_time: Instant::now(),
+        is_served: peers.get_role(&peer).is_served(),
+        revocation_time: OnceLock::new(),
         control: Link::default(),
         bulk: Link::default(),
         is_heartbeat_due: AtomicBool::new(false),

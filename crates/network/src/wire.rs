@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::error::ConnectionError;
 
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 pub const MAX_REQUEST_BYTES: usize = 256 << 10;
 pub const MAX_RESPONSE_BYTES: usize = 160 << 20;
 /// The limit on everything except messages, request bodies and response bodies.
@@ -31,11 +31,10 @@ pub(crate) enum Purpose {
 pub(crate) enum Refusal {
     #[error("both ends have the same key")]
     SameKey,
-    /// Never sent. It keeps the tags of wire version 1.
-    #[error("the key is suspended")]
-    Suspended,
-    #[error("the key is not a validator's, and max_observers ({0}) is reached")]
-    ObserverLimit(u64),
+    #[error("the dialer's key is neither in its registry nor in its network.observers_file")]
+    UnknownKey,
+    #[error("the key is unknown, and max_unknown_peers ({0}) is reached")]
+    UnknownPeerLimit(u64),
     #[error("a session already exists")]
     Duplicate,
     #[error("no session is waiting for this bulk connection")]
@@ -52,6 +51,8 @@ pub(crate) struct Hello {
     pub listen_port: u16,
     /// The sender's timeout for this connection. The receiver derives its heartbeat interval from it.
     pub timeout_ms: u64,
+    /// The dialer's claim to be a validator, which grants no access (N18), or whether the listener serves the dialer.
+    pub is_dialer_known: bool,
     /// The dialer's purpose, or the listener's echo or refusal of it.
     pub purpose: Result<Purpose, Refusal>,
 }

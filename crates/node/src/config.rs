@@ -25,7 +25,7 @@ pub struct Config {
     pub genesis_path: PathBuf,
     /// The state at height 0. Without it, a node with an empty `data_dir` fetches the state from peers.
     pub genesis_checkpoint_path: Option<PathBuf>,
-    /// Without it the node is an observer with a random identity.
+    /// Without it the node is unknown to every peer, and serves only what it has stored.
     pub key_path: Option<PathBuf>,
     pub data_dir: PathBuf,
     /// Whether to fetch the blocks that a state sync skipped.
@@ -60,6 +60,8 @@ pub struct NetworkConfig {
     pub seeds: Vec<String>,
     /// `host:port` to dial instead of the registry's address, by validator name or key.
     pub address_overrides: BTreeMap<String, String>,
+    /// The peers that are served besides the validators: one `NAME PUBLIC_KEY` per line. Edits need no restart.
+    pub observers_file: Option<PathBuf>,
     pub limits: qledger_network::Limits,
 }
 
@@ -83,6 +85,7 @@ impl Default for NetworkConfig {
             listen_address: (Ipv4Addr::LOCALHOST, 7300).into(),
             seeds: Vec::new(),
             address_overrides: BTreeMap::new(),
+            observers_file: None,
             limits: Default::default(),
         }
     }
@@ -181,7 +184,12 @@ impl Config {
         let ApiConfig { tls_certificate, tls_key, tokens_file, .. } = &mut self.api;
         let optional = [&mut self.genesis_checkpoint_path, &mut self.key_path, tls_certificate, tls_key, tokens_file];
         let programs = self.executors.values_mut().map(|program| &mut program.path);
-        for path in required.into_iter().chain(optional.into_iter().flatten()).chain(programs) {
+        for path in required
+            .into_iter()
+            .chain(optional.into_iter().flatten())
+            .chain(&mut self.network.observers_file)
+            .chain(programs)
+        {
             *path = directory.join(&*path);
         }
     }
@@ -237,6 +245,7 @@ impl Config {
         self.load_genesis()?;
         self.api.validate_settings()?;
         self.key_path.as_deref().map(crate::key_file::read_key).transpose()?;
+        self.network.observers_file.as_deref().map(crate::access::read_observers).transpose()?;
         if let Some(path) = &self.genesis_checkpoint_path {
             ensure!(path.is_file(), "genesis_checkpoint_path {} is not a file", path.display());
         }

@@ -30,7 +30,7 @@ pub struct Ingress {
     sync_server: SyncServer,
     /// By peer, and whether the channel is the bulk one. An entry outlives its connection while permits are out.
     budgets: Mutex<HashMap<(PublicKey, bool), Arc<Semaphore>>>,
-    /// By validator. All observers share `None`, because anyone can create their keys.
+    /// By validator. All other peers share `None`, so that their number does not raise the load.
     control_limiter: RateLimiter<Option<PublicKey>>,
 }
 
@@ -52,8 +52,9 @@ impl Ingress {
 
     async fn receive_message(&self, peer: PublicKey, is_bulk: bool, bytes: Bytes) {
         let node = &self.node;
-        let is_validator = node.network.get_role(&peer) == Role::Validator;
-        // Anyone can create an observer's key, so only validators may use verification time.
+        let role = node.network.get_role(&peer);
+        let is_validator = role == Role::Validator;
+        // Only validators may use verification time.
         if is_bulk && (!is_validator || node.verification.is_penalized(&peer)) {
             return;
         }
@@ -69,6 +70,8 @@ impl Ingress {
             Ok(message) if message.is_bulk() != is_bulk => {
                 node.peer_log.record_invalid_input(&peer, "message on the wrong connection");
             }
+            // A status is enough to start fetching blocks, which prove themselves (N18).
+            Ok(message) if !role.is_served() && !matches!(message, Message::Status(_)) => {}
             Ok(message) if is_bulk => {
                 let node = node.clone();
                 self.node.verification.verify_message(peer, message, move |verdict| match verdict {
@@ -96,6 +99,10 @@ impl Handler for Ingress {
     }
 
     fn handle_request(&self, peer: PublicKey, request: Bytes) -> BoxFuture<'_, Result<Bytes, String>> {
+        // The ledger is served before its replica has started. The mesh checks `peer` again before it responds.
+        if let Some(ledger) = self.node.get_ledger() {
+            self.node.connect_validators(&ledger.get_head().tip.registry.membership);
+        }
         Box::pin(self.sync_server.serve_request(peer, request))
     }
 }

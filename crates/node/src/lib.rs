@@ -5,6 +5,7 @@
 //!                          API --^        ^-- admin, state sync
 //! ```
 
+mod access;
 pub mod admin;
 mod api_handle;
 mod batch_sender;

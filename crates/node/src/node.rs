@@ -25,6 +25,8 @@ pub struct Node {
     pub key: SecretKey,
     pub directory: Arc<DataDirectory>,
     pub network: Network,
+    /// The epoch of the membership that `network` admits.
+    pub mesh_epoch: Mutex<Option<u64>>,
     pub inbox: Inbox,
     pub verification: VerificationPool,
     pub programs: Programs,
@@ -62,8 +64,14 @@ impl Node {
         });
     }
 
-    /// Keeps the mesh connected to the validators of `membership`.
+    /// Keeps the mesh connected to the validators of `membership`, unless it has a later one. State sync can be
+    /// ahead of the replica, whose older membership would admit removed keys again.
     pub fn connect_validators(&self, membership: &Membership) {
+        let mut mesh_epoch = self.mesh_epoch.lock();
+        if *mesh_epoch >= Some(membership.epoch) {
+            return;
+        }
+        *mesh_epoch = Some(membership.epoch);
         let overrides = &self.config.network.address_overrides;
         let validators = membership.list_active().map(|(_, validator)| {
             let address = overrides.get(&validator.key.to_string()).or_else(|| overrides.get(&validator.name));

@@ -12,6 +12,7 @@ use qledger_types::SecretKey;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
+use crate::access::{restrict_data_dir, restrict_umask, watch_observers};
 use crate::admin::AdminServer;
 use crate::driver::run_driver;
 use crate::inbox::Inbox;
@@ -39,6 +40,7 @@ pub fn run(config: Config) -> Result<()> {
 pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
     config.validate_settings()?;
     config.check_sandbox()?;
+    restrict_umask();
     install_subscriber(&config.log);
     // Each validator takes two sockets, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
@@ -96,6 +98,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     let chain_id = genesis.compute_chain_id();
     let key = config.key_path.as_deref().map_or_else(|| Ok(SecretKey::generate()), read_key)?;
     let directory = DataDirectory::open(&config.data_dir, chain_id)?;
+    restrict_data_dir(&config.data_dir)?;
     let (network, listener) = Network::bind(qledger_network::Config {
         chain_id,
         key: key.clone(),
@@ -120,6 +123,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         metrics,
         interceptor,
         runtime: tokio::runtime::Handle::current(),
+        mesh_epoch: Mutex::default(),
         ledger: RwLock::default(),
         sync_source: RwLock::default(),
         status: RwLock::default(),
@@ -129,6 +133,9 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     let driver_node = node.clone();
     std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;
     node.connect_validators(&node.genesis.build_membership());
+    if let Some(path) = &node.config.network.observers_file {
+        node.runtime.spawn(watch_observers(node.network.clone(), path.clone()));
+    }
     let ingress = Ingress::new(node.clone(), SyncServer::start(&node)?);
     node.network.start_tasks(listener, Arc::new(ingress), &node.runtime);
     Ok(node)

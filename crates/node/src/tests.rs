@@ -55,9 +55,10 @@ struct Fixture {
 }
 
 fn start_peer(chain_id: Hash, key: SecretKey, seeds: Vec<String>) -> Network {
-    let listen_address = ([127, 0, 0, 1], 0).into();
+    let (public_key, listen_address) = (key.get_public_key(), ([127, 0, 0, 1], 0).into());
     let config = qledger_network::Config { chain_id, key, listen_address, seeds, limits: Limits::default() };
     let (network, listener) = Network::bind(config).unwrap();
+    network.set_validators([(public_key, String::new())]);
     network.start_tasks(listener, Arc::new(PeerHandler), &tokio::runtime::Handle::current());
     network
 }
@@ -77,16 +78,19 @@ impl Fixture {
         let validator_address = validator.get_local_address().to_string();
         config.network.address_overrides.insert(genesis.validators[0].name.clone(), validator_address);
         let node = start_node(config, Arc::new(Identity)).unwrap();
+        validator.set_observers([node.key.get_public_key()]);
         poll_async("the validator's session", TIMEOUT, async || !validator.get_peers().is_empty()).await;
         Self { node, directory, _idle_listener: idle_listener, validator }
     }
 
-    async fn connect_observer(&self) -> (Network, PublicKey) {
+    async fn connect_unknown_peer(&self) -> (Network, PublicKey) {
         let (key, seeds) = (SecretKey::generate(), vec![self.node.network.get_local_address().to_string()]);
-        let (public_key, observer) = (key.get_public_key(), start_peer(self.node.chain_id, key, seeds));
-        let is_connected = async || !observer.get_peers().is_empty() && self.node.list_peers().contains(&public_key);
-        poll_async("the observer's session", TIMEOUT, is_connected).await;
-        (observer, public_key)
+        let (public_key, unknown_peer) = (key.get_public_key(), start_peer(self.node.chain_id, key, seeds));
+        unknown_peer.set_observers([self.node.key.get_public_key()]);
+        let is_connected =
+            async || !unknown_peer.get_peers().is_empty() && self.node.list_peers().contains(&public_key);
+        poll_async("the unknown peer's session", TIMEOUT, is_connected).await;
+        (unknown_peer, public_key)
     }
 
     /// Queues 20,000 malformed messages from each sender, and asserts that the node reads 500 at once and then 1,000
@@ -114,23 +118,23 @@ async fn validator_flood_is_limited_without_a_disconnection() {
 }
 
 #[tokio::test]
-async fn flooding_observers_share_one_limit() {
+async fn flooding_unknown_peers_share_one_limit() {
     let fixture = Fixture::start().await;
-    let ((first, _), (second, _)) = (fixture.connect_observer().await, fixture.connect_observer().await);
+    let ((first, _), (second, _)) = (fixture.connect_unknown_peer().await, fixture.connect_unknown_peer().await);
     fixture.assert_flood_is_limited(&[&first, &second]).await;
 }
 
 #[tokio::test]
-async fn only_a_block_may_be_large_and_from_an_observer_only_the_next_one() {
+async fn only_a_block_may_be_large_and_from_an_unknown_peer_only_the_next_one() {
     let fixture = Fixture::start().await;
-    let ((_network, observer), validator) =
-        (fixture.connect_observer().await, derive_validator_key(0).get_public_key());
+    let ((_network, unknown_peer), validator) =
+        (fixture.connect_unknown_peer().await, derive_validator_key(0).get_public_key());
     // Without a state, height 0 is the next one.
     for (peer, request, is_accepted) in [
         (validator, Request::Block { height: 1 }, true),
         (validator, Request::Offers { min_height: 0 }, false),
-        (observer, Request::Block { height: 0 }, true),
-        (observer, Request::Block { height: 1 }, false),
+        (unknown_peer, Request::Block { height: 0 }, true),
+        (unknown_peer, Request::Block { height: 1 }, false),
     ] {
         match fixture.node.request(peer, request.encode_bytes()).await {
             Ok(response) => assert!(is_accepted && response.len() == OVERSIZED_BYTES, "{request:?}"),

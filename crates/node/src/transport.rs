@@ -14,10 +14,12 @@ use crate::node::Node;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The limit of Y2, which the mesh applies before it buffers a response. A block above `next_height` stays in memory
-/// until its parent is verified, so an observer, whose key anyone can create, may not send a large one.
+/// until its parent is verified, so only a validator or a seed may send a large one.
 fn compute_response_limit(request: Request, role: Role, next_height: Height) -> usize {
     match request {
-        Request::Block { height } if role == Role::Observer && height > next_height => MAX_SMALL_RESPONSE_BYTES,
+        Request::Block { height } if matches!(role, Role::Observer | Role::Unknown) && height > next_height => {
+            MAX_SMALL_RESPONSE_BYTES
+        }
         _ => request.get_max_response_bytes(),
     }
 }

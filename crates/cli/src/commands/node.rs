@@ -61,14 +61,19 @@ fn check_config(path: &Path) -> Result<()> {
 
 /// Reads only the genesis, because a running node locks its data directory.
 fn describe_role(config: &Config, genesis: &Genesis) -> Result<String> {
-    let Some(key_path) = &config.key_path else { return Ok("observer, because key_path is not set".into()) };
+    let Some(key_path) = &config.key_path else {
+        return Ok("observer, because key_path is not set. No peer admits a node without a key".into());
+    };
     let key = read_key(key_path)?.get_public_key();
     if let Some((id, validator)) = genesis.validators.iter().enumerate().find(|(_, validator)| validator.key == key) {
         return Ok(format!("validator {id} ({}) in genesis, whose address is {}", validator.name, validator.address));
     }
     let is_operator_key = genesis.validators.iter().any(|validator| validator.operator_key == key);
     ensure!(!is_operator_key, "key_path {} holds an operator key, expected a validator key", key_path.display());
-    Ok(format!("key {key} is not in genesis: the node votes only if a membership change registers it"))
+    Ok(format!(
+        "key {key} is not in genesis: the node votes only if a membership change registers it. Until then, only peers \
+         that list it in network.observers_file admit it"
+    ))
 }
 
 fn permit_rejoin(config: &Config, operator_key: &SecretKey) -> Result<()> {

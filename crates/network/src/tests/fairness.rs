@@ -18,9 +18,9 @@ fn set_validators(network: &Network, key_indexes: impl Iterator<Item = usize>) {
 }
 
 /// Returns the first header that is not a heartbeat, and leaves the body unread.
-async fn start_request(network: &Network, source: Ipv4Addr, key_index: usize) -> (Stream, ResponseHeader) {
+async fn start_request(network: &Network, key_index: usize) -> (Stream, ResponseHeader) {
     let hello = [encode_hello(Purpose::Request), wire::encode_record(&())].concat();
-    let (mut stream, _) = send_hello(network, source, &build_tls(key_index), &hello).await.unwrap();
+    let (mut stream, _) = send_hello(network, LOCALHOST, &build_tls(key_index), &hello).await.unwrap();
     loop {
         match wire::read_record(&mut stream).await.unwrap() {
             ResponseHeader::Pending => {}
@@ -39,10 +39,10 @@ async fn validators_that_do_not_read_block_no_other_validator() {
     set_validators(&network, 1..=3);
     let mut stalled = Vec::new();
     for key_index in [[1; 16], [2; 16]].concat() {
-        stalled.push(start_request(&network, LOCALHOST, key_index).await);
+        stalled.push(start_request(&network, key_index).await);
     }
     assert!(stalled.iter().all(|(_, header)| *header == BODY));
-    let (mut stream, header) = start_request(&network, LOCALHOST, 3).await;
+    let (mut stream, header) = start_request(&network, 3).await;
     assert_eq!(header, BODY);
     assert!(try_read_bytes(&mut stream, RESPONSE_BYTES).await);
 }
@@ -51,32 +51,31 @@ async fn validators_that_do_not_read_block_no_other_validator() {
 async fn large_responses_stay_within_the_limit_and_the_slowest_is_closed() {
     let network = start_node(Limits { max_validator_requests: 2, ..Limits::default() });
     set_validators(&network, 1..=3);
-    let (mut slow, _) = start_request(&network, LOCALHOST, 1).await;
-    let (mut fast, _) = start_request(&network, LOCALHOST, 2).await;
+    let (mut slow, _) = start_request(&network, 1).await;
+    let (mut fast, _) = start_request(&network, 2).await;
     assert!(try_read_bytes(&mut fast, RESPONSE_BYTES / 2).await);
     // A shared permit is free, but only a reserved one closes another transfer.
-    assert_eq!(start_request(&network, LOCALHOST, 1).await.1, ResponseHeader::Busy);
-    let (mut last, _) = start_request(&network, LOCALHOST, 3).await;
+    assert_eq!(start_request(&network, 1).await.1, ResponseHeader::Busy);
+    let (mut last, _) = start_request(&network, 3).await;
     assert!(!try_read_bytes(&mut slow, RESPONSE_BYTES).await);
     assert!(try_read_bytes(&mut fast, RESPONSE_BYTES / 2).await && try_read_bytes(&mut last, RESPONSE_BYTES).await);
 }
 
 #[tokio::test]
-async fn one_address_leaves_observer_permits_to_others() {
+async fn one_observer_leaves_permits_to_others() {
     let network = start_node(Limits { max_observer_requests: 4, ..Limits::default() });
     let mut requests = Vec::new();
-    for key_index in 1..=4 {
-        requests.push(start_request(&network, LOCALHOST, key_index).await);
+    for key_index in [1, 1, 1, 1, 2, 3] {
+        requests.push(start_request(&network, key_index).await);
     }
-    requests.push(start_request(&network, OTHER_HOST, 5).await);
-    requests.push(start_request(&network, OTHER_HOST, 6).await);
     let headers: Vec<_> = requests.into_iter().map(|(_, header)| header).collect();
     assert_eq!(headers, [BODY, BODY, BODY, ResponseHeader::Busy, BODY, ResponseHeader::Busy]);
 }
 
 #[tokio::test]
-async fn an_observer_replaces_the_newest_session_of_an_address_with_more() {
-    let network = start_node(Limits { max_observers: 3, ..Limits::default() });
+async fn an_unknown_peer_replaces_the_newest_session_of_an_address_with_more() {
+    let network = start_node(Limits { max_unknown_peers: 3, ..Limits::default() });
+    network.set_observers([]);
     let (mut streams, mut acceptances) = (Vec::new(), Vec::new());
     for (key_index, source) in (1..).zip([LOCALHOST, LOCALHOST, LOCALHOST, LOCALHOST, OTHER_HOST, OTHER_HOST]) {
         let (stream, decision) = open_session(&network, source, &build_tls(key_index)).await;

@@ -53,13 +53,21 @@ fn start_node(limits: Limits) -> Network {
     let listen_address = (LOCALHOST, 0).into();
     let config = Config { chain_id: CHAIN_ID, key: derive_key(0), listen_address, seeds: vec![], limits };
     let (network, listener) = Network::bind(config).unwrap();
+    network.set_observers((1..=6).map(|index| derive_key(index).get_public_key()));
     let handler = ConstantHandler(vec![0; RESPONSE_BYTES].into());
     network.start_tasks(listener, Arc::new(handler), &tokio::runtime::Handle::current());
     network
 }
 
 fn encode_hello(purpose: Purpose) -> Vec<u8> {
-    let hello = Hello { chain_id: CHAIN_ID, incarnation: 7, listen_port: 9, timeout_ms: 3000, purpose: Ok(purpose) };
+    let hello = Hello {
+        chain_id: CHAIN_ID,
+        incarnation: 7,
+        listen_port: 9,
+        timeout_ms: 3000,
+        is_dialer_known: true,
+        purpose: Ok(purpose),
+    };
     wire::encode_hello(&hello)
 }
 

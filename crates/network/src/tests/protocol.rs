@@ -12,11 +12,11 @@ fn start_arbiter(handshake_timeout_ms: u64) -> (Network, SecretKey) {
 #[test]
 fn the_hello_encoding_is_frozen() {
     let fields: [&[u8]; 5] = [
-        b"QLNW\x01\0\x3c\0\0\0",
+        b"QLNW\x02\0\x3d\0\0\0",
         &[1; 32],
         b"\x07\0\0\0\0\0\0\0\x09\0",
         b"\xb8\x0b\0\0\0\0\0\0",
-        b"\x01\x01\x05\0\0\0\0\0\0\0",
+        b"\x01\x01\x01\x05\0\0\0\0\0\0\0",
     ];
     assert_eq!(encode_hello(Purpose::Bulk { session_number: 5 }), fields.concat());
 }
@@ -42,9 +42,9 @@ async fn a_public_key_without_its_secret_key_is_rejected_in_both_directions() {
 #[tokio::test]
 async fn another_wire_version_gets_a_reply_and_no_session() {
     let (network, key) = start_arbiter(5000);
-    let hello = b"QLNW\x02\0";
+    let hello = b"QLNW\x01\0";
     let error = wire::read_hello(&mut hello.as_slice(), CHAIN_ID).await.unwrap_err();
-    assert_eq!(error.to_string(), "peer uses wire version 2, expected 1");
+    assert_eq!(error.to_string(), "peer uses wire version 1, expected 2");
     assert_closed(send_hello(&network, LOCALHOST, &Tls::new(&key).unwrap(), hello).await.unwrap().0).await;
     assert_eq!(network.get_statistics().established_connections, 0);
 }

@@ -63,9 +63,13 @@ pub fn build_payload(length: usize) -> Bytes {
     payload.into()
 }
 
+fn list_keys() -> Vec<SecretKey> {
+    (0..16).map(|seed| SecretKey::from_seed(&[seed; 32])).collect()
+}
+
 /// A lower `index` gives a lower public key.
 pub fn build_config(index: usize) -> Config {
-    let mut keys: Vec<_> = (0..16).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
+    let mut keys = list_keys();
     keys.sort_by_cached_key(SecretKey::get_public_key);
     Config {
         chain_id: Hash([1; 32]),
@@ -84,9 +88,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// Every key of [`build_config`] is listed as an observer.
     pub fn bind(config: Config) -> Self {
         let key = config.key.get_public_key();
         let (network, listener) = Network::bind(config).unwrap();
+        network.set_observers(list_keys().iter().map(SecretKey::get_public_key));
         Self { key, network, recorder: Arc::default(), listener: Some(listener) }
     }
 

@@ -41,13 +41,13 @@ async fn a_full_control_queue_resets_the_session() {
 }
 
 #[tokio::test]
-async fn observers_are_limited_and_validators_are_not() {
-    let node = Node::spawn_with_limits(1, Limits { max_observers: 1, ..Limits::default() });
+async fn unknown_peers_are_limited_and_validators_are_not() {
+    let node = Node::spawn_with_limits(1, Limits { max_unknown_peers: 1, ..Limits::default() });
+    node.network.set_observers([]);
     let [admitted, refused] = [0, 2].map(|index| Node::spawn(build_config(index)));
-    admitted.connect_to(&node).await;
-    refused.network.set_validators([node.get_entry()]);
-    let error = refused.network.send_request(&node.key, "1".into(), 1, TIMEOUT).await.unwrap_err();
-    assert!(error.to_string().contains("max_observers (1)"), "{error}");
+    admitted.network.set_validators([node.get_entry(), admitted.get_entry()]);
+    wait_for_session(&node, &admitted).await;
+    refused.network.set_validators([node.get_entry(), refused.get_entry()]);
     wait_until("a refused session", || refused.network.get_statistics().failed_handshakes >= 2).await;
     assert_eq!(refused.get_events(&node), []);
     // An unusable address, so that the session must come from the new validator's dial.

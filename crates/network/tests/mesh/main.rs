@@ -1,5 +1,6 @@
 //! Tests of the public interface over loopback TCP.
 
+mod admission;
 mod fixture;
 mod limits;
 mod liveness;

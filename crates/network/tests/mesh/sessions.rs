@@ -68,8 +68,9 @@ async fn seeds_host_names_and_address_changes_are_dialed() {
     let [seed, removed, moved] = [0, 1, 2].map(|index| Node::spawn(build_config(index)));
     let mut config = build_config(3);
     config.seeds.push(format!("localhost:{}", seed.network.get_local_address().port()));
-    config.limits.max_observers = 0;
+    config.limits.max_unknown_peers = 0;
     let node = Node::spawn(config);
+    node.network.set_observers([]);
     // The seed answers at the wrong address, with the wrong key.
     node.network.set_validators([removed.get_entry(), (moved.key, seed.get_entry().1)]);
     wait_for_session(&node, &seed).await;
@@ -78,7 +79,7 @@ async fn seeds_host_names_and_address_changes_are_dialed() {
     assert!(!node.is_connected(&moved));
     node.connect_to(&moved).await;
     assert!(node.is_connected(&seed));
-    assert!(!node.is_connected(&removed), "a removed validator exceeds max_observers");
+    wait_until("the removed validator's disconnection", || !node.is_connected(&removed)).await;
 }
 
 #[tokio::test]
