@@ -30,6 +30,20 @@ Dropping a last frame that fails its checksum is the usual recovery, and is wron
 and damaged later. The header holds a committed length instead, at the cost of a second sync per 8,192 rows. The test that
 flips each byte found one gap in the first version: a damaged length of the last frame went unnoticed.
 
+## Commas, quotes and truncation
+
+Under `to,amount,reference`, the row `7,12,50 sek` is both a valid row and an amount of 12,50 without a reference.
+
+| Option | Result |
+|---|---|
+| Lists of currencies and months, and the shapes of digit groups | Built, then deleted. The guess that a list could be complete was wrong: `50 sek` and `1,234,5000` passed |
+| Quotes on every text that starts with a digit | Complete, but spreadsheets cannot force quotes, so numeric references would have no way through |
+| **Quotes only where such a text directly follows a number** | Equally complete, because a split number always shifts digits into the next text column. A spreadsheet user moves the column |
+
+The `csv` crate reads `"12"50` as 1250 and has no strict mode, so a strict splitter replaced it and the second reader that
+located quotes. No syntax exposes truncation, hence `--total`. A total misses a truncated account id in the last column.
+Requiring a final line break everywhere would refuse ordinary exports, so it is required only there.
+
 ## Measured
 
 One run each, on a 4-validator devnet with 1M accounts and one-second blocks. The 32-core machine was shared, at a load average

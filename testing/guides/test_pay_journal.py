@@ -29,7 +29,8 @@ def test_journal_is_synced_before_sending(tmp_path: Path) -> None:
     payment_path.write_text("from,to,amount\n1,2,10\n3,4,20\n")
     calls = "trace=pwrite64,write,writev,sendto,sendmsg,fsync,fdatasync"
     with run_devnet(tmp_path / "devnet", "--block-interval-ms=200", account_count=10) as devnet:
-        pay_command = [str(find_program("qledger")), "pay", str(payment_path), f"--devnet={devnet.directory}"]
+        pay_options = ["--total=30", f"--devnet={devnet.directory}"]
+        pay_command = [str(find_program("qledger")), "pay", str(payment_path), *pay_options]
         subprocess.run(["strace", "-f", "-y", "-e", calls, "-o", trace_path, *pay_command], check=True, timeout=120)
 
     journal_path = payment_path.with_name("batch.csv.pay-journal")

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qledger_schema::Refusal;
 use qledger_storage::{Ledger, Outcome};
-use qledger_types::{Height, MAX_LIFETIME, Records, Transaction, TransactionId};
+use qledger_types::{Height, MAX_LIFETIME, Records, Transaction, TransactionId, UnusableKey};
 
 use crate::context::Context;
 use crate::error::ApiResult;
@@ -63,6 +63,12 @@ async fn check_and_send(
     Ok(lookup)
 }
 
+/// Checks the key that `transaction` would store, if any.
+pub fn check_new_key(transaction: &Transaction) -> Result<(), UnusableKey> {
+    let new_key = transaction.body.parse_action().ok().and_then(|action| action.get_new_key());
+    new_key.map_or(Ok(()), |key| key.check_usable())
+}
+
 fn screen_transactions(
     context: &Context,
     ledger: &Ledger,
@@ -78,6 +84,8 @@ fn screen_transactions(
         ledger.wait_until_published(key_height)?;
     }
     let mut lookup = Lookup::read_ledger(ledger, ids)?;
+    // Decompressing keys is too slow to do under the lock.
+    let has_unusable_key: Vec<_> = transactions.iter().map(|transaction| check_new_key(transaction).is_err()).collect();
 
     let mut indexes = Vec::with_capacity(transactions.len());
     let mut log = context.intake_log.lock();
@@ -94,6 +102,8 @@ fn screen_transactions(
         } else if *verdict != Ok(Outcome::Unexpired) || log.contains_id(&lookup.ids[index]) {
             // `Unknown` means executed or past its expiry, so it is neither admitted nor checked against the key.
             continue;
+        } else if has_unusable_key[index] {
+            Refusal::Malformed
         } else if keys[index].is_none() {
             Refusal::UnknownSender
         } else if keys[index] != Some(body.key) {

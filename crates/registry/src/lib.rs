@@ -1,11 +1,13 @@
 //! The rules by which a block changes the registry, and the proposer schedule.
 
 mod block;
+mod keys;
 mod membership;
 mod operation;
 mod schedule;
 
 pub use block::*;
+pub use keys::{check_entry_keys, check_operation_keys};
 pub use membership::*;
 pub use operation::*;
 pub use schedule::*;

@@ -81,6 +81,7 @@ impl EvidencePool {
         if self.operations.get(&operation.into()).is_some_and(|pending| pending != operation) {
             return Err("another operation of this kind is waiting for a block".into());
         }
+        qledger_registry::check_operation_keys(operation).map_err(|error| error.to_string())?;
         self.try_operation(context, &mut Membership::clone(context.get_membership()), operation)
     }
 

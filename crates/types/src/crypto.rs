@@ -166,17 +166,23 @@ pub enum UnusableKey {
     NotAPoint(PublicKey),
     #[error("key {0} has small order, so anyone could sign for it")]
     SmallOrder(PublicKey),
+    #[error("key {0} is not the canonical encoding of its curve point")]
+    NotCanonical(PublicKey),
 }
 
 impl PublicKey {
-    /// For tools that put a key into a transaction or membership. The ledger's own rules accept any 32 bytes.
+    /// V18: the check before any key is stored. Signature verification accepts more keys (ZIP-215).
     pub fn check_usable(&self) -> Result<(), UnusableKey> {
-        let key = ed25519_zebra::VerificationKey::try_from(self.0).map_err(|_| UnusableKey::NotAPoint(*self))?;
-        // The all-zero signature has `s = 0` and an `R` of small order, so it is valid exactly for keys of small order.
-        match key.verify(&ed25519_zebra::Signature::from_bytes(&Signature::ZERO.0), &[]) {
-            Ok(()) => Err(UnusableKey::SmallOrder(*self)),
-            Err(_) => Ok(()),
+        let point = curve25519_dalek::edwards::CompressedEdwardsY(self.0).decompress();
+        if point.ok_or(UnusableKey::NotAPoint(*self))?.is_small_order() {
+            return Err(UnusableKey::SmallOrder(*self));
         }
+        // Compares `y` with 2^255 - 19. Compressing the point again would double the cost.
+        let [low_byte, middle_bytes @ .., high_byte] = self.0;
+        if low_byte >= 0xed && middle_bytes == [0xff; 30] && high_byte & 0x7f == 0x7f {
+            return Err(UnusableKey::NotCanonical(*self));
+        }
+        Ok(())
     }
 }
 

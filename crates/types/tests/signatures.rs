@@ -141,3 +141,15 @@ fn two_errors_that_cancel_are_refused_at_every_batch_size() {
         }
     }
 }
+
+#[test]
+fn non_canonical_key_is_unusable() {
+    for (low_byte, high_byte) in (0xed..=0xff).flat_map(|low_byte| [(low_byte, 0x7f), (low_byte, 0xff)]) {
+        let mut key = PublicKey([0xff; 32]);
+        (key.0[0], key.0[31]) = (low_byte, high_byte);
+        assert!(key.check_usable().is_err(), "{key}");
+        if let Some(point) = CompressedEdwardsY(key.0).decompress().filter(|point| !point.is_small_order()) {
+            assert_eq!(PublicKey(point.compress().0).check_usable(), Ok(()));
+        }
+    }
+}

@@ -20,7 +20,7 @@ use zerocopy::FromBytes;
 
 use super::{BinaryList, build_history_error};
 use crate::access::Member;
-use crate::admission::{Lookup, Verdict, admit_transactions};
+use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult, DEFAULT_RETRY_AFTER_MS};
 use crate::extract::{MAX_BINARY_BODY_BYTES, MAX_JSON_BODY_BYTES, Path, Query, read_body};
@@ -101,6 +101,9 @@ pub async fn submit_transaction(
     let batch_query = BatchQuery { min_height: query.min_height.unwrap_or(0), wait_ms: query.wait_ms };
     let (ledger, lookup) = run_submission(&context, member, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {
+        if let (Refusal::Malformed, Err(error)) = (refusal, check_new_key(&transaction)) {
+            return ApiError::new(refusal.get_error_code(), format!("the new {error}"));
+        }
         let (TransactionRequest { from, key, expiry_height, .. }, height) = (request, lookup.height);
         let message = format!("{refusal} (from {from}, key {key}, expiry_height {expiry_height}, height {height})");
         ApiError::new(refusal.get_error_code(), message)

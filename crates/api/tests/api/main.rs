@@ -9,3 +9,4 @@ mod lying_node;
 mod reads;
 mod stream;
 mod submission;
+mod unusable_keys;

@@ -9,3 +9,4 @@ mod mistakes;
 mod output_files;
 mod pay;
 mod swap;
+mod unusable_keys;

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use qledger_state::{Checkpoint, GenesisWriter, StateSummary};
-use qledger_types::{Account, Genesis, PublicKey};
+use qledger_types::{Account, Genesis};
+use rayon::prelude::*;
 
-use crate::output::print_progress;
 use crate::table::Table;
 
 const ACCOUNTS_PER_WRITE: usize = 16_384;
@@ -14,36 +14,44 @@ const ACCOUNTS_PER_WRITE: usize = 16_384;
 /// Streams the CSV into a checkpoint, which appears at `checkpoint_path` only if every row is valid.
 pub fn convert_accounts(csv_path: &Path, checkpoint_path: &Path) -> Result<StateSummary> {
     let convert = || {
-        let table = Table::open(csv_path, &["key", "balance"])?;
+        let table = Table::open(csv_path, &["key", "balance"], &["id", "balance"])?;
         let (mut writer, has_ids) = (GenesisWriter::create(checkpoint_path)?, table.has_column("id"));
         let (mut accounts, mut row_count, mut supply) = (Vec::new(), 0_u64, 0_u64);
-        let mut first_zero_key_line = None;
+        let (mut line_numbers, mut key_error) = (Vec::new(), None);
         table.visit_rows(|row| {
             let expected_id = row_count;
             row_count += 1;
             let id = if has_ids { row.parse_integer("id")? } else { expected_id };
+            // One missing row is one error.
+            row_count = u64::saturating_add(id, 1);
             ensure!(id == expected_id, "id is {id}, expected {expected_id}: ids count the rows from 0");
-            let balance = row.parse_amount("balance", &["id"])?;
+            row.check_complete("balance")?;
+            let balance: u64 = row.parse_integer("balance")?;
             supply = supply.checked_add(balance).context("the sum of the balances exceeds 2^64 - 1")?;
             let key = row.parse_value("key")?;
-            // `check_usable` would cost a signature verification per row, so only the likely placeholder is detected.
-            if key == PublicKey::ZERO && balance > 0 {
-                first_zero_key_line.get_or_insert(row.line);
-            }
+            line_numbers.push(row.line);
             accounts.push(Account::new(key, balance));
             if accounts.len() >= ACCOUNTS_PER_WRITE {
+                let chunk_error = check_keys(&accounts, &std::mem::take(&mut line_numbers)).err();
+                key_error = key_error.take().or(chunk_error);
                 writer.append_accounts(&std::mem::take(&mut accounts))?;
             }
             Ok(())
         })?;
         ensure!(row_count > 0, "it has no accounts");
-        if let Some(line) = first_zero_key_line {
-            print_progress!("warning: line {line} is the first to fund the all-zero key, for which anyone can sign");
-        }
+        key_error.map_or_else(|| check_keys(&accounts, &line_numbers), Err)?;
         writer.append_accounts(&accounts)?;
         anyhow::Ok(writer.finish_file()?)
     };
     convert().with_context(|| format!("cannot use accounts {}", csv_path.display()))
+}
+
+/// Parallel, because decompressing a key costs more than parsing its row.
+fn check_keys(accounts: &[Account], line_numbers: &[u64]) -> Result<()> {
+    match accounts.par_iter().position_first(|account| account.key.check_usable().is_err()) {
+        Some(index) => accounts[index].key.check_usable().with_context(|| format!("line {}", line_numbers[index])),
+        None => Ok(()),
+    }
 }
 
 /// Fails unless the checkpoint is the state of `genesis`.

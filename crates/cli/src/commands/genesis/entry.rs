@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qledger_node::key_file::read_key;
-use qledger_registry::check_entry;
+use qledger_registry::{check_entry, check_entry_keys};
 use qledger_types::{ChainVerifier, Hash, HashTag, PublicKey, Signable, Signed, ValidatorEntry};
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,7 @@ pub fn read_entry(path: &Path, network_name: &str, implementations: &[String]) -
         let verifier = ChainVerifier(compute_signing_context(network_name, &file.implementation));
         ensure!(file.entry.is_signed_by(&file.entry.operator_key, &verifier), "it was changed after it was signed");
         check_entry(&file.entry)?;
+        check_entry_keys(&file.entry)?;
         let index = implementations.iter().position(|name| *name == file.implementation).with_context(|| {
             format!("implementation is {:?}, expected one of {}", file.implementation, implementations.join(", "))
         })?;

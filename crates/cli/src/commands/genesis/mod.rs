@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use qledger_registry::check_genesis;
+use qledger_registry::{check_entry_keys, check_genesis};
 use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, ValidatorEntry};
 
 use self::accounts::{convert_accounts, read_opening_balances, sum_balances};
@@ -132,6 +132,9 @@ pub fn check_distinct<'a>(entries: impl IntoIterator<Item = &'a ValidatorEntry>)
 fn verify_genesis(arguments: &VerifyArguments) -> Result<()> {
     let genesis = read_genesis(&arguments.genesis)?;
     check_distinct(&genesis.validators)?;
+    for entry in &genesis.validators {
+        check_entry_keys(entry).with_context(|| format!("validator {:?}", entry.name))?;
+    }
     let mut verified_keys = BTreeSet::new();
     for path in &arguments.entries {
         let entry = read_entry(path, &genesis.network_name, &genesis.implementations)?;

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use qledger_registry::check_operation_keys;
 use qledger_types::{ChangeAction, Hash, Operation, ValidatorEntry};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ pub fn read_operation(path: &Path, expected_chain_id: Hash) -> Result<Operation>
     let OperationFile { version, chain_id, operation } = read_json(path)?;
     check_version(path, version, OPERATION_FILE_VERSION)?;
     check_chain_id(path, chain_id, expected_chain_id)?;
+    check_operation_keys(&operation).with_context(|| format!("cannot use {}", path.display()))?;
     Ok(operation)
 }
 

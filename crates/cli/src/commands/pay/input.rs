@@ -32,21 +32,42 @@ pub struct PaymentRow {
     pub payment: Payment,
 }
 
-pub fn read_payments(path: &Path, default_sender: Option<AccountId>) -> Result<Vec<PaymentRow>> {
-    let table = Table::open(path, &["to", "amount"])?;
+/// `expected_total` comes from outside the file, so it exposes missing rows and digits.
+pub fn read_payments(
+    path: &Path,
+    default_sender: Option<AccountId>,
+    expected_total: Option<u128>,
+) -> Result<Vec<PaymentRow>> {
+    let table = Table::open(path, &["to", "amount"], &["from", "to", "amount"])?;
     ensure!(!table.has_column("transaction_id"), "it has a transaction_id column, so it lists payments already sent");
     ensure!(default_sender.is_some() || table.has_column("from"), "it has no from column, so --from is required");
     let other_columns = table.list_other_columns(&["from", "to", "amount", "reference"]);
     if !other_columns.is_empty() {
         print_progress!("Ignoring the columns {other_columns:?}");
     }
-    let mut rows = Vec::new();
+    let (mut rows, mut is_terminated) = (Vec::new(), true);
     table.visit_rows(|row| {
+        is_terminated = row.is_terminated;
         rows.push(PaymentRow { line: row.line, payment: parse_payment(row, default_sender)? });
         Ok(())
     })?;
-    ensure!(!rows.is_empty(), "it has no payments");
+    let PaymentRow { line, payment } = rows.last().context("it has no payments")?;
+    let total = sum_amounts(&rows);
+    if let Some(expected_total) = expected_total {
+        let hint = if is_terminated { "" } else { ", without a line break" };
+        ensure!(
+            total == expected_total,
+            "its {} amounts sum to {total}, but --total is {expected_total}. The file may be truncated or edited; it \
+             ends at line {line} with amount {}{hint}",
+            rows.len(),
+            payment.amount
+        );
+    }
     Ok(rows)
+}
+
+pub fn sum_amounts(rows: &[PaymentRow]) -> u128 {
+    rows.iter().map(|row| u128::from(row.payment.amount)).sum()
 }
 
 fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<Payment> {
@@ -56,9 +77,12 @@ fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<Payment
     };
     let sender = default_sender.unwrap_or(from);
     ensure!(from == sender, "from is {from}, but --from is {sender}");
-    // With --from, a from field that is part of the amount fails the comparison above.
-    let (to, amount) = (row.parse_integer("to")?, row.parse_amount("amount", &["from", "to"])?);
-    row.check_id_separators(&["from", "to"], "amount")?;
+    let (to, amount) = (row.parse_integer("to")?, row.parse_integer("amount")?);
+    // A truncated account id leaves the total unchanged.
+    row.check_complete("to")?;
+    if default_sender.is_none() {
+        row.check_complete("from")?;
+    }
     ensure!(to != from, "from and to are both {to}");
     ensure!(amount > 0, "amount is 0, expected at least 1");
     let reference = Some(row.get_text("reference")).filter(|text| text.len() <= MAX_REFERENCE_BYTES);
@@ -74,7 +98,7 @@ mod tests {
     fn read_payment(header: &str, row: &str) -> Result<Payment> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, format!("{header}\n{row}\n"))?;
-        Ok(read_payments(file.path(), (!header.contains("from")).then_some(9))?.remove(0).payment)
+        Ok(read_payments(file.path(), (!header.contains("from")).then_some(9), None)?.remove(0).payment)
     }
 
     #[track_caller]
@@ -98,10 +122,10 @@ mod tests {
     #[test]
     fn id_with_a_thousands_separator_is_refused() {
         for (header, row, expected) in [
-            ("to,amount,reference", "1,034,5000", "1,034 is ambiguous: it is either to 1 with amount 034"),
-            ("from,to,amount,reference", "1,000,7,5000", "1,000 is ambiguous: it is either from 1 with to 000"),
+            ("to,amount,reference", "1,034,5000", "reference 5000 is ambiguous"),
+            ("from,to,amount,reference", "1,000,7,5000", "reference 5000 is ambiguous"),
             ("amount,from,to,reference", "500,1000,1,234", "write \"234\" in quotes"),
-            ("amount,name,to,reference,note", "500,\"a,b\",12,345,rent", "12,345 is ambiguous"),
+            ("amount,name,to,reference,note", "500,\"a,b\",12,345,rent", "reference 345 is ambiguous"),
             ("to,amount,reference", "1,234,500,rent", "the row has 4 fields"),
         ] {
             assert_refused(header, row, expected);
@@ -109,31 +133,20 @@ mod tests {
     }
 
     #[test]
-    fn ambiguous_amount_error_names_an_id_that_may_be_split() {
-        assert_refused("to,amount,reference", "1,234,500", "234,500 is ambiguous");
-        assert_refused("to,amount,reference", "1,234,500", "If 1,234 is one account id");
-    }
-
-    #[test]
     fn ordinary_rows_are_accepted() {
-        let references = ["INV-2027-001", "invoice 12", "2027-01 rent", "20270106", "5000", "rent", ""];
-        let numbered_references = ["13 January", "13 JAN", "1st", "12A", "2 pcs", "12 ABC Street", "01/2027", "EUR"];
-        for reference in references.into_iter().chain(numbered_references) {
-            let expected = Payment { from: 9, to: 1, amount: 234, reference: reference.into() };
-            assert_eq!(read_payment("to,amount,reference", &format!("1,234,{reference}")).unwrap(), expected);
+        for field in ["INV-2027-001", "invoice 12", "\"2027-01 rent\"", "\"5000\"", "EUR", ""] {
+            let expected = Payment { from: 9, to: 1, amount: 234, reference: field.replace('"', "") };
+            assert_eq!(read_payment("to,amount,reference", &format!("1,234,{field}")).unwrap(), expected);
         }
-        for (header, row, expected_amount) in [
-            ("to,amount", "1,034", 34),
-            ("to,amount,reference", "1,034,rent", 34),
-            ("to,amount,reference", "1,\"034\",5000", 34),
-            ("to,amount,reference", "001,034,5000", 34),
-            ("to;amount;reference", "1;034;5000", 34),
-            ("to,reference,amount", "1,000,500", 500),
-            ("amount,name,to,reference", "500,a,1,\"234\"", 500),
-            ("amount,name,to,reference", "500,a,1,23", 500),
+        for (header, row) in [
+            ("to,amount", "1,034"),
+            ("to,amount,reference", "1,034,rent"),
+            ("to;amount;reference", "1;034;5000"),
+            ("reference,to,amount", "5000,1,34"),
+            ("amount,name,to,reference", "34,a,1,\"234\""),
         ] {
             let payment = read_payment(header, row).unwrap();
-            assert_eq!((payment.to, payment.amount), (1, expected_amount), "{row}");
+            assert_eq!((payment.to, payment.amount), (1, 34), "{row}");
         }
     }
 }

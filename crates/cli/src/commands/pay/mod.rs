@@ -17,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use qledger_client::{Client, DEFAULT_LIFETIME};
 use qledger_types::{AccountId, MAX_LIFETIME};
 
-use self::input::{PaymentRow, read_payments};
+use self::input::{PaymentRow, read_payments, sum_amounts};
 use self::journal::{Journal, Resolution, may_hold_attempts};
 use self::matching::{JOURNAL_SUFFIX, check_sibling_journals, match_attempts};
 use self::report::{RESULT_HEADER, Status, write_results};
@@ -35,6 +35,9 @@ const MAY_HAVE_PAID_MESSAGE: &str = "rows of this file may already have settled"
 pub struct Arguments {
     /// A CSV file with the columns from, to, amount and, optionally, reference
     file: PathBuf,
+    /// The sum of the amounts, from the system that produced the file. Nothing is sent if the file's sum differs
+    #[arg(long, value_name = "AMOUNT", required_unless_present = "dry_run")]
+    total: Option<u128>,
     /// The sender of every row, for a file without a from column
     #[arg(long, value_name = "ACCOUNT")]
     from: Option<AccountId>,
@@ -81,7 +84,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn pay_file(arguments: &Arguments) -> Result<ExitCode> {
-    let rows = read_payments(&arguments.file, arguments.from);
+    let rows = read_payments(&arguments.file, arguments.from, arguments.total);
     let rows = rows.with_context(|| format!("cannot use {}, so nothing was sent", arguments.file.display()))?;
     print_totals(&rows);
     if arguments.dry_run {
@@ -139,7 +142,7 @@ fn pay_file(arguments: &Arguments) -> Result<ExitCode> {
 }
 
 fn print_totals(rows: &[PaymentRow]) {
-    let total_amount: u128 = rows.iter().map(|row| u128::from(row.payment.amount)).sum();
+    let total_amount = sum_amounts(rows);
     let count_distinct = |select: fn(&PaymentRow) -> AccountId| rows.iter().map(select).collect::<BTreeSet<_>>().len();
     let (sender_count, recipient_count) =
         (count_distinct(|row| row.payment.from), count_distinct(|row| row.payment.to));
