@@ -43,8 +43,7 @@ impl NodeHandle for Node {
     }
 
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>> {
-        let height = self.get_status().map(|status| status.finalized_height);
-        Box::pin(std::future::ready(height.ok_or_else(|| "the node is syncing".into())))
+        Box::pin(self.waiting_reads.add_read(&self.inbox))
     }
 
     fn get_failure(&self) -> Option<String> {

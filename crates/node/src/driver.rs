@@ -79,6 +79,10 @@ impl Driver {
         match (input, &mut self.session) {
             (Input::Event(event, _permit), Some(session)) => session.process_event(event),
             (Input::Call(call), Some(session)) => call(session),
+            (Input::Event(Event::ReadRequested, _), None) => {
+                self.node.waiting_reads.refuse_all();
+                Ok(())
+            }
             (Input::Event(..) | Input::Call(_), None) => Ok(()),
             (Input::StartReplica(ledger), _) => {
                 let (sender, receiver) = crossbeam_channel::unbounded();

@@ -29,6 +29,7 @@ mod sync_server;
 mod tests;
 mod transport;
 mod verification;
+mod waiting_reads;
 
 pub use config::Config;
 pub use interceptor::Interceptor;

@@ -28,6 +28,7 @@ pub struct Node {
     /// The epoch of the membership that `network` admits.
     pub mesh_epoch: Mutex<Option<u64>>,
     pub inbox: Inbox,
+    pub waiting_reads: crate::waiting_reads::WaitingReads,
     pub verification: VerificationPool,
     pub programs: Programs,
     pub metrics: Arc<Metrics>,

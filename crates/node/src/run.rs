@@ -120,6 +120,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         directory,
         network,
         inbox,
+        waiting_reads: Default::default(),
         metrics,
         interceptor,
         runtime: tokio::runtime::Handle::current(),

@@ -179,6 +179,8 @@ impl Session {
             Effect::Commit { finalized, tip } => self.commit_block(finalized, tip)?,
             Effect::FetchBlock { peer, height } => self.fetch_block(peer, height),
             Effect::LoadProposal(received) => self.load_proposal(received),
+            Effect::StartReads { barrier } => self.node.waiting_reads.start_barrier(barrier),
+            Effect::FinishReads { barrier, result } => self.node.waiting_reads.finish_barrier(barrier, result),
             Effect::SetMembership(membership) => self.node.connect_validators(&membership),
             Effect::Report(report) => self.record_report(&report),
         }
@@ -298,6 +300,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         *self.node.status.write() = None;
+        self.node.waiting_reads.refuse_all();
         std::mem::take(&mut self.workers).into_values().for_each(Worker::join_thread);
     }
 }

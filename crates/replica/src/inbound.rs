@@ -83,6 +83,9 @@ impl Replica {
             }
         }
         match (message, sender) {
+            (Message::Read(message), _) => {
+                self.read_barrier.receive_message(&self.context, &mut self.outbox, peer, message)
+            }
             (Message::Status(status), _) => self.receive_status(peer, status),
             (Message::RecoveryQuery { nonce }, _) => self.answer_recovery_query(peer, nonce),
             (Message::Batch(batch), _) => self.mempool.receive_batch(&self.context, &mut self.outbox, peer, batch),

@@ -112,6 +112,8 @@ pub enum Event {
     },
     /// Admitted transactions of clients, with form and signatures verified.
     Intake(Records<Transaction>),
+    /// A read waits for the next [`Effect::StartReads`]. One event covers all reads until then.
+    ReadRequested,
     /// The reply to [`Effect::FetchBlock`], unverified. `None` if the peer lacks the block, failed or timed out.
     BlockFetched {
         peer: PublicKey,
@@ -221,6 +223,15 @@ pub enum Effect {
     },
     /// Look up [`FinalizedBlock::proposal`] at this proposal's height.
     LoadProposal(Signed<Proposal>),
+    /// Assign the reads that have arrived so far to `barrier`.
+    StartReads {
+        barrier: u64,
+    },
+    /// Answer the reads of `barrier` once this height is durable, or refuse them.
+    FinishReads {
+        barrier: u64,
+        result: Result<Height, crate::ReadRefusal>,
+    },
     /// The validators to stay connected to. Also emitted at start.
     SetMembership(Arc<Membership>),
     /// Something for the operator's log.

@@ -13,9 +13,12 @@ mod interface;
 mod mempool;
 mod outbox;
 mod peers;
+mod read_barrier;
 mod recovery;
 mod snapshot;
 mod status;
+#[cfg(test)]
+mod test_context;
 mod timers;
 mod voting;
 
@@ -25,6 +28,7 @@ use std::sync::Arc;
 pub use interface::*;
 use qledger_consensus::{Ballot, RoundMachine, SigningGuard, Timeouts};
 use qledger_types::{Declaration, Operation, Signed};
+pub use read_barrier::{READ_FALLBACK_DELAY_MS, READ_TIMEOUT_MS, ReadRefusal};
 pub use recovery::UNSEEN_HEIGHT_COUNT;
 pub use status::*;
 pub use timers::Timer;
@@ -35,6 +39,7 @@ use crate::evidence::EvidencePool;
 use crate::execution::Execution;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
+use crate::read_barrier::{ReadBarrier, SigningPosition};
 use crate::timers::Timers;
 
 pub struct Replica {
@@ -51,6 +56,7 @@ pub struct Replica {
     execution: Execution,
     block_sync: BlockSync,
     evidence: EvidencePool,
+    read_barrier: ReadBarrier,
 }
 
 impl Replica {
@@ -93,6 +99,7 @@ impl Replica {
             mempool: Mempool::new(&context, key, &batches),
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, operations),
+            read_barrier: ReadBarrier::new(nonce),
             context,
         };
         replica.adopt_membership();
@@ -123,6 +130,7 @@ impl Replica {
             }
             Event::Message { peer, message } => self.receive_message(peer, message),
             Event::Intake(transactions) => self.mempool.add_intake(&transactions),
+            Event::ReadRequested => self.read_barrier.request_barrier(),
             Event::BlockFetched { peer, height, finalized } => {
                 self.block_sync.receive_fetched_block(&self.context, peer, height, finalized)
             }
@@ -209,5 +217,16 @@ impl Replica {
             self.outbox.broadcast_message(self.build_status_message());
         }
         self.repeat_when_stalled();
+        let position = self.find_signing_position();
+        self.read_barrier.advance_barriers(&self.context, &mut self.outbox, position);
+    }
+
+    fn find_signing_position(&self) -> Option<SigningPosition> {
+        let height = self.context.get_height();
+        (self.recovery.is_caught_up() && !self.is_abstaining()).then(|| SigningPosition {
+            height,
+            lock_round: self.guard.get_lock(height).map(|lock| lock.round),
+            has_pending_swap: self.execution.get_own_declaration(&self.context).is_some(),
+        })
     }
 }

@@ -27,6 +27,8 @@ pub enum Timer {
     OwnProgressWait,
     BlockRequestHedge,
     BlockRequestBackoff,
+    // Reads.
+    ReadBarrier,
 }
 
 pub(crate) struct Timers {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Block, Certificate, Height, LaneTip, Operation, Proposal, Records, Round, Signed, Transaction, ValidatorId,
-    Vote,
+    Batch, Block, Certificate, Height, LaneTip, Operation, Proposal, ReadMessage, Records, Round, Signed, Transaction,
+    ValidatorId, Vote,
 };
 
 /// The limit on an encoded [`Message`]. A full batch takes 0.7 MiB, and a proposal for 2,048 validators under 1 MiB.
@@ -97,6 +97,7 @@ pub enum Message {
     Batch(Arc<Batch>),
     /// Intake that an overloaded entry node asks the receiver to put into its own lane.
     Forward(Records<Transaction>),
+    Read(ReadMessage),
 }
 
 impl Message {

@@ -25,6 +25,8 @@ define_counters! {
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
     WithheldCutProposed, FutureRoundFlood, LaneFlood, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
+    // Reads.
+    ReadAnswered, ReadAnsweredDuringHalt, ReadCutOff, ReadUndecided,
     // Protocol branches.
     RoundFailed, RoundDisputed, FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration,
     FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,

@@ -113,6 +113,9 @@ impl World {
                     self.schedule_event(node, 1, Event::ProposalLoaded { stored, received });
                 }
             }
+            // A real replica thread takes no step during a blocking write, so `finish_step` has assigned the reads.
+            Effect::StartReads { .. } => {}
+            Effect::FinishReads { barrier, result } => self.finish_reads(node, barrier, result)?,
             Effect::SetMembership(membership) => {
                 let keys = membership.list_active().map(|(_, validator)| validator.key);
                 self.nodes[node].get_process().validator_keys = keys.collect();

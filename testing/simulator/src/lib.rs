@@ -16,6 +16,7 @@ mod node;
 mod operator;
 mod progress;
 mod quorum_oracle;
+mod reads;
 mod scenario;
 mod verifier;
 mod vote_checker;

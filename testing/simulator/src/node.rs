@@ -60,6 +60,7 @@ pub struct Process {
     /// The process crashes instead of starting the effect after this many more.
     pub crash_countdown: Option<u32>,
     pub paused_inputs: Option<Vec<Input>>,
+    pub reads: crate::reads::Reads,
     tick_ms: u64,
 }
 
@@ -177,6 +178,7 @@ impl World {
             named_proposals: FxHashMap::default(),
             crash_countdown: None,
             paused_inputs: None,
+            reads: Default::default(),
             tick_ms: u64::MAX,
         });
         self.finish_step(node, effects)
@@ -278,6 +280,7 @@ impl World {
     fn finish_step(&mut self, node: NodeIndex, effects: Vec<Effect>) -> Checked {
         self.check_block_times(node, &effects, self.read_clocks(node).unix_ms)?;
         let process = self.nodes[node].get_process();
+        process.reads.assign_reads(&effects);
         process.effects.extend(effects);
         let deadline_ms = process.replica.get_deadline_ms();
         require!(deadline_ms > self.now_ms, "node {node} busy-waits: its deadline {deadline_ms} is not in the future");

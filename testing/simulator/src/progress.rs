@@ -54,6 +54,9 @@ impl World {
         if machine.disk.synced_height < healed_height + REQUIRED_BLOCK_COUNT {
             return Some(format!("node {node} lags at height {}", machine.disk.synced_height));
         }
+        if !machine.process.as_ref().is_some_and(|process| process.reads.has_answered_after_heal) {
+            return Some(format!("node {node} answers no read without min_height"));
+        }
         let faulty = self.get_node_faulty_implementation(node);
         let must_vote = status.validator.is_some() && status.implementation != faulty;
         let has_voted = self.vote_checker.get_signed_height(machine.validator) > healed_height;

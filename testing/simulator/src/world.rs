@@ -39,6 +39,7 @@ pub enum Task {
     Connect(NodeIndex, NodeIndex),
     InjectFault,
     SubmitTransactions,
+    RequestRead,
     Supervise,
 }
 
@@ -135,6 +136,7 @@ impl World {
         }
         self.schedule_task(self.scenario.mean_fault_gap_ms, Task::InjectFault);
         self.schedule_task(0, Task::SubmitTransactions);
+        self.schedule_task(0, Task::RequestRead);
         self.schedule_task(0, Task::Supervise);
         let mut task_count = 0;
         loop {
@@ -150,6 +152,7 @@ impl World {
                     Task::Connect(first, second) => self.connect_nodes(first, second)?,
                     Task::InjectFault => self.inject_fault()?,
                     Task::SubmitTransactions => self.submit_transactions()?,
+                    Task::RequestRead => self.request_read()?,
                     Task::Supervise => {
                         self.schedule_task(SUPERVISION_INTERVAL_MS, Task::Supervise);
                         self.run_operators()?;

@@ -1,0 +1,231 @@
+//! Confirms that no block above this node's tip was final when a read arrived (`spec/reads.md`).
+
+mod answers;
+mod ranking;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use qledger_types::{Height, Message, PrecommitBound, PrecommitRounds, PublicKey, ReadMessage, Round, ValidatorId};
+
+use self::answers::{Answers, can_exclude_every_quorum};
+use self::ranking::PeerRanking;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Timer};
+
+/// L5: the budget of first queries, and separately that of repeated ones.
+const QUERIES_PER_SECOND: u64 = 1600;
+/// Keeps a connection's queries and answers under half of its control message rate.
+const MIN_VALIDATOR_INTERVAL_MS: u64 = 4;
+/// Observers share one control message rate.
+const MIN_OBSERVER_INTERVAL_MS: u64 = 25;
+const MAX_REPEAT_DELAY_MS: u64 = 250;
+/// L4: how long a barrier waits for the answers that also tolerate liars.
+pub const READ_FALLBACK_DELAY_MS: u64 = 500;
+pub const READ_TIMEOUT_MS: u64 = 2000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ReadRefusal {
+    #[error(
+        "the node is cut off: it reaches validators with {reached_stake} of {total_stake} stake, so the others may \
+         have finalized blocks above its height {height}"
+    )]
+    CutOff { height: Height, reached_stake: u64, total_stake: u64 },
+    #[error(
+        "a block above the node's height {height} may be final: validators have precommitted one or are still \
+         recovering, and the node has no certificate for it"
+    )]
+    Undecided { height: Height },
+}
+
+/// What this validator's key has signed, according to a complete signing record.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct SigningPosition {
+    pub height: Height,
+    pub lock_round: Option<Round>,
+    pub has_pending_swap: bool,
+}
+
+struct Barrier {
+    sequence: u64,
+    start_ms: u64,
+    repeat_ms: u64,
+    was_repeated: bool,
+    answers: Answers,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadBarrier {
+    nonce: u64,
+    own_bound: Option<PrecommitBound>,
+    has_waiting_reads: bool,
+    last_sequence: u64,
+    /// Oldest first. An answer also counts for all older barriers, so they finish in this order.
+    barriers: VecDeque<Barrier>,
+    ranking: PeerRanking,
+    next_start_ms: u64,
+    next_repeat_ms: u64,
+    /// The tip's height at the latest evaluation and the time of the next. `None` after a new answer.
+    next_evaluation: Option<(Height, u64)>,
+}
+
+impl ReadBarrier {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+
+    pub fn request_barrier(&mut self) {
+        self.has_waiting_reads = true;
+    }
+
+    pub fn receive_message(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey, message: ReadMessage) {
+        match (message, context.peers.get_validator_id(&peer)) {
+            (ReadMessage::Query { nonce, sequence }, _) => {
+                outbox
+                    .send_message(peer, Message::Read(ReadMessage::Answer { nonce, sequence, bound: self.own_bound }));
+            }
+            (ReadMessage::Answer { nonce, sequence, bound }, Some(sender))
+                if nonce == self.nonce && sequence <= self.last_sequence =>
+            {
+                self.ranking.record_answer(context, sender, sequence, bound);
+                self.record_answer(sender, sequence, bound);
+            }
+            (ReadMessage::Answer { .. }, _) => {}
+        }
+    }
+
+    fn record_answer(&mut self, sender: ValidatorId, sequence: u64, bound: Option<PrecommitBound>) {
+        for barrier in self.barriers.iter_mut().take_while(|barrier| barrier.sequence <= sequence) {
+            barrier.answers.insert_answer(sender, bound);
+            self.next_evaluation = None;
+        }
+    }
+
+    /// Must end every step, so that no answer omits a precommit that was sent before it.
+    pub fn advance_barriers(&mut self, context: &Context, outbox: &mut Outbox, position: Option<SigningPosition>) {
+        self.own_bound = position.map(|position| extend_bound(self.own_bound, position));
+        self.finish_barriers(context, outbox);
+        if self.has_waiting_reads && outbox.timers.poll_timer(Timer::ReadBarrier, self.next_start_ms) {
+            self.start_barrier(context, outbox);
+            self.finish_barriers(context, outbox);
+        }
+    }
+
+    fn start_barrier(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.has_waiting_reads = false;
+        self.last_sequence = self.last_sequence.saturating_add(1);
+        let (sequence, start_ms) = (self.last_sequence, context.now.monotonic_ms);
+        outbox.push_effect(Effect::StartReads { barrier: sequence });
+        let own_id = context.validator.filter(|_| self.own_bound.is_some());
+        let (peer_ids, round_trip_ms) = self.ranking.select_nearest(context, own_id, sequence);
+        let repeat_delay_ms = round_trip_ms.saturating_add(10).saturating_mul(2).min(MAX_REPEAT_DELAY_MS);
+        let repeat_ms = start_ms.saturating_add(repeat_delay_ms);
+        self.barriers.push_back(Barrier {
+            sequence,
+            start_ms,
+            repeat_ms,
+            was_repeated: false,
+            answers: Answers::default(),
+        });
+        if let Some(validator) = context.validator {
+            self.record_answer(validator, sequence, self.own_bound);
+        }
+        self.next_start_ms = self.send_queries(context, outbox, &peer_ids);
+    }
+
+    /// Returns the time at which the budget allows the next queries.
+    fn send_queries(&mut self, context: &Context, outbox: &mut Outbox, peer_ids: &[ValidatorId]) -> u64 {
+        let query = ReadMessage::Query { nonce: self.nonce, sequence: self.last_sequence };
+        for id in peer_ids {
+            self.ranking.record_query(*id, self.last_sequence, context.now.monotonic_ms);
+            outbox.send_message(context.get_key(*id), Message::Read(query));
+        }
+        let min_ms = if context.validator.is_some() { MIN_VALIDATOR_INTERVAL_MS } else { MIN_OBSERVER_INTERVAL_MS };
+        // 2 ms per open barrier limits their number to 45 within `READ_TIMEOUT_MS`.
+        let min_ms = min_ms.max((self.barriers.len() as u64).saturating_mul(2));
+        let interval_ms = (peer_ids.len() as u64).saturating_mul(1000).div_ceil(QUERIES_PER_SECOND);
+        context.now.monotonic_ms.saturating_add(interval_ms.max(min_ms))
+    }
+
+    fn finish_barriers(&mut self, context: &Context, outbox: &mut Outbox) {
+        if let Some((height, time_ms)) = self.next_evaluation
+            && height == context.tip.height
+            && !outbox.timers.poll_timer(Timer::ReadBarrier, time_ms)
+        {
+            return;
+        }
+        self.next_evaluation = None;
+        while let Some(mut barrier) = self.barriers.pop_front() {
+            let Some(result) = barrier.find_result(context) else {
+                let time_ms = self.repeat_queries(context, outbox, &mut barrier);
+                outbox.timers.set_timer(Timer::ReadBarrier, time_ms);
+                self.next_evaluation = Some((context.tip.height, time_ms));
+                return self.barriers.push_front(barrier);
+            };
+            if result.is_ok() && barrier.was_repeated {
+                barrier.answers.list_unconfirming(context.tip.height).for_each(|id| self.ranking.demote_peer(id));
+            }
+            outbox.push_effect(Effect::FinishReads { barrier: barrier.sequence, result });
+        }
+    }
+
+    /// Asks every validator that has not answered an overdue `barrier`. Returns the time of its next evaluation.
+    fn repeat_queries(&mut self, context: &Context, outbox: &mut Outbox, barrier: &mut Barrier) -> u64 {
+        let now_ms = context.now.monotonic_ms;
+        if now_ms >= barrier.repeat_ms.max(self.next_repeat_ms) {
+            let peer_ids: Vec<_> = list_connected(context).filter(|id| !barrier.answers.has_bound(*id)).collect();
+            self.next_repeat_ms = self.send_queries(context, outbox, &peer_ids);
+            barrier.repeat_ms = now_ms.saturating_add(MAX_REPEAT_DELAY_MS);
+            barrier.was_repeated = true;
+        }
+        let deadlines =
+            [READ_FALLBACK_DELAY_MS, READ_TIMEOUT_MS].map(|delay_ms| barrier.start_ms.saturating_add(delay_ms));
+        deadlines
+            .into_iter()
+            .filter(|time_ms| *time_ms > now_ms)
+            .fold(barrier.repeat_ms.max(self.next_repeat_ms), u64::min)
+    }
+}
+
+impl Barrier {
+    fn find_result(&self, context: &Context) -> Option<Result<Height, ReadRefusal>> {
+        let (membership, height) = (context.get_membership(), context.tip.height);
+        let age_ms = context.now.monotonic_ms.saturating_sub(self.start_ms);
+        let may_fall_back = age_ms >= READ_FALLBACK_DELAY_MS
+            || (context.is_halted() && list_connected(context).all(|id| self.answers.has_answer(id)));
+        // L3 and L4.
+        if self.answers.has_supermajority(membership, height)
+            || (may_fall_back && self.answers.excludes_every_quorum(membership, height))
+        {
+            return Some(Ok(height));
+        }
+        // L6.
+        let has_timed_out = age_ms >= READ_TIMEOUT_MS;
+        let mut reached: Vec<_> = self.answers.list_responders().collect();
+        reached.extend(list_connected(context).filter(|id| !has_timed_out && !self.answers.has_answer(*id)));
+        if !can_exclude_every_quorum(membership, &reached) {
+            let reached_stake = membership.sum_validator_stakes(reached);
+            return Some(Err(ReadRefusal::CutOff { height, reached_stake, total_stake: membership.sum_stake() }));
+        }
+        has_timed_out.then_some(Err(ReadRefusal::Undecided { height }))
+    }
+}
+
+fn list_connected(context: &Context) -> impl Iterator<Item = ValidatorId> {
+    context.peers.list_validators().map(|(_, id, _)| id)
+}
+
+/// L2. The record keeps only the latest precommit, so earlier rounds are excluded only if this process observed them.
+fn extend_bound(previous: Option<PrecommitBound>, position: SigningPosition) -> PrecommitBound {
+    let observed = previous.filter(|bound| bound.height == position.height).map(|bound| bound.rounds);
+    let may_have_swapped = position.has_pending_swap;
+    let rounds = position.lock_round.map(|last_round| match observed {
+        None => PrecommitRounds { first_round: 0, last_round, may_have_swapped },
+        Some(None) => PrecommitRounds { first_round: last_round, last_round, may_have_swapped },
+        Some(Some(rounds)) if rounds.last_round == last_round => rounds,
+        Some(Some(rounds)) => PrecommitRounds { last_round, may_have_swapped, ..rounds },
+    });
+    PrecommitBound { height: position.height, rounds }
+}
