@@ -4,12 +4,32 @@ use std::fs::{File, OpenOptions};
 use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qledger_types::SecretKey;
+use qledger_pkcs11::TokenKey;
+pub use qledger_pkcs11::is_uri as is_pkcs11_uri;
+use qledger_types::{SecretKey, SigningKey};
 
 const PREFIX: &str = "qledger-secret-key-v1:";
 const MAX_FILE_BYTES: u64 = 1024;
+
+/// Opens the key that `location` names: a key file's path, or a PKCS#11 URI.
+pub fn open_key(location: &Path) -> Result<Arc<dyn SigningKey>> {
+    if is_pkcs11_uri(location) {
+        return Ok(Arc::new(TokenKey::open(&location.to_string_lossy())?));
+    }
+    Ok(Arc::new(read_key(location)?))
+}
+
+/// Creates a key for [`open_key`]. An existing key is an error.
+pub fn generate_key(location: &Path) -> Result<Arc<dyn SigningKey>> {
+    if is_pkcs11_uri(location) {
+        return Ok(Arc::new(TokenKey::generate(&location.to_string_lossy())?));
+    }
+    write_key(location, &SecretKey::generate())?;
+    open_key(location)
+}
 
 /// Creates `path` with mode 0600 and syncs it and its directory. An existing file is an error, so a key is never overwritten.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<()> {

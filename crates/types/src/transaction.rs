@@ -106,6 +106,11 @@ impl TransactionBody {
     pub fn sign(self, chain_id: &Hash, key: &SecretKey) -> Transaction {
         Transaction { body: self, signature: key.sign(Domain::Transaction, chain_id, self.as_bytes()) }
     }
+
+    pub fn try_sign(self, chain_id: &Hash, key: &dyn crate::SigningKey) -> Result<Transaction, crate::KeyError> {
+        let signature = key.sign_message(&Domain::Transaction.build_message(chain_id, self.as_bytes()))?;
+        Ok(Transaction { body: self, signature })
+    }
 }
 
 /// A signed transaction: 176 bytes.

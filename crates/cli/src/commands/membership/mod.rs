@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use qledger_node::key_file::read_key;
+use qledger_node::key_file::open_key;
 use qledger_registry::{apply_operation, preview_change};
 use qledger_types::{
     Approval, ApprovedChange, ChainVerifier, Change, ChangeAction, Genesis, Membership, Operation, PublicKey, Rotation,
@@ -195,7 +195,7 @@ fn propose_change(proposal: &Proposal) -> Result<()> {
 }
 
 fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<()> {
-    let (genesis, key) = (read_genesis(genesis_path)?, read_key(key_path)?);
+    let (genesis, key) = (read_genesis(genesis_path)?, open_key(key_path)?);
     let (chain_id, operator_key) = (genesis.compute_chain_id(), key.get_public_key());
     let Operation::Change(mut approved) = read_operation(path, chain_id)? else {
         bail!("{} holds no change from `membership propose`", path.display());
@@ -204,7 +204,7 @@ fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<(
     approved.approvals.retain(|approval| approval.operator_key != operator_key);
     approved
         .approvals
-        .push(Approval { operator_key, signature: approved.change.clone().sign(&chain_id, &key).signature });
+        .push(Approval { operator_key, signature: approved.change.clone().try_sign(&chain_id, &key)?.signature });
     let Change { sequence, action } = &approved.change;
     let (description, approval_count) = (describe_action(action, &genesis.implementations), approved.approvals.len());
     let message = format!("Approved change {sequence}: {description}\nApprovals in the file: {approval_count}");
@@ -238,7 +238,7 @@ fn sign_rotation(arguments: RotateArguments) -> Result<()> {
     let description = format!("validator {validator} gets key {key} and address {address}");
     let (chain_id, rotation) =
         (genesis.compute_chain_id(), Rotation { validator, sequence: current.rotation_count + 1, key, address });
-    let operation = Operation::Rotation(rotation.sign(&chain_id, &read_key(&operator_key)?));
+    let operation = Operation::Rotation(rotation.try_sign(&chain_id, &open_key(&operator_key)?)?);
     apply_operation(&mut Membership::clone(&membership), &ChainVerifier(chain_id), 0, &operation)?;
     write_operation(&destination.output, chain_id, membership.change_count, operation)?;
     print_line!("Wrote {}. Once it is submitted, {description}.", destination.output.display());

@@ -96,7 +96,7 @@ impl Sender {
     /// Returns the indexes of the new attempts, which are durable.
     fn sign_rows(&self, signer: &Signer, work: &[(usize, Option<usize>)], expiry_height: u64) -> Result<Vec<usize>> {
         let payments: Vec<_> = work.iter().map(|(row_index, _)| &self.rows[*row_index].payment).collect();
-        let transactions = signer.sign_payments(&self.client.get_chain_id(), &payments, expiry_height);
+        let transactions = signer.sign_payments(&self.client.get_chain_id(), &payments, expiry_height)?;
         let attempts = payments.into_iter().zip(transactions).zip(work).map(|((payment, transaction), item)| Attempt {
             payment: payment.clone(),
             transaction_bytes: zerocopy::transmute!(transaction),

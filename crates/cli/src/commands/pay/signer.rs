@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qledger_client::Client;
-use qledger_node::key_file::read_key;
-use qledger_types::{AccountId, Action, Hash, Height, PublicKey, Reference, SecretKey, Transaction, TransactionBody};
+use qledger_node::key_file::open_key;
+use qledger_types::{AccountId, Action, Hash, Height, PublicKey, Reference, SigningKey, Transaction, TransactionBody};
 
 use super::input::Payment;
 use crate::commands::transfer::require_test_keys;
 
 pub enum Signer {
     TestKeys,
-    AccountKeys(HashMap<AccountId, SecretKey>),
+    AccountKeys(HashMap<AccountId, Arc<dyn SigningKey>>),
 }
 
 impl Signer {
@@ -29,7 +30,7 @@ impl Signer {
             }
             return Ok(Self::TestKeys);
         }
-        let keys = key_paths.iter().map(|path| read_key(path).map(|key| (key.get_public_key(), key)));
+        let keys = key_paths.iter().map(|path| open_key(path).map(|key| (key.get_public_key(), key)));
         let (keys, mut account_keys) = (keys.collect::<Result<HashMap<_, _>>>()?, HashMap::new());
         for id in senders {
             let owner = get_account(id).await?.key;
@@ -40,17 +41,22 @@ impl Signer {
     }
 
     /// Each reference is random, so that equal payments get distinct ids.
-    pub fn sign_payments(&self, chain_id: &Hash, payments: &[&Payment], expiry_height: Height) -> Vec<Transaction> {
+    pub fn sign_payments(
+        &self,
+        chain_id: &Hash,
+        payments: &[&Payment],
+        expiry_height: Height,
+    ) -> Result<Vec<Transaction>> {
         let bodies = payments.iter().map(|Payment { from, to, amount, .. }| {
             let action = Action::Transfer { to: *to, amount: *amount };
             TransactionBody::new(*from, PublicKey::ZERO, action, Reference(rand::random()), expiry_height)
         });
         match self {
-            Self::TestKeys => qledger_load::keys::sign_bodies(chain_id, &bodies.collect::<Vec<_>>()),
+            Self::TestKeys => Ok(qledger_load::keys::sign_bodies(chain_id, &bodies.collect::<Vec<_>>())),
             Self::AccountKeys(keys) => bodies
                 .map(|body| {
                     let key = &keys[&body.from.get()];
-                    TransactionBody { key: key.get_public_key(), ..body }.sign(chain_id, key)
+                    Ok(TransactionBody { key: key.get_public_key(), ..body }.try_sign(chain_id, key)?)
                 })
                 .collect(),
         }

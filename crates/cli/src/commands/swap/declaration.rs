@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use qledger_node::key_file::read_key;
+use qledger_node::key_file::open_key;
 use qledger_types::{Declaration, Hash, Signable, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,7 @@ pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>>
 
 pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
     let SignArguments { validator, sequence, ref to, .. } = *arguments;
-    let (genesis, key) = (read_genesis(&arguments.genesis)?, read_key(&arguments.operator_key)?);
+    let (genesis, key) = (read_genesis(&arguments.genesis)?, open_key(&arguments.operator_key)?);
     // A validator that joined later is not in genesis, so only the node can check its operator key.
     let entry = genesis.validators.get(usize::from(validator));
     let is_operator = entry.is_none_or(|entry| entry.operator_key == key.get_public_key());
@@ -60,7 +60,7 @@ pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
     let implementation =
         find_implementation(&genesis.implementations, to).or_else(|error| to.parse().or(Err(error)))?;
     let chain_id = genesis.compute_chain_id();
-    let declaration = Declaration { validator, implementation, sequence }.sign(&chain_id, &key);
+    let declaration = Declaration { validator, implementation, sequence }.try_sign(&chain_id, &key)?;
     let is_own_declaration = move |existing: DeclarationFile| existing.declaration.validator == validator;
     OutputFile::prepare_json(&arguments.output, is_own_declaration)?.write_json(&DeclarationFile {
         version: DECLARATION_FILE_VERSION,

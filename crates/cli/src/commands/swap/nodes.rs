@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_devnet::Layout;
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
-use qledger_node::key_file::read_key;
+use qledger_node::key_file::open_key;
 use qledger_quorum::{plan_cross_checks, verify_declaration};
 use qledger_schema::ExecutorState;
 use qledger_types::{ChainVerifier, Declaration, ImplementationId, Membership, Signable, Signed, ValidatorId};
@@ -54,7 +54,7 @@ impl Node {
         let latest = pending.map(|declaration| declaration.sequence).fold(recorded, u64::max);
         let sequence = latest.checked_add(1).context("the declaration sequence is exhausted")?;
         let declaration = Declaration { validator: self.validator, implementation, sequence };
-        self.verify_declaration(declaration.sign(&self.status.chain_id, &read_key(path)?))
+        self.verify_declaration(declaration.try_sign(&self.status.chain_id, &open_key(path)?)?)
     }
 
     pub fn verify_declaration(&self, declaration: Signed<Declaration>) -> Result<Signed<Declaration>> {
