@@ -22,6 +22,7 @@ mod node;
 mod programs;
 mod run;
 mod session;
+pub mod signer;
 mod state_sync;
 mod status_metrics;
 mod sync_server;

@@ -19,6 +19,7 @@ mod membership_log;
 mod monitor;
 mod record_file;
 mod settings;
+mod signer_file;
 
 pub use archive::Archive;
 pub use block_log::BlockSummary;
@@ -34,3 +35,4 @@ pub use membership_log::RecordedEvidence;
 pub use monitor::StorageEvent;
 pub use record_file::RecordFile;
 pub use settings::StorageSettings;
+pub use signer_file::SignerFile;

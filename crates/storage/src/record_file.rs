@@ -4,14 +4,14 @@
 //! (valid sectors of mixed generations: it was never acknowledged, so the other slot is current) from damage (an
 //! invalid sector: the newest value may be lost, so neither slot is trusted).
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_files::write_atomically;
+use qledger_files::rename_durably;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -68,9 +68,8 @@ pub struct RecordFile<T> {
 }
 
 impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
-    pub(crate) fn open(path: PathBuf) -> Result<(Self, Option<T>)> {
-        let bytes = allow_missing(fs::read(&path)).map_read_error(&path)?;
-        let mut record = Self {
+    fn new(path: PathBuf) -> Self {
+        Self {
             path,
             file: None,
             slot_sector_count: 0,
@@ -78,9 +77,14 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
             generation: 0,
             failure: None,
             value_type: PhantomData,
-        };
+        }
+    }
+
+    pub(crate) fn open(path: PathBuf) -> Result<(Self, Option<T>)> {
+        let bytes = allow_missing(fs::read(&path)).map_read_error(&path)?;
+        let mut record = Self::new(path);
         let Some(bytes) = bytes else { return Ok((record, None)) };
-        let value = record.decode_file(&bytes);
+        let value = record.decode_file(&bytes).and_then(|value| borsh::from_slice(&value).ok());
         match value {
             // The value may be only in the page cache. After a failed sync Linux marks those pages as clean, so a sync
             // alone would not store it.
@@ -90,11 +94,19 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
         Ok((record, value))
     }
 
+    /// Returns the encoded value, which may not be durable, and leaves the file unchanged. The next write replaces it.
+    pub(crate) fn read_for_replacement(path: PathBuf) -> Result<(Self, Option<Vec<u8>>)> {
+        let bytes = allow_missing(fs::read(&path)).map_read_error(&path)?;
+        let mut record = Self::new(path);
+        let value = bytes.and_then(|bytes| record.decode_file(&bytes));
+        Ok((record, value))
+    }
+
     fn open_file(&mut self) -> Result<&File> {
         Ok(self.file.insert(File::options().write(true).open(&self.path).map_write_error(&self.path)?))
     }
 
-    fn decode_file(&mut self, bytes: &[u8]) -> Option<T> {
+    fn decode_file(&mut self, bytes: &[u8]) -> Option<Vec<u8>> {
         let sectors = <[Sector]>::ref_from_bytes(bytes).ok()?;
         self.slot_sector_count = sectors.first()?.slot_sector_count.get() as usize;
         let is_intact = sectors.len() == 2 * self.slot_sector_count
@@ -107,36 +119,45 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
         let slots = sectors.chunks(self.slot_sector_count).enumerate();
         let ((_, value), slot_index) = slots.filter_map(|(index, slot)| Some((decode_slot(slot)?, index))).max()?;
         self.current_slot = slot_index;
-        borsh::from_slice(&value).ok()
+        Some(value)
     }
 
     /// Returns once `value` is durable. After one error, every later write fails too.
     pub fn write_value(&mut self, value: &T) -> Result<()> {
-        if self.failure.is_none() {
-            self.failure = self.write_bytes(&qledger_types::encode(value)).err();
-        }
-        self.failure.clone().map_or(Ok(()), Err)
+        self.write_with_metadata(|_| qledger_types::encode(value)).map(drop)
     }
 
-    fn write_bytes(&mut self, value: &[u8]) -> Result<()> {
-        let sector_count = count_sectors(value.len());
+    /// `encode_value` gets the metadata of the file that will hold the value. Returns the metadata after the write.
+    pub(crate) fn write_with_metadata(&mut self, encode_value: impl FnMut(&Metadata) -> Vec<u8>) -> Result<Metadata> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let result = self.write_bytes(encode_value).map_write_error(&self.path);
+        result.inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    fn write_bytes(&mut self, mut encode_value: impl FnMut(&Metadata) -> Vec<u8>) -> io::Result<Metadata> {
         if self.generation == u64::MAX {
             // Generations restart only in a new file.
             (self.file, self.generation) = (None, 0);
         }
         self.generation += 1;
-        if let Some(file) = self.file.as_ref().filter(|_| sector_count <= self.slot_sector_count) {
+        if let Some(file) = &self.file
+            && let value = encode_value(&file.metadata()?)
+            && count_sectors(value.len()) <= self.slot_sector_count
+        {
             self.current_slot ^= 1;
             let first_index = self.current_slot * self.slot_sector_count;
-            let sectors = self.encode_sectors(value, first_index, sector_count);
-            let offset = (first_index * size_of::<Sector>()) as u64;
-            return write_durably(file, &sectors, offset).map_write_error(&self.path);
+            let sectors = self.encode_sectors(&value, first_index, count_sectors(value.len()));
+            write_durably(file, &sectors, (first_index * size_of::<Sector>()) as u64)?;
+            return file.metadata();
         }
-        self.slot_sector_count = (2 * sector_count).next_power_of_two().max(MIN_SLOT_SECTORS);
+        let temporary_path = self.path.with_added_extension("tmp");
+        let file = File::create(&temporary_path)?;
+        let value = encode_value(&file.metadata()?);
+        self.slot_sector_count = (2 * count_sectors(value.len())).next_power_of_two().max(MIN_SLOT_SECTORS);
         self.current_slot = 0;
-        write_atomically(&self.path, &self.encode_sectors(value, 0, 2 * self.slot_sector_count))
-            .map_write_error(&self.path)?;
-        self.open_file().map(drop)
+        write_durably(&file, &self.encode_sectors(&value, 0, 2 * self.slot_sector_count), 0)?;
+        rename_durably(&temporary_path, &self.path)?;
+        self.file.insert(file).metadata()
     }
 
     /// Sectors beyond the value are encoded as unused.

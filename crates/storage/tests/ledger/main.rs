@@ -6,5 +6,6 @@ mod history;
 mod lookup;
 mod records;
 mod recovery;
+mod signer_file;
 #[path = "../support/mod.rs"]
 mod support;

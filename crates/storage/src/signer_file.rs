@@ -1,0 +1,116 @@
+//! The signing record's file, which detects that it is a copy.
+
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_types::{SignerRecord, SigningRecord, encode};
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::allow_missing;
+use crate::{DataDirectory, RecordFile};
+
+const FILE_NAME: &str = "signing";
+/// Precedes the version. A version 1 record starts with its height instead, which never has this value.
+const VERSION_MARKER: [u8; 8] = [0xFF; 8];
+const RECORD_VERSION: u32 = 2;
+/// The allowance for the time between reading the clock and writing the file.
+const WRITE_DELAY: Duration = Duration::from_secs(1);
+
+/// Changes when a file is copied to a new one or overwritten, but not with its mount, device or directory.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct FileIdentity {
+    inode: u64,
+    /// `None` on a file system that does not record it.
+    birth_time_ns: Option<u128>,
+    /// A restore that overwrites the file keeps the other fields, but no program can set the status change time.
+    max_change_time_ns: u128,
+}
+
+impl FileIdentity {
+    /// The identity after a write that starts now.
+    fn predict(metadata: &Metadata) -> Self {
+        // A file server's clock may be ahead of this machine's.
+        let now_ns = convert_to_unix_ns(SystemTime::now()).max(get_change_time_ns(metadata));
+        Self {
+            inode: metadata.ino(),
+            birth_time_ns: get_birth_time_ns(metadata),
+            max_change_time_ns: now_ns + WRITE_DELAY.as_nanos(),
+        }
+    }
+
+    fn matches_file(&self, metadata: &Metadata) -> bool {
+        (self.inode, self.birth_time_ns) == (metadata.ino(), get_birth_time_ns(metadata))
+            && get_change_time_ns(metadata) <= self.max_change_time_ns
+    }
+}
+
+fn convert_to_unix_ns(time: SystemTime) -> u128 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos()
+}
+
+fn get_birth_time_ns(metadata: &Metadata) -> Option<u128> {
+    metadata.created().ok().map(convert_to_unix_ns)
+}
+
+fn get_change_time_ns(metadata: &Metadata) -> u128 {
+    Duration::new(metadata.ctime().try_into().unwrap_or(0), metadata.ctime_nsec() as u32).as_nanos()
+}
+
+pub struct SignerFile(RecordFile<()>);
+
+impl SignerFile {
+    /// The returned record is durable. It is incomplete if the file was missing, damaged or restored from a copy.
+    pub fn open(directory: &DataDirectory) -> Result<(Self, SignerRecord)> {
+        let path = directory.get_path().join(FILE_NAME);
+        let metadata = allow_missing(fs::metadata(&path)).map_read_error(&path)?;
+        let (file, bytes) = RecordFile::read_for_replacement(path.clone())?;
+        let stored = bytes.map(|bytes| decode_record(directory, &bytes)).transpose()?.flatten();
+        let record = match (stored, metadata) {
+            (Some((Some(identity), record)), Some(metadata)) if !identity.matches_file(&metadata) => {
+                tracing::warn!(path = %path.display(), "the signing record was copied or changed, and may be outdated");
+                SignerRecord { is_complete: false, ..record }
+            }
+            (Some((_, record)), _) => record,
+            (None, Some(_)) => {
+                tracing::warn!(path = %path.display(), "ignoring a damaged record");
+                SignerRecord::default()
+            }
+            (None, None) => SignerRecord::default(),
+        };
+        // The record may be only in the page cache.
+        let mut file = Self(file);
+        file.write_record(&record)?;
+        Ok((file, record))
+    }
+
+    /// Returns once `record` is durable. After one error, every later write fails too.
+    pub fn write_record(&mut self, record: &SignerRecord) -> Result<()> {
+        // A write that was delayed beyond `WRITE_DELAY` would read as a restore, so it is repeated.
+        loop {
+            let mut identity = None;
+            let metadata = self.0.write_with_metadata(|metadata| {
+                encode(&(VERSION_MARKER, RECORD_VERSION, *identity.insert(FileIdentity::predict(metadata)), record))
+            })?;
+            if identity.is_some_and(|identity| identity.matches_file(&metadata)) {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Returns `None` for a damaged record. A version 1 record has no identity.
+fn decode_record(directory: &DataDirectory, bytes: &[u8]) -> Result<Option<(Option<FileIdentity>, SignerRecord)>> {
+    let Some(mut content) = bytes.strip_prefix(&VERSION_MARKER) else {
+        return Ok(borsh::from_slice::<SigningRecord>(bytes).ok().map(|record| (None, record.into())));
+    };
+    match u32::deserialize(&mut content) {
+        Ok(RECORD_VERSION) => Ok(borsh::from_slice(content).ok().map(|(identity, record)| (Some(identity), record))),
+        Ok(version) => Err(StorageError::Format {
+            path: directory.get_path().into(),
+            reason: format!("its signing record has version {version}, expected at most {RECORD_VERSION}"),
+        }),
+        Err(_) => Ok(None),
+    }
+}
