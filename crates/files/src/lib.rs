@@ -2,9 +2,13 @@
 //!
 //! Callers add the path to an error.
 
+mod page_cache;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+
+pub use page_cache::{evict_pages, rewrite_durably};
 
 /// Syncs a file or a directory.
 pub fn sync_path(path: &Path) -> io::Result<()> {

@@ -64,6 +64,7 @@ pub fn render_status(node: &Node) -> String {
         scrape.add_gauge("missing_blocks", "Retained heights without a block", storage.missing_block_count as f64);
         scrape.add_gauge("incomplete_blocks", "Blocks with missing batches", storage.incomplete_block_count as f64);
         scrape.add_counter("damaged_records", "Stored records that failed a checksum", storage.damaged_record_count);
+        scrape.add_counter("scrubbed_bytes", "Bytes that the background scrub verified", storage.scrubbed_bytes);
     }
     let (control_length, bulk_length) = node.inbox.get_queue_lengths();
     let set_queue = scrape.add_family("queue_length", "Queued messages or transactions", ["queue"]);

@@ -53,10 +53,11 @@ impl PartialCheckpoint {
         self.chunks.len()
     }
 
-    /// The chunks that the file did not hold when it was opened.
+    /// The chunks that the file did not hold when it was opened. The others are written again: after a failed sync they
+    /// are only in the page cache, marked as clean.
     pub fn list_missing_chunks(&self, thread_count: usize) -> Result<Vec<usize>, StateError> {
         let indexes = Vec::from_iter(0..self.chunks.len());
-        let find_missing = |index: &usize| self.has_chunk(*index).map(|is_present| (!is_present).then_some(*index));
+        let find_missing = |index: &usize| self.recover_chunk(*index).map(|is_present| (!is_present).then_some(*index));
         Workers::new(thread_count)?
             .map_items(&indexes, find_missing)
             .into_iter()
@@ -64,13 +65,18 @@ impl PartialCheckpoint {
             .collect()
     }
 
-    fn has_chunk(&self, index: usize) -> Result<bool, StateError> {
+    /// Returns whether the file holds the chunk.
+    fn recover_chunk(&self, index: usize) -> Result<bool, StateError> {
         let Some(range) = self.chunks.get(index).filter(|range| range.bytes.end as u64 <= self.previous_length) else {
             return Ok(false);
         };
         let mut chunk = vec![0; range.bytes.len()];
         self.file.read_exact_at(&mut chunk, range.bytes.start as u64).map_err(StateError::wrap_io(&self.path))?;
-        Ok(self.verify_chunk(index, &chunk).is_ok())
+        qledger_files::evict_pages(&self.file, range.bytes.start as u64, chunk.len() as u64);
+        match self.write_chunk(index, &chunk) {
+            Err(StateError::InvalidChunk { .. }) => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     /// Writes `chunk` only if it matches the manifest. Otherwise the error is [`StateError::InvalidChunk`].

@@ -25,6 +25,8 @@ use crate::monitor::Monitor;
 
 pub const SEGMENT_HEIGHTS: u64 = 64;
 const MAX_IDLE_SEGMENTS: usize = 16;
+/// An append writes a manifest, a block or both, and starts only after the previous one was synced.
+const MAX_APPENDED_RECORDS: usize = 2;
 const OPEN_EXTENSION: &str = "open";
 const SEALED_EXTENSION: &str = "log";
 
@@ -70,6 +72,12 @@ struct Slot {
     manifest: Option<(Extent, bool)>,
 }
 
+impl Slot {
+    fn is_complete(&self) -> bool {
+        self.block.is_some() && matches!(self.manifest, Some((_, true)))
+    }
+}
+
 #[derive(Default)]
 struct Tail {
     end: u64,
@@ -109,6 +117,8 @@ pub struct Coverage {
     pub with_manifest: RangeSet<Height>,
     /// Heights whose manifest locates every batch.
     pub with_batches: RangeSet<Height>,
+    /// The lowest height that had a record, even if its block was damaged or pruned since.
+    pub first_height: Option<Height>,
 }
 
 pub struct BlockLog {
@@ -117,6 +127,8 @@ pub struct BlockLog {
     monitor: Arc<Monitor>,
     coverage: Mutex<Coverage>,
     segments: Mutex<LruCache<Height, Arc<Segment>>>,
+    /// The heights of the segments that this process has scanned, whose records are therefore durable.
+    recovered_heights: Mutex<RangeSet<Height>>,
 }
 
 /// The first height of the segment that holds `height`. Segments start at 1, because genesis has no block.
@@ -130,8 +142,17 @@ impl BlockLog {
         let open_starts = list_numbers(&directory, OPEN_EXTENSION)?;
         let sealed_starts = list_numbers(&directory, SEALED_EXTENSION)?;
         let stored: RangeSet<_> = sealed_starts.iter().map(|start| *start..start + SEGMENT_HEIGHTS).collect();
-        let coverage = Mutex::new(Coverage { with_manifest: stored.clone(), with_batches: stored.clone(), stored });
-        let log = Self { directory, is_writable, monitor, coverage, segments: Mutex::new(LruCache::unbounded()) };
+        let first_height = sealed_starts.first().copied();
+        let coverage =
+            Mutex::new(Coverage { first_height, with_manifest: stored.clone(), with_batches: stored.clone(), stored });
+        let log = Self {
+            directory,
+            is_writable,
+            monitor,
+            coverage,
+            segments: Mutex::new(LruCache::unbounded()),
+            recovered_heights: Mutex::default(),
+        };
         open_starts.into_iter().try_for_each(|start| log.load_segment(start).map(drop))?;
         Ok(log)
     }
@@ -182,12 +203,23 @@ impl BlockLog {
         let mut slots = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
         for is_sealed in [false, true] {
             let Some(file) = LogFile::open(&self.build_path(segment, is_sealed), self.can_write())? else { continue };
-            let scan =
-                if self.can_write() { file.recover_records(&self.monitor) } else { file.scan_records(&self.monitor) }?;
+            let scan = file.scan_records(&self.monitor)?;
+            let synced_end =
+                scan.records.iter().nth_back(MAX_APPENDED_RECORDS).map_or(0, |(_, extent)| extent.get_end());
             scan.records.into_iter().for_each(|(key, extent)| segment.insert_record(&mut slots, key, extent));
+            let is_durable = self.recovered_heights.lock().contains(&segment.heights.start)
+                || is_sealed && slots.iter().all(Slot::is_complete);
+            if self.can_write() && !is_durable {
+                file.recover_tail(synced_end, scan.end)?;
+            }
             *tail = Tail { end: scan.end, is_sealed };
             segment.file.get_or_init(|| file);
             break;
+        }
+        self.recovered_heights.lock().insert(segment.heights.clone());
+        let is_lost = |(height, slot): &(Height, &Slot)| slot.block.is_none() && self.has_block(*height);
+        if let Some((height, _)) = segment.heights.clone().zip(&slots).find(is_lost) {
+            self.monitor.report_damage(&format_args!("block {height} is missing from {}", self.directory.display()));
         }
         self.update_slots(segment, |stored_slots| *stored_slots = slots);
         self.update_name(segment, tail)
@@ -197,6 +229,9 @@ impl BlockLog {
         let mut slots = segment.slots.lock();
         update(&mut slots);
         let mut coverage = self.coverage.lock();
+        let mut heights = segment.heights.clone().zip(slots.iter());
+        let first = heights.find(|(_, slot)| slot.block.is_some() || slot.manifest.is_some());
+        coverage.first_height = first.map(|(height, _)| height).into_iter().chain(coverage.first_height).min();
         coverage.stored.remove(segment.heights.clone());
         coverage.with_manifest.remove(segment.heights.clone());
         coverage.with_batches.remove(segment.heights.clone());
@@ -213,8 +248,7 @@ impl BlockLog {
 
     /// Seals or unseals the segment. To seal it, its records must be durable.
     fn update_name(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
-        let is_complete =
-            segment.slots.lock().iter().all(|slot| slot.block.is_some() && matches!(slot.manifest, Some((_, true))));
+        let is_complete = segment.slots.lock().iter().all(Slot::is_complete);
         if self.can_write() && is_complete != tail.is_sealed {
             let target = self.build_path(segment, is_complete);
             rename_durably(&self.build_path(segment, tail.is_sealed), &target).map_write_error(&target)?;
@@ -236,10 +270,22 @@ impl BlockLog {
         if !self.can_write() {
             return Err(self.monitor.build_stop_error());
         }
+        // Under the lock, so that no append follows a failed one.
+        self.monitor.escalate_write_error(self.write_records(&segment, &mut tail, height, finalized, manifest))
+    }
+
+    fn write_records(
+        &self,
+        segment: &Segment,
+        tail: &mut Tail,
+        height: Height,
+        finalized: Option<&FinalizedBlock>,
+        manifest: Option<&Manifest>,
+    ) -> Result<()> {
         let file = match segment.file.get() {
             Some(file) => file,
             None => {
-                let file = LogFile::create(&self.build_path(&segment, false))?;
+                let file = LogFile::create(&self.build_path(segment, false))?;
                 segment.file.get_or_init(|| file)
             }
         };
@@ -266,10 +312,25 @@ impl BlockLog {
             append_record(Key::Block { height, layout }, &parts)?;
         }
         file.sync_data()?;
-        self.update_slots(&segment, |slots| {
+        self.update_slots(segment, |slots| {
             records.into_iter().for_each(|(key, extent)| segment.insert_record(slots, key, extent));
         });
-        self.update_name(&segment, &mut tail)
+        self.update_name(segment, tail)
+    }
+
+    /// Makes the next reads of the segment that holds `height` reach the disk.
+    pub fn evict_segment(&self, height: Height) -> Result<()> {
+        self.load_segment(height).map(|segment| segment.file.get().into_iter().for_each(LogFile::evict_pages))
+    }
+
+    /// Opens and scans the segment that holds `height` again, unless it is in use.
+    pub fn rescan_segment(&self, height: Height) -> Result<()> {
+        let (start, mut segments) = (compute_segment_start(height), self.segments.lock());
+        if segments.peek(&start).is_some_and(|segment| Arc::strong_count(segment) == 1) {
+            segments.pop(&start);
+        }
+        drop(segments);
+        self.load_segment(height).map(drop)
     }
 
     /// Reads the record that `select` picks, and deletes it if it is damaged.

@@ -10,8 +10,9 @@ use qledger_files::{rename_durably, sync_path};
 use qledger_state::Checkpoint;
 use qledger_types::{CertifiedHeader, ChainTip, Height};
 
-use crate::error::{IoContext, Result};
-use crate::files::{build_numbered_path, list_numbers, list_paths, remove_file};
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{build_numbered_path, evict_file, list_numbers, list_paths, remove_file};
+use crate::monitor::Monitor;
 use crate::record_file::RecordFile;
 
 /// The newest checkpoint, and the one before it for downloads in progress and in case of damage.
@@ -116,6 +117,17 @@ impl CheckpointStore {
         RecordFile::open(self.build_head_path(head.tip.height))?.0.write_value(head)
     }
 
+    /// Writes the head's file again if it is damaged.
+    pub fn scrub_head(&self, head: &Head, monitor: &Monitor) -> Result<()> {
+        let (height, path) = (head.tip.height, self.build_head_path(head.tip.height));
+        evict_file(&path);
+        if self.list_heights().contains(&height) && self.read_head(height)?.as_ref() != Some(head) {
+            monitor.report_damage(&StorageError::Damaged { path, offset: 0 });
+            self.write_head(head)?;
+        }
+        Ok(())
+    }
+
     /// Moves a downloaded state file into the store.
     pub fn import_file(&self, path: &Path, head: &Head) -> Result<()> {
         sync_path(path).map_write_error(path)?;
@@ -127,7 +139,10 @@ impl CheckpointStore {
     }
 
     pub fn remove_files(&self, height: Height) -> Result<()> {
-        self.catalog.lock().files.remove(&height);
+        let mut catalog = self.catalog.lock();
+        catalog.files.remove(&height);
+        catalog.served.retain(|served| served.head.tip.height != height);
+        drop(catalog);
         remove_file(&self.build_state_path(height))?;
         remove_file(&self.build_head_path(height))
     }

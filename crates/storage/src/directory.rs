@@ -3,13 +3,13 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use qledger_files::{sync_parent, sync_path, write_atomically};
 use qledger_types::{Hash, Operation, SigningRecord};
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum};
+use crate::monitor::Counters;
 use crate::record_file::RecordFile;
 
 /// The version of every format in `spec/storage.md`.
@@ -29,8 +29,7 @@ const IDENTITY_BYTES: usize = 48;
 pub struct DataDirectory {
     path: PathBuf,
     chain_id: Hash,
-    /// Outlives each ledger, because damage can end one.
-    pub(crate) damage_count: Arc<AtomicU64>,
+    pub(crate) counters: Arc<Counters>,
     _lock: File,
 }
 
@@ -74,8 +73,12 @@ impl DataDirectory {
             Err(TryLockError::Error(error)) => return Err(error).map_write_error(path),
         }
         let is_new = !path.join(FORMAT_FILE).exists() && !path.join(BLOCK_DIRECTORY).exists();
+        let counters = Arc::<Counters>::default();
         if is_new || !check_identity(path, &chain_id)? {
             let format_path = path.join(FORMAT_FILE);
+            if !is_new {
+                counters.report_damage(&StorageError::Damaged { path: format_path.clone(), offset: 0 });
+            }
             write_atomically(&format_path, &encode_identity(&chain_id)).map_write_error(&format_path)?;
         }
         // A killed process may have left directory entries that are not durable yet.
@@ -85,7 +88,7 @@ impl DataDirectory {
             sync_path(&subdirectory).map_write_error(&subdirectory)?;
         }
         sync_path(path).and_then(|()| sync_parent(path)).map_write_error(path)?;
-        Ok(Arc::new(Self { path: path.into(), chain_id, damage_count: Arc::default(), _lock: lock }))
+        Ok(Arc::new(Self { path: path.into(), chain_id, counters, _lock: lock }))
     }
 
     pub fn get_path(&self) -> &Path {
@@ -108,6 +111,16 @@ impl DataDirectory {
 
     #[expect(clippy::type_complexity, reason = "the same pair as open_signing_record")]
     pub fn open_operations(&self) -> Result<(RecordFile<Vec<Operation>>, Option<Vec<Operation>>)> {
-        RecordFile::open(self.path.join("operations"))
+        let path = self.path.join("operations");
+        let (file, operations) = RecordFile::open(path.clone())?;
+        if operations.is_none() && path.exists() {
+            self.report_damage(&format_args!("{} is damaged; submit pending operations again", path.display()));
+        }
+        Ok((file, operations))
+    }
+
+    /// Logs and counts damage in a file of this directory.
+    pub fn report_damage(&self, error: &dyn std::fmt::Display) {
+        self.counters.report_damage(error);
     }
 }

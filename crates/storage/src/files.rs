@@ -36,6 +36,21 @@ pub fn read_bytes(file: &File, path: &Path, offset: u64, length: usize) -> Resul
     }
 }
 
+/// Like [`read_bytes`], for data that can be fetched again: a range that fails twice with `EIO` is damaged.
+pub fn read_replaceable_bytes(file: &File, path: &Path, offset: u64, length: usize) -> Result<Vec<u8>> {
+    read_bytes(file, path, offset, length).map_err(|error| match file.read_exact_at(&mut vec![0; length], offset) {
+        Err(cause) if cause.raw_os_error() == Some(libc::EIO) => StorageError::Damaged { path: path.into(), offset },
+        _ => error,
+    })
+}
+
+/// Makes the next reads of the file reach the disk. They report a file that cannot be opened.
+pub fn evict_file(path: &Path) {
+    if let Ok(file) = File::open(path) {
+        qledger_files::evict_pages(&file, 0, 0);
+    }
+}
+
 pub fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())

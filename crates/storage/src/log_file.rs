@@ -9,10 +9,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_files::{start_writeback, sync_parent};
+use qledger_files::{evict_pages, rewrite_durably, start_writeback, sync_parent};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, read_bytes};
+use crate::files::{allow_missing, compute_checksum, read_bytes, read_replaceable_bytes};
 use crate::monitor::Monitor;
 
 const LIVE_MARKER: &[u8; 8] = b"\xC5QLRlive";
@@ -98,13 +98,22 @@ impl LogFile {
         Ok(Self { path: path.into(), file })
     }
 
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn build_damage_error(&self, offset: u64) -> StorageError {
         StorageError::Damaged { path: self.path.clone(), offset }
     }
 
     /// Lists the records without reading their payloads. A damaged header costs only its own record.
     pub fn scan_records<K: BorshDeserialize>(&self, monitor: &Monitor) -> Result<Scan<K>> {
-        let file_length = self.file.metadata().map_read_error(&self.path)?.len();
+        self.scan_prefix(u64::MAX, monitor)
+    }
+
+    /// Like [`Self::scan_records`], for the file's first `max_length` bytes.
+    pub fn scan_prefix<K: BorshDeserialize>(&self, max_length: u64, monitor: &Monitor) -> Result<Scan<K>> {
+        let file_length = self.file.metadata().map_read_error(&self.path)?.len().min(max_length);
         let (mut scan, mut offset) = (Scan { records: Vec::new(), end: 0 }, 0);
         while offset < file_length {
             let Some((key, extent)) = self.read_header(offset, file_length)? else {
@@ -115,7 +124,7 @@ impl LogFile {
                 break;
             }
             if offset != scan.end {
-                monitor.report_damage(&self.build_damage_error(scan.end));
+                monitor.report_damaged_header(&self.path, scan.end);
             }
             scan.records.extend(key.map(|key| (key, extent)));
             (offset, scan.end) = (extent.get_end(), extent.get_end());
@@ -123,15 +132,19 @@ impl LogFile {
         Ok(scan)
     }
 
-    /// Scans, truncates a torn tail, and syncs what a killed process may have left in the page cache.
-    pub fn recover_records<K: BorshDeserialize>(&self, monitor: &Monitor) -> Result<Scan<K>> {
-        let scan = self.scan_records(monitor)?;
-        if self.file.metadata().map_read_error(&self.path)?.len() > scan.end {
-            tracing::info!(path = %self.path.display(), offset = scan.end, "truncating a torn tail");
-            self.file.set_len(scan.end).map_write_error(&self.path)?;
+    /// Truncates a torn tail at `end`. Then makes the file durable from `synced_end` on, below which the caller knows
+    /// that a sync succeeded.
+    pub fn recover_tail(&self, synced_end: u64, end: u64) -> Result<()> {
+        if self.file.metadata().map_read_error(&self.path)?.len() > end {
+            tracing::info!(path = %self.path.display(), offset = end, "truncating a torn tail");
+            self.file.set_len(end).map_write_error(&self.path)?;
         }
-        self.sync_data()?;
-        Ok(scan)
+        rewrite_durably(&self.file, synced_end).map_write_error(&self.path)
+    }
+
+    /// Makes the next reads reach the disk.
+    pub fn evict_pages(&self) {
+        evict_pages(&self.file, 0, 0);
     }
 
     /// The key is `None` for a deleted record.
@@ -215,8 +228,9 @@ impl LogFile {
         let start = pages.start * PAGE_BYTES;
         let end = (pages.end * PAGE_BYTES).min(extent.payload_length as usize);
         let table_offset = extent.get_table_offset() + 4 * pages.start as u64;
-        let table = read_bytes(&self.file, &self.path, table_offset, 4 * pages.len())?;
-        let mut bytes = read_bytes(&self.file, &self.path, extent.get_payload_offset() + start as u64, end - start)?;
+        let table = read_replaceable_bytes(&self.file, &self.path, table_offset, 4 * pages.len())?;
+        let mut bytes =
+            read_replaceable_bytes(&self.file, &self.path, extent.get_payload_offset() + start as u64, end - start)?;
         if !bytes.chunks(PAGE_BYTES).zip(table.chunks(4)).all(|(page, checksum)| compute_checksum(&[page]) == checksum)
         {
             return Err(self.build_damage_error(extent.offset));

@@ -50,7 +50,8 @@ pub struct MembershipLog {
 impl MembershipLog {
     pub fn open(data_directory: &Path, genesis: &Genesis, monitor: Arc<Monitor>) -> Result<Self> {
         let file = LogFile::create(&data_directory.join("membership.log"))?;
-        let scan = file.recover_records(&monitor)?;
+        let scan = file.scan_records(&monitor)?;
+        file.recover_tail(0, scan.end)?;
         let mut contents = Contents {
             end: scan.end,
             window_heights: genesis.build_membership().get_window_heights(),
@@ -64,6 +65,35 @@ impl MembershipLog {
             }
         }
         Ok(Self { file, monitor, contents: Mutex::new(contents) })
+    }
+
+    /// Reads the log from the disk, forgets damaged transitions, and writes damaged evidence again. Returns its length.
+    pub fn scrub_records(&self) -> Result<u64> {
+        // Appends start at `end`, so they need not wait for the reads.
+        let (end, mut lost_transitions, mut lost_evidence) = {
+            let contents = self.contents.lock();
+            (contents.end, contents.transitions.clone(), contents.evidence.clone())
+        };
+        self.file.evict_pages();
+        let scan = self.file.scan_prefix(end, &self.monitor)?;
+        if scan.end < end {
+            self.monitor.report_damaged_header(self.file.get_path(), scan.end);
+        }
+        for (key, extent) in scan.records {
+            match (key, self.monitor.filter_damage(self.file.read_payload(extent))?) {
+                (_, None) => self.file.delete_record(extent)?,
+                (Key::Transition { epoch }, _) => _ = lost_transitions.remove(&epoch),
+                (Key::Evidence { height }, _) => _ = lost_evidence.remove(&height),
+            }
+        }
+        let mut contents = self.contents.lock();
+        contents.transitions.retain(|epoch, _| !lost_transitions.contains_key(epoch));
+        for (height, evidence) in lost_evidence {
+            contents.end =
+                self.file.write_record(contents.end, &Key::Evidence { height }, &[&encode(&evidence)])?.get_end();
+            self.file.sync_data()?;
+        }
+        Ok(end)
     }
 
     /// Appends and syncs the transitions that are not stored yet.

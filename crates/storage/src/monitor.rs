@@ -1,9 +1,12 @@
 //! Events, failures and damage reports, shared by the storage threads.
 
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
+use parking_lot::Mutex;
 use qledger_types::Height;
 
 use crate::error::{Result, StorageError};
@@ -23,16 +26,38 @@ pub enum StorageEvent {
 
 pub type EventHandler = Arc<dyn Fn(StorageEvent) + Send + Sync>;
 
+/// They outlive each ledger, because damage can end one.
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub damage_count: AtomicU64,
+    pub scrubbed_bytes: AtomicU64,
+}
+
+impl Counters {
+    pub fn report_damage(&self, error: &dyn std::fmt::Display) {
+        self.damage_count.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(%error, "dropping damaged data");
+    }
+}
+
 pub struct Monitor {
     on_event: EventHandler,
     failure: OnceLock<StorageError>,
-    damage_count: Arc<AtomicU64>,
+    pub counters: Arc<Counters>,
+    /// By path without extension, and offset.
+    damaged_headers: Mutex<BTreeSet<(PathBuf, u64)>>,
     pub is_stopping: AtomicBool,
 }
 
 impl Monitor {
-    pub fn new(on_event: EventHandler, damage_count: Arc<AtomicU64>) -> Arc<Self> {
-        Arc::new(Self { on_event, failure: OnceLock::new(), damage_count, is_stopping: false.into() })
+    pub fn new(on_event: EventHandler, counters: Arc<Counters>) -> Arc<Self> {
+        Arc::new(Self {
+            on_event,
+            failure: OnceLock::new(),
+            counters,
+            damaged_headers: Mutex::default(),
+            is_stopping: false.into(),
+        })
     }
 
     /// Does nothing after a failure, because a sync that succeeds after a failed one proves nothing.
@@ -71,8 +96,14 @@ impl Monitor {
     }
 
     pub fn report_damage(&self, error: &dyn std::fmt::Display) {
-        self.damage_count.fetch_add(1, Ordering::Relaxed);
-        tracing::warn!(%error, "dropping damaged data");
+        self.counters.report_damage(error);
+    }
+
+    /// Reports each header once, because it stays in its log after its record is replaced.
+    pub fn report_damaged_header(&self, path: &Path, offset: u64) {
+        if self.damaged_headers.lock().insert((path.with_extension(""), offset)) {
+            self.report_damage(&StorageError::Damaged { path: path.into(), offset });
+        }
     }
 
     /// Reports damage and maps it to `None`.
@@ -84,10 +115,6 @@ impl Monitor {
             }
             result => result.map(Some),
         }
-    }
-
-    pub fn get_damage_count(&self) -> u64 {
-        self.damage_count.load(Ordering::Relaxed)
     }
 
     /// Any error of `task` is fatal.

@@ -22,6 +22,10 @@ pub struct StorageSettings {
     pub checkpoint_bytes_per_second: u64,
     /// The size at which the batch log starts a new file.
     pub batch_segment_bytes: u64,
+    /// The highest read rate of the background scrub.
+    pub scrub_bytes_per_second: u64,
+    /// The delay before each pass of the scrub.
+    pub scrub_interval_ms: u64,
 }
 
 impl Default for StorageSettings {
@@ -34,6 +38,8 @@ impl Default for StorageSettings {
             checkpoint_interval: 64,
             checkpoint_bytes_per_second: qledger_state::DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
             batch_segment_bytes: 64 << 20,
+            scrub_bytes_per_second: 24_000_000,
+            scrub_interval_ms: 10_000,
         }
     }
 }
@@ -45,6 +51,8 @@ impl StorageSettings {
             ("state_thread_count", self.state_thread_count as u64),
             ("checkpoint_interval", self.checkpoint_interval),
             ("batch_segment_bytes", self.batch_segment_bytes),
+            ("scrub_bytes_per_second", self.scrub_bytes_per_second),
+            ("scrub_interval_ms", self.scrub_interval_ms),
         ];
         match values.into_iter().find(|(_, value)| *value == 0) {
             Some((name, _)) => Err(StorageError::InvalidInput(format!("storage.{name} is 0, expected at least 1"))),

@@ -82,8 +82,9 @@ impl<T: Transport> Backfill<T> {
     async fn run_pass(self: &Arc<Self>, is_archive: bool) -> Result<usize, StorageError> {
         let ledger = Arc::clone(&self.ledger);
         let list_missing = move || {
-            let (mut gaps, oldest_height) = (ledger.list_history_gaps(), ledger.get_oldest_height());
-            gaps.retain(|gap| is_archive || oldest_height.is_some_and(|oldest| oldest < *gap.start()));
+            let first_height = if is_archive { 1 } else { ledger.get_first_stored_height().unwrap_or(Height::MAX) };
+            let gaps = ledger.list_history_gaps().into_iter().map(|gap| first_height.max(*gap.start())..=*gap.end());
+            let gaps: Vec<_> = gaps.filter(|gap| !gap.is_empty()).collect();
             ledger.list_missing_batches(MAX_LANE_RANGES_PER_PASS).map(|ranges| (gaps, ranges))
         };
         let (gaps, ranges) = run_blocking(list_missing).await?;

@@ -17,7 +17,7 @@ pub use self::segment::BatchLocation;
 use self::segment::{SegmentWriter, is_unfinalized};
 use crate::cache::ByteCache;
 use crate::error::Result;
-use crate::files::{list_numbers, remove_file};
+use crate::files::{evict_file, list_numbers, remove_file};
 use crate::monitor::{Monitor, StorageEvent, join_scoped};
 use crate::settings::StorageSettings;
 
@@ -110,7 +110,9 @@ impl BatchLog {
         segments.retain(|segment| *segment >= first_segment);
         let lane_tips = &tip.registry.progress.lane_tips;
         let recovered: Vec<_> = std::thread::scope(|scope| {
-            let recover_segment = |number: &u64| segment::recover_segment(&directory, *number, lane_tips, &monitor);
+            let recover_segment = |number: &u64| {
+                segment::recover_segment(&directory, *number, segments.last() == Some(number), lane_tips, &monitor)
+            };
             let handles: Vec<_> = segments
                 .chunks(segments.len().div_ceil(settings.state_thread_count).max(1))
                 .map(|chunk| scope.spawn(move || chunk.iter().map(recover_segment).collect::<Vec<_>>()))
@@ -235,6 +237,11 @@ impl BatchLog {
             self.drop_batches(&[*hash]);
         }
         Ok(batch.map(Arc::new))
+    }
+
+    /// Makes the next reads of `segment` reach the disk.
+    pub fn evict_segment(&self, segment: u64) {
+        evict_file(&segment::build_path(&self.directory, segment));
     }
 
     /// No earlier segment holds an unfinalized batch, now or later.

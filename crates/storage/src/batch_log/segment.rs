@@ -54,17 +54,25 @@ pub fn delete_batch(directory: &Path, location: BatchLocation) -> Result<()> {
 }
 
 /// Lists a segment's batches. The replica votes on the unfinalized ones without reading them, so their checksums
-/// are verified here; nothing is decoded or hashed.
+/// are verified here; nothing is decoded or hashed. A segment is synced before the next one is created, so only the
+/// last can have had a failed sync.
 pub fn recover_segment(
     directory: &Path,
     segment: u64,
+    is_last: bool,
     lane_tips: &[LaneTip],
     monitor: &Monitor,
 ) -> Result<Vec<(BatchHeader, BatchLocation)>> {
     let Some(file) = LogFile::open(&build_path(directory, segment), true)? else { return Ok(Vec::new()) };
     let mut batches = Vec::new();
-    for (header, extent) in file.recover_records::<BatchHeader>(monitor)?.records {
-        if is_unfinalized(lane_tips, header.lane, header.sequence)
+    let scan = file.scan_records::<BatchHeader>(monitor)?;
+    if is_last {
+        file.recover_tail(0, scan.end)?;
+    } else {
+        file.sync_data()?;
+    }
+    for (header, extent) in scan.records {
+        if (is_last || is_unfinalized(lane_tips, header.lane, header.sequence))
             && monitor.filter_damage(file.read_payload(extent))?.is_none()
         {
             file.delete_record(extent)?;

@@ -28,6 +28,7 @@ use crate::monitor::Monitor;
 /// The heights per run after each merge. The first two are quick enough to run between blocks.
 pub const SMALL_MERGE_SPANS: [u64; 2] = [16, 256];
 pub const LARGE_MERGE_SPANS: [u64; 2] = [4096, 65_536];
+const SCRUB_STEP_PAGES: usize = 2048;
 
 pub struct Query {
     pub postings: Range<Posting>,
@@ -124,6 +125,19 @@ impl Index {
             }
         }
         Ok(())
+    }
+
+    /// Each step verifies a part of a run and yields its size, or drops a damaged run and yields `None`.
+    pub fn scrub_runs(&self) -> impl Iterator<Item = Result<Option<u64>>> {
+        // Weak, so that the scrub keeps no merged run on disk.
+        let runs: Vec<_> = self.list_runs().iter().map(Arc::downgrade).collect();
+        runs.into_iter().flat_map(move |run| {
+            (0..).step_by(SCRUB_STEP_PAGES).map_while(move |first_page| {
+                let run = run.upgrade().filter(|run| first_page < run.count_pages())?;
+                let pages = first_page..run.count_pages().min(first_page + SCRUB_STEP_PAGES as u64);
+                Some(self.drop_damaged_run(run.scrub_pages(pages)))
+            })
+        })
     }
 
     pub fn prune_runs(&self, first_kept_height: Height) {

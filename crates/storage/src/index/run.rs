@@ -10,12 +10,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use qledger_files::throttle_writeback;
+use qledger_files::{evict_pages, throttle_writeback};
 use qledger_types::Height;
 
 use super::posting::Posting;
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, read_bytes, remove_file};
+use crate::files::{allow_missing, compute_checksum, read_replaceable_bytes, remove_file};
 use crate::monitor::Monitor;
 
 const PAGE_POSTINGS: u64 = 256;
@@ -66,8 +66,18 @@ impl Run {
         self.heights.end - self.heights.start
     }
 
-    fn count_pages(&self) -> u64 {
+    pub fn count_pages(&self) -> u64 {
         self.posting_count.div_ceil(PAGE_POSTINGS)
+    }
+
+    /// Reads `pages` from the disk and verifies them. Returns their size.
+    pub fn scrub_pages(&self, mut pages: Range<u64>) -> Result<u64> {
+        let (mut cursor, offset, length) =
+            (Cursor::open(self)?, pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
+        evict_pages(&cursor.file, offset, length);
+        pages.try_for_each(|page_index| cursor.load_page(page_index))?;
+        evict_pages(&cursor.file, offset, length);
+        Ok(length)
     }
 
     pub fn get_path(&self) -> &Path {
@@ -169,7 +179,7 @@ impl<'a> Cursor<'a> {
         if self.next_page_index != page_index + 1 {
             let (run, offset) = (self.run, page_index * PAGE_BYTES);
             let length = PAGE_POSTINGS.min(run.posting_count - page_index * PAGE_POSTINGS) as usize * POSTING_BYTES;
-            let bytes = read_bytes(&self.file, &run.path, offset, length + 4)?;
+            let bytes = read_replaceable_bytes(&self.file, &run.path, offset, length + 4)?;
             let (postings, checksum) = bytes.split_at(length);
             if run.compute_page_checksum(page_index, postings) != checksum {
                 return Err(StorageError::Damaged { path: run.path.clone(), offset });

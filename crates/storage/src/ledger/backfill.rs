@@ -7,7 +7,7 @@ use std::sync::Arc;
 use qledger_types::{Batch, Block, FinalizedBlock, Hash, Height, MembershipTransition};
 use rangemap::RangeSet;
 
-use super::Ledger;
+use super::{Ledger, Shared};
 use crate::batch_log::BatchLocation;
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, MissingBatches};
@@ -15,7 +15,49 @@ use crate::manifest::{Manifest, MissingBatches};
 /// The manifests that one call of `list_missing_batches` reads or writes.
 const MAX_VISITED_MANIFESTS: usize = 1024;
 
+impl Shared {
+    /// Applies `update` to the block's manifest and stores any change. A block without a manifest gets one if its
+    /// parent has one, because the parent determines where the block's hash chains end.
+    fn update_manifest(&self, height: Height, update: impl FnOnce(&mut Manifest)) -> Result<Option<Manifest>> {
+        let (_guard, blocks) = (self.manifest_lock.lock(), &self.stores.blocks);
+        let Some(summary) = self.get_block_summary(height)? else { return Ok(None) };
+        let stored = blocks.read_manifest(height)?;
+        let mut manifest = match stored.clone() {
+            Some(manifest) => manifest,
+            None if height == 1 => Manifest::new(&summary.block.body, Vec::new(), None),
+            None => match blocks.read_manifest(height - 1)? {
+                Some(parent) => Manifest::new(&summary.block.body, parent.lane_sequences, None),
+                None => return Ok(None),
+            },
+        };
+        update(&mut manifest);
+        if stored.as_ref() != Some(&manifest) {
+            self.stores.monitor.escalate_write_error(self.append_manifest(height, None, &manifest))?;
+        }
+        Ok(Some(manifest))
+    }
+
+    /// A damaged batch is listed as missing from then on.
+    pub(super) fn read_located_batch(
+        &self,
+        height: Height,
+        hash: &Hash,
+        location: BatchLocation,
+    ) -> Result<Option<Arc<Batch>>> {
+        let batch = self.batches.read_batch(location, hash)?;
+        if batch.is_none() {
+            self.update_manifest(height, |manifest| manifest.forget_batch(hash))?;
+        }
+        Ok(batch)
+    }
+}
+
 impl Ledger {
+    /// The lowest height that this node has stored, even if that block was damaged or pruned since.
+    pub fn get_first_stored_height(&self) -> Option<Height> {
+        self.shared.stores.blocks.get_coverage().first_height
+    }
+
     /// The heights within retention, up to the head, whose blocks were skipped by a state sync or damaged. Ascending.
     pub fn list_history_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let retained = self.shared.get_retained_heights(self.get_height());
@@ -83,27 +125,6 @@ impl Ledger {
         heights
     }
 
-    /// Applies `update` to the block's manifest and stores any change. A block without a manifest gets one if its
-    /// parent has one, because the parent determines where the block's hash chains end.
-    fn update_manifest(&self, height: Height, update: impl FnOnce(&mut Manifest)) -> Result<Option<Manifest>> {
-        let (_guard, blocks) = (self.shared.manifest_lock.lock(), &self.shared.stores.blocks);
-        let Some(summary) = self.get_block_summary(height)? else { return Ok(None) };
-        let stored = blocks.read_manifest(height)?;
-        let mut manifest = match stored.clone() {
-            Some(manifest) => manifest,
-            None if height == 1 => Manifest::new(&summary.block.body, Vec::new(), None),
-            None => match blocks.read_manifest(height - 1)? {
-                Some(parent) => Manifest::new(&summary.block.body, parent.lane_sequences, None),
-                None => return Ok(None),
-            },
-        };
-        update(&mut manifest);
-        if stored.as_ref() != Some(&manifest) {
-            self.shared.stores.monitor.escalate_write_error(self.shared.append_manifest(height, None, &manifest))?;
-        }
-        Ok(Some(manifest))
-    }
-
     /// Oldest first. Batches that reached the batch log after their block are attached to it here. The batches of
     /// a backfilled block are listed once the gap below it is closed. Reads the disk.
     pub fn list_missing_batches(&self, limit: usize) -> Result<Vec<MissingBatches>> {
@@ -115,7 +136,8 @@ impl Ledger {
                 break;
             }
             if (last_visited_height + 1 == height || coverage.with_manifest.overlaps(&(height - 1..height + 1)))
-                && let Some(manifest) = self.update_manifest(height, |manifest| manifest.extend_chains(locate_batch))?
+                && let Some(manifest) =
+                    self.shared.update_manifest(height, |manifest| manifest.extend_chains(locate_batch))?
             {
                 (last_visited_height, visited_count) = (height, visited_count + 1);
                 missing.extend(manifest.list_missing(height));
@@ -135,20 +157,11 @@ impl Ledger {
             }
             log.locate_batch(hash)
         };
-        self.update_manifest(height, |manifest| manifest.extend_chains(store_batch)).map(drop)
+        self.shared.update_manifest(height, |manifest| manifest.extend_chains(store_batch)).map(drop)
     }
 
     fn read_manifest(&self, height: Height) -> Result<Option<Manifest>> {
         if height > self.get_height() { Ok(None) } else { self.shared.stores.blocks.read_manifest(height) }
-    }
-
-    /// A damaged batch is listed as missing from then on.
-    fn read_located_batch(&self, height: Height, hash: &Hash, location: BatchLocation) -> Result<Option<Arc<Batch>>> {
-        let batch = self.shared.batches.read_batch(location, hash)?;
-        if batch.is_none() {
-            self.update_manifest(height, |manifest| manifest.forget_batch(hash))?;
-        }
-        Ok(batch)
     }
 
     /// Finds a batch of the block at `height`, of any age. May read the disk.
@@ -158,7 +171,7 @@ impl Ledger {
         }
         let manifest = self.read_manifest(height)?;
         match manifest.iter().flat_map(Manifest::list_located).find(|(candidate, _)| candidate == hash) {
-            Some((_, location)) => self.read_located_batch(height, hash, *location),
+            Some((_, location)) => self.shared.read_located_batch(height, hash, *location),
             None => Ok(None),
         }
     }
@@ -166,6 +179,9 @@ impl Ledger {
     /// The block's batches in execution order, or `None` if any is missing. Reads the disk.
     pub fn read_block_batches(&self, height: Height) -> Result<Option<Vec<Arc<Batch>>>> {
         let Some(manifest) = self.read_manifest(height)?.filter(Manifest::is_complete) else { return Ok(None) };
-        manifest.list_located().map(|(hash, location)| self.read_located_batch(height, hash, *location)).collect()
+        manifest
+            .list_located()
+            .map(|(hash, location)| self.shared.read_located_batch(height, hash, *location))
+            .collect()
     }
 }

@@ -6,6 +6,7 @@ mod lookup;
 mod maintenance;
 mod payments;
 mod recovery;
+mod scrub;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -72,6 +73,7 @@ pub struct StorageStatistics {
     pub incomplete_block_count: u64,
     /// Detections of damage since the data directory was opened.
     pub damaged_record_count: u64,
+    pub scrubbed_bytes: u64,
 }
 
 struct CachedBlock {
@@ -151,6 +153,10 @@ impl Shared {
         cached.map_or_else(|| read_stored(&self.stores.blocks), |cached| Ok(Some(read_cached(cached))))
     }
 
+    fn get_block_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
+        self.read_height(height, |cached| (&*cached.finalized).into(), |blocks| blocks.read_summary(height))
+    }
+
     fn trigger_maintenance(&self) {
         // A full channel already holds a trigger.
         _ = self.maintenance_trigger.try_send(());
@@ -161,6 +167,7 @@ impl Shared {
 pub struct Ledger {
     shared: Arc<Shared>,
     tasks: Sender<Task>,
+    scrub_stop: Sender<()>,
     /// The commit thread first.
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -180,6 +187,7 @@ impl Ledger {
         handles.next().map(JoinHandle::join);
         self.shared.stores.monitor.is_stopping.store(true, Ordering::Relaxed);
         self.shared.batches.stop_writer();
+        _ = self.scrub_stop.try_send(());
         self.shared.trigger_maintenance();
         handles.for_each(|handle| _ = handle.join());
     }
@@ -251,7 +259,7 @@ impl Ledger {
 
     /// Like [`Self::get_block`], without reading the outputs.
     pub fn get_block_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
-        self.shared.read_height(height, |cached| (&*cached.finalized).into(), |blocks| blocks.read_summary(height))
+        self.shared.get_block_summary(height)
     }
 
     /// The Borsh encoding of [`Self::get_block`], without decoding it.
@@ -356,7 +364,8 @@ impl Ledger {
             unindexed_height_count: count_heights(&stores.index.subtract_indexed(readable_heights)),
             missing_block_count: self.list_history_gaps().iter().map(|gap| gap.end() - gap.start() + 1).sum(),
             incomplete_block_count: count_heights(&self.list_incomplete_heights()),
-            damaged_record_count: stores.monitor.get_damage_count(),
+            damaged_record_count: stores.monitor.counters.damage_count.load(Ordering::Relaxed),
+            scrubbed_bytes: stores.monitor.counters.scrubbed_bytes.load(Ordering::Relaxed),
         }
     }
 }

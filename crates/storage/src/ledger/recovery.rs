@@ -46,7 +46,7 @@ impl Stores {
             let reason = format!("its chain id is {}, expected {chain_id}", options.directory.get_chain_id());
             return Err(StorageError::Format { path: path.into(), reason });
         }
-        let monitor = Monitor::new(Arc::clone(&options.on_event), Arc::clone(&options.directory.damage_count));
+        let monitor = Monitor::new(Arc::clone(&options.on_event), Arc::clone(&options.directory.counters));
         Ok(Self {
             blocks: BlockLog::open(path.join(BLOCK_DIRECTORY), true, Arc::clone(&monitor))?,
             memberships: MembershipLog::open(path, &options.genesis, Arc::clone(&monitor))?,
@@ -239,6 +239,7 @@ impl Ledger {
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);
         let (maintenance_trigger, maintenance_triggers) = crossbeam_channel::bounded(1);
         let (merge_trigger, merge_triggers) = crossbeam_channel::bounded(1);
+        let (scrub_stop, scrub_stop_requests) = crossbeam_channel::bounded(1);
         let (tasks, queued_tasks) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
         let shared = Arc::new(Shared {
             batches: BatchLog::open(directory, first_segment, tip, &options.settings, Arc::clone(&monitor))?,
@@ -256,7 +257,7 @@ impl Ledger {
         });
         shared.trigger_maintenance();
         let committer = Committer::new(Arc::clone(&shared), schedule, is_checkpoint_overdue);
-        let ledger = Self { shared: Arc::clone(&shared), tasks, threads: Mutex::default() };
+        let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default() };
         let spawn_thread = |name, task: ThreadTask| {
             let shared = Arc::clone(&shared);
             monitor.spawn_thread(name, move || task(&shared)).map(|handle| ledger.threads.lock().push(handle))
@@ -265,6 +266,7 @@ impl Ledger {
         spawn_thread("ledger-batches", Box::new(|shared| shared.batches.run_writer()))?;
         spawn_thread("ledger-index", Box::new(|shared| shared.run_maintenance(maintenance_triggers, merge_trigger)))?;
         spawn_thread("ledger-merge", Box::new(|shared| shared.run_large_merges(merge_triggers)))?;
+        spawn_thread("ledger-scrub", Box::new(|shared| shared.run_scrub(scrub_stop_requests)))?;
         Ok(Arc::new(ledger))
     }
 }

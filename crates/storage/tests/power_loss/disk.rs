@@ -3,14 +3,16 @@
 //! This binary defines `fsync` and `fdatasync`, so the linker binds the standard library's calls to them instead of the
 //! C library's. A sync of a file records its content, and a sync of a directory records its entries: POSIX guarantees
 //! no more than that after a power loss.
+//!
+//! Linux marks the pages of a failed sync as clean, so a later sync does not store them unless they are written again.
+//! `pwrite64` is defined here to track that, and `pread64` to simulate a bad sector.
 
-use std::collections::BTreeMap;
-use std::ffi::{OsString, c_int};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsString, c_int, c_void};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 
@@ -18,6 +20,12 @@ use crate::Report;
 
 type Inode = u64;
 
+const PAGE_BYTES: usize = 4096;
+
+/// By file, the indexes of the pages that a failed sync left clean but unwritten.
+static UNWRITTEN_PAGES: Mutex<BTreeMap<Inode, BTreeSet<usize>>> = Mutex::new(BTreeMap::new());
+/// By file, an offset at which every read fails.
+static BAD_OFFSETS: Mutex<BTreeMap<Inode, i64>> = Mutex::new(BTreeMap::new());
 static DISKS: Mutex<Vec<Weak<Disk>>> = Mutex::new(Vec::new());
 
 #[derive(Clone, Copy)]
@@ -74,21 +82,41 @@ impl State {
         }
         self.previous.push(self.current.clone());
         let Entry { inode, is_directory } = self.open_entry(path).unwrap();
-        // Linux marks the pages of a failed sync as clean, so a later sync stores nothing unless they are written again.
-        // Here, the modification time holds that mark.
-        if self.failing_sync_index == Some(self.previous.len() - 1) {
-            self.open_files[&inode].set_modified(UNIX_EPOCH).unwrap();
-            return false;
-        }
-        if is_directory {
+        let is_successful = self.failing_sync_index != Some(self.previous.len() - 1);
+        if !is_directory {
+            self.store_pages(inode, fs::read(path).unwrap(), is_successful);
+        } else if is_successful {
             let entries = fs::read_dir(path).unwrap().map(Result::unwrap);
             let entries = entries.filter_map(|entry| Some((entry.file_name(), self.open_entry(&entry.path())?)));
             let entries = entries.collect();
             self.current.directories.insert(inode, entries);
-        } else if path.metadata().unwrap().modified().unwrap() != UNIX_EPOCH {
-            self.current.files.insert(inode, fs::read(path).unwrap().into());
         }
-        true
+        is_successful
+    }
+
+    fn store_pages(&mut self, inode: Inode, mut cached: Vec<u8>, is_successful: bool) {
+        let mut stored = self.current.files.get(&inode).map_or(Vec::new(), |bytes| bytes.to_vec());
+        stored.resize(cached.len(), 0);
+        let mut unwritten_pages = UNWRITTEN_PAGES.lock();
+        let unwritten = unwritten_pages.entry(inode).or_default();
+        for (index, (cached, stored)) in cached.chunks_mut(PAGE_BYTES).zip(stored.chunks(PAGE_BYTES)).enumerate() {
+            if unwritten.contains(&index) {
+                cached.copy_from_slice(stored);
+            } else if !is_successful && cached != stored {
+                unwritten.insert(index);
+            }
+        }
+        if is_successful {
+            self.current.files.insert(inode, cached.into());
+        }
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let open_files = &self.state.get_mut().open_files;
+        UNWRITTEN_PAGES.lock().retain(|inode, _| !open_files.contains_key(inode));
+        BAD_OFFSETS.lock().retain(|inode, _| !open_files.contains_key(inode));
     }
 }
 
@@ -110,6 +138,11 @@ impl Disk {
     pub fn fail_next_sync(&self) {
         let mut state = self.state.lock();
         state.failing_sync_index = Some(state.previous.len());
+    }
+
+    pub fn fail_reads(&self, path: &Path, offset: usize) {
+        let inode = self.state.lock().open_entry(path).unwrap().inode;
+        BAD_OFFSETS.lock().insert(inode, offset as i64);
     }
 
     pub fn record_report(&self, report: Report) {
@@ -135,6 +168,36 @@ impl Disk {
     }
 }
 
+fn get_inode(descriptor: c_int) -> Inode {
+    fs::metadata(format!("/proc/self/fd/{descriptor}")).unwrap().ino()
+}
+
+fn return_io_error() -> c_int {
+    // SAFETY: the pointer is to this thread's `errno`.
+    unsafe { *libc::__errno_location() = libc::EIO };
+    -1
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: usize, offset: i64) -> isize {
+    let pages = offset as usize / PAGE_BYTES..(offset as usize + length).div_ceil(PAGE_BYTES);
+    if let Some(unwritten) = UNWRITTEN_PAGES.lock().get_mut(&get_inode(descriptor)) {
+        unwritten.retain(|index| !pages.contains(index));
+    }
+    // SAFETY: the caller's arguments are passed on unchanged.
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usize, offset: i64) -> isize {
+    if BAD_OFFSETS.lock().get(&get_inode(descriptor)).is_some_and(|bad| (offset..offset + length as i64).contains(bad))
+    {
+        return return_io_error() as isize;
+    }
+    // SAFETY: the caller's arguments are passed on unchanged.
+    unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     let link = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
@@ -143,9 +206,11 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     if disk.is_none_or(|disk| disk.state.lock().record_sync(&link)) {
         return 0;
     }
-    // SAFETY: the pointer is to this thread's `errno`.
-    unsafe { *libc::__errno_location() = libc::EIO };
-    -1
+    // A temporary file is truncated before it is used again, which discards its pages.
+    if path.extension().is_some_and(|extension| extension == "tmp") {
+        UNWRITTEN_PAGES.lock().remove(&get_inode(descriptor));
+    }
+    return_io_error()
 }
 
 #[unsafe(no_mangle)]

@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod disk;
+mod io_errors;
 #[path = "../support/mod.rs"]
 mod support;
 

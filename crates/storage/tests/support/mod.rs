@@ -150,7 +150,13 @@ pub struct Node {
 impl Node {
     pub fn new() -> Self {
         let (sender, events) = mpsc::channel();
-        let settings = StorageSettings { block_cache_bytes: 0, state_thread_count: 1, ..StorageSettings::default() };
+        // Without a scrub, a test decides which read finds its damage.
+        let settings = StorageSettings {
+            block_cache_bytes: 0,
+            scrub_interval_ms: u32::MAX.into(),
+            state_thread_count: 1,
+            ..StorageSettings::default()
+        };
         Self { root: tempfile::tempdir().unwrap(), settings, events, sender }
     }
 

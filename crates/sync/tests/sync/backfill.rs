@@ -116,3 +116,20 @@ async fn evidence_before_a_state_sync_is_fetched() {
     task.abort();
     assert_eq!(ledger.list_history_gaps(), [1..=8]);
 }
+
+#[tokio::test]
+async fn damaged_oldest_block_is_fetched_again() {
+    let chain = TestChain::new(3);
+    let (server, mut options) = (chain.open_server(3).await, chain.build_ledger_options());
+    options.settings.block_cache_bytes = 0;
+    let path = options.directory.get_path().join("blocks/000000000001.open");
+    let ledger = Ledger::open(options).unwrap().unwrap();
+    chain.advance_ledger(&ledger, 3, true).await;
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 100_000).unwrap();
+    assert_eq!(ledger.get_block(1).unwrap(), None);
+    let (transport, genesis) = (MockTransport::new([build_honest_responder(&server)]), Arc::clone(&chain.genesis));
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, chain.verifier.clone(), false));
+    wait_until(|| ledger.get_block(1).unwrap().as_ref() == Some(&chain.get_entry(1).finalized)).await;
+    task.abort();
+}

@@ -1,0 +1,148 @@
+//! The background scrub. It reads everything through the ordinary read paths, which drop damaged data and thereby
+//! schedule its repair.
+
+use std::collections::BTreeSet;
+use std::iter;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use qledger_types::Height;
+
+use super::Shared;
+use crate::block_log::{SEGMENT_HEIGHTS, compute_segment_start};
+use crate::checkpoints::ServedCheckpoint;
+use crate::error::{Result, StorageError};
+
+/// Charged for a smaller step, which bounds the rate of system calls.
+const MIN_STEP_BYTES: u64 = 256 << 10;
+
+/// Each step verifies one item, and yields the number of bytes that it read.
+type Pass<'a> = Box<dyn Iterator<Item = Result<u64>> + 'a>;
+
+/// Each kind of file gets an equal share of the rate, so that a long history does not delay the others.
+const PASS_BUILDERS: [fn(&Shared) -> Pass<'_>; 3] =
+    [Shared::build_checkpoint_pass, Shared::build_history_pass, Shared::build_index_pass];
+
+impl Shared {
+    /// Runs until `stop_requests` yields a message.
+    pub(super) fn run_scrub(&self, stop_requests: Receiver<()>) -> Result<()> {
+        let (settings, monitor) = (&self.stores.options.settings, &self.stores.monitor);
+        let interval = Duration::from_millis(settings.scrub_interval_ms);
+        let mut passes = PASS_BUILDERS.map(|build_pass| (Instant::now() + interval, build_pass, None));
+        loop {
+            let (deadline, build_pass, pass) =
+                passes.iter_mut().min_by_key(|(deadline, ..)| *deadline).expect("PASS_BUILDERS is not empty");
+            if stop_requests.recv_deadline(*deadline) != Err(RecvTimeoutError::Timeout) || monitor.is_stopping() {
+                return Ok(());
+            }
+            let byte_count = match pass.get_or_insert_with(|| build_pass(self)).next() {
+                None => {
+                    (*deadline, *pass) = (Instant::now() + interval, None);
+                    continue;
+                }
+                Some(Ok(byte_count)) => byte_count,
+                Some(Err(error @ StorageError::Write { .. })) => return Err(error),
+                Some(Err(StorageError::Stopped(_))) => return Ok(()),
+                Some(Err(error)) => {
+                    monitor.report_damage(&error);
+                    0
+                }
+            };
+            monitor.counters.scrubbed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            let charged_bytes = byte_count.max(MIN_STEP_BYTES) * PASS_BUILDERS.len() as u64;
+            *deadline =
+                Instant::now() + Duration::from_secs_f64(charged_bytes as f64 / settings.scrub_bytes_per_second as f64);
+        }
+    }
+
+    /// Evicts no page, because that would delay commits. What is cached is what reads return.
+    fn build_checkpoint_pass(&self) -> Pass<'_> {
+        let checkpoints = &self.stores.checkpoints;
+        let heights: Vec<_> = checkpoints.list_served().iter().map(|served| served.head.tip.height).collect();
+        let scrub_checkpoint = move |height| {
+            (0..).map_while(move |index| {
+                // Looked up for each step, so that the scrub keeps no replaced checkpoint on disk.
+                let served = checkpoints.list_served().into_iter().find(|served| served.head.tip.height == height)?;
+                self.scrub_chunk(&served, index).transpose()
+            })
+        };
+        Box::new(
+            heights
+                .into_iter()
+                .flat_map(scrub_checkpoint)
+                .chain(iter::once_with(|| self.stores.memberships.scrub_records())),
+        )
+    }
+
+    /// Returns `None` after the last chunk, or once the checkpoint is damaged.
+    fn scrub_chunk(&self, served: &ServedCheckpoint, index: usize) -> Result<Option<u64>> {
+        let (checkpoint, stores) = (&served.checkpoint, &self.stores);
+        if index == 0 {
+            stores.checkpoints.scrub_head(&served.head, &stores.monitor)?;
+        }
+        let metadata = if index == 0 { checkpoint.verify_metadata() } else { Ok(()) };
+        let chunk = metadata.and_then(|()| checkpoint.read_chunk(index));
+        let chunk = stores.monitor.filter_damage(chunk.map_err(Into::into))?.flatten();
+        // The newest one is under the state, so only reopening the ledger can replace it.
+        if checkpoint.is_damaged() && checkpoint.get_height() < stores.checkpoints.get_newest_height() {
+            stores.checkpoints.remove_files(checkpoint.get_height())?;
+        }
+        Ok(chunk.map(|chunk| chunk.len() as u64))
+    }
+
+    fn build_index_pass(&self) -> Pass<'_> {
+        Box::new(self.stores.index.scrub_runs().map(|result| {
+            // During a halt, no commit triggers the rebuild.
+            Ok(result?.unwrap_or_else(|| {
+                self.trigger_maintenance();
+                0
+            }))
+        }))
+    }
+
+    /// Starts at the height that the head's hash selects, so that a node that restarts during every pass still
+    /// reaches all of its history.
+    fn build_history_pass(&self) -> Pass<'_> {
+        let tip = Arc::clone(&self.get_head().tip);
+        let heights = self.list_readable_heights(tip.height);
+        let first_height = heights.first().map_or(tip.height, |heights| heights.start);
+        let seed = u64::from_le_bytes(*tip.block_hash.0.first_chunk().expect("a hash has 32 bytes"));
+        let start = compute_segment_start(first_height + seed % (tip.height + 1 - first_height));
+        let halves = [start..Height::MAX, 0..start].map(|half| &heights & &[half].into());
+        let mut batch_segments = BTreeSet::new();
+        Box::new(
+            halves.into_iter().flatten().flatten().map(move |height| self.scrub_height(height, &mut batch_segments)),
+        )
+    }
+
+    /// Evicts a file before its first read, to reach the disk, and after its last, to leave the cache to other data.
+    /// `batch_segments` holds the files of the previous block that had batches.
+    fn scrub_height(&self, height: Height, batch_segments: &mut BTreeSet<u64>) -> Result<u64> {
+        let (blocks, start) = (&self.stores.blocks, compute_segment_start(height));
+        if height == start || !blocks.has_block(height - 1) {
+            blocks.evict_segment(height)?;
+            // Commits would wait for the scan of their segment.
+            if start + SEGMENT_HEIGHTS <= self.get_height() {
+                blocks.rescan_segment(height)?;
+            }
+        }
+        let mut byte_count = blocks.read_encoded_block(height)?.map_or(0, |bytes| bytes.len() as u64);
+        let manifest = blocks.read_manifest(height)?;
+        let located: Vec<_> = manifest.iter().flat_map(|manifest| manifest.list_located()).collect();
+        let segments: BTreeSet<u64> = located.iter().map(|(_, location)| location.segment).collect();
+        if !segments.is_empty() {
+            segments.symmetric_difference(batch_segments).for_each(|segment| self.batches.evict_segment(*segment));
+            *batch_segments = segments;
+        }
+        for (hash, location) in located {
+            self.read_located_batch(height, hash, *location)?;
+            byte_count += u64::from(location.extent.payload_length);
+        }
+        if height + 1 == start + SEGMENT_HEIGHTS {
+            blocks.evict_segment(height)?;
+        }
+        Ok(byte_count)
+    }
+}

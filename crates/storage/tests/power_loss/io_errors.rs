@@ -1,0 +1,79 @@
+//! A restart without a remount after a failed sync, and reads that the disk fails.
+
+use std::fs;
+
+use qledger_state::{Checkpoint, PartialCheckpoint};
+use qledger_storage::Ledger;
+
+use crate::support::build_lane;
+use crate::{EVIDENCE_HEIGHTS, Report, Scenario, build_chain};
+
+#[test]
+fn a_restart_after_each_failed_sync_reports_only_what_reaches_the_disk() {
+    let chain = build_chain(16);
+    for failing_sync_index in 0.. {
+        let scenario = Scenario::new(&chain, Some(failing_sync_index));
+        if scenario.run_validator().is_ok() {
+            return assert!(failing_sync_index > 16);
+        }
+        let ledger = Ledger::open(scenario.build_options().unwrap()).unwrap().unwrap();
+        let (height, batch_count) = (ledger.get_height(), 9);
+        let headers = ledger.list_unfinalized_batches().unwrap();
+        let mut batches = build_lane(batch_count);
+        batches.retain(|batch| headers.contains(&batch.get_header().content));
+        let mut reports = vec![Report::UnfinalizedBatches(batches), Report::Head(height)];
+        reports.extend((1..=height).flat_map(|height| [Report::Block(height), Report::BlockBatches(height)]));
+        for (epoch, height) in (1..).zip(EVIDENCE_HEIGHTS).filter(|(_, other)| *other <= height) {
+            reports.extend([Report::Evidence(height), Report::Transition { epoch }]);
+        }
+        reports.into_iter().for_each(|report| scenario.disk.record_report(report));
+        scenario.node.events.try_iter().for_each(drop);
+        if height < 16 {
+            scenario.commit_blocks(&ledger, height + 1..=16).unwrap();
+            // Without the checkpoint, the replay would restore the membership log.
+            scenario.wait_for_checkpoint(&ledger, 16).unwrap();
+        }
+        drop(ledger);
+        scenario.check_images(1);
+    }
+}
+
+#[test]
+fn a_resumed_download_writes_the_chunks_again_whose_sync_failed() {
+    let mut chain = build_chain(0);
+    chain.append_block(2000, 10, Vec::new());
+    let scenario = Scenario::new(&chain, None);
+    let options = scenario.build_options().unwrap();
+    let (mut snapshot, state_root) = (chain.write_snapshot(&options), chain.tip.result.state_root);
+    let source = Checkpoint::open(&snapshot.path, &state_root, 1).unwrap();
+    snapshot.path.set_file_name("partial");
+    let open_download = || PartialCheckpoint::open(&snapshot.path, source.get_manifest(), &state_root).unwrap();
+    for is_sync_failing in [true, false] {
+        let download = open_download();
+        for index in download.list_missing_chunks(1).unwrap() {
+            download.write_chunk(index, &source.read_chunk(index).unwrap().unwrap()).unwrap();
+        }
+        if is_sync_failing {
+            scenario.disk.fail_next_sync();
+        }
+        assert_eq!(download.sync_file().is_err(), is_sync_failing);
+    }
+    drop(Ledger::open_snapshot(options, snapshot).unwrap());
+    scenario.disk.record_report(Report::Checkpoint(1));
+    scenario.check_images(1);
+}
+
+#[test]
+fn a_block_on_a_bad_sector_is_listed_as_missing() {
+    let mut chain = build_chain(1);
+    chain.append_block(200, 10, Vec::new());
+    chain.append_block(3, 10, Vec::new());
+    let scenario = Scenario::new(&chain, None);
+    let ledger = scenario.node.open_ledger(&chain);
+    scenario.node.commit_blocks(&ledger, &chain, 1..=3);
+    let path = scenario.node.build_path("blocks/000000000001.open");
+    let offset = memchr::memmem::find(&fs::read(&path).unwrap(), &chain.get_receipts(2)[100].id.0).unwrap();
+    scenario.disk.fail_reads(&path, offset);
+    assert_eq!(ledger.get_block(2), Ok(None));
+    assert_eq!(ledger.list_history_gaps(), [2..=2]);
+}
