@@ -19,8 +19,7 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
         && status.finality_age_ms > HALT_INTERVAL_COUNT * u64::from(membership.parameters.block_interval_ms);
     let is_halted = state == NodeState::Halted || (state != NodeState::Live && is_stalled);
     let votes = build_vote_report(membership, &status.current_votes);
-    let is_disputed = has_contested_result(status);
-    let cause = is_halted.then_some(if is_disputed { HaltCause::Dispute } else { HaltCause::MissingVotes });
+    let cause = is_halted.then(|| find_cause(status));
     HaltReport {
         state,
         is_halted,
@@ -36,6 +35,16 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
         previous_votes: status.previous_votes.as_ref().map(|votes| build_vote_report(membership, votes)),
         declarations: status.declarations.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
+    }
+}
+
+fn find_cause(status: &ReplicaStatus) -> HaltCause {
+    if has_contested_result(status) {
+        HaltCause::Dispute
+    } else if status.current_votes.results.iter().any(|support| support.evaluation.lacks_only_independence()) {
+        HaltCause::MissingCrossChecks
+    } else {
+        HaltCause::MissingVotes
     }
 }
 
@@ -163,8 +172,11 @@ fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
                 names.map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", "),
                 result.receipts_root
             ));
-        } else if report.failed_clauses == ["Q3"] {
-            remedies.push(format!("More voters must cross-check with a second implementation. {shortfalls}."));
+        } else if report.evaluation.lacks_only_independence() {
+            remedies.push(format!(
+                "More voters must cross-check with a second implementation. Check `executors` in their status, and \
+                 replace a faulty cross-check with `qledger swap --program`. {shortfalls}."
+            ));
         } else if remedies.is_empty() && !can_form_quorum(membership, voters.iter().copied()) {
             remedies.push(format!(
                 "Enough validators are connected, but too few vote: they may be syncing, abstaining or diverged. \

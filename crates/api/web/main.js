@@ -9,6 +9,7 @@ import { renderVotes } from "./votes.js";
 const POLL_INTERVAL_MS = 700;
 const CHART_BLOCK_COUNT = 30;
 const AVERAGED_BLOCK_COUNT = 10;
+const HALT_CAUSES = { dispute: "executors disagree on", missing_cross_checks: "too few validators cross-check" };
 const STATE_CLASSES = { live: "good", halted: "bad", diverged: "warning", syncing: "warning" };
 
 // By height, for the latest CHART_BLOCK_COUNT blocks. A block that the node does not store is null.
@@ -74,7 +75,7 @@ function renderMetrics(status, isHalted) {
 // Returns [class name, title, text, list items], or null if nothing needs attention.
 function describeProblem(status, halt) {
   if (halt?.is_halted) {
-    const cause = halt.cause === "dispute" ? "executors disagree on" : "too few validators vote on";
+    const cause = HALT_CAUSES[halt.cause] ?? "too few validators vote on";
     const text = `Nothing has been confirmed for ${formatDuration(halt.finality_age_ms)}. Submissions stay pending, and reads `
       + `answer from height ${formatInteger(halt.height)}.`;
     return ["bad", `Finality has stopped: ${cause} block ${formatInteger(halt.votes.height)}`, text, halt.remedies];

@@ -78,6 +78,10 @@ impl Evaluation {
         self.has_supermajority && self.has_diversity && self.has_independence
     }
 
+    pub fn lacks_only_independence(&self) -> bool {
+        self.has_supermajority && self.has_diversity && !self.has_independence
+    }
+
     pub fn list_failed_clauses(&self) -> Vec<&'static str> {
         [(self.has_supermajority, "Q1"), (self.has_diversity, "Q2"), (self.has_independence, "Q3")]
             .into_iter()

@@ -2,6 +2,10 @@
 
 mod candidates;
 mod executors;
+mod planning;
+mod swaps;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -9,6 +13,7 @@ use qledger_types::{Declaration, ExecutionResult, Hash, Height, ImplementationId
 
 use self::candidates::Candidates;
 use self::executors::Executors;
+use self::planning::Plan;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus};
@@ -19,13 +24,14 @@ const OWN_PROGRESS_WAIT_MS: u64 = 250;
 pub(crate) struct Execution {
     executors: Executors,
     candidates: Candidates,
+    plan: Plan,
     /// The operator's latest swap, which a block may have recorded since.
     declaration: Option<Signed<Declaration>>,
 }
 
 impl Execution {
     pub fn new(declaration: Option<Signed<Declaration>>) -> Self {
-        Self { executors: Executors::default(), candidates: Candidates::default(), declaration }
+        Self { executors: Executors::default(), candidates: Candidates::default(), plan: Plan::default(), declaration }
     }
 
     pub fn get_primary(&self) -> Option<ImplementationId> {
@@ -64,7 +70,7 @@ impl Execution {
         match decided_hash {
             _ if self.executors.get_primary_state() != Some(ExecutorState::Ready) => 0,
             Some(block_hash) if self.executors.find_primary_execution(&block_hash).is_some() => 0,
-            Some(block_hash) => OWN_PROGRESS_WAIT_MS + self.estimate_work_ms(&block_hash),
+            Some(block_hash) => OWN_PROGRESS_WAIT_MS.saturating_add(self.estimate_work_ms(&block_hash)),
             None => OWN_PROGRESS_WAIT_MS,
         }
     }
@@ -92,9 +98,9 @@ impl Execution {
         self.executors.record_failure(executor, reason, context.now.monotonic_ms);
     }
 
-    /// The membership has changed, so other executors may be needed.
+    /// Other executors may be needed, for example in a new membership.
     pub fn request_plan(&mut self) {
-        self.executors.request_plan();
+        self.plan.is_current = false;
     }
 
     pub fn retain_blocks(&mut self, is_needed: impl Fn(&Hash) -> bool) {
@@ -103,6 +109,7 @@ impl Execution {
 
     /// Discards the results of `height`, and stops the executors that contradict `value`.
     pub fn finalize_value(&mut self, outbox: &mut Outbox, height: Height, value: &Value) {
+        self.plan.start_height();
         for executor in self.executors.finalize_value(value) {
             self.contradict_executor(outbox, executor, height);
         }

@@ -105,6 +105,8 @@ pub enum HaltCause {
     Dispute,
     /// Too few validators vote.
     MissingVotes,
+    /// Enough validators vote for one result, but too few have cross-checked it (Q3).
+    MissingCrossChecks,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -66,3 +66,14 @@ async fn missing_votes_name_the_operators_that_restore_a_quorum() {
     assert!(report.votes.results[0].shortfalls[0].contains("paged has 0 of the 8 stake"), "{report:?}");
     assert!(report.remedies[0].ends_with("is enough: operator-2."), "{:?}", report.remedies);
 }
+
+#[tokio::test]
+async fn unanimous_votes_that_lack_only_q3_name_the_cross_checks() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let results = vec![build_support(&node, 1, &[0, 1, 2])];
+    node.update_status(|status| (status.state, status.current_votes.results) = (NodeState::Halted, results));
+    let report = api.get_halt().await.unwrap();
+    assert_eq!(report.cause, Some(HaltCause::MissingCrossChecks));
+    assert!(report.remedies.iter().any(|remedy| remedy.contains("faulty cross-check")), "{:?}", report.remedies);
+}

@@ -101,6 +101,7 @@ fn print_halt_report(report: &HaltReport) {
     if report.is_halted {
         let cause = match report.cause {
             Some(HaltCause::Dispute) => "executors disagree about the next block",
+            Some(HaltCause::MissingCrossChecks) => "too few voters cross-check the result",
             Some(HaltCause::MissingVotes) | None => "too few validators vote",
         };
         print_line!("\nHALTED after block {} for {age_s:.0} s: {cause}.", report.height);

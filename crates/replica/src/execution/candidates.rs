@@ -69,13 +69,16 @@ impl Execution {
         let Some(request) = self.candidates.get_request(block_hash) else { return };
         self.executors.request_execution(request, outbox);
         if let Some(execution) = self.executors.find_primary_execution(block_hash) {
-            outbox.timers.set_timer(Timer::CrossCheckWait, execution.finished_at_ms + self.get_grace_ms(block_hash));
+            outbox.timers.set_timer(
+                Timer::CrossCheckWait,
+                execution.finished_at_ms.saturating_add(self.compute_grace_ms(block_hash)),
+            );
             outbox.report_stage(context.get_height(), Stage::Executed);
         }
     }
 
-    fn get_grace_ms(&self, block_hash: &Hash) -> u64 {
-        CROSS_CHECK_GRACE_MS + self.candidates.estimate_work_ms(block_hash) / 16
+    fn compute_grace_ms(&self, block_hash: &Hash) -> u64 {
+        CROSS_CHECK_GRACE_MS.saturating_add(self.candidates.estimate_work_ms(block_hash) / 16)
     }
 
     pub fn finish_resolution(
@@ -116,7 +119,9 @@ impl Execution {
         };
         let result = execution.result;
         let (attested, is_awaited) = self.executors.list_attested(&Value { block_hash: *block_hash, result });
-        if is_awaited && context.now.monotonic_ms < execution.finished_at_ms + self.get_grace_ms(block_hash) {
+        if is_awaited
+            && context.now.monotonic_ms < execution.finished_at_ms.saturating_add(self.compute_grace_ms(block_hash))
+        {
             return Verdict::Executing;
         }
         Verdict::Executed { result, attested, is_durable: resolved.last_ordinal <= self.candidates.synced_ordinal }

@@ -1,22 +1,23 @@
-//! Which executors run, what they have computed, and swaps (C22 to C24).
+//! The executor processes, and what each has computed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qledger_quorum::{Evaluation, plan_cross_checks, verify_declaration};
-use qledger_types::{
-    Declaration, ExecutionResult, Hash, Height, ImplementationId, ImplementationSet, Membership, Outputs, Signed, Value,
-};
+use qledger_types::{ExecutionResult, Hash, Height, ImplementationId, ImplementationSet, Membership, Outputs, Value};
 
-use super::Execution;
-use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Effect, ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus, Report, Timer};
+use crate::{Effect, ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus, Timer};
 
 /// Results kept per executor: the valid block and the current proposal.
 const MAX_RESULT_COUNT: usize = 2;
 const BASE_RESTART_DELAY_MS: u64 = 250;
 const MAX_RESTART_DELAY_MS: u64 = 8000;
+/// Each retry of a contradicted cross-check imports the state, so it is rare unless finality waits for one.
+const MAX_RETRY_DELAY_MS: u64 = 600_000;
+
+fn compute_backoff_ms(attempt_count: u32, max_ms: u64) -> u64 {
+    BASE_RESTART_DELAY_MS.saturating_mul(2_u64.saturating_pow(attempt_count)).min(max_ms)
+}
 
 pub(crate) struct ExecutedBlock {
     block_hash: Hash,
@@ -25,7 +26,7 @@ pub(crate) struct ExecutedBlock {
     pub finished_at_ms: u64,
 }
 
-struct Executor {
+pub(super) struct Executor {
     id: ExecutorId,
     state: ExecutorState,
     /// The block of the latest request.
@@ -35,6 +36,10 @@ struct Executor {
     failure_count: u32,
     restart_at_ms: u64,
     last_failure: Option<String>,
+    contradiction_count: u32,
+    /// Set in the step in which the executor is contradicted.
+    contradicted_at_ms: Option<u64>,
+    may_retry: bool,
 }
 
 impl Executor {
@@ -43,8 +48,13 @@ impl Executor {
     }
 
     fn reset_state(&mut self, state: ExecutorState) {
-        (self.state, self.requested) = (state, None);
+        self.state = state;
+        self.requested = None;
         self.executions.clear();
+    }
+
+    fn has_other_result(&self, value: &Value) -> bool {
+        self.find_execution(&value.block_hash).is_some_and(|execution| execution.result != value.result)
     }
 
     fn find_execution(&self, block_hash: &Hash) -> Option<&ExecutedBlock> {
@@ -59,10 +69,6 @@ pub(crate) struct Executors {
     last_generation: u64,
     /// The voting gate: a primary executor of this process has reproduced a certified root.
     has_reproduced_root: bool,
-    /// Rounds stalled on Q3, so at least this many cross-checks run whatever the plan says.
-    demanded_count: usize,
-    /// The running set already matches the membership, the declaration and the demand.
-    is_planned: bool,
 }
 
 impl Executors {
@@ -75,7 +81,7 @@ impl Executors {
     }
 
     pub fn get_primary_state(&self) -> Option<ExecutorState> {
-        Some(self.processes.get(&self.primary?)?.state)
+        self.get_state(self.primary?)
     }
 
     pub fn is_diverged(&self) -> bool {
@@ -86,8 +92,30 @@ impl Executors {
         self.has_reproduced_root && !self.is_diverged()
     }
 
-    pub fn request_plan(&mut self) {
-        self.is_planned = false;
+    pub fn get_state(&self, implementation: ImplementationId) -> Option<ExecutorState> {
+        self.processes.get(&implementation).map(|process| process.state)
+    }
+
+    pub fn may_retry(&self, implementation: ImplementationId) -> bool {
+        self.processes.get(&implementation).is_some_and(|process| process.may_retry)
+    }
+
+    pub fn has_other_result(&self, implementation: ImplementationId, value: &Value) -> bool {
+        self.processes.get(&implementation).is_some_and(|process| process.has_other_result(value))
+    }
+
+    fn list_cross_checks(&self) -> impl Iterator<Item = &Executor> {
+        let others = self.processes.values().filter(|process| Some(process.id.implementation) != self.primary);
+        others.filter(|process| process.state != ExecutorState::Contradicted)
+    }
+
+    pub fn count_cross_checks(&self) -> usize {
+        self.list_cross_checks().count()
+    }
+
+    /// The cross-checks that have crashed since their last result, or disagree with `value`.
+    pub fn count_suspects(&self, value: &Value) -> usize {
+        self.list_cross_checks().filter(|process| process.failure_count > 0 || process.has_other_result(value)).count()
     }
 
     pub fn record_ready(&mut self, id: ExecutorId) {
@@ -116,16 +144,54 @@ impl Executors {
     pub fn record_failure(&mut self, id: ExecutorId, reason: String, now_ms: u64) {
         let Some(process) = self.find_running(id) else { return };
         process.reset_state(ExecutorState::Failed);
-        process.restart_at_ms =
-            now_ms + (BASE_RESTART_DELAY_MS << process.failure_count.min(8)).min(MAX_RESTART_DELAY_MS);
-        process.failure_count += 1;
+        process.restart_at_ms = now_ms.saturating_add(compute_backoff_ms(process.failure_count, MAX_RESTART_DELAY_MS));
+        process.failure_count = process.failure_count.saturating_add(1);
         process.last_failure = Some(reason);
     }
 
-    fn start_executor(&mut self, implementation: ImplementationId, membership: &Membership, outbox: &mut Outbox) {
-        self.last_generation += 1;
+    /// Stops the executor, and returns whether it was running.
+    pub fn record_contradiction(&mut self, id: ExecutorId, height: Height, outbox: &mut Outbox) -> bool {
+        let Some(process) = self.find_running(id) else { return false };
+        process.reset_state(ExecutorState::Contradicted);
+        process.contradiction_count = process.contradiction_count.saturating_add(1);
+        process.last_failure = Some(format!("contradicted the certificate of height {height}"));
+        outbox.push_effect(Effect::StopExecutor(id));
+        true
+    }
+
+    /// Returns whether a contradicted executor's retry delay has just ended. `is_urgent` selects the shorter limit.
+    pub fn poll_retry_delays(&mut self, now_ms: u64, is_urgent: bool, outbox: &mut Outbox) -> bool {
+        let max_ms = if is_urgent { MAX_RESTART_DELAY_MS } else { MAX_RETRY_DELAY_MS };
+        let mut has_ended = false;
+        for process in self.processes.values_mut() {
+            if process.state == ExecutorState::Contradicted && !process.may_retry {
+                let start_ms = *process.contradicted_at_ms.get_or_insert(now_ms);
+                let end_ms = start_ms.saturating_add(compute_backoff_ms(process.contradiction_count, max_ms));
+                process.may_retry = outbox.timers.poll_timer(Timer::ExecutorRestart, end_ms);
+                has_ended |= process.may_retry;
+            }
+        }
+        has_ended
+    }
+
+    pub fn restart_failed(&mut self, membership: &Membership, outbox: &mut Outbox) {
+        let failed = self.processes.values().filter(|process| process.state == ExecutorState::Failed);
+        let due = failed.filter(|process| outbox.timers.poll_timer(Timer::ExecutorRestart, process.restart_at_ms));
+        for implementation in due.map(|process| process.id.implementation).collect::<Vec<_>>() {
+            self.start_executor(implementation, membership, outbox);
+        }
+    }
+
+    pub fn update_voting_gate(&mut self) {
+        self.has_reproduced_root |= self.get_primary_state() == Some(ExecutorState::Ready);
+    }
+
+    /// Replaces any process of `implementation`.
+    pub fn start_executor(&mut self, implementation: ImplementationId, membership: &Membership, outbox: &mut Outbox) {
+        let Some(name) = membership.implementations.get(usize::from(implementation)).cloned() else { return };
+        self.last_generation = self.last_generation.saturating_add(1);
         let id = ExecutorId { implementation, generation: self.last_generation };
-        let previous = self.processes.remove(&implementation);
+        let previous = self.remove_executor(implementation, outbox);
         let process = Executor {
             id,
             state: ExecutorState::Importing,
@@ -133,21 +199,29 @@ impl Executors {
             executions: VecDeque::new(),
             failure_count: previous.as_ref().map_or(0, |process| process.failure_count),
             restart_at_ms: 0,
+            contradiction_count: previous.as_ref().map_or(0, |process| process.contradiction_count),
+            contradicted_at_ms: None,
+            may_retry: false,
             last_failure: previous.and_then(|process| process.last_failure),
         };
         self.processes.insert(implementation, process);
-        let name = membership.implementations[usize::from(implementation)].clone();
         outbox.push_effect(Effect::StartExecutor { executor: id, name });
     }
 
-    fn remove_executor(&mut self, implementation: ImplementationId, outbox: &mut Outbox) {
-        if let Some(process) = self.processes.remove(&implementation).filter(Executor::is_running) {
+    pub(super) fn remove_executor(
+        &mut self,
+        implementation: ImplementationId,
+        outbox: &mut Outbox,
+    ) -> Option<Executor> {
+        let process = self.processes.remove(&implementation)?;
+        if process.is_running() {
             outbox.push_effect(Effect::StopExecutor(process.id));
         }
+        Some(process)
     }
 
     /// Makes `primary` the primary. A warm cross-check is promoted without an import, and the old primary stops.
-    fn set_primary(&mut self, primary: Option<ImplementationId>, membership: &Membership, outbox: &mut Outbox) {
+    pub fn set_primary(&mut self, primary: Option<ImplementationId>, membership: &Membership, outbox: &mut Outbox) {
         if self.primary != primary {
             if let Some(previous) = std::mem::replace(&mut self.primary, primary) {
                 self.remove_executor(previous, outbox);
@@ -205,7 +279,7 @@ impl Executors {
     pub fn finalize_value(&mut self, value: &Value) -> Vec<ExecutorId> {
         let mut contradicted = Vec::new();
         for process in self.processes.values_mut() {
-            if process.find_execution(&value.block_hash).is_some_and(|execution| execution.result != value.result) {
+            if process.has_other_result(value) {
                 contradicted.push(process.id);
             }
             process.reset_state(process.state);
@@ -221,129 +295,5 @@ impl Executors {
             last_failure: process.last_failure.clone(),
         };
         self.processes.values().map(describe).collect()
-    }
-}
-
-impl Execution {
-    /// The operator's swap, until a block records it.
-    pub fn get_own_declaration(&self, context: &Context) -> Option<&Signed<Declaration>> {
-        let (membership, validator) = (context.get_membership(), context.validator?);
-        let recorded_sequence = membership.validators[usize::from(validator)].declaration_sequence;
-        self.declaration.as_ref().filter(|declaration| {
-            declaration.validator == validator
-                && declaration.sequence > recorded_sequence
-                && usize::from(declaration.implementation) < membership.implementations.len()
-        })
-    }
-
-    /// Checks that `declaration` is a new swap of this node's validator.
-    pub fn check_declaration(&self, context: &Context, declaration: &Signed<Declaration>) -> Result<(), String> {
-        if Some(declaration.validator) != context.validator {
-            return Err(format!("the declaration is for validator {}, which this node is not", declaration.validator));
-        }
-        if let Some(pending) = self.get_own_declaration(context)
-            && pending.sequence >= declaration.sequence
-            && pending != declaration
-        {
-            return Err(format!("sequence {} is not above the pending {}", declaration.sequence, pending.sequence));
-        }
-        // The next sequence is always accepted, so that the limit never blocks a swap during a halt.
-        let recorded = context.get_membership().validators[usize::from(declaration.validator)].declaration_sequence;
-        let latest = self.get_own_declaration(context).map_or(recorded, |pending| pending.sequence);
-        let limit = qledger_registry::compute_sequence_limit(context.get_height()).max(latest.saturating_add(1));
-        if declaration.sequence > limit {
-            return Err(format!("sequence is {}, expected at most {limit}", declaration.sequence));
-        }
-        verify_declaration(context.get_membership(), &*context.verifier, declaration).map_err(|error| error.to_string())
-    }
-
-    /// `declaration` must have passed [`Self::check_declaration`].
-    pub fn swap_primary(&mut self, declaration: Signed<Declaration>) {
-        self.declaration = Some(declaration);
-        self.executors.request_plan();
-    }
-
-    pub fn replace_program(&mut self, outbox: &mut Outbox, implementation: ImplementationId) {
-        self.executors.remove_executor(implementation, outbox);
-        self.executors.request_plan();
-    }
-
-    pub fn contradict_executor(&mut self, outbox: &mut Outbox, id: ExecutorId, height: Height) {
-        let Some(process) = self.executors.find_running(id) else { return };
-        process.reset_state(ExecutorState::Contradicted);
-        process.last_failure = Some(format!("contradicted the certificate of height {height}"));
-        outbox.push_effect(Effect::StopExecutor(id));
-        self.executors.request_plan();
-        if Some(id.implementation) == self.executors.primary {
-            outbox.push_report(Report::Diverged { height });
-        }
-    }
-
-    /// C23: starts a cross-check if the prevotes for `value`, this node's own in a failed round, lacked only Q3.
-    pub fn demand_cross_check(&mut self, value: &Value, evaluation: &Evaluation) {
-        let Some(own) = self.executors.primary.map(|id| evaluation.implementations[usize::from(id)]) else { return };
-        if evaluation.has_supermajority
-            && evaluation.has_diversity
-            && !qledger_quorum::is_at_least_one_third(own.independent_stake, evaluation.total_stake)
-        {
-            // No certificate can contradict a faulty cross-check while the chain waits for a correct one.
-            let is_suspect = |process: &&Executor| {
-                let result = process.find_execution(&value.block_hash).map(|execution| execution.result);
-                Some(process.id.implementation) != self.executors.primary
-                    && process.state != ExecutorState::Contradicted
-                    && (process.failure_count > 0 || result.is_some_and(|result| result != value.result))
-            };
-            let suspect_count = self.executors.processes.values().filter(is_suspect).count();
-            self.executors.demanded_count = self.executors.demanded_count.max(suspect_count + 1);
-            self.executors.request_plan();
-        }
-    }
-
-    /// Starts and restarts executors. `pending` are the declarations that no block has recorded yet.
-    pub fn advance_executors(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        pending: impl Iterator<Item = Declaration>,
-    ) {
-        if !std::mem::replace(&mut self.executors.is_planned, true) {
-            self.plan_executors(context, outbox, pending);
-        }
-        let failed = self.executors.processes.values().filter(|process| process.state == ExecutorState::Failed);
-        let due: Vec<_> = failed
-            .filter(|process| outbox.timers.poll_timer(Timer::ExecutorRestart, process.restart_at_ms))
-            .map(|process| process.id)
-            .collect();
-        for id in due {
-            self.executors.start_executor(id.implementation, &context.tip.registry.membership, outbox);
-        }
-        self.executors.has_reproduced_root |= self.executors.get_primary_state() == Some(ExecutorState::Ready);
-    }
-
-    /// Starts what is missing. A running cross-check is never stopped: it may be the only correct executor here.
-    fn plan_executors(&mut self, context: &Context, outbox: &mut Outbox, pending: impl Iterator<Item = Declaration>) {
-        let mut membership = Membership::clone(context.get_membership());
-        let own_declaration = self.get_own_declaration(context).map(|declaration| declaration.content);
-        for declaration in pending.chain(own_declaration) {
-            membership.validators[usize::from(declaration.validator)].entry.implementation = declaration.implementation;
-        }
-        let registered =
-            context.validator.map(|id| context.get_membership().validators[usize::from(id)].implementation);
-        let primary = own_declaration.map(|declaration| declaration.implementation).or(registered);
-        self.executors.set_primary(primary, &membership, outbox);
-        let Some(validator) = context.validator else { return };
-
-        let plan = plan_cross_checks(&membership, validator);
-        let warm_count = if context.settings.warm_cross_checks { plan.warm_count } else { 0 };
-        let expected_count = warm_count.max(self.executors.demanded_count);
-        let is_cross_check = |process: &&Executor| {
-            Some(process.id.implementation) != primary && process.state != ExecutorState::Contradicted
-        };
-        let missing_count =
-            expected_count.saturating_sub(self.executors.processes.values().filter(is_cross_check).count());
-        let unused = plan.candidates.into_iter().filter(|candidate| !self.executors.processes.contains_key(candidate));
-        for implementation in unused.take(missing_count).collect::<Vec<_>>() {
-            self.executors.start_executor(implementation, &membership, outbox);
-        }
     }
 }

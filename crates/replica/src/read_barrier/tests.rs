@@ -200,14 +200,17 @@ fn continuous_reads_among_320_validators_stay_within_the_query_budget() {
     fixture.round_trips_ms = (0..320).map(|id| [1, 80, 60, 20][id / 80]).collect();
     fixture.bounds[1] = build_precommit(u64::MAX, 0);
     fixture.silence_peer(2);
+    (0..3).for_each(|_| assert_eq!(fixture.run_barrier().1, Ok(0)));
+    fixture.query_counts.fill(0);
     for _ in 0..10_000 {
         fixture.component.request_barrier();
         fixture.run_millisecond();
     }
     // The earliest read of a barrier arrived just after the start of the previous one.
     let latencies_ms = fixture.start_times_ms.iter().zip(&fixture.results[1..]).map(|(start, (end, _))| end - start);
-    assert_eq!(latencies_ms.skip(2).max(), Some(198));
+    assert_eq!(latencies_ms.skip(2).max(), Some(139 + 60), "the barrier interval plus the third region's round trip");
     assert!(fixture.results.iter().all(|(_, result)| *result == Ok(0)));
     assert!(fixture.query_counts.iter().sum::<u64>() <= 10 * QUERIES_PER_SECOND + 320);
-    assert!(fixture.query_counts[80..160].iter().sum::<u64>() < 200, "the farthest region is asked regularly");
+    let far_query_count: u64 = fixture.query_counts[80..160].iter().sum();
+    assert!(far_query_count <= fixture.results.len() as u64, "{far_query_count} queries to the farthest region");
 }

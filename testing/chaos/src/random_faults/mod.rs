@@ -1,7 +1,7 @@
 //! `random-faults`: records a history under seeded faults, and has the checker in `testing/history` verify it.
 
 mod injector;
-mod proxy;
+pub(crate) mod proxy;
 mod schedule;
 
 use std::collections::BTreeMap;

@@ -1,10 +1,12 @@
 //! The registry: one file per scenario.
 
+mod consecutive_bugs;
 mod crash_all;
 mod dead_proposer;
 mod dispute;
 mod equivocation;
 mod full_disk;
+mod linearizable_reads;
 mod long_halt;
 mod lost_implementation;
 mod lying_sync;
@@ -38,11 +40,13 @@ pub const SCENARIOS: &[Scenario] = &[
     majority_divergence::SCENARIO,
     majority_collusion::SCENARIO,
     minority_divergence::SCENARIO,
+    consecutive_bugs::SCENARIO,
     split_equivocation::SCENARIO,
     majority_double_sign::SCENARIO,
     long_halt::SCENARIO,
     lost_implementation::SCENARIO,
     dead_proposer::SCENARIO,
+    linearizable_reads::SCENARIO,
     crash_all::SCENARIO,
     stale_disk::SCENARIO,
     lying_sync::SCENARIO,
