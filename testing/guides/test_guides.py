@@ -31,7 +31,7 @@ qledger transfer --from 5 --to 6 --amount 666 --timeout 3 && exit 1
 test $? = 3
 """
 EXPECT_ONE_SETTLEMENT = """
-qledger transfer --resend qledger-transfer-*.json
+qledger transfer --resend "$XDG_STATE_HOME"/qledger/*/transfer-*.json
 qledger balance 6 | grep 'balance 1000000666,'
 """
 FETCH_METRICS = """

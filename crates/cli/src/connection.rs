@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use qledger_client::{Client, ClientOptions, ConnectionOptions};
 use qledger_devnet::Layout;
-use qledger_types::Genesis;
+use qledger_types::{Genesis, TrustedHeader};
 
 use crate::files::read_genesis;
 
@@ -23,6 +23,9 @@ pub struct NetworkArguments {
     /// The genesis document, against which every answer is verified
     #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
     pub genesis: Option<PathBuf>,
+    /// A recent block that the history must contain, as `qledger header` prints it on a machine that you trust
+    #[arg(long, value_name = "HEIGHT:HASH", env = "QLEDGER_TRUSTED_HEADER")]
+    pub trusted_header: Option<TrustedHeader>,
     /// The member token; the environment variable keeps it out of the process list
     #[arg(long, env = "QLEDGER_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
@@ -45,10 +48,12 @@ impl NetworkArguments {
     }
 
     pub fn load_genesis(&self) -> Result<Genesis> {
-        match (&self.genesis, self.get_layout()?) {
-            (Some(path), _) => read_genesis(path),
-            (None, Some(layout)) => layout.load_genesis(),
-            (None, None) => bail!("name the network with --devnet DIR, or with --genesis FILE and --node URL"),
+        if let Some(path) = &self.genesis {
+            return read_genesis(path);
+        }
+        match self.get_layout()? {
+            Some(layout) => layout.load_genesis(),
+            None => bail!("name the network with --devnet DIR, or with --genesis FILE and --node URL"),
         }
     }
 
@@ -65,7 +70,8 @@ impl NetworkArguments {
 
     /// `timeout` applies to each call, over all nodes and retries.
     pub fn build_client(&self, timeout: Duration) -> Result<Client> {
-        let options = ClientOptions { connection: self.build_connection_options()?, timeout, ..Default::default() };
+        let (connection, trusted_header) = (self.build_connection_options()?, self.trusted_header);
+        let options = ClientOptions { connection, timeout, trusted_header, ..Default::default() };
         Ok(Client::new(self.load_genesis()?, &self.list_urls()?, options)?)
     }
 }

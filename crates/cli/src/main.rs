@@ -7,6 +7,7 @@ mod output;
 mod output_file;
 mod signals;
 mod table;
+mod trust;
 
 use std::process::ExitCode;
 

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_quorum::{verify_finality, verify_transition};
+use qledger_quorum::{VerificationError, verify_finality, verify_transition};
 use qledger_types::{
-    CertifiedHeader, ChainVerifier, ExecutionResult, Genesis, Hash, Header, Height, MAX_LIFETIME, Membership,
-    MembershipTransition,
+    CertifiedHeader, ChainVerifier, ExecutionResult, Genesis, Hash, Header, Height, Membership, MembershipTransition,
 };
 
 use crate::ProofError;
 
-const MAX_CACHED_HEADERS: usize = 4 * MAX_LIFETIME as usize;
+const MAX_CACHED_HEADERS: usize = 4096;
+const MAX_CACHED_CERTIFICATES: usize = 256;
 
 /// A finalized height. Height 0 is genesis.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,6 +31,15 @@ impl VerifiedHeader {
         let Header { height, time_ms, membership_epoch, .. } = *header;
         Self { height, block_hash: header.compute_hash(), time_ms, result, membership_epoch, parent }
     }
+
+    /// The caller must have verified the certificate.
+    fn from_certified(certified: &CertifiedHeader) -> Self {
+        Self::new(&certified.header, certified.certificate.value.result)
+    }
+
+    fn is_parent_of(&self, child: &Self) -> bool {
+        child.parent == Some((self.block_hash, self.result))
+    }
 }
 
 pub(crate) struct VerifiedChain {
@@ -39,7 +48,13 @@ pub(crate) struct VerifiedChain {
     genesis_membership: Arc<Membership>,
     /// Entry `e` ends epoch `e` and holds the membership of epoch `e + 1`.
     transitions: Vec<(CertifiedHeader, Arc<Membership>)>,
+    /// The certificates of lower epochs prove nothing, because former keys can forge them.
+    first_trusted_epoch: u64,
     headers: BTreeMap<Height, VerifiedHeader>,
+    /// The verified certificates of the highest headers, as evidence in a conflict.
+    certificates: BTreeMap<Height, Arc<CertifiedHeader>>,
+    /// No answer relies on a header above this height, so a transition discards such a header without a conflict.
+    pub committed_height: Height,
 }
 
 /// Verifies one epoch's headers without borrowing the chain, so that no lock is held during signature checks.
@@ -62,6 +77,20 @@ impl EpochVerifier {
     }
 }
 
+/// Whether a third of the stake of `membership` has keys that `latest` no longer uses. Below that, former keys and a
+/// Byzantine third together form no quorum.
+fn is_retired(membership: &Membership, latest: &Membership) -> bool {
+    let (mut retired_stake, mut total_stake) = (0, 0);
+    for (index, validator) in membership.validators.iter().enumerate() {
+        let current = latest.validators.get(index).map(|validator| &validator.entry);
+        total_stake += u128::from(validator.entry.stake);
+        if current.is_none_or(|current| current.stake == 0 || current.key != validator.entry.key) {
+            retired_stake += u128::from(validator.entry.stake);
+        }
+    }
+    3 * retired_stake >= total_stake
+}
+
 impl VerifiedChain {
     pub fn new(genesis: &Genesis) -> Result<Self, ProofError> {
         qledger_registry::check_genesis(genesis)?;
@@ -79,7 +108,10 @@ impl VerifiedChain {
             },
             genesis_membership: tip.registry.membership,
             transitions: Vec::new(),
+            first_trusted_epoch: 0,
             headers: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            committed_height: 0,
         })
     }
 
@@ -97,20 +129,71 @@ impl VerifiedChain {
         self.transitions.last().map_or(&self.genesis_membership, |(_, membership)| membership)
     }
 
-    /// Ignores a transition into an epoch that is already known.
+    /// The highest verified header.
+    pub fn get_head(&self) -> VerifiedHeader {
+        self.headers.last_key_value().map_or(self.genesis_header, |(_, header)| *header)
+    }
+
+    /// `None` at genesis.
+    pub fn get_certified_head(&self) -> Option<Arc<CertifiedHeader>> {
+        self.certificates.last_key_value().map(|(_, certified)| Arc::clone(certified))
+    }
+
+    /// The lowest height whose certificate suffices. A lower header needs a hash chain to a higher one.
+    pub fn get_first_trusted_height(&self) -> Height {
+        let last_retired_height =
+            self.first_trusted_epoch.checked_sub(1).map_or(0, |epoch| self.get_last_height(epoch));
+        self.get_head().height.min(last_retired_height.saturating_add(1))
+    }
+
+    /// A transition into a known epoch is compared with the known one.
     pub fn append_transition(&mut self, transition: &MembershipTransition) -> Result<(), ProofError> {
-        if transition.membership.epoch > self.get_latest_epoch() {
-            verify_transition(self.get_latest_membership(), &self.verifier, transition)?;
-            self.transitions.push((transition.certified.clone(), Arc::new(transition.membership.clone())));
-            // A cached header above the epoch's end was signed by a membership that had already been replaced.
-            self.headers.retain(|height, _| *height <= transition.certified.header.height);
+        let (certified, epoch) = (&transition.certified, transition.certified.header.membership_epoch);
+        let known = self.transitions.get(epoch as usize).map(|(known, _)| known);
+        if known.is_some_and(|known| {
+            known.header == certified.header && known.certificate.value == certified.certificate.value
+        }) {
+            return Ok(());
+        }
+        verify_transition(&self.build_verifier(epoch)?.membership, &self.verifier, transition)?;
+        self.append_verified_transition(transition)
+    }
+
+    /// Checks everything except the signatures.
+    pub fn append_verified_transition(&mut self, transition: &MembershipTransition) -> Result<(), ProofError> {
+        let MembershipTransition { certified, membership } = transition;
+        let (header, epoch) = (VerifiedHeader::from_certified(certified), certified.header.membership_epoch);
+        if header.block_hash != certified.certificate.value.block_hash
+            || membership.compute_hash() != certified.header.next_membership_hash
+            || header.height < self.build_verifier(epoch)?.first_height
+        {
+            return Err(VerificationError::WrongMembership(header.height).into());
+        }
+        if let Some((known, _)) = self.transitions.get(epoch as usize) {
+            let is_equal = known.certificate.value == certified.certificate.value;
+            return if is_equal { Ok(()) } else { Err(ProofError::from_conflict(known, certified)) };
+        }
+        if self.get_head().height.min(self.committed_height) > header.height {
+            return Err(self.build_conflict(header.height + 1, certified));
+        }
+        self.headers.retain(|height, _| *height <= header.height);
+        self.certificates.retain(|height, _| *height <= header.height);
+        self.insert_certified(header, certified)?;
+        self.transitions.push((certified.clone(), Arc::new(membership.clone())));
+        let is_epoch_retired =
+            |epoch: &u64| self.build_verifier(*epoch).is_ok_and(|former| is_retired(&former.membership, membership));
+        if let Some(last_retired_epoch) = (self.first_trusted_epoch..=epoch).rev().find(is_epoch_retired) {
+            self.first_trusted_epoch = last_retired_epoch + 1;
+            let first_height = self.get_first_trusted_height();
+            self.headers = self.headers.split_off(&first_height);
+            self.certificates = self.certificates.split_off(&first_height);
         }
         Ok(())
     }
 
-    /// The transitions that lead from genesis to `epoch`.
-    pub fn list_transitions(&self, epoch: u64) -> Vec<MembershipTransition> {
-        let transitions = self.transitions.iter().take_while(|(_, membership)| membership.epoch <= epoch).cloned();
+    /// The transitions that lead from `first_epoch` to `last_epoch`.
+    pub fn list_transitions(&self, first_epoch: u64, last_epoch: u64) -> Vec<MembershipTransition> {
+        let transitions = self.transitions.iter().take(last_epoch as usize).skip(first_epoch as usize).cloned();
         transitions
             .map(|(certified, membership)| MembershipTransition {
                 certified,
@@ -148,15 +231,60 @@ impl VerifiedChain {
         Some(VerifiedHeader::new(header, result)).filter(|verified| verified.block_hash == block_hash)
     }
 
-    /// Fails if a transition that was appended after the header's verification excludes it.
-    pub fn insert_header(&mut self, header: VerifiedHeader) -> Result<(), ProofError> {
-        if header.height > self.get_last_height(header.membership_epoch) {
-            return Err(ProofError::OutsideEpoch { height: header.height, epoch: header.membership_epoch });
+    /// Like [`Self::check_consistency`], and requires that a header of retired keys, or its child, is cached.
+    pub fn check_trust(&self, header: VerifiedHeader, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        self.check_consistency(header, certified)?;
+        if header.height < self.get_first_trusted_height() && self.match_header(&certified.header).is_none() {
+            return Err(ProofError::RetiredKeys(header.height));
         }
-        if self.headers.len() >= MAX_CACHED_HEADERS {
+        Ok(())
+    }
+
+    /// Fails if `header` contradicts a transition, or the cached header of its own or an adjacent height.
+    fn check_consistency(&self, header: VerifiedHeader, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        let height = header.height;
+        if height > self.get_last_height(header.membership_epoch) {
+            return Err(ProofError::OutsideEpoch { height, epoch: header.membership_epoch });
+        }
+        for (_, cached) in self.headers.range(height.saturating_sub(1)..=height.saturating_add(1)) {
+            if !(*cached == header || cached.is_parent_of(&header) || header.is_parent_of(cached)) {
+                return Err(self.build_conflict(cached.height, certified));
+            }
+        }
+        Ok(())
+    }
+
+    /// Pairs `certified` with the lowest cached certificate that vouches for the cached header at `height`.
+    fn build_conflict(&self, height: Height, certified: &CertifiedHeader) -> ProofError {
+        let (_, known) = self.certificates.range(height..).next().expect("the head has a certificate");
+        ProofError::from_conflict(known, certified)
+    }
+
+    /// `header` must be the result of verifying `certified`.
+    pub fn insert_certified(&mut self, header: VerifiedHeader, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        self.check_consistency(header, certified)?;
+        // A head that only former keys certify needs a hash chain like any other, once a later header is known.
+        let head = self.get_head();
+        if head.membership_epoch < self.first_trusted_epoch && header.height > head.height.saturating_add(1) {
+            self.headers.clear();
+        }
+        self.certificates.entry(header.height).or_insert_with(|| Arc::new(certified.clone()));
+        if self.certificates.len() > MAX_CACHED_CERTIFICATES {
+            self.certificates.pop_first();
+        }
+        self.insert_header(header);
+        Ok(())
+    }
+
+    /// Like [`Self::match_header`], and caches the result.
+    pub fn insert_matching(&mut self, header: &Header) -> Option<VerifiedHeader> {
+        self.match_header(header).inspect(|header| self.insert_header(*header))
+    }
+
+    fn insert_header(&mut self, header: VerifiedHeader) {
+        if self.headers.len() >= MAX_CACHED_HEADERS && !self.headers.contains_key(&header.height) {
             self.headers.pop_first();
         }
         self.headers.insert(header.height, header);
-        Ok(())
     }
 }

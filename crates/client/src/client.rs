@@ -1,39 +1,47 @@
-//! The verifying client, and its reads of headers, memberships, accounts and receipts.
+//! The verifying client, and its reads of headers, memberships, accounts and blocks.
 
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qledger_schema::{AccountView, EvidenceEntry, HaltReport};
-use qledger_types::{AccountId, ChainVerifier, Genesis, Hash, Height, Membership, Receipt, TransactionId};
+use qledger_schema::{AccountView, ErrorCode, EvidenceEntry, HaltReport};
+use qledger_types::{AccountId, CertifiedHeader, ChainVerifier, Genesis, Hash, Height, Membership, Receipt};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
-use crate::chain::VerifiedChain;
-use crate::fetch::{ReceiptCache, extract_certified};
-use crate::node_set::NodeSet;
-use crate::proof::verify_receipt;
 use crate::{
-    ClientError, ClientOptions, EvidenceProof, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof, VerifiedHeader,
+    ChainState, ClientError, ClientOptions, EvidenceProof, NodeSet, RECEIPT_PROOF_VERSION, RawClient, RequestKind,
+    VerifiedHeader,
 };
 
-/// Accepts only what it can verify against its genesis. Clones share their connections, caches and height.
+/// Accepts only what it can verify against its genesis and its stored head. Clones share their connections and caches.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) node_set: Arc<NodeSet>,
     genesis: Arc<Genesis>,
     chain_id: Hash,
-    pub(crate) chain: Arc<Mutex<VerifiedChain>>,
-    pub(crate) receipt_cache: Arc<ReceiptCache>,
+    pub(crate) state: Arc<ChainState>,
+    pub(crate) last_survey: Arc<OnceCell<Mutex<Instant>>>,
+    pub(crate) receipt_cache: Arc<crate::fetch::ReceiptCache>,
 }
 
 impl Client {
     pub fn new(genesis: Genesis, urls: &[String], options: ClientOptions) -> Result<Self, ClientError> {
-        Self::from_node_set(genesis, NodeSet::new(urls, options)?)
+        let (chain_id, state) = (genesis.compute_chain_id(), ChainState::open(&genesis, &options.state)?);
+        let block_interval = Duration::from_millis(genesis.parameters.block_interval_ms.into());
+        Ok(Self {
+            node_set: Arc::new(NodeSet::new(chain_id, block_interval, urls, options)?),
+            chain_id,
+            genesis: Arc::new(genesis),
+            state: Arc::new(state),
+            last_survey: Arc::default(),
+            receipt_cache: Arc::default(),
+        })
     }
 
     /// Fetches the genesis from any node, and checks that its hash is `chain_id`.
     pub async fn connect(chain_id: Hash, urls: &[String], options: ClientOptions) -> Result<Self, ClientError> {
-        let node_set = NodeSet::new(urls, options)?;
         let fetch_genesis = |node: RawClient| async move {
             let genesis = node.get_genesis().await?.genesis;
             match genesis.compute_chain_id() {
@@ -43,18 +51,9 @@ impl Client {
                 }
             }
         };
-        Self::from_node_set(node_set.run_with_failover(fetch_genesis).await?, node_set)
-    }
-
-    fn from_node_set(genesis: Genesis, node_set: NodeSet) -> Result<Self, ClientError> {
-        let chain = VerifiedChain::new(&genesis).map_err(|error| ClientError::Config(error.to_string()))?;
-        Ok(Self {
-            node_set: Arc::new(node_set),
-            chain_id: genesis.compute_chain_id(),
-            genesis: Arc::new(genesis),
-            chain: Arc::new(Mutex::new(chain)),
-            receipt_cache: Arc::default(),
-        })
+        // The block interval is not known yet, and no read depends on it.
+        let node_set = NodeSet::new(chain_id, Duration::from_secs(1), urls, options.clone())?;
+        Self::new(node_set.run_hedged(RequestKind::Read, fetch_genesis).await?, urls, options)
     }
 
     pub fn get_chain_id(&self) -> Hash {
@@ -65,24 +64,55 @@ impl Client {
         &self.genesis
     }
 
+    /// For a caller that sends its own requests under this client's failover policy.
+    pub fn get_node_set(&self) -> &NodeSet {
+        &self.node_set
+    }
+
+    /// This chain's state directory, unless the state is in memory.
+    pub fn get_state_directory(&self) -> Option<&Path> {
+        self.state.get_directory()
+    }
+
     /// The highest height verified so far. No later call answers from below it.
     pub fn get_verified_height(&self) -> Height {
-        self.node_set.verified_height.load(Ordering::Acquire)
+        self.state.get_head().height.max(self.node_set.options.min_height)
     }
 
     pub async fn get_latest_header(&self) -> Result<VerifiedHeader, ClientError> {
-        self.node_set.run_with_failover(|node| async move { self.fetch_latest_header(&node).await }).await
+        if !self.prepare_call().await? {
+            self.read_highest(|node| async move { Ok((self.fetch_latest_header(&node).await?.height, ())) }).await?;
+        }
+        let head = self.state.get_head();
+        self.state.save_head().await.map(|()| head)
     }
 
     /// Waits, up to the timeout, for `height` to be finalized.
     pub async fn get_header(&self, height: Height) -> Result<VerifiedHeader, ClientError> {
-        self.node_set.run_with_failover(|node| async move { self.fetch_header(&node, height).await }).await
+        let kind = if height > self.state.get_head().height { RequestKind::NextBlock } else { RequestKind::Read };
+        let header = self.run_call(kind, |node| async move { self.fetch_header(&node, height).await }).await?;
+        self.node_set.record_verified_height(height);
+        Ok(header)
+    }
+
+    /// Checks that `certified`, which comes from a proof or an archive, is in the history of the listed nodes.
+    /// Returns their latest header.
+    pub async fn confirm_header(&self, certified: &CertifiedHeader) -> Result<VerifiedHeader, ClientError> {
+        let (latest, height) = (self.get_latest_header().await?, certified.header.height);
+        // The source of `certified` may be one block ahead. If every node has pruned it, its certificate must suffice.
+        if height <= latest.height.saturating_add(1)
+            && let Err(error) = self.get_header(height).await
+            && error.get_code() != Some(ErrorCode::HistoryUnavailable)
+        {
+            return Err(error);
+        }
+        self.state.confirm_header(certified).map(|()| self.state.get_head())
     }
 
     /// The membership that votes on the next block.
     pub async fn get_membership(&self) -> Result<Arc<Membership>, ClientError> {
         self.get_latest_header().await?;
-        Ok(Arc::clone(self.chain.lock().get_latest_membership()))
+        Ok(Arc::clone(self.state.chain.lock().get_latest_membership()))
     }
 
     /// One node's evidence, each with the unverified height that recorded it, and the membership that names the
@@ -96,47 +126,32 @@ impl Client {
             for EvidenceEntry { evidence, recorded_height, .. } in entries {
                 qledger_registry::verify_evidence(&membership, &ChainVerifier(chain_id), &evidence)
                     .map_err(|error| node.reject_response(error))?;
-                let transitions = self.chain.lock().list_transitions(membership.epoch);
+                let transitions = self.state.chain.lock().list_transitions(0, membership.epoch);
                 proofs.push((EvidenceProof { version, chain_id, evidence, transitions }, recorded_height));
             }
             Ok((membership, proofs))
         };
-        self.node_set.run_with_failover(attempt).await
+        self.run_call(RequestKind::Download, attempt).await
     }
 
     /// One node's view of the current votes. It cannot be verified.
     pub async fn get_halt_report(&self) -> Result<HaltReport, ClientError> {
-        self.node_set.run_with_failover(|node| async move { node.get_halt().await }).await
+        self.node_set.run_hedged(RequestKind::Read, |node| async move { node.get_halt().await }).await
     }
 
+    /// Fails with [`ClientError::NoAccount`] if a proof shows that `id` does not exist.
     pub async fn get_account(&self, id: AccountId) -> Result<AccountView, ClientError> {
-        self.node_set.run_with_failover(|node| async move { self.fetch_account(&node, id).await }).await
+        self.read_highest(|node| async move { self.fetch_account(&node, id).await }).await?
     }
 
+    /// Waits, up to the timeout, for `height` to be finalized.
     pub async fn get_block_receipts(&self, height: Height) -> Result<Vec<Receipt>, ClientError> {
-        let attempt = |node: RawClient| async move { self.fetch_receipts(&node, height).await };
-        self.node_set.run_with_failover(attempt).await.map(Arc::unwrap_or_clone)
+        self.share_block_receipts(height).await.map(Arc::unwrap_or_clone)
     }
 
-    /// Returns `None` if the nodes that answer have no receipt for `id`, which proves nothing.
-    pub async fn get_receipt_proof(&self, id: &TransactionId) -> Result<Option<ReceiptProof>, ClientError> {
-        let attempt = |node: RawClient| async move {
-            let status = node.get_transaction(id, true, Duration::ZERO).await?;
-            let Some((receipt, proof)) = status.receipt.zip(status.proof).filter(|(receipt, _)| receipt.id == *id)
-            else {
-                return Err(ClientError::NoReceipt);
-            };
-            let certified = extract_certified(&node, node.get_block(receipt.height).await?)?;
-            // The certificate goes into the proof, so it is checked even if the header is cached.
-            let header = self.verify_certified(&node, &certified).await?;
-            verify_receipt(&header, &receipt, &proof).map_err(|error| node.reject_response(error))?;
-            let transitions = self.chain.lock().list_transitions(certified.header.membership_epoch);
-            let (version, chain_id) = (RECEIPT_PROOF_VERSION, self.chain_id);
-            Ok(ReceiptProof { version, chain_id, receipt, proof, certified, transitions })
-        };
-        match self.node_set.run_with_failover(attempt).await {
-            Err(ClientError::NoReceipt) => Ok(None),
-            result => result.map(Some),
-        }
+    /// Like [`Self::get_block_receipts`], without copying the cached list.
+    pub async fn share_block_receipts(&self, height: Height) -> Result<Arc<Vec<Receipt>>, ClientError> {
+        self.get_header(height).await?;
+        self.run_call(RequestKind::Download, |node| async move { self.fetch_receipts(&node, height).await }).await
     }
 }

@@ -1,9 +1,12 @@
 //! Errors of both clients.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use qledger_schema::{ErrorCode, ErrorDetail};
-use qledger_types::Hash;
+use qledger_types::{AccountId, Hash, Height};
+
+use crate::ProofError;
 
 const MAX_REMOTE_TEXT_CHARS: usize = 1024;
 
@@ -27,6 +30,17 @@ pub enum ClientError {
     WrongChain { url: String, actual: Hash, expected: Hash },
     #[error("no node has a receipt for the transaction")]
     NoReceipt,
+    /// Proved by the state root.
+    #[error("account {id} does not exist: the ledger has {account_count} accounts, verified at height {height}")]
+    NoAccount { id: AccountId, account_count: u64, height: Height },
+    /// Two valid certificates contradict each other. Every later call of the client fails with this error.
+    #[error("CONFLICT: {0}. Do not rely on any listed node until the network's operators have examined them")]
+    Conflict(String),
+    #[error("cannot use the client state in {}: {reason}", path.display())]
+    State { path: PathBuf, reason: String },
+    /// A header that the caller supplied is not confirmed.
+    #[error(transparent)]
+    Proof(#[from] ProofError),
     #[error("no node gave a valid answer within {timeout:?}; last error: {last_error}")]
     Timeout { timeout: Duration, last_error: String },
 }
@@ -36,6 +50,7 @@ impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api { detail, .. } => Some(detail.code),
+            Self::NoAccount { .. } => Some(ErrorCode::NotFound),
             _ => None,
         }
     }
@@ -50,7 +65,14 @@ impl ClientError {
 
     /// Whether the same request may succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
-        !matches!(self, Self::Config(_) | Self::NoReceipt) && self.get_code().is_none_or(ErrorCode::is_retryable)
+        !matches!(self, Self::Config(_) | Self::NoReceipt | Self::Proof(_))
+            && !self.is_fatal()
+            && self.get_code().is_none_or(ErrorCode::is_retryable)
+    }
+
+    /// Whether no node's answer can make the call succeed.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Conflict(_) | Self::State { .. })
     }
 }
 

@@ -37,9 +37,21 @@ pub enum ProofError {
     Receipt { height: Height, index: u32 },
     #[error("account {id} does not match the state_root of height {height}")]
     Account { height: Height, id: AccountId },
+    #[error("the valid certificates of heights {} and {} contradict each other", .0[0].header.height, .0[1].header.height)]
+    Conflict(Box<[CertifiedHeader; 2]>),
+    #[error("block {height} is above the trusted header, which has height {trusted_height}")]
+    AboveTrustedHeader { height: Height, trusted_height: Height },
+    #[error("the keys that certify block {0} have been replaced, so only a node with that history can confirm it")]
+    RetiredKeys(Height),
 }
 
-/// Proves a receipt to anyone who has the genesis.
+impl ProofError {
+    pub(crate) fn from_conflict(first: &CertifiedHeader, second: &CertifiedHeader) -> Self {
+        Self::Conflict(Box::new([first.clone(), second.clone()]))
+    }
+}
+
+/// Proves a receipt to anyone who has the genesis and a recent trusted header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptProof {
@@ -53,7 +65,8 @@ pub struct ReceiptProof {
 }
 
 impl ReceiptProof {
-    /// Returns the receipt, every field of which is then proved.
+    /// Returns the receipt, every field of which `certified` then commits to. Former keys can forge that header, so
+    /// also pass it to [`crate::Client::confirm_header`] or [`crate::ChainState::confirm_header`].
     pub fn verify(&self, genesis: &Genesis) -> Result<ReceiptView, ProofError> {
         check_envelope(self.version, self.chain_id, genesis)?;
         let chain = VerifiedChain::from_transitions(genesis, &self.transitions)?;

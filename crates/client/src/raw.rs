@@ -7,9 +7,9 @@ use std::time::Duration;
 use qledger_schema::{
     AccountView, BINARY_CONTENT_TYPE, BinaryRecord, BlockView, ErrorDetail, ErrorResponse, EvidenceList, GenesisView,
     HaltReport, MembershipView, Outcome, StatementPage, Status, SubmissionResult, TransactionRequest,
-    TransactionStatus, TransitionPage, decode_records, encode_records,
+    TransactionStatus, TransitionPage, decode_records, decode_salted_records, encode_records,
 };
-use qledger_types::{AccountId, Hash, Height, Receipt, Transaction, TransactionId};
+use qledger_types::{AccountId, Hash, Height, Receipt, Salt, Transaction, TransactionId};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
@@ -145,6 +145,15 @@ impl RawClient {
     }
 
     pub async fn get_block_receipts(&self, chain_id: &Hash, height: Height) -> Result<Vec<Receipt>, ClientError> {
+        Ok(self.get_salted_receipts(chain_id, height).await?.1)
+    }
+
+    /// The salt is `None` under rule version 1.
+    pub async fn get_salted_receipts(
+        &self,
+        chain_id: &Hash,
+        height: Height,
+    ) -> Result<(Option<Salt>, Vec<Receipt>), ClientError> {
         self.get_block_records(chain_id, height, "receipts").await
     }
 
@@ -154,7 +163,7 @@ impl RawClient {
         chain_id: &Hash,
         height: Height,
     ) -> Result<Vec<Transaction>, ClientError> {
-        self.get_block_records(chain_id, height, "transactions").await
+        Ok(self.get_block_records(chain_id, height, "transactions").await?.1)
     }
 
     /// The node answers as soon as there is a terminal result, or else after `wait`.
@@ -216,10 +225,11 @@ impl RawClient {
         chain_id: &Hash,
         height: Height,
         name: &str,
-    ) -> Result<Vec<T>, ClientError> {
+    ) -> Result<(Option<Salt>, Vec<T>), ClientError> {
         let bytes = self.get_bytes(&format!("/v1/blocks/{height}/{name}")).await?;
-        let (_, records) = decode_records(chain_id, &bytes).map_err(|error| self.reject_response(error))?;
-        Ok(records.to_vec())
+        let (_, salt, records) =
+            decode_salted_records(chain_id, &bytes).map_err(|error| self.reject_response(error))?;
+        Ok((salt, records.to_vec()))
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {

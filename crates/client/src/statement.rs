@@ -1,11 +1,11 @@
 //! Statement pages, proved entry by entry.
 
-use qledger_schema::{AccountView, StatementEntry, StatementPage, list_parties};
+use qledger_schema::{AccountView, StatementEntry, StatementPage};
 use qledger_types::AccountId;
 use tokio::time::Instant;
 
 use crate::fetch::ReceiptClaim;
-use crate::{Client, ClientError, RawClient};
+use crate::{Client, ClientError, RawClient, RequestKind};
 
 impl Client {
     /// Up to `limit` entries, each proved, and numbered from `after_entry + 1` without a gap. The page ends early once
@@ -17,8 +17,8 @@ impl Client {
         limit: usize,
     ) -> Result<StatementPage, ClientError> {
         let page_deadline = Instant::now() + self.node_set.options.timeout / 2;
+        let AccountView { height, entry_count, .. } = self.get_account(id).await?;
         let attempt = |node: RawClient| async move {
-            let AccountView { height, entry_count, .. } = self.fetch_account(&node, id).await?;
             let mut entries = node.with_min_height(height).get_statement(id, after_entry, limit).await?.entries;
             entries.truncate(limit);
             entries.retain(|entry| entry.height <= height);
@@ -36,7 +36,7 @@ impl Client {
             let next_after_entry = (last_entry < entry_count).then_some(last_entry);
             Ok(StatementPage { account: id, height, entry_count, entries, next_after_entry })
         };
-        self.node_set.run_with_failover(attempt).await
+        self.run_call(RequestKind::Download, attempt).await
     }
 
     /// Proves that `entries`, which share one height, follow `last_entry`. Returns the number of the last one.
@@ -53,7 +53,7 @@ impl Client {
             .map(|entry| ReceiptClaim { id: entry.id, height: entry.height, index: entry.index })
             .collect();
         for (entry, receipt) in entries.iter().zip(self.fetch_claimed_receipts(node, &claims).await?) {
-            let is_party = receipt.is_settled() && list_parties(&receipt).any(|party| party == id);
+            let is_party = receipt.find_entry(id).is_some();
             let proved = StatementEntry::new(id, header.height, entry.index, header.time_ms, &receipt);
             if !is_party || proved != *entry || last_entry.checked_add(1) != Some(proved.entry) {
                 return Err(node.reject_response(format!("the statement entry after {last_entry} is wrong or missing")));

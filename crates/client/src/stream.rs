@@ -1,13 +1,12 @@
-//! The stream of finalized receipts, read from server-sent events.
+//! Streams of finalized receipts: one node's server-sent events, and a verified stream.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress, is_streamed};
 use qledger_types::AccountId;
 use reqwest::{Method, Response};
-use tokio::sync::Mutex;
 
-use crate::fetch::ReceiptClaim;
 use crate::{Client, ClientError, RawClient};
 
 const MAX_EVENT_BYTES: usize = 64 << 10;
@@ -98,22 +97,26 @@ impl RawStream {
     }
 }
 
-/// Proved events in chain order, resumed at another node after any failure. A node cannot invent or repeat a
-/// receipt. It can omit one. If that one settled, the account's entry counts then have a gap.
+/// Proved events in chain order, with none omitted or repeated.
+///
+/// Only a block's whole receipt list proves that it has no further receipt of an account: a rejected one changes no
+/// state. So the client downloads each list and applies the filter itself.
 pub struct VerifiedStream {
     client: Client,
     /// Sorted.
     accounts: Vec<AccountId>,
     cursor: StreamCursor,
-    connection: Mutex<Option<RawStream>>,
+    /// The remaining events of the block at `cursor`.
+    events: VecDeque<StreamEvent>,
 }
 
 impl Client {
-    /// Streams the receipts of `accounts` (all, if it is empty) from `cursor` on. Each receipt costs one proof.
+    /// Streams the receipts of `accounts` (all, if it is empty) from `cursor` on. It downloads 104 bytes for each
+    /// transaction of the network.
     pub fn open_stream(&self, accounts: &[AccountId], cursor: StreamCursor) -> VerifiedStream {
         let mut accounts = accounts.to_vec();
         accounts.sort_unstable();
-        VerifiedStream { client: self.clone(), accounts, cursor, connection: Mutex::default() }
+        VerifiedStream { client: self.clone(), accounts, cursor, events: VecDeque::new() }
     }
 }
 
@@ -125,41 +128,18 @@ impl VerifiedStream {
 
     /// Times out during a halt. Neither an error nor cancellation loses an event: call it again.
     pub async fn read_event(&mut self) -> Result<StreamEvent, ClientError> {
-        let event = self.client.node_set.run_with_failover(|node| self.read_from_node(node)).await?;
-        self.cursor = event.get_next_cursor();
-        Ok(event)
-    }
-
-    async fn read_from_node(&self, node: RawClient) -> Result<StreamEvent, ClientError> {
-        let mut connection = self.connection.lock().await;
-        // The connection is put back only after a verified event, so any failure reconnects from the cursor.
-        let mut stream = match connection.take().filter(|stream| stream.node.get_url() == node.get_url()) {
-            Some(stream) => stream,
-            None => node.open_stream(&self.accounts, self.cursor).await?,
-        };
-        // Comments alone must not keep the client at a node that has stopped following the chain.
-        let timeout = self.client.node_set.options.connection.request_timeout;
-        let event = tokio::time::timeout(timeout, stream.read_event()).await;
-        let event =
-            event.map_err(|_| node.build_transport_error(format!("the stream had no event for {timeout:?}")))??;
-        let cursor = self.cursor.max(StreamCursor::FIRST);
-        let is_valid = match &event {
-            StreamEvent::Block(progress) => {
-                self.client.fetch_header(&node, progress.height).await?.height == cursor.height
+        loop {
+            if let Some(event) = self.events.pop_front() {
+                self.cursor = event.get_next_cursor();
+                return Ok(event);
             }
-            StreamEvent::Receipt(view) => {
-                let ReceiptView { id, height, index, .. } = *view;
-                let receipts = self.client.fetch_claimed_receipts(&node, &[ReceiptClaim { id, height, index }]).await?;
-                height == cursor.height
-                    && index >= cursor.index
-                    && ReceiptView::new(height, index, &receipts[0]) == *view
-                    && is_streamed(&self.accounts, &receipts[0])
+            let StreamCursor { height, index: first_index } = self.cursor.max(StreamCursor::FIRST);
+            for (index, receipt) in (0..).zip(self.client.share_block_receipts(height).await?.iter()) {
+                if index >= first_index && is_streamed(&self.accounts, receipt) {
+                    self.events.push_back(StreamEvent::Receipt(ReceiptView::new(height, index, receipt)));
+                }
             }
-        };
-        if !is_valid {
-            return Err(node.reject_response(format!("the event after cursor {cursor} is wrong or out of order")));
+            self.events.push_back(StreamEvent::Block(StreamProgress { height }));
         }
-        *connection = Some(stream);
-        Ok(event)
     }
 }

@@ -1,30 +1,25 @@
-//! Takes transactions to their terminal result: resends the same bytes, fails over, and verifies what nodes claim.
+//! Takes transactions to their terminal result: resends the same bytes, and verifies what nodes claim.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::atomic::Ordering;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use qledger_schema::{ErrorDetail, Outcome, ReceiptView, Refusal, TransactionState};
+use parking_lot::Mutex;
+use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, Outcome, ReceiptView, Refusal};
 use qledger_types::{
-    AccountId, Action, Height, MAX_LIFETIME, Reference, SecretKey, SignatureLibrary, Transaction, TransactionBody,
-    TransactionId,
+    AccountId, Action, Reference, SignatureLibrary, SigningKey, Transaction, TransactionBody, TransactionId,
 };
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
+use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
-use crate::node_set::RETRY_DELAY;
-use crate::{Client, ClientError, RawClient};
+use crate::{Client, ClientError, RawClient, RequestKind};
 
 /// In blocks. Well below `MAX_LIFETIME`, so that a lagging node still admits the transaction.
 pub const DEFAULT_LIFETIME: u64 = 600;
-/// How long one node may keep a transaction pending before the next node gets it too.
-const ATTEMPT_WAIT: Duration = Duration::from_secs(4);
-/// The cap on a node's `retry_after_ms`, so that one node cannot keep the client from the others.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-const REFUSAL_CONFIRMATION_COUNT: usize = 2;
-const CHUNK_SIZE: usize = 8192;
-const MAX_CONCURRENT_CHUNKS: usize = 8;
+/// How long one request waits at a node for the results.
+const REQUEST_WAIT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_CHUNKS: usize = 16;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TransactionOutcome {
@@ -32,35 +27,38 @@ pub enum TransactionOutcome {
     Executed(ReceiptView),
     /// It never executed and never will, so it is safe to sign a replacement.
     Expired,
-    /// Nodes report that they did not admit it during this call. That is not proved, and says nothing about an earlier
-    /// copy: sign a replacement only after [`Self::Expired`].
+    /// The client's own check shows that these bytes are malformed or wrongly signed, so no block can execute them.
     Refused(ErrorDetail),
     /// The outcome is unknown: it may have settled, or may yet. Send the same bytes again; never sign a replacement.
+    /// A node's refusal has no proof, so it appears only as the `reason`.
     Unknown { reason: String },
 }
 
-/// What is known so far about one transaction.
+/// What is known so far about one transaction. The concurrent requests of one call share it.
 struct Tracker<'a> {
     id: TransactionId,
-    /// `None` in a lookup.
-    transaction: Option<&'a Transaction>,
-    outcome: Option<TransactionOutcome>,
-    may_be_admitted: bool,
-    refusing_nodes: BTreeSet<usize>,
-    expiry_nodes: BTreeSet<usize>,
+    transaction: &'a Transaction,
+    progress: Mutex<Progress>,
 }
 
-impl<'a> Tracker<'a> {
-    fn new(id: TransactionId, transaction: Option<&'a Transaction>) -> Self {
-        let (refusing_nodes, expiry_nodes) = Default::default();
-        Self { id, transaction, outcome: None, may_be_admitted: false, refusing_nodes, expiry_nodes }
+#[derive(Default)]
+struct Progress {
+    outcome: Option<TransactionOutcome>,
+    /// The nodes that reported `expired` after the expiry height was certified.
+    expiry_urls: BTreeSet<String>,
+    expiry_report_count: usize,
+    /// No node supplies a receipt, so the blocks of the transaction's lifetime must decide.
+    needs_scan: bool,
+}
+
+impl Tracker<'_> {
+    fn is_open(&self) -> bool {
+        let progress = self.progress.lock();
+        progress.outcome.is_none() && !progress.needs_scan
     }
 
-    fn record_refusal(&mut self, node_index: usize, required_count: usize, detail: &ErrorDetail) {
-        self.refusing_nodes.insert(node_index);
-        if !self.may_be_admitted && self.refusing_nodes.len() >= required_count {
-            self.outcome = Some(TransactionOutcome::Refused(detail.clone()));
-        }
+    fn set_outcome(&self, outcome: TransactionOutcome) {
+        self.progress.lock().outcome = Some(outcome);
     }
 }
 
@@ -69,220 +67,166 @@ impl Client {
     pub async fn sign_transaction(
         &self,
         from: AccountId,
-        key: &SecretKey,
+        key: &dyn SigningKey,
         action: Action,
     ) -> Result<Transaction, ClientError> {
+        if let Some(new_key) = action.get_new_key() {
+            new_key.check_usable().map_err(|error| ClientError::Config(error.to_string()))?;
+        }
         let expiry_height = self.get_latest_header().await?.height + DEFAULT_LIFETIME;
         let body = TransactionBody::new(from, key.get_public_key(), action, Reference(rand::random()), expiry_height);
-        Ok(body.sign(&self.get_chain_id(), key))
+        body.try_sign(&self.get_chain_id(), key).map_err(|error| ClientError::Config(error.to_string()))
     }
 
-    /// Resends the same bytes, to one node after another, until there is a terminal result or the timeout passes.
+    /// Sends the same bytes, to further nodes if the result is late, until it is proved or the timeout passes.
     pub async fn submit_transaction(&self, transaction: &Transaction) -> TransactionOutcome {
         self.submit_chunk(std::slice::from_ref(transaction)).await.remove(0)
     }
 
-    /// Like [`Self::submit_transaction`], for any count. The timeout applies to each chunk of 8,192. The order of
+    /// Like [`Self::submit_transaction`], for any count. The timeout applies to each chunk of 4,096. The order of
     /// execution is not specified.
     pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
-        let chunks: Vec<_> = transactions.chunks(CHUNK_SIZE).map(|chunk| self.submit_chunk(chunk)).collect();
+        let chunks: Vec<_> =
+            transactions.chunks(CLIENT_BATCH_TRANSACTIONS).map(|chunk| self.submit_chunk(chunk)).collect();
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
-    }
-
-    /// Looks a transaction up without sending it. While it is pending the outcome is `Unknown`.
-    pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionOutcome, ClientError> {
-        let mut trackers = [Tracker::new(*id, None)];
-        let result = self.resolve_trackers(&mut trackers).await;
-        let [Tracker { outcome, .. }] = trackers;
-        result.map(|()| outcome.expect("resolve_trackers succeeds only when every tracker has an outcome"))
     }
 
     async fn submit_chunk(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
         let chain_id = self.get_chain_id();
-        let mut trackers: Vec<_> = transactions
-            .iter()
-            .map(|transaction| Tracker::new(transaction.body.compute_id(&chain_id), Some(transaction)))
-            .collect();
-        let reason = self.resolve_trackers(&mut trackers).await.err().map(|error| format!("outcome unknown: {error}"));
+        let trackers = Vec::from_iter(transactions.iter().map(|transaction| Tracker {
+            id: transaction.body.compute_id(&chain_id),
+            transaction,
+            progress: Mutex::default(),
+        }));
+        let kind = RequestKind::Submission { transaction_count: trackers.len() };
+        let submitted = self.run_call(kind, |node| self.submit_to_node(node, &trackers)).await;
+        // Exempt from the call's timeout: a scan keeps no progress, so one that exceeded it would never finish.
+        let scanned = self.decide_expiries(&trackers).await;
+        let saved = self.state.save_head().await;
+        let is_durable = saved.is_ok();
+        let reason = saved.and(scanned).and(submitted).err().map(|error| format!("outcome unknown: {error}"));
         let build_unknown = || TransactionOutcome::Unknown { reason: reason.clone().unwrap_or_default() };
-        trackers.into_iter().map(|tracker| tracker.outcome.unwrap_or_else(build_unknown)).collect()
+        let outcomes = trackers.into_iter().map(|tracker| tracker.progress.into_inner().outcome);
+        outcomes.map(|outcome| outcome.filter(|_| is_durable).unwrap_or_else(build_unknown)).collect()
     }
 
-    async fn resolve_trackers(&self, trackers: &mut [Tracker<'_>]) -> Result<(), ClientError> {
-        let node_set = &self.node_set;
-        let (node_count, timeout) = (node_set.nodes.len(), node_set.options.timeout);
-        let deadline = Instant::now() + timeout;
-        let first_index = node_set.preferred_index.load(Ordering::Relaxed);
-        let mut last_error = String::from("no terminal result yet");
-        let mut retry_delay = RETRY_DELAY;
-        for attempt_count in 1.. {
-            let node_index = (first_index + attempt_count - 1) % node_count;
-            let is_last_node = attempt_count % node_count == 0;
-            let mut result = timeout_at(deadline, self.query_node(node_index, trackers)).await;
-            // Exempt from the deadline: a proof keeps no progress, so one that exceeded it would never finish.
-            if (is_last_node || result.is_err() || Instant::now() >= deadline)
-                && let Err(error) = self.prove_expiries(trackers).await
-            {
-                result = Ok(Err(error));
-            }
-            if trackers.iter().all(|tracker| tracker.outcome.is_some()) {
+    /// Succeeds when no tracker is open. Keeps a request open at `node` while it reports a transaction as pending.
+    async fn submit_to_node(&self, node: RawClient, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
+        let wait = REQUEST_WAIT.min(self.node_set.options.timeout / 2);
+        let (mut next_request, mut last_result) = (Instant::now(), Ok(()));
+        loop {
+            let open = Vec::from_iter(trackers.iter().filter(|tracker| tracker.is_open()));
+            if open.is_empty() {
                 return Ok(());
             }
-            if !matches!(result, Ok(Ok(()))) {
-                node_set.preferred_index.store((node_index + 1) % node_count, Ordering::Relaxed);
+            last_result?;
+            if Instant::now() < next_request {
+                sleep_until(next_request).await;
             }
-            match result {
-                Ok(Ok(())) => {}
-                Ok(Err(error)) => {
-                    retry_delay = retry_delay.max(error.get_retry_after().min(MAX_RETRY_DELAY));
-                    last_error = error.to_string();
-                }
-                Err(_) => break,
-            }
-            if is_last_node {
-                sleep_until(deadline.min(Instant::now() + std::mem::replace(&mut retry_delay, RETRY_DELAY))).await;
-            }
-            if Instant::now() >= deadline {
-                break;
-            }
+            next_request = Instant::now() + RETRY_DELAY;
+            let transactions = Vec::from_iter(open.iter().map(|tracker| *tracker.transaction));
+            let outcomes = node.submit_batch(&self.get_chain_id(), &transactions, wait).await?.outcomes;
+            let refusal = self.record_outcomes(&node, &open, &outcomes).await?;
+            let refusal = refusal.filter(|_| !outcomes.contains(&Outcome::Pending));
+            last_result = refusal.map_or(Ok(()), |detail| Err(node.build_api_error(detail)));
         }
-        Err(ClientError::Timeout { timeout, last_error })
     }
 
-    async fn query_node(&self, node_index: usize, trackers: &mut [Tracker<'_>]) -> Result<(), ClientError> {
-        let node = self.node_set.get_node(node_index);
-        let refusal_count = REFUSAL_CONFIRMATION_COUNT.min(self.node_set.nodes.len());
-        let mut open: Vec<_> = trackers.iter_mut().filter(|tracker| tracker.outcome.is_none()).collect();
-        let outcomes = match self.fetch_outcomes(&node, &open).await {
-            Ok(outcomes) => outcomes,
-            Err(error) => {
-                for tracker in open {
-                    match &error {
-                        ClientError::Api { detail, .. } if !error.is_retryable() => {
-                            tracker.record_refusal(node_index, refusal_count, detail);
-                        }
-                        ClientError::Connect { .. } => {}
-                        _ => tracker.may_be_admitted = true,
-                    }
+    /// Records what can be proved, and returns the node's reason for a transaction that stays open and is not pending.
+    async fn record_outcomes(
+        &self,
+        node: &RawClient,
+        trackers: &[&Tracker<'_>],
+        outcomes: &[Outcome],
+    ) -> Result<Option<ErrorDetail>, ClientError> {
+        let (mut claims, mut reason) = (Vec::new(), None::<ErrorDetail>);
+        for (tracker, outcome) in trackers.iter().zip(outcomes) {
+            let detail = match *outcome {
+                Outcome::Pending => continue,
+                // Former keys must not place a new transaction in a block that is too old for a hash chain.
+                Outcome::Executed { height, .. } if !tracker.transaction.body.list_heights().contains(&height) => {
+                    return Err(
+                        node.reject_response(format!("height {height} is outside the lifetime of {}", tracker.id))
+                    );
                 }
-                return Err(error);
-            }
-        };
-
-        let (mut claims, mut result) = (Vec::new(), Ok(()));
-        for (tracker, outcome) in open.iter_mut().zip(outcomes) {
-            match outcome {
-                Outcome::Pending if tracker.transaction.is_none() => {
-                    tracker.outcome = Some(TransactionOutcome::Unknown { reason: "no terminal result yet".into() });
-                }
-                Outcome::Pending | Outcome::Unknown => tracker.may_be_admitted = true,
                 Outcome::Executed { height, index, .. } => {
-                    tracker.may_be_admitted = true;
                     claims.push((ReceiptClaim { id: tracker.id, height, index }, tracker));
+                    continue;
                 }
-                Outcome::Expired => drop(tracker.expiry_nodes.insert(node_index)),
+                Outcome::Expired => {
+                    self.record_expiry_report(node, tracker).await?;
+                    build_detail(ErrorCode::Other, "the transaction has expired, which is not proved yet")
+                }
+                Outcome::Unknown => build_detail(
+                    ErrorCode::HistoryUnavailable,
+                    "the node lacks a block that could have executed the transaction; list an archive node",
+                ),
                 Outcome::Refused(refusal) => {
-                    let message = refusal.to_string();
-                    let retry_after_ms =
-                        (refusal == Refusal::BacklogFull).then_some(MAX_RETRY_DELAY.as_millis() as u64);
-                    let detail = ErrorDetail { code: refusal.get_error_code(), message, retry_after_ms };
-                    if self.is_provably_invalid(tracker, refusal) {
-                        tracker.outcome = Some(TransactionOutcome::Refused(detail));
+                    let detail = build_detail(refusal.get_error_code(), refusal);
+                    if self.is_provably_invalid(tracker.transaction, refusal) {
+                        tracker.set_outcome(TransactionOutcome::Refused(detail));
                         continue;
                     }
-                    if refusal != Refusal::BacklogFull {
-                        tracker.record_refusal(node_index, refusal_count, &detail);
-                    }
-                    result = Err(ClientError::Api { url: node.get_url().into(), detail });
+                    detail
                 }
-            }
+            };
+            // A retryable reason takes precedence, because the call ends once no node gives one.
+            reason = reason.filter(|reason| reason.code.is_retryable()).or(Some(detail));
         }
-
         claims.sort_unstable_by_key(|(claim, _)| claim.height);
-        let (claims, claimed_trackers): (Vec<_>, Vec<_>) = claims.into_iter().unzip();
-        let receipts = self.fetch_claimed_receipts(&node, &claims).await?;
+        let (claims, claimed_trackers): (Vec<_>, Vec<&&Tracker<'_>>) = claims.into_iter().unzip();
+        let receipts = self.fetch_claimed_receipts(node, &claims).await?;
         for ((claim, tracker), receipt) in claims.iter().zip(claimed_trackers).zip(&receipts) {
-            tracker.outcome = Some(TransactionOutcome::Executed(ReceiptView::new(claim.height, claim.index, receipt)));
+            tracker.set_outcome(TransactionOutcome::Executed(ReceiptView::new(claim.height, claim.index, receipt)));
         }
-        self.confirm_expiries(&node, open).await?;
-        result
+        Ok(reason)
     }
 
-    /// Accepts `expired` without a proof once `expiry_confirmation_count` nodes have reported it.
-    async fn confirm_expiries(&self, node: &RawClient, trackers: Vec<&mut Tracker<'_>>) -> Result<(), ClientError> {
-        let Some(confirmation_count) = self.node_set.options.expiry_confirmation_count else { return Ok(()) };
-        for tracker in trackers {
-            if tracker.outcome.is_none() && tracker.expiry_nodes.len() >= confirmation_count {
-                // At least the expiry height itself must be certified.
-                let expiry_height = tracker.id.get_expiry_height();
-                if self.get_verified_height() < expiry_height {
-                    self.fetch_header(node, expiry_height).await?;
-                }
-                tracker.outcome = Some(TransactionOutcome::Expired);
-            }
+    async fn record_expiry_report(&self, node: &RawClient, tracker: &Tracker<'_>) -> Result<(), ClientError> {
+        let expiry_height = tracker.id.get_expiry_height();
+        if self.state.get_head().height < expiry_height && self.fetch_latest_header(node).await?.height < expiry_height
+        {
+            return Err(node.reject_response(format!("it reports `expired` before expiry height {expiry_height}")));
+        }
+        let confirmation_count = self.node_set.options.expiry_confirmation_count;
+        let mut progress = tracker.progress.lock();
+        progress.expiry_urls.insert(node.get_url().into());
+        progress.expiry_report_count += 1;
+        // Another node may have the receipt, which is far cheaper than a scan. A repeated report means that none does.
+        let required_count = confirmation_count.unwrap_or(2).min(self.node_set.count_nodes());
+        progress.needs_scan = progress.expiry_report_count >= required_count;
+        if confirmation_count.is_some_and(|count| progress.expiry_urls.len() >= count) {
+            progress.outcome.get_or_insert(TransactionOutcome::Expired);
         }
         Ok(())
     }
 
     /// Whether the client's own check confirms `refusal`, so that no node can ever admit these bytes.
-    fn is_provably_invalid(&self, tracker: &Tracker<'_>, refusal: Refusal) -> bool {
-        tracker.transaction.is_some_and(|transaction| match refusal {
+    fn is_provably_invalid(&self, transaction: &Transaction, refusal: Refusal) -> bool {
+        match refusal {
             Refusal::Malformed => transaction.body.parse_action().is_err(),
             Refusal::InvalidSignature => {
                 !SignatureLibrary::Zebra.verify_transactions(&self.get_chain_id(), [transaction])
             }
             _ => false,
-        })
+        }
     }
 
-    async fn fetch_outcomes(&self, node: &RawClient, open: &[&mut Tracker<'_>]) -> Result<Vec<Outcome>, ClientError> {
-        if let [Tracker { id, transaction: None, .. }] = open {
-            let status = node.get_transaction(id, false, Duration::ZERO).await?;
-            node.check_min_height(status.height)?;
-            return Ok(vec![match (status.receipt, status.status) {
-                // The status code is taken from the proved receipt later.
-                (Some(ReceiptView { height, index, .. }), _) => Outcome::Executed { height, index, status: 0 },
-                (None, TransactionState::Pending) => Outcome::Pending,
-                (None, TransactionState::Expired) => Outcome::Expired,
-                (None, _) => Outcome::Unknown,
-            }]);
-        }
-        let transactions: Vec<_> = open.iter().filter_map(|tracker| tracker.transaction.copied()).collect();
-        let wait = ATTEMPT_WAIT.min(self.node_set.options.timeout / 2);
-        Ok(node.submit_batch(&self.get_chain_id(), &transactions, wait).await?.outcomes)
-    }
-
-    /// Decides each unconfirmed report of `expired` from the receipts of every block that could have executed it.
-    async fn prove_expiries(&self, trackers: &mut [Tracker<'_>]) -> Result<(), ClientError> {
-        let is_reported = |tracker: &Tracker<'_>| tracker.outcome.is_none() && !tracker.expiry_nodes.is_empty();
-        if !trackers.iter().any(is_reported) {
-            return Ok(());
-        }
-        let latest_height = self.get_latest_header().await?.height;
-        let mut receipts = HashMap::new();
-        for tracker in trackers.iter().filter(|tracker| is_reported(tracker)) {
-            if tracker.id.get_expiry_height() <= latest_height {
-                receipts.insert(tracker.id, None);
-            }
-        }
-        let expiry_heights: BTreeSet<Height> = receipts.keys().map(TransactionId::get_expiry_height).collect();
-        let list_heights = |expiry: Height| expiry.saturating_sub(MAX_LIFETIME - 1).max(1)..=expiry;
-        let heights: BTreeSet<Height> = expiry_heights.into_iter().flat_map(list_heights).collect();
-        // In descending order each header is verified by its child's hash, without signature checks.
-        for height in heights.into_iter().rev() {
-            let attempt = |node: RawClient| async move { self.fetch_receipts(&node, height).await };
-            for (index, receipt) in (0..).zip(self.node_set.run_with_failover(attempt).await?.iter()) {
-                if let Some(entry) = receipts.get_mut(&receipt.id) {
-                    *entry = Some(ReceiptView::new(height, index, receipt));
-                }
-            }
-        }
-        for tracker in trackers {
-            if let Some(receipt) = receipts.get(&tracker.id) {
-                tracker.outcome =
-                    Some(receipt.clone().map_or(TransactionOutcome::Expired, TransactionOutcome::Executed));
-            }
-        }
+    /// Decides each unconfirmed report of `expired`.
+    async fn decide_expiries(&self, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
+        let reported = Vec::from_iter(trackers.iter().filter(|tracker| {
+            let progress = tracker.progress.lock();
+            progress.outcome.is_none() && progress.expiry_report_count > 0
+        }));
+        let bodies = Vec::from_iter(reported.iter().map(|tracker| tracker.transaction.body));
+        let outcomes = self.scan_lifetimes(&bodies).await?;
+        reported.iter().for_each(|tracker| tracker.set_outcome(outcomes[&tracker.id].clone()));
         Ok(())
     }
+}
+
+fn build_detail(code: ErrorCode, message: impl ToString) -> ErrorDetail {
+    let is_overload = matches!(code, ErrorCode::BacklogFull | ErrorCode::RateLimited);
+    let retry_after_ms = is_overload.then_some(MAX_RETRY_DELAY.as_millis() as u64);
+    ErrorDetail { code, message: message.to_string(), retry_after_ms }
 }

@@ -16,6 +16,11 @@ pub fn derive_validator_key(id: ValidatorId) -> SecretKey {
     derive_key("test validator", id)
 }
 
+/// A replacement key with which [`build_certificate`] can sign.
+pub fn derive_rotated_key(id: ValidatorId) -> SecretKey {
+    derive_validator_key(ValidatorId::MAX - id)
+}
+
 pub fn derive_operator_key(id: ValidatorId) -> SecretKey {
     derive_key("test operator", id)
 }
@@ -54,7 +59,9 @@ pub fn build_certificate(chain_id: &Hash, membership: &Membership, height: Heigh
         .map(|(validator, member)| {
             let attested = ImplementationSet::from_iter([member.implementation]);
             let vote = Vote { height, round, phase, choice, validator, attested, declaration: None };
-            Endorsement::from(&vote.sign(chain_id, &derive_validator_key(validator)))
+            let rotated_key = (member.rotation_count > 0).then(|| derive_rotated_key(validator));
+            let key = rotated_key.filter(|key| key.get_public_key() == member.key);
+            Endorsement::from(&vote.sign(chain_id, &key.unwrap_or_else(|| derive_validator_key(validator))))
         })
         .collect();
     Certificate { height, round, phase, value, endorsements }

@@ -2,22 +2,31 @@
 
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::IntoResponse;
 use qledger_api::Limits;
 use qledger_client::{
-    Client, ClientError, ClientOptions, ConnectionOptions, ProofError, RawClient, ReceiptProof, TransactionOutcome,
+    Client, ClientError, ClientOptions, ConnectionOptions, ProofError, RawClient, ReceiptProof, StateLocation,
+    TransactionOutcome,
 };
 use qledger_schema::{ErrorCode, TransactionState};
 use qledger_types::testing::derive_operator_key;
-use qledger_types::{Action, Declaration, Hash, Operation, Signable};
+use qledger_types::{Action, Declaration, Hash, Operation, PublicKey, Signable};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
 use crate::lying_node::*;
 
-const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
+pub const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
+
+pub fn build_options() -> ClientOptions {
+    ClientOptions { state: StateLocation::Memory, ..ClientOptions::default() }
+}
 
 /// Finalizes the last block of epoch `sequence - 1`.
-async fn finalize_epoch_end(node: &TestNode, sequence: u64) {
+pub async fn finalize_epoch_end(node: &TestNode, sequence: u64) {
     let declaration = Declaration { validator: 3, implementation: 2 + sequence as u8 % 2, sequence };
     let declaration = declaration.sign(&node.chain_id, &derive_operator_key(3));
     node.finalize_block(&[], vec![Operation::Declaration(declaration)]).await;
@@ -28,9 +37,9 @@ async fn receipt_proof_verifies_offline_across_membership_changes() {
     let node = TestNode::new();
     let api = node.serve_api().await;
     let urls = [api.get_url().to_owned()];
-    let wrong_chain = Client::connect(Hash::ZERO, &urls, ClientOptions::default()).await;
+    let wrong_chain = Client::connect(Hash::ZERO, &urls, build_options()).await;
     assert!(matches!(wrong_chain, Err(ClientError::Config(_))));
-    let client = Client::connect(node.chain_id, &urls, ClientOptions::default()).await.unwrap();
+    let client = Client::connect(node.chain_id, &urls, build_options()).await.unwrap();
     assert_eq!(client.get_account(19).await.unwrap().balance.0, INITIAL_BALANCE);
     // More than one page of transitions.
     for sequence in 1..=18 {
@@ -121,7 +130,7 @@ async fn false_expiry_is_not_believed() {
         assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 1), "{outcome:?}");
         assert_eq!(client.submit_transaction(&expired).await, TransactionOutcome::Expired);
     }
-    let options = ClientOptions { expiry_confirmation_count: Some(2), ..ClientOptions::default() };
+    let options = ClientOptions { expiry_confirmation_count: Some(2), ..build_options() };
     let repeated_urls = [byzantine_node.get_url().to_owned(), byzantine_node.get_url().to_uppercase()];
     let client = Client::connect(node.chain_id, &repeated_urls, options).await.unwrap();
     assert!(matches!(client.submit_transaction(&settled).await, TransactionOutcome::Executed(_)));
@@ -168,7 +177,7 @@ async fn bulk_submission_fails_over_and_proves_every_receipt() {
     let outcome =
         node.build_client(&[&api, &node.serve_api().await], LONG_WAIT).submit_transaction(&wrong_key_transfer).await;
     assert!(
-        matches!(&outcome, TransactionOutcome::Refused(detail) if detail.code == ErrorCode::WrongKey),
+        matches!(&outcome, TransactionOutcome::Unknown { reason } if reason.contains("does not own")),
         "{outcome:?}"
     );
 }
@@ -186,24 +195,26 @@ async fn last_header_of_an_epoch_ends_that_epoch() {
 }
 
 #[tokio::test]
-async fn transition_evicts_cached_blocks_of_the_former_membership() {
+async fn transition_below_a_returned_block_is_a_conflict() {
     let (node, forked_node) = (TestNode::new(), TestNode::new());
     let transfer = node.sign_action(1, &derive_key(1), Action::Transfer { to: 2, amount: 1 }, 2);
     finalize_epoch_end(&node, 1).await;
     forked_node.finalize_empty_blocks(1).await;
     node.finalize_block(&[transfer], Vec::new()).await;
     forked_node.finalize_block(&[node.sign_transfer(3, 4, 5)], Vec::new()).await;
+    node.update_status(|status| status.is_caught_up = false);
     let client = node.build_client(&[&forked_node.serve_api().await, &node.serve_api().await], LONG_WAIT);
     assert_eq!(client.get_block_receipts(2).await.unwrap()[0].from, 3);
 
     forked_node.update_status(|status| status.is_caught_up = false);
-    node.finalize_empty_blocks(1).await;
-    assert_eq!(client.get_latest_header().await.unwrap().height, 3);
-    assert_eq!(client.get_block_receipts(2).await.unwrap()[0].id, transfer.body.compute_id(&node.chain_id));
+    node.update_status(|status| status.is_caught_up = true);
+    for error in [client.get_latest_header().await.unwrap_err(), client.get_block_receipts(2).await.unwrap_err()] {
+        assert!(error.to_string().starts_with("CONFLICT"), "{error}");
+    }
 }
 
 #[tokio::test]
-async fn refusal_requires_two_nodes_and_no_admission() {
+async fn refusal_leaves_the_outcome_unknown() {
     let node = TestNode::new();
     let (api, transfer) = (node.serve_api().await, node.sign_transfer(1, 2, 5));
     let start_refusing_node = || start_lying_node(&api, |path, body| replace_result(path, body, &[5, 2]));
@@ -213,9 +224,8 @@ async fn refusal_requires_two_nodes_and_no_admission() {
         assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
     }
     node.finalize_intake(1).await;
-    // The documented limit: two lying nodes can refuse a transaction that has settled.
     let outcome = node.build_client(&[&first, &second], LONG_WAIT).submit_transaction(&transfer).await;
-    assert!(matches!(outcome, TransactionOutcome::Refused(_)), "{outcome:?}");
+    assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -258,4 +268,80 @@ fn token_requires_tls_outside_loopback() {
     for url in ["http://127.0.0.1:8600", "http://[::1]:8600", "http://localhost:8600"] {
         RawClient::new(url, &options).unwrap();
     }
+}
+
+#[tokio::test]
+async fn gateway_that_forwards_and_refuses_leaves_the_outcome_unknown() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    for (status, code) in [(422, "wrong_key"), (401, "unauthorized"), (400, "invalid_request"), (413, "body_too_large")]
+    {
+        let refuse = move |request: Request, next: Next| async move {
+            let (is_submission, response) = (request.method() == "POST", next.run(request).await);
+            let body = json!({"error": {"code": code, "message": code}}).to_string();
+            if is_submission { (StatusCode::from_u16(status).unwrap(), body).into_response() } else { response }
+        };
+        let gateway = serve_router(build_proxy(&api, |_, _| {}).layer(axum::middleware::from_fn(refuse))).await;
+        let (client, transfer) = (node.build_client(&[&gateway], LONG_WAIT), node.sign_transfer(1, 2, 5));
+        let (outcome, ()) = tokio::join!(client.submit_transaction(&transfer), node.finalize_intake(1));
+        assert!(matches!(&outcome, TransactionOutcome::Unknown { reason } if reason.contains(code)), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn absence_of_an_account_needs_a_proof() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let denial = (StatusCode::NOT_FOUND, json!({"error": {"code": "not_found", "message": "absent"}}).to_string());
+    let denying = serve_router(build_proxy(&api, |_, _| {}).route("/v1/accounts/19", axum::routing::get(denial))).await;
+    let error = node.build_client(&[&denying], SHORT_TIMEOUT).get_account(19).await.unwrap_err();
+    assert!(matches!(error, ClientError::Timeout { .. }), "{error}");
+    let error = node.build_client(&[&denying], LONG_WAIT).get_account(20).await.unwrap_err();
+    assert!(error.to_string().contains("the ledger has 20 accounts, verified at height 0"), "{error}");
+}
+
+#[tokio::test]
+async fn lookup_asks_every_node_and_says_only_what_is_known() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let transfer = node.sign_action(1, &derive_key(1), Action::Transfer { to: 2, amount: 1 }, 2);
+    node.finalize_block(&[transfer], Vec::new()).await;
+    node.finalize_empty_blocks(2).await;
+    let id = transfer.body.compute_id(&node.chain_id);
+    let hiding = start_lying_node(&api, |_, body| {
+        replace_field(body, "/receipt", json!(null));
+        replace_field(body, "/status", json!("pending"));
+    });
+    let outcome = node.build_client(&[&hiding.await, &api], LONG_WAIT).get_transaction(&id).await.unwrap();
+    assert!(matches!(outcome, TransactionOutcome::Executed(_)), "{outcome:?}");
+
+    let (pruned, mut mistyped_id) = (TestNode::from_snapshot(&node).serve_api().await, id);
+    mistyped_id.0[31] ^= 1;
+    for (api, id, expected) in [(&api, mistyped_id, "mistyped"), (&pruned, id, "archive node")] {
+        let outcome = node.build_client(&[api], LONG_WAIT).get_transaction(&id).await.unwrap();
+        assert!(matches!(&outcome, TransactionOutcome::Unknown { reason } if reason.contains(expected)), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn unusable_new_key_is_not_signed() {
+    let node = TestNode::new();
+    let client = node.build_client(&[&node.serve_api().await], LONG_WAIT);
+    let error =
+        client.sign_transaction(1, &derive_key(1), Action::RotateKey { key: PublicKey::ZERO }).await.unwrap_err();
+    assert!(error.to_string().contains("small order"), "{error}");
+}
+
+#[tokio::test]
+async fn calls_run_in_a_spawned_task() {
+    let node = TestNode::new();
+    let transfer = node.sign_transfer(1, 2, 5);
+    node.finalize_block(&[transfer], Vec::new()).await;
+    let client = node.build_client(&[&node.serve_api().await], LONG_WAIT);
+    let run_calls = async move {
+        let id = client.get_statement(1, 0, 1).await.unwrap().entries[0].id;
+        assert_eq!(client.get_transaction(&id).await.unwrap(), client.submit_transaction(&transfer).await);
+        assert!(client.list_evidence().await.unwrap().1.is_empty());
+    };
+    tokio::spawn(run_calls).await.unwrap();
 }

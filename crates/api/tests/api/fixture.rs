@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qledger_api::{ApiConfig, ApiServer, BoxFuture, Limits, NodeHandle, SyncProgress};
-use qledger_client::{Client, ClientError, ClientOptions, ConnectionOptions, RawClient};
+use qledger_client::{Client, ClientError, ClientOptions, ConnectionOptions, RawClient, StateLocation};
 use qledger_registry::{build_header, build_tip};
 use qledger_replica::{NodeState, ReplicaStatus, VoteSummary};
 use qledger_schema::{ErrorCode, Outcome};
@@ -198,7 +198,12 @@ impl TestNode {
 
     pub fn build_client(&self, nodes: &[&RawClient], timeout: Duration) -> Client {
         let urls: Vec<_> = nodes.iter().map(|node| node.get_url().to_owned()).collect();
-        Client::new(Genesis::clone(&self.genesis), &urls, ClientOptions { timeout, ..Default::default() }).unwrap()
+        Client::new(
+            Genesis::clone(&self.genesis),
+            &urls,
+            ClientOptions { timeout, state: StateLocation::Memory, ..Default::default() },
+        )
+        .unwrap()
     }
 
     pub fn sign_action(&self, from: AccountId, key: &SecretKey, action: Action, expiry: Height) -> Transaction {

@@ -19,7 +19,7 @@ pub async fn start_lying_stream(upstream: &RawClient, events: String) -> RawClie
     serve_router(build_proxy(upstream, |_, _| {}).route("/v1/stream", get(events))).await
 }
 
-fn build_proxy(upstream: &RawClient, edit: fn(&str, &mut Vec<u8>)) -> Router {
+pub fn build_proxy(upstream: &RawClient, edit: fn(&str, &mut Vec<u8>)) -> Router {
     let (upstream_url, http) = (upstream.get_url().to_owned(), build_http_client());
     Router::new().fallback(move |request: Request| async move {
         let (parts, body) = request.into_parts();
@@ -32,7 +32,7 @@ fn build_proxy(upstream: &RawClient, edit: fn(&str, &mut Vec<u8>)) -> Router {
     })
 }
 
-async fn serve_router(router: Router) -> RawClient {
+pub async fn serve_router(router: Router) -> RawClient {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());

@@ -1,6 +1,9 @@
 //! The server and both clients over loopback, on a real ledger whose blocks the tests finalize.
 
 mod client;
+mod client_failover;
+mod client_former_keys;
+mod client_state;
 mod fixture;
 mod halt;
 mod limits;

@@ -9,7 +9,7 @@ use qledger_schema::{ErrorCode, ReceiptView, StreamCursor};
 use qledger_types::{AccountId, Genesis, Height};
 
 use crate::fixture::*;
-use crate::lying_node::start_lying_stream;
+use crate::lying_node::{start_lying_node, start_lying_stream};
 
 const START: StreamCursor = StreamCursor::FIRST;
 
@@ -109,9 +109,31 @@ async fn verified_stream_leaves_a_node_that_finalizes_nothing() {
     let (stalled_node, node) = (TestNode::new(), TestNode::new());
     node.finalize_empty_blocks(1).await;
     let urls = [stalled_node.serve_api().await, node.serve_api().await].map(|api| api.get_url().to_owned());
-    let mut options = ClientOptions { timeout: Duration::from_secs(10), ..ClientOptions::default() };
+    let mut options = ClientOptions { timeout: Duration::from_secs(10), ..crate::client::build_options() };
     options.connection.request_timeout = Duration::from_millis(500);
     let client = Client::new(Genesis::clone(&node.genesis), &urls, options).unwrap();
     let event = client.open_stream(&[], START).read_event().await.unwrap();
     assert_eq!(event.get_next_cursor(), StreamCursor { height: 2, index: 0 });
+}
+
+#[tokio::test]
+async fn verified_stream_yields_the_receipts_that_a_node_omits() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.finalize_block(&[1, u64::MAX].map(|amount| node.sign_transfer(1, 2, amount)), Vec::new()).await;
+    let omit_last_receipt = |path: &str, body: &mut Vec<u8>| {
+        if path.ends_with("/receipts") {
+            body.truncate(body.len() - size_of::<qledger_types::Receipt>());
+            body[8] -= 1;
+        }
+    };
+    let without_events = start_lying_stream(&api, "event: block\ndata: {\"height\": 1}\n\n".into()).await;
+    for first in [without_events, start_lying_node(&api, omit_last_receipt).await] {
+        let mut stream = node.build_client(&[&first, &api], LONG_WAIT).open_stream(&[1], START);
+        let expected_receipts = list_expected(&node, &[1]);
+        assert_eq!(expected_receipts.len(), 2);
+        for expected in expected_receipts {
+            assert_eq!(stream.read_event().await.unwrap(), StreamEvent::Receipt(expected));
+        }
+    }
 }

@@ -11,15 +11,17 @@ use qledger_quorum::verify_finality;
 use qledger_registry::{build_tip, check_block};
 use qledger_storage::Archive;
 use qledger_types::{
-    AccountChange, Batch, Block, ChainTip, ChainVerifier, FinalizedBlock, Height, LaneTip, Registry, SignatureLibrary,
+    AccountChange, Batch, Block, CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Genesis, Height, LaneTip,
+    Registry, SignatureLibrary,
 };
 use rayon::prelude::*;
 
 use super::executor::{BuiltInExecutor, resolve_program};
 use super::genesis::accounts::{read_opening_balances, sum_balances};
 use super::genesis::locate_checkpoint;
-use crate::files::read_genesis;
+use crate::connection::NetworkArguments;
 use crate::output::{print_line, print_progress};
+use crate::trust::confirm_header;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,9 +31,6 @@ const MAX_EXECUTOR_THREADS: usize = 8;
 pub struct Arguments {
     /// The data directory of a node that keeps all history. It is only read, and the node may be running
     data_dir: PathBuf,
-    /// The genesis document, which is all that is trusted
-    #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
-    genesis: PathBuf,
     /// The state at height 0 [default: genesis.checkpoint beside the genesis]
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
@@ -47,6 +46,8 @@ pub struct Arguments {
     /// How long to wait for a running node to fetch a missing block or batch, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     wait: u32,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 struct Audit {
@@ -61,13 +62,14 @@ struct Audit {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let genesis = read_genesis(&arguments.genesis)?;
+    let genesis = arguments.network.load_genesis()?;
     let chain_id = genesis.compute_chain_id();
     let open_archive = || Archive::open(&arguments.data_dir, chain_id);
     let mut archive = open_archive()?;
     let stored_height = archive.list_stored_heights().last().map(|heights| *heights.end());
     let last_height = arguments.to_height.or(stored_height).context("the archive holds no block")?;
-    let checkpoint_path = arguments.checkpoint.unwrap_or_else(|| locate_checkpoint(&arguments.genesis));
+    let genesis_path = arguments.network.genesis.as_deref().context("--genesis FILE is required")?;
+    let checkpoint_path = arguments.checkpoint.unwrap_or_else(|| locate_checkpoint(genesis_path));
     let balances = read_opening_balances(&genesis, &checkpoint_path)?;
     let program = match &arguments.program {
         Some(path) => resolve_program(path, Vec::new())?,
@@ -98,13 +100,49 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             print_progress!("height {height} of {last_height}");
         }
     }
+    let trusted_header = confirm_tip(&arguments.network, &genesis, &archive, &audit.tip)
+        .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
     let Audit { tip, balances, signature_count, settled_count, rejected_count, executor, .. } = audit;
     print_line!("The audit passed: heights 1 to {last_height}, re-executed with {}", executor.get_name());
     print_line!("  certificates  {last_height}, over {} membership changes", tip.registry.membership.epoch);
     print_line!("  transactions  {signature_count} signatures; {settled_count} settled, {rejected_count} rejected");
     print_line!("  supply        {} in {} accounts, equal at every height", sum_balances(&balances), balances.len());
     print_line!("  block hash    {}\n  state root    {}", tip.block_hash, tip.result.state_root);
+    print_line!("  trusted header {trusted_header}");
     Ok(ExitCode::SUCCESS)
+}
+
+/// Confirms the last audited block, whose hash chain covers all earlier ones.
+fn confirm_tip(network: &NetworkArguments, genesis: &Genesis, archive: &Archive, tip: &ChainTip) -> Result<String> {
+    let read_certified = |height| {
+        let convert_block = |stored: FinalizedBlock| CertifiedHeader {
+            header: stored.block.header.clone(),
+            certificate: stored.certificate,
+        };
+        anyhow::Ok(archive.read_block(height)?.map(convert_block))
+    };
+    let certified = read_certified(tip.height)?.filter(|certified| certified.header.compute_hash() == tip.block_hash);
+    let certified = certified.context("the archive changed during the audit")?;
+    let mut contains_trusted = false;
+    if let Some(trusted) = network.trusted_header.filter(|trusted| trusted.height > 0)
+        && let Some(stored) = read_certified(trusted.height)?
+    {
+        let actual = stored.header.compute_hash();
+        ensure!(
+            actual == trusted.block_hash,
+            "the archive has block hash {actual}, expected the trusted header {trusted}"
+        );
+        let mut parent_hash = tip.block_hash;
+        for height in tip.height + 1..=trusted.height {
+            let child = read_certified(height)?.filter(|child| child.header.parent_hash == parent_hash);
+            parent_hash = child
+                .with_context(|| format!("block {height} is missing or has another parent"))?
+                .header
+                .compute_hash();
+        }
+        contains_trusted = true;
+    }
+    confirm_header(network, genesis, &certified, |_| contains_trusted)
 }
 
 impl Audit {

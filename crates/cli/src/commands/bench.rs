@@ -83,6 +83,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let receipts_file = arguments.receipts.as_deref().map(prepare_receipts).transpose()?;
     let options = BenchOptions {
         group_interval: Duration::from_millis(arguments.group_ms.into()),
+        state: qledger_client::StateLocation::User,
         stall_timeout: Duration::from_millis(arguments.stall_ms.into()),
         drain_timeout: Duration::from_secs(arguments.drain_timeout),
         max_waiting_requests: arguments.max_waiting,

@@ -9,6 +9,7 @@ mod dispute;
 mod evidence;
 mod executor;
 mod genesis;
+mod header;
 mod key;
 mod membership;
 mod node;
@@ -39,6 +40,8 @@ pub enum Command {
     Statement(statement::Arguments),
     /// Look up a transaction, and save its proof
     Receipt(receipt::Arguments),
+    /// Print a verified header as HEIGHT:HASH, for --trusted-header
+    Header(header::Arguments),
     /// Open an account or rotate its key
     #[command(subcommand)]
     Account(account::Command),
@@ -65,7 +68,7 @@ pub enum Command {
     /// List the proofs of equivocation
     #[command(subcommand)]
     Evidence(evidence::Command),
-    /// Verify a receipt or evidence offline, against genesis
+    /// Verify a receipt or evidence against the genesis and a recent trusted header
     Verify(verify::Arguments),
     /// Re-execute an archive, and check every certificate, signature and root
     Audit(audit::Arguments),
@@ -85,6 +88,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),
         Command::Receipt(arguments) => receipt::run_command(arguments),
+        Command::Header(arguments) => header::run_command(arguments),
         Command::Account(command) => account::run_command(command),
         Command::Key(command) => key::run_command(command),
         Command::Status(arguments) => status::run_command(arguments),

@@ -4,14 +4,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use qledger_client::TransactionOutcome;
 use qledger_types::TransactionId;
 
 use super::transfer::{prepare_proof_file, save_proof};
 use super::verify::print_receipt_fields;
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
+use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, UNKNOWN_OUTCOME_STATUS, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,22 +29,16 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let proof_file = arguments.output.as_deref().map(prepare_proof_file).transpose()?;
-    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()));
+    let client = client.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
     run_async(async {
-        let outcome = client.get_transaction(&arguments.id).await;
-        let receipt = match outcome.unwrap_or_else(|error| TransactionOutcome::Unknown { reason: error.to_string() }) {
-            TransactionOutcome::Executed(receipt) => receipt,
-            TransactionOutcome::Expired => bail!(
-                "no transaction with id {} has a receipt, and that id has expired, so it will never settle. A mistyped \
-                 id gives the same result",
-                arguments.id
-            ),
-            TransactionOutcome::Refused(detail) => bail!("the lookup was refused: {detail}"),
-            TransactionOutcome::Unknown { reason } => {
-                print_progress!("outcome unknown: {reason}");
-                return Ok(UNKNOWN_OUTCOME_STATUS.into());
-            }
+        let receipt = match client.get_transaction(&arguments.id).await {
+            Ok(TransactionOutcome::Executed(receipt)) => Ok(receipt),
+            Ok(TransactionOutcome::Unknown { reason }) => Err(anyhow!(reason)),
+            Ok(outcome) => Err(anyhow!("the lookup gave {outcome:?}")),
+            Err(error) => Err(error.into()),
         };
+        let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
         print_receipt_fields(&receipt);
         if let Some(file) = &proof_file {
             save_proof(&client, &receipt, file)

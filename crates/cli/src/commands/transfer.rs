@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::{Client, DEFAULT_LIFETIME, ReceiptProof, TransactionOutcome};
 use qledger_devnet::NETWORK_NAME;
-use qledger_node::key_file::read_key;
+use qledger_node::key_file::open_key;
 use qledger_schema::{Amount, ReceiptView, TransactionRequest, TransactionState};
 use qledger_types::{AccountId, Action, PublicKey, Reference, Transaction, TransactionBody};
 
@@ -105,7 +105,8 @@ pub async fn submit_stored(
     is_temporary: bool,
 ) -> Result<Option<ReceiptView>> {
     // A silent exit would invite a second payment.
-    let interrupts = Interrupts::install_handlers()?;
+    let interrupts =
+        Interrupts::install_handlers().with_exit_status(UNKNOWN_OUTCOME_STATUS, "this run sent nothing")?;
     let outcome = tokio::select! {
         biased;
         outcome = client.submit_transaction(transaction) => outcome,
@@ -118,11 +119,11 @@ pub async fn submit_stored(
     match outcome {
         TransactionOutcome::Executed(receipt) => Ok(Some(receipt)),
         TransactionOutcome::Expired => bail!("the transaction expired, and will never settle"),
-        TransactionOutcome::Refused(detail) => bail!(
-            "the transaction was refused: {detail}\nA refusal has no proof. Unless you can confirm its cause, sign a new \
-             one only after `qledger transfer --resend {}` reports that this one expired",
-            path.display()
-        ),
+        // A file with invalid bytes is damaged, and the bytes that were first sent may have settled.
+        TransactionOutcome::Refused(detail) => {
+            print_progress!("outcome unknown: {} holds an invalid transaction: {detail}", path.display());
+            Ok(None)
+        }
         TransactionOutcome::Unknown { reason } => {
             print_progress!("outcome unknown: {}", reason.trim_start_matches("outcome unknown: "));
             let name = path.display();
@@ -132,20 +133,31 @@ pub async fn submit_stored(
     }
 }
 
-/// Signs with the key file, or on a devnet without one, with the account's test key.
+/// Signs with the key file, or on a devnet without one, with the account's test key. The sender and its key are checked
+/// against a proof first, because after sending, a refusal leaves the outcome unknown.
 pub async fn sign_action(
     client: &Client,
     from: AccountId,
     key_path: Option<&Path>,
     action: Action,
 ) -> Result<Transaction> {
-    if let Some(path) = key_path {
-        return Ok(client.sign_transaction(from, &read_key(path)?, action).await?);
+    let key = key_path.map(open_key).transpose()?;
+    if key.is_none() {
+        require_test_keys(client)?;
     }
-    require_test_keys(client)?;
-    let expiry_height = client.get_latest_header().await?.height + DEFAULT_LIFETIME;
-    let body = TransactionBody::new(from, PublicKey::ZERO, action, Reference(rand::random()), expiry_height);
-    Ok(qledger_load::keys::sign_body(&client.get_chain_id(), body))
+    let (account, chain_id) = (client.get_account(from).await?, client.get_chain_id());
+    let build_body =
+        |key| TransactionBody::new(from, key, action, Reference(rand::random()), account.height + DEFAULT_LIFETIME);
+    let transaction = match key {
+        Some(key) => build_body(key.get_public_key()).try_sign(&chain_id, &*key)?,
+        None => qledger_load::keys::sign_body(&chain_id, build_body(PublicKey::ZERO)),
+    };
+    let (actual, expected, height) = (transaction.body.key, account.key, account.height);
+    ensure!(
+        actual == expected,
+        "the signing key is {actual}, but account {from} has key {expected} at height {height}"
+    );
+    Ok(transaction)
 }
 
 pub fn require_test_keys(client: &Client) -> Result<()> {
@@ -157,11 +169,11 @@ pub fn require_test_keys(client: &Client) -> Result<()> {
 /// Keeps the signed bytes until the outcome is known, so that an interrupted transfer can be sent again.
 pub fn store_transaction(client: &Client, transaction: &Transaction) -> Result<PathBuf> {
     let id = transaction.body.compute_id(&client.get_chain_id());
-    let file = tempfile::Builder::new().prefix(&format!("qledger-transfer-{id}-")).suffix(".json").tempfile()?;
-    serde_json::to_writer(&file, &TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
-    let (file, path) = file.keep()?;
-    file.sync_all()?;
-    qledger_files::sync_parent(&path)?;
+    let directory = client.get_state_directory().context("the client has no state directory")?;
+    let path = directory.join(format!("transfer-{id}.json"));
+    let bytes = serde_json::to_vec(&TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
+    qledger_files::write_atomically(&path, &bytes)
+        .with_context(|| format!("nothing was sent: cannot write {}", path.display()))?;
     Ok(path)
 }
 

@@ -7,39 +7,67 @@ use anyhow::{Context, Result, bail};
 use qledger_client::{EvidenceProof, ReceiptProof, derive_membership};
 use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_schema::ReceiptView;
-use qledger_types::{CertifiedHeader, Genesis};
+use qledger_types::{CertifiedHeader, Genesis, MembershipTransition};
 
 use super::evidence::describe_evidence;
-use crate::files::{read_genesis, read_json};
+use crate::connection::NetworkArguments;
+use crate::files::read_json;
 use crate::output::{format_share, format_variant, print_line};
+use crate::trust::confirm_header;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A file from `qledger receipt --output` or `qledger evidence list --output-directory`
     file: PathBuf,
-    /// The genesis document, which is all that is trusted
-    #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
-    genesis: PathBuf,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let (genesis, name) = (read_genesis(&arguments.genesis)?, arguments.file.display());
+    let (network, name) = (&arguments.network, arguments.file.display());
+    let genesis = network.load_genesis()?;
     let document: serde_json::Value = read_json(&arguments.file)?;
-    if document.get("receipt").is_some() {
-        verify_receipt(&genesis, &read_json(&arguments.file)?).with_context(|| format!("{name} is NOT valid"))?;
+    let result = if document.get("receipt").is_some() {
+        verify_receipt(network, &genesis, &read_json(&arguments.file)?)
     } else if document.get("evidence").is_some() {
-        let proof: EvidenceProof = read_json(&arguments.file)?;
-        let membership = proof.verify(&genesis).with_context(|| format!("{name} is NOT valid"))?;
-        print_line!("{}", describe_evidence(&membership, &proof.evidence));
+        verify_evidence(network, &genesis, &read_json(&arguments.file)?)
     } else {
         bail!("{name} holds neither a receipt proof nor evidence");
-    }
+    };
+    result.with_context(|| format!("{name} is NOT validated"))?;
     print_line!("The proof is valid on network {:?}, chain {}", genesis.network_name, genesis.compute_chain_id());
     Ok(ExitCode::SUCCESS)
 }
 
-fn verify_receipt(genesis: &Genesis, proof: &ReceiptProof) -> Result<()> {
-    print_receipt_fields(&proof.verify(genesis)?);
+/// Confirms a proof's last header, to which `transitions` lead.
+fn confirm_proof(
+    network: &NetworkArguments,
+    genesis: &Genesis,
+    transitions: &[MembershipTransition],
+    certified: &CertifiedHeader,
+) -> Result<String> {
+    confirm_header(network, genesis, certified, |trusted| {
+        // A later transition does not vouch for `certified`: no hash chain links them.
+        let headers = transitions.iter().map(|transition| &transition.certified.header);
+        let mut headers = headers.filter(|header| header.height < certified.header.height).chain([&certified.header]);
+        headers.any(|header| (header.height, header.compute_hash()) == (trusted.height, trusted.block_hash))
+    })
+}
+
+fn verify_evidence(network: &NetworkArguments, genesis: &Genesis, proof: &EvidenceProof) -> Result<()> {
+    let membership = proof.verify(genesis)?;
+    // A forged transition could attribute any key to the accused validator.
+    if let Some(last) = proof.transitions.iter().max_by_key(|transition| transition.certified.header.membership_epoch) {
+        confirm_proof(network, genesis, &proof.transitions, &last.certified)?;
+    }
+    print_line!("{}", describe_evidence(&membership, &proof.evidence));
+    Ok(())
+}
+
+fn verify_receipt(network: &NetworkArguments, genesis: &Genesis, proof: &ReceiptProof) -> Result<()> {
+    let receipt = proof.verify(genesis)?;
+    let trusted_header = confirm_proof(network, genesis, &proof.transitions, &proof.certified)?;
+    print_receipt_fields(&receipt);
     let CertifiedHeader { header, certificate } = &proof.certified;
     let membership = derive_membership(genesis, &proof.transitions, header.membership_epoch)?;
     let evaluation = evaluate_quorum(&membership, certificate.list_votes().map(|vote| Voter::from(&vote.content)));
@@ -54,6 +82,7 @@ fn verify_receipt(genesis: &Genesis, proof: &ReceiptProof) -> Result<()> {
             format_stake(tally.registered_stake)
         );
     }
+    print_line!("Trusted header: {trusted_header}");
     Ok(())
 }
 

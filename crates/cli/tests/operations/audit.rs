@@ -12,7 +12,11 @@ use qledger_types::{
 
 use crate::fixture::Workspace;
 
-const AUDIT: &str = "audit archive --genesis genesis.json";
+/// Trusts the genesis, because no node serves these archives.
+fn build_audit_command(workspace: &Workspace) -> String {
+    let genesis: qledger_types::Genesis = serde_json::from_str(&workspace.read_file("genesis.json")).unwrap();
+    format!("audit archive --genesis genesis.json --trusted-header 0:{}", genesis.compute_chain_id())
+}
 
 fn build_account(balance: u64) -> Account {
     Account::new(PublicKey([1; 32]), balance)
@@ -51,13 +55,16 @@ fn write_archive(new_balances: &[u64], edit_certificate: fn(&mut Certificate)) -
 
 #[test]
 fn correct_history_passes() {
-    assert!(write_archive(&[], |_| {}).run_command(AUDIT).contains("The audit passed: heights 1 to 1"));
+    let workspace = write_archive(&[], |_| {});
+    assert!(workspace.run_command(&build_audit_command(&workspace)).contains("The audit passed: heights 1 to 1"));
 }
 
 #[test]
 fn certificate_of_two_implementations_fails() {
     let workspace = write_archive(&[], |certificate| certificate.endorsements.truncate(2));
-    assert!(workspace.assert_failure(AUDIT, 1, "the audit FAILED at height 1").contains("Q2"));
+    assert!(
+        workspace.assert_failure(&build_audit_command(&workspace), 1, "the audit FAILED at height 1").contains("Q2")
+    );
 }
 
 #[test]
@@ -65,14 +72,18 @@ fn certificate_with_a_wrong_signature_fails() {
     let workspace = write_archive(&[], |certificate| {
         certificate.endorsements[3].signature = certificate.endorsements[0].signature;
     });
-    assert!(workspace.assert_failure(AUDIT, 1, "the audit FAILED at height 1").contains("signature"));
+    assert!(
+        workspace
+            .assert_failure(&build_audit_command(&workspace), 1, "the audit FAILED at height 1")
+            .contains("signature")
+    );
 }
 
 #[test]
 fn certified_result_that_moves_funds_without_a_transaction_fails() {
     let workspace = write_archive(&[7, 13], |_| {});
     for executor in ["flat", "sharded", "paged", "tree"] {
-        let command = format!("{AUDIT} --executor {executor}");
+        let command = format!("{} --executor {executor}", build_audit_command(&workspace));
         workspace.assert_failure(&command, 1, "the audit FAILED at height 1: the executor gives");
     }
 }

@@ -42,7 +42,7 @@ impl Workspace {
         let mut command = Command::new(PROGRAM);
         command.current_dir(&self.0).args(command_line.split_whitespace());
         command.env("QLEDGER_DEVNET", "devnet").env("QLEDGER_GENESIS", "devnet/genesis.json");
-        command.env("TMPDIR", self.0.path());
+        command.env("TMPDIR", self.0.path()).env("XDG_STATE_HOME", self.get_path("state"));
         command
     }
 

@@ -1,6 +1,7 @@
 //! The member, operator and auditor commands, on real processes.
 
 mod audit;
+mod client_state;
 mod end_to_end;
 mod fixture;
 mod genesis;

@@ -51,6 +51,7 @@ fn joining_validator_is_needed_for_finality_and_clients_verify_from_genesis() {
     let membership = workspace.run_for_json("membership list");
     assert_eq!([&membership["epoch"], &membership["parameters"]["block_interval_ms"]], [6, 120]);
 
+    let trusted_header = workspace.run_command("header");
     devnet.stop_all().unwrap();
     workspace.run_command("verify early.json");
     assert!(workspace.run_command("verify late.json").contains("certified by 3 validators"));
@@ -60,7 +61,8 @@ fn joining_validator_is_needed_for_finality_and_clients_verify_from_genesis() {
     workspace.assert_failure("verify late.json", 1, "NOT valid");
 
     for executor in ["flat", "sharded", "paged", "tree"] {
-        let report = workspace.run_command(&format!("audit devnet/nodes/0/data --executor {executor}"));
+        let report = workspace
+            .run_command(&format!("audit devnet/nodes/0/data --executor {executor} --trusted-header {trusted_header}"));
         assert!(report.contains("over 6 membership changes") && report.contains("3 settled"), "{report}");
     }
     workspace.assert_failure("audit devnet/nodes/0/data --to-height 1000000 --wait 0", 1, "the audit FAILED at height");

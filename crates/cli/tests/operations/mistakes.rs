@@ -61,16 +61,20 @@ fn new_network_logs_no_warning_about_signing_records() {
 }
 
 #[test]
-fn refused_transfer_keeps_the_file_that_its_message_names() {
+fn wrong_key_or_sender_is_proved_before_anything_is_sent() {
     let workspace = Workspace::create();
     let _devnet = workspace.start_devnet();
     workspace.run_command("key generate new.key");
     workspace.run_command("account rotate-key 1 --new-key new.key");
-    let message = workspace.assert_failure("transfer --from 1 --to 2 --amount 5", 1, "was refused");
-    workspace.assert_failure(extract_suggested_command(&message), 1, "was refused");
+    workspace.assert_failure("transfer --from 1 --to 2 --amount 5", 1, "nothing was sent: the signing key is");
+    workspace.assert_failure(
+        "transfer --from 100 --to 2 --amount 5",
+        1,
+        "nothing was sent: account 100 does not exist",
+    );
 }
 
-fn extract_suggested_command(message: &str) -> &str {
+pub fn extract_suggested_command(message: &str) -> &str {
     message.split_once("`qledger ").unwrap().1.split_once('`').unwrap().0
 }
 

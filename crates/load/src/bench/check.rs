@@ -85,8 +85,8 @@ fn check_results(run: &Run, transfers: &TransferLog, report: &mut CheckReport) {
 async fn check_roots(run: &Run, report: &mut CheckReport) -> Option<Client> {
     let height = report.height;
     let mut requests = JoinSet::new();
-    for node_index in 0..run.nodes.count_nodes() {
-        let node = run.nodes.get_node(node_index).client.with_min_height(height);
+    for node_index in 0..run.get_nodes().count_nodes() {
+        let node = run.get_nodes().get_node(node_index).with_min_height(height);
         let fetch_block = async move {
             loop {
                 match node.get_block(height).await {
@@ -109,7 +109,7 @@ async fn check_roots(run: &Run, report: &mut CheckReport) -> Option<Client> {
     let urls: Vec<_> = blocks.iter().map(|(node_index, ..)| run.target.urls[*node_index].clone()).collect();
     let verify_header = async {
         anyhow::ensure!(!urls.is_empty(), "no node answered");
-        let client = build_client(&run.target, &urls, BALANCE_TIMEOUT)?;
+        let client = build_client(&run.target, &run.options, &urls, BALANCE_TIMEOUT)?;
         Ok((client.get_header(height).await?, client))
     };
     let record_failure = |error| report.incomplete.push(format!("cannot verify block {height}: {error}"));

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
-use qledger_client::{Client, ClientOptions, ConnectionOptions};
+use qledger_client::{Client, ClientOptions, ConnectionOptions, NodeSet, StateLocation};
 use qledger_types::{Genesis, Hash, Height, MAX_LIFETIME};
 use tokio::sync::mpsc;
 
@@ -67,6 +67,7 @@ pub struct BenchOptions {
     pub group_interval: Duration,
     /// A node that does not answer a status request within this time is stalled, and its transfers are sent elsewhere.
     pub stall_timeout: Duration,
+    pub state: StateLocation,
     /// After the last row, the run ends when no transfer was resolved for this long.
     pub drain_timeout: Duration,
     /// Requests that wait for their results at once. Further submissions get theirs from the certified blocks.
@@ -83,7 +84,8 @@ impl Default for BenchOptions {
     fn default() -> Self {
         Self {
             group_interval: Duration::from_millis(5),
-            stall_timeout: Duration::from_millis(750),
+            stall_timeout: ClientOptions::default().stall_timeout,
+            state: StateLocation::Memory,
             drain_timeout: Duration::from_secs(60),
             max_waiting_requests: 1024,
             lifetime: None,
@@ -118,7 +120,9 @@ struct Run {
     /// The first half of every reference, so that concurrent runs never sign equal transfers.
     id: [u8; 8],
     start: Instant,
-    nodes: nodes::NodePool,
+    client: Client,
+    /// The highest height that each node has reported.
+    node_heights: Vec<AtomicU64>,
     /// The highest height known to be finalized.
     network_height: AtomicU64,
     is_stopped: AtomicBool,
@@ -128,6 +132,15 @@ struct Run {
 }
 
 impl Run {
+    fn get_nodes(&self) -> &NodeSet {
+        self.client.get_node_set()
+    }
+
+    fn abort_run(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        self.is_aborted.store(true, Ordering::Relaxed);
+    }
+
     fn get_elapsed_us(&self) -> u64 {
         self.start.elapsed().as_micros() as u64
     }
@@ -153,8 +166,9 @@ impl Run {
     }
 }
 
-fn build_client(target: &Target, urls: &[String], timeout: Duration) -> Result<Client> {
-    let options = ClientOptions { connection: target.connection.clone(), timeout, ..ClientOptions::default() };
+fn build_client(target: &Target, options: &BenchOptions, urls: &[String], timeout: Duration) -> Result<Client> {
+    let (connection, stall_timeout, state) = (target.connection.clone(), options.stall_timeout, options.state.clone());
+    let options = ClientOptions { connection, timeout, stall_timeout, state, ..ClientOptions::default() };
     Ok(Client::new(target.genesis.clone(), urls, options)?)
 }
 
@@ -184,12 +198,13 @@ impl Bench {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(options.thread_count).enable_all().build()?;
-        let client = build_client(&target, &target.urls, ClientOptions::default().timeout)?;
+        let client = build_client(&target, &options, &target.urls, ClientOptions::default().timeout)?;
         let first_height = runtime.block_on(client.get_latest_header()).context("cannot learn the height")?.height;
         let run = Arc::new(Run {
             chain_id: target.genesis.compute_chain_id(),
             id: rand::random(),
-            nodes: nodes::NodePool::new(&target)?,
+            client,
+            node_heights: target.urls.iter().map(|_| 0.into()).collect(),
             start: Instant::now() + START_DELAY,
             network_height: first_height.into(),
             is_stopped: false.into(),
@@ -226,8 +241,7 @@ impl Bench {
 
     /// Like [`Self::stop_schedule`], but leaves pending transfers unresolved.
     pub fn abort_run(&self) {
-        self.stop_schedule();
-        self.run.is_aborted.store(true, Ordering::Relaxed);
+        self.run.abort_run();
     }
 
     /// Waits for the end of the rows, for their results and for the final checks.
@@ -252,7 +266,7 @@ async fn execute_run(
     let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
     let usage_sampler = resources::UsageSampler::start(&run.target.pids);
     let (slices, signer) = signer::start_signer(run.clone(), rows)?;
-    for node_index in 0..run.nodes.count_nodes() {
+    for node_index in 0..run.get_nodes().count_nodes() {
         tokio::spawn(nodes::monitor_node(run.clone(), node_index, events.clone()));
     }
     let follower = tokio::spawn(follower::follow_blocks(run.clone(), first_height, events.clone()));

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use qledger_client::RequestKind;
 use qledger_types::AccountId;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -17,7 +18,8 @@ use crate::traffic::ScatteredZipf;
 /// Enough readers for each read to take 20 ms. A read that finds none free is late, which its latency includes.
 const READS_PER_SECOND_PER_READER: u64 = 50;
 const MAX_READER_COUNT: u64 = 512;
-const MAX_ATTEMPT_COUNT: usize = 3;
+/// A read fails after this many stall timeouts.
+const READ_TIMEOUT_FACTOR: u32 = 3;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Reads until the last row has been sent.
@@ -60,26 +62,23 @@ async fn run_reader(
         if run.is_stopped.load(Ordering::Relaxed) {
             return (latencies, run.get_elapsed_us());
         }
-        let first_index = rng.random_range(0..run.nodes.count_nodes());
+        let first_index = rng.random_range(0..run.get_nodes().count_nodes());
         let is_answered = read_account(&run, accounts.sample_index(0, &mut rng), first_index).await;
         latencies.push(if is_answered { scheduled.elapsed().as_secs_f32() * 1000.0 } else { f32::INFINITY });
     }
 }
 
-async fn read_account(run: &Run, account: AccountId, mut node_index: usize) -> bool {
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        node_index = run.nodes.find_available(node_index).unwrap_or(node_index % run.nodes.count_nodes());
-        let node = run.nodes.get_node(node_index);
-        let known_height = node.height.load(Ordering::Relaxed);
-        if let Ok(Ok(view)) = timeout(run.options.stall_timeout, node.client.get_account(account, false)).await {
-            if view.id != account || view.height < known_height {
-                run.record_violation(|| {
-                    format!("node {node_index}, at height {known_height}, answered {view:?} for account {account}")
-                });
-            }
-            return true;
+async fn read_account(run: &Run, account: AccountId, first_index: usize) -> bool {
+    let attempt = |node_index: usize| async move {
+        let known_height = run.node_heights[node_index].load(Ordering::Relaxed);
+        let view = run.get_nodes().get_node(node_index).get_account(account, false).await?;
+        if view.id != account || view.height < known_height {
+            run.record_violation(|| {
+                format!("node {node_index}, at height {known_height}, answered {view:?} for account {account}")
+            });
         }
-        node_index += 1;
-    }
-    false
+        Ok(())
+    };
+    let read = run.get_nodes().run_hedged_from(first_index, RequestKind::Read, attempt);
+    matches!(timeout(run.options.stall_timeout * READ_TIMEOUT_FACTOR, read).await, Ok(Ok(())))
 }

@@ -77,7 +77,7 @@ fn sign_rows(run: &Run, rows: &[(usize, TraceRow)], expiry_height: Height) -> Ve
         scheduled_us: row.offset_us,
         resolved_us: 0,
         original_row: row.retry_of.map_or(*index, |original| original as usize),
-        entry_node: row.node % run.nodes.count_nodes() as u32,
+        entry_node: row.node % run.get_nodes().count_nodes() as u32,
         answering_node: None,
         submission_count: 0,
         result: TransferResult::Unresolved,

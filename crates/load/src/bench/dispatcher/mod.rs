@@ -2,8 +2,8 @@
 //!
 //! An unresolved row is in exactly one of: a node's queue, the overflow queue, or a tracked submission.
 
-mod failover;
 mod results;
+mod routing;
 mod sending;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,7 +21,7 @@ use super::{BlockRecord, Progress, Run, Transfer, TransferLog};
 
 pub enum Event {
     Answer { submission: Arc<Submission>, answer: Result<BatchOutcomes, ClientError> },
-    NodeAvailable { node_index: usize, intake_capacity: u64, backlog_count: u64 },
+    NodeAvailable { node_index: usize, intake_capacity: u64 },
     NodeUnavailable { node_index: usize },
     Receipts { height: Height, receipts: Arc<Vec<Receipt>>, range: Range<usize> },
     BlockEnd(BlockRecord),
@@ -51,6 +51,7 @@ struct EntryNode {
     queue: Vec<usize>,
     waiting_request_count: usize,
     immediate_request_count: usize,
+    /// The result of the latest probe.
     is_unavailable: bool,
     /// Set by a refusal or a failed request, and cleared by the next status with intake capacity.
     is_refusing: bool,
@@ -79,7 +80,6 @@ pub struct Dispatcher {
     resolved_count: usize,
     /// The highest height that any result depends on. The run follows the chain at least that far.
     answered_height: Height,
-    backlog_count: u64,
     now_us: u64,
     last_activity_us: u64,
     last_flush_us: u64,
@@ -90,7 +90,7 @@ pub struct Dispatcher {
 impl Dispatcher {
     pub fn new(run: Arc<Run>, first_height: Height, events: mpsc::Sender<Event>) -> Self {
         Self {
-            nodes: vec![EntryNode::default(); run.nodes.count_nodes()],
+            nodes: vec![EntryNode::default(); run.get_nodes().count_nodes()],
             transfers: TransferLog::default(),
             overflow: VecDeque::new(),
             submissions: BTreeMap::new(),
@@ -99,7 +99,6 @@ impl Dispatcher {
             fallback_index: 0,
             resolved_count: 0,
             answered_height: first_height,
-            backlog_count: 0,
             now_us: 0,
             last_activity_us: 0,
             last_flush_us: 0,
@@ -154,11 +153,10 @@ impl Dispatcher {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Answer { submission, answer } => self.handle_answer(submission, answer),
-            Event::NodeAvailable { node_index, intake_capacity, backlog_count } => {
+            Event::NodeAvailable { node_index, intake_capacity } => {
                 let node = &mut self.nodes[node_index];
                 (node.is_unavailable, node.is_refusing) = (false, intake_capacity == 0);
                 node.overflow_credit = intake_capacity as usize;
-                self.backlog_count = backlog_count;
             }
             Event::NodeUnavailable { node_index } => self.handle_unavailable_node(node_index),
             Event::Receipts { height, receipts, range } => {

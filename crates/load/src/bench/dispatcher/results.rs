@@ -93,11 +93,10 @@ impl Dispatcher {
         let mut retries = std::mem::take(&mut self.unawaited_retries);
         retries.retain(|row| !self.resolve_from_blocks(*row));
         self.unawaited_retries = retries;
-        // While a backlog drains, or this client lags, a missing receipt does not mean that the transfer was lost.
-        let is_draining = self.backlog_count > 2 * MAX_BLOCK_TRANSACTIONS as u64
-            || block.receipt_count > MAX_BLOCK_TRANSACTIONS * 7 / 8;
-        if !is_draining && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
-            self.reroute_overdue(previous_block_us, block.receipt_count);
+        // After a full block, or while this client lags, a missing receipt does not mean that the transfer is late.
+        let is_full = block.receipt_count > MAX_BLOCK_TRANSACTIONS * 7 / 8;
+        if !is_full && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
+            self.reroute_overdue(previous_block_us);
         }
     }
 

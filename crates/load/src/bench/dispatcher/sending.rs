@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
+use qledger_client::RequestKind;
+use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, MAX_SUBMISSION_TRANSACTIONS};
 use tokio::sync::mpsc::{self, error::TryRecvError};
 
 use super::{Dispatcher, Event, Submission};
@@ -81,13 +82,17 @@ impl Dispatcher {
                 && node.waiting_request_count < MAX_WAITING_REQUESTS_PER_NODE;
             if !node.queue.is_empty() && (is_waiting || node.immediate_request_count < MAX_IMMEDIATE_REQUESTS_PER_NODE)
             {
-                let rows = node.queue.drain(..node.queue.len().min(MAX_SUBMISSION_TRANSACTIONS)).collect();
-                self.send_submission(node_index, rows, is_waiting);
+                let rows: Vec<_> = node.queue.drain(..node.queue.len().min(MAX_SUBMISSION_TRANSACTIONS)).collect();
+                for request_rows in rows.chunks(CLIENT_BATCH_TRANSACTIONS) {
+                    self.send_submission(node_index, request_rows.to_vec(), is_waiting);
+                }
             }
         }
     }
 
     fn send_submission(&mut self, node_index: usize, rows: Vec<usize>, is_waiting: bool) {
+        let transaction_count = rows.iter().filter(|row| self.transfers[**row].submission_count == 0).count();
+        self.run.get_nodes().record_request(RequestKind::Submission { transaction_count });
         let mut transactions = Vec::with_capacity(rows.len());
         for row in &rows {
             let transfer = &mut self.transfers[*row];
@@ -105,7 +110,7 @@ impl Dispatcher {
         let (run, events) = (self.run.clone(), self.events.clone());
         tokio::spawn(async move {
             let wait = if is_waiting { WAIT_DURATION } else { Duration::ZERO };
-            let answer = run.nodes.get_node(node_index).client.submit_batch(&run.chain_id, &transactions, wait).await;
+            let answer = run.get_nodes().get_node(node_index).submit_batch(&run.chain_id, &transactions, wait).await;
             let _ = events.send(Event::Answer { submission, answer }).await;
         });
     }

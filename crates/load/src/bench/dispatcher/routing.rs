@@ -1,17 +1,16 @@
-//! Chooses another node for the rows of a failed, stalled or overdue submission.
+//! Moves rows between the nodes' queues. The client's `NodeSet` decides when a node is unavailable, when a submission
+//! is late, and whether it may be hedged.
+
+use std::time::Duration;
+
+use qledger_client::RequestKind;
 
 use super::Dispatcher;
-
-/// Limits overdue resends to this fraction of each block, so that they cannot multiply an overload.
-const RESEND_BUDGET_DIVISOR: usize = 10;
-const MIN_RESEND_BUDGET: usize = 16_384;
-const MAX_BACKOFF_EXPONENT: u16 = 3;
 
 impl Dispatcher {
     /// The first accepting node after `previous_index`, wrapping around to that node itself.
     fn find_accepting_after(&self, previous_index: usize) -> Option<usize> {
-        let mut indexes = (1..=self.nodes.len()).map(|offset| (previous_index + offset) % self.nodes.len());
-        indexes.find(|index| self.nodes[*index].is_accepting())
+        self.run.get_nodes().list_indexes(previous_index + 1).find(|index| self.nodes[*index].is_accepting())
     }
 
     /// Spreads the new rows of nodes that do not accept over all that do.
@@ -36,7 +35,7 @@ impl Dispatcher {
     /// Reroutes what the node may not have passed on. Older submissions are left to [`Self::reroute_overdue`].
     pub(super) fn handle_unavailable_node(&mut self, node_index: usize) {
         let was_unavailable = std::mem::replace(&mut self.nodes[node_index].is_unavailable, true);
-        if was_unavailable || self.nodes.iter().all(|node| node.is_unavailable) {
+        if was_unavailable || !self.run.get_nodes().is_any_available() {
             return;
         }
         let cutoff_us = self.now_us.saturating_sub(3 * self.run.options.stall_timeout.as_micros() as u64);
@@ -47,21 +46,22 @@ impl Dispatcher {
         }
     }
 
-    /// Reroutes submissions that a whole block has passed over. The timeout doubles with each attempt.
-    pub(super) fn reroute_overdue(&mut self, previous_block_us: u64, receipt_count: usize) {
-        let mut row_budget = MIN_RESEND_BUDGET.max(receipt_count / RESEND_BUDGET_DIVISOR);
-        let timeout_us = self.run.options.stall_timeout.max(self.run.get_block_interval()).as_micros() as u64;
+    /// Hedges the late submissions that a whole block has passed over.
+    pub(super) fn reroute_overdue(&mut self, previous_block_us: u64) {
         let old = self.submissions.values().take_while(|submission| submission.sent_us < previous_block_us);
         let overdue = old.filter(|submission| {
-            let exponent = (self.transfers[submission.rows[0]].submission_count - 1).min(MAX_BACKOFF_EXPONENT);
-            self.now_us - submission.sent_us > (timeout_us * 3 / 2) << exponent
+            let kind = RequestKind::Submission { transaction_count: submission.rows.len() };
+            let hedge_count = self.transfers[submission.rows[0]].submission_count - 1;
+            let age = Duration::from_micros(self.now_us - submission.sent_us);
+            age > self.run.get_nodes().get_hedge_delay(kind, hedge_count.into())
         });
         for submission in Vec::from_iter(overdue.cloned()) {
-            if row_budget == 0 {
+            let transaction_count = submission.rows.iter().filter(|row| !self.resolve_from_blocks(**row)).count();
+            if transaction_count > 0
+                && !self.run.get_nodes().reserve_hedge(RequestKind::Submission { transaction_count })
+            {
                 break;
             }
-            let unresolved_count = submission.rows.iter().filter(|row| !self.resolve_from_blocks(**row)).count();
-            row_budget = row_budget.saturating_sub(unresolved_count);
             self.submissions.remove(&submission.id);
             self.reroute_rows(&submission.rows, submission.node_index);
         }

@@ -1,0 +1,73 @@
+//! A second network that runs on validator keys which the real network has replaced.
+
+use std::sync::Arc;
+
+use qledger_client::TransactionOutcome;
+use qledger_types::testing::{derive_operator_key, derive_rotated_key};
+use qledger_types::{Operation, Rotation, Signable};
+use tempfile::TempDir;
+
+use crate::client::SHORT_TIMEOUT;
+use crate::client_state::open_client;
+use crate::fixture::*;
+use crate::lying_node::{build_proxy, serve_router};
+
+/// Replaces every key after `earlier_count` blocks, and finalizes two further blocks.
+async fn start_rotated_node(earlier_count: usize) -> Arc<TestNode> {
+    let node = TestNode::new();
+    node.finalize_empty_blocks(earlier_count).await;
+    let rotations = (0..).zip(&node.genesis.validators).map(|(validator, entry)| {
+        let (key, address) = (derive_rotated_key(validator).get_public_key(), entry.address.clone());
+        let rotation = Rotation { validator, sequence: 1, key, address };
+        Operation::Rotation(rotation.sign(&node.chain_id, &derive_operator_key(validator)))
+    });
+    node.finalize_block(&[], rotations.collect()).await;
+    node.finalize_empty_blocks(2).await;
+    node
+}
+
+#[tokio::test]
+async fn settlement_on_the_second_network_is_not_reported() {
+    // The forged block is inside the former keys' own epoch, or after it.
+    for (earlier_count, later_count) in [(0, 0), (0, 9), (9, 0)] {
+        let (node, forged) = (start_rotated_node(3).await, TestNode::new());
+        let transfer = node.sign_transfer(1, 2, 5);
+        forged.finalize_empty_blocks(earlier_count).await;
+        forged.finalize_block(&[transfer], Vec::new()).await;
+        forged.finalize_empty_blocks(later_count).await;
+        let apis = [forged.serve_api().await, node.serve_api().await, node.serve_api().await];
+        let client = node.build_client(&apis.each_ref(), LONG_WAIT);
+        let (outcome, ()) = tokio::join!(client.submit_transaction(&transfer), node.finalize_intake(1));
+        assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 7), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn stored_header_protects_a_client_that_lists_only_the_second_network() {
+    let (node, forged, directory) = (start_rotated_node(3).await, TestNode::new(), TempDir::new().unwrap());
+    forged.finalize_empty_blocks(9).await;
+    open_client(&node, &[&node.serve_api().await], &directory, LONG_WAIT).unwrap().get_account(1).await.unwrap();
+    let client = open_client(&node, &[&forged.serve_api().await], &directory, SHORT_TIMEOUT).unwrap();
+    client.get_account(1).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn forged_block_inside_a_retired_epoch_is_a_conflict() {
+    // First within reach of a hash chain, and then beyond it, where the other listed nodes are witnesses.
+    for earlier_count in [3, 2050] {
+        let (node, forged) = (start_rotated_node(earlier_count).await, TestNode::new());
+        forged.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
+        let (api, forged_api) = (node.serve_api().await, forged.serve_api().await);
+        let router = build_proxy(&api, |_, _| {})
+            .route_service("/v1/blocks/1", axum::routing::any_service(build_proxy(&forged_api, |_, _| {})));
+        let (mixed, second_api) = (serve_router(router).await, node.serve_api().await);
+        let expected_hash = api.get_block(1).await.unwrap().hash;
+        // A hedged request may get the real block first.
+        match node.build_client(&[&mixed, &api], LONG_WAIT).get_header(1).await {
+            Ok(header) => assert_eq!(header.block_hash, expected_hash),
+            Err(error) => assert!(error.to_string().starts_with("CONFLICT"), "{error}"),
+        }
+        let header = node.build_client(&[&api, &second_api], LONG_WAIT).get_header(1).await.unwrap();
+        assert_eq!(header.block_hash, expected_hash);
+    }
+}

@@ -1,0 +1,63 @@
+//! Ties a proof or an archive to a recent trusted header. Certificates alone do not suffice, because former validator
+//! keys can certify another history from the same genesis.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use qledger_client::{ChainState, ClientError, StateLocation, VerifiedHeader};
+use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
+
+use crate::connection::{NetworkArguments, run_async};
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A key rotation after the stored header is unknown offline, so this bounds the age of an undetected one.
+const MAX_STORED_HEADER_AGE: Duration = Duration::from_hours(24);
+
+/// Returns the trusted header that confirms `certified`, with its source, as text. `contains_header` tells whether the
+/// caller has verified a header in the same history as `certified`.
+pub fn confirm_header(
+    network: &NetworkArguments,
+    genesis: &Genesis,
+    certified: &CertifiedHeader,
+    contains_header: impl Fn(TrustedHeader) -> bool,
+) -> Result<String> {
+    let genesis_header = TrustedHeader { height: 0, block_hash: genesis.compute_chain_id() };
+    if let Some(trusted) =
+        network.trusted_header.filter(|trusted| *trusted == genesis_header || contains_header(*trusted))
+    {
+        return Ok(format!("{trusted}, from --trusted-header"));
+    }
+    let mut node_failure = String::from("no node is listed");
+    if network.devnet.is_some() || !network.urls.is_empty() {
+        let client = network.build_client(NODE_TIMEOUT)?;
+        match run_async(async { Ok(client.confirm_header(certified).await) })? {
+            Ok(header) => return Ok(format!("{}, from the listed nodes", convert_header(&header))),
+            Err(error) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
+            Err(error) => node_failure = error.to_string(),
+        }
+    }
+    if let Some(trusted) = network.trusted_header {
+        anyhow::bail!("it does not contain the trusted header {trusted}, and no node links the two: {node_failure}");
+    }
+    let header = confirm_with_stored_header(genesis, certified).with_context(|| {
+        format!(
+            "a recent trusted header must confirm it ({node_failure}); give --node URL or --trusted-header HEIGHT:HASH"
+        )
+    })?;
+    Ok(format!("{}, from the client state", convert_header(&header)))
+}
+
+fn confirm_with_stored_header(genesis: &Genesis, certified: &CertifiedHeader) -> Result<VerifiedHeader> {
+    let state = ChainState::open(genesis, &StateLocation::User)?;
+    let head = state.get_head();
+    ensure!(head.height > 0, "the client state holds no header of this chain");
+    let age = SystemTime::now().duration_since(UNIX_EPOCH)?.saturating_sub(Duration::from_millis(head.time_ms));
+    let [age_hours, max_hours] = [age, MAX_STORED_HEADER_AGE].map(|duration| duration.as_secs() / 3600);
+    ensure!(age < MAX_STORED_HEADER_AGE, "the stored header is {age_hours} hours old, expected under {max_hours}");
+    state.confirm_header(certified)?;
+    Ok(head)
+}
+
+pub fn convert_header(header: &VerifiedHeader) -> TrustedHeader {
+    TrustedHeader { height: header.height, block_hash: header.block_hash }
+}

@@ -1,0 +1,133 @@
+//! Decides which nodes are available: those that answer in time, have caught up and do not lag.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use qledger_schema::{ErrorCode, NodeState, Status};
+use qledger_types::{Height, MAX_BLOCK_TRANSACTIONS};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::NodeSet;
+use super::unavailable_file::{UNAVAILABLE_DURATION_MS, get_time_ms};
+use crate::{ClientError, RawClient};
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Keeps a client that uses every node of a large network at about 500 status requests per second.
+const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
+/// How long a node's report of a backlog counts.
+const BACKLOG_REPORT_DURATION_MS: u64 = 2000;
+
+pub(super) struct Node {
+    pub client: RawClient,
+    /// In Unix milliseconds, like `backlog_until_ms`.
+    unavailable_until_ms: AtomicU64,
+    backlog_until_ms: AtomicU64,
+    /// When the latest probe ended, and its result. Holding the lock makes concurrent requests share one probe.
+    last_probe: Mutex<Option<(Instant, Option<Arc<Status>>)>>,
+}
+
+impl Node {
+    pub fn new(unavailable_until_ms: u64, client: RawClient) -> Self {
+        let unavailable_until_ms = unavailable_until_ms.into();
+        Self { client, unavailable_until_ms, backlog_until_ms: 0.into(), last_probe: Mutex::default() }
+    }
+}
+
+impl NodeSet {
+    /// An unavailable node is asked last.
+    pub fn is_available(&self, index: usize) -> bool {
+        let expiry_ms = self.nodes[index].unavailable_until_ms.load(Ordering::Relaxed);
+        expiry_ms == 0 || expiry_ms <= get_time_ms()
+    }
+
+    pub(super) fn set_available(&self, index: usize, is_available: bool) {
+        if self.is_available(index) != is_available {
+            let expiry_ms = if is_available { 0 } else { get_time_ms() + UNAVAILABLE_DURATION_MS };
+            self.nodes[index].unavailable_until_ms.store(expiry_ms, Ordering::Relaxed);
+            if let Some(file) = &self.unavailable_file {
+                file.write_expiry(self.get_node(index).get_url(), expiry_ms);
+            }
+        }
+    }
+
+    pub(super) fn record_error(&self, index: usize, error: &ClientError) {
+        let is_node_fault = match error.get_code() {
+            // These describe the request or the load, which other nodes share.
+            Some(ErrorCode::HeightNotReached | ErrorCode::BacklogFull | ErrorCode::Overloaded | ErrorCode::Other) => {
+                false
+            }
+            Some(code) => code.get_http_status() >= 500,
+            None => true,
+        };
+        if is_node_fault {
+            self.set_available(index, false);
+        }
+    }
+
+    pub(crate) fn record_verified_height(&self, height: Height) {
+        self.verified_height.fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// Takes the node index and proved height of each answer to one request.
+    pub(crate) fn record_heights(&self, heights: impl Iterator<Item = (usize, Height)> + Clone) {
+        let highest = heights.clone().map(|(_, height)| height).max().unwrap_or(0);
+        self.record_verified_height(highest);
+        heights.for_each(|(index, height)| self.set_available(index, !self.is_lagging(height, highest)));
+    }
+
+    fn is_lagging(&self, height: Height, verified_height: Height) -> bool {
+        let max_lag = self.options.stall_timeout.div_duration_f64(self.block_interval).ceil() as u64;
+        verified_height.saturating_sub(height) > max_lag
+    }
+
+    pub fn get_probe_interval(&self) -> Duration {
+        MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * self.nodes.len() as u32)
+    }
+
+    /// Updates the node's availability from its status, which it returns if the node is available. A result from
+    /// within the probe interval is reused.
+    pub async fn probe_node(&self, index: usize) -> Option<Arc<Status>> {
+        let node = &self.nodes[index];
+        let mut last_probe = node.last_probe.lock().await;
+        if let Some((_, status)) = last_probe.as_ref().filter(|(end, _)| end.elapsed() < self.get_probe_interval()) {
+            return status.clone();
+        }
+        let verified_height = self.verified_height.load(Ordering::Relaxed);
+        let status = timeout(self.options.stall_timeout, node.client.get_status()).await.ok().and_then(Result::ok);
+        let status = status.map(Arc::new).filter(|status| {
+            status.chain_id == self.chain_id
+                && status.state != NodeState::Syncing
+                && !self.is_lagging(status.height, verified_height)
+        });
+        self.set_available(index, status.is_some());
+        let has_backlog =
+            status.as_ref().is_some_and(|status| status.backlog_count > 2 * MAX_BLOCK_TRANSACTIONS as u64);
+        let backlog_until_ms = if has_backlog { get_time_ms() + BACKLOG_REPORT_DURATION_MS } else { 0 };
+        node.backlog_until_ms.store(backlog_until_ms, Ordering::Relaxed);
+        *last_probe = Some((Instant::now(), status.clone()));
+        status
+    }
+
+    /// Probes a node that has an open request. Returns once it is unavailable and another node is available.
+    pub(super) async fn wait_until_unavailable(&self, index: usize) {
+        loop {
+            sleep(self.get_probe_interval()).await;
+            if self.probe_node(index).await.is_none() && self.is_any_available() {
+                return;
+            }
+        }
+    }
+
+    /// If no node is available, they are all overloaded or the client is, and moving requests helps nothing.
+    pub fn is_any_available(&self) -> bool {
+        (0..self.nodes.len()).any(|index| self.is_available(index))
+    }
+
+    /// Requires two reports, so that one node cannot keep a transaction from the others.
+    pub(super) fn has_backlog(&self) -> bool {
+        let now_ms = get_time_ms();
+        self.nodes.iter().filter(|node| node.backlog_until_ms.load(Ordering::Relaxed) > now_ms).count() >= 2
+    }
+}

@@ -1,0 +1,272 @@
+//! Runs one request: starts it at further nodes when it fails or is late, and leaves the earlier copies open.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use futures_util::StreamExt;
+use futures_util::future::{AbortHandle, abortable};
+use futures_util::stream::FuturesUnordered;
+use qledger_schema::ErrorCode;
+use tokio::time::{Instant, sleep_until};
+
+use super::{MAX_RETRY_DELAY, NodeSet, RETRY_DELAY, RequestKind};
+use crate::{ClientError, RawClient};
+
+const MAX_FANOUT: usize = 16;
+/// How many errors a timeout's message lists.
+const MAX_REPORTED_ERRORS: usize = 5;
+
+/// How many nodes are asked at once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fanout {
+    One,
+    /// One, if only one node is available.
+    Two,
+    /// Up to [`MAX_FANOUT`], unavailable ones included.
+    All,
+}
+
+/// The latest copy of the request at one node.
+struct Attempt {
+    node_index: usize,
+    start: Instant,
+    state: AttemptState,
+}
+
+enum AttemptState {
+    /// The handle ends the probing of the node.
+    Open(AbortHandle),
+    Answered,
+    Failed {
+        error: ClientError,
+        retry_time: Instant,
+    },
+}
+
+struct Call<'a> {
+    node_set: &'a NodeSet,
+    kind: RequestKind,
+    first_index: usize,
+    expected_count: usize,
+    /// How many attempts should be open or answered. Each hedge adds one.
+    target_count: usize,
+    hedge_count: u32,
+    hedge_time: Instant,
+    attempts: Vec<Attempt>,
+    /// Outlives its attempt, because a retry may be open at the timeout.
+    last_error: Option<ClientError>,
+}
+
+impl NodeSet {
+    /// Returns the first successful `attempt`. An error that is not retryable has no proof, so it ends the call only
+    /// when every node has given one.
+    pub async fn run_hedged<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        kind: RequestKind,
+        attempt: impl Fn(RawClient) -> F,
+    ) -> Result<T, ClientError> {
+        let (index, answer) = self.collect_answers(kind, Fanout::One, attempt).await?.remove(0);
+        // A node that answers probes but loses requests does not get the next one first.
+        self.set_preferred_index(index);
+        Ok(answer)
+    }
+
+    /// Like [`Self::run_hedged`], but starts at `first_index`, and passes the node's index to `attempt`.
+    pub async fn run_hedged_from<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        first_index: usize,
+        kind: RequestKind,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, ClientError> {
+        Ok(Call::new(self, kind, first_index, 1).run_attempts(attempt).await?.remove(0).1)
+    }
+
+    /// Returns at least one answer, each with its node's index.
+    pub(crate) async fn collect_answers<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        kind: RequestKind,
+        fanout: Fanout,
+        attempt: impl Fn(RawClient) -> F,
+    ) -> Result<Vec<(usize, T)>, ClientError> {
+        let expected_count = match fanout {
+            Fanout::One => 1,
+            Fanout::Two => self.list_indexes(0).filter(|index| self.is_available(*index)).take(2).count().max(1),
+            Fanout::All => self.count_nodes().min(MAX_FANOUT),
+        };
+        let call = Call::new(self, kind, self.preferred_index.load(Ordering::Relaxed), expected_count);
+        call.run_attempts(|index| attempt(self.get_node(index).clone())).await
+    }
+}
+
+/// Whether asking the same node again is unlikely to help.
+fn is_permanent(error: &ClientError) -> bool {
+    !error.is_retryable()
+        || matches!(error, ClientError::WrongChain { .. })
+        || error.get_code() == Some(ErrorCode::HistoryUnavailable)
+}
+
+impl<'a> Call<'a> {
+    fn new(node_set: &'a NodeSet, kind: RequestKind, first_index: usize, expected_count: usize) -> Self {
+        node_set.record_request(kind);
+        let (target_count, attempts) = (expected_count, Vec::new());
+        let hedge_time = Instant::now() + node_set.get_hedge_delay(kind, 0);
+        Self {
+            node_set,
+            kind,
+            first_index,
+            expected_count,
+            target_count,
+            hedge_count: 0,
+            hedge_time,
+            attempts,
+            last_error: None,
+        }
+    }
+
+    async fn run_attempts<T, F: Future<Output = Result<T, ClientError>>>(
+        mut self,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<Vec<(usize, T)>, ClientError> {
+        let (node_set, deadline) = (self.node_set, Instant::now() + self.node_set.options.timeout);
+        let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
+        loop {
+            let mut wake_time = deadline.min(self.hedge_time);
+            while requests.len() + answers.len() < self.target_count
+                && let Some((index, start_time)) = self.select_node(!answers.is_empty())
+            {
+                if start_time > Instant::now() {
+                    wake_time = wake_time.min(start_time);
+                    break;
+                }
+                let (request, (probe, handle)) = (attempt(index), abortable(node_set.wait_until_unavailable(index)));
+                requests.push(async move { (index, request.await) });
+                probes.push(probe);
+                self.attempts.retain(|attempt| attempt.node_index != index);
+                self.attempts.push(Attempt {
+                    node_index: index,
+                    start: Instant::now(),
+                    state: AttemptState::Open(handle),
+                });
+            }
+            let end_time = self.get_end_time(answers.len()).map_or(deadline, |end_time| end_time.min(deadline));
+            tokio::select! {
+                biased;
+                Some((index, result)) = requests.next() => match result {
+                    Ok(answer) => {
+                        self.finish_attempt(index, AttemptState::Answered);
+                        answers.push((index, answer));
+                    }
+                    Err(error) => self.record_failure(index, error)?,
+                },
+                Some(probed) = probes.next() => self.target_count += usize::from(probed.is_ok()),
+                () = sleep_until(wake_time.min(end_time)) => self.hedge_if_late(requests.len(), answers.len()),
+            }
+            if answers.len() >= self.expected_count || Instant::now() >= end_time {
+                self.mark_silent_nodes();
+                return if answers.is_empty() { Err(self.build_timeout()) } else { Ok(answers) };
+            }
+        }
+    }
+
+    /// The next node and its earliest start: an available one that was not asked, then an unavailable one, then the
+    /// failed one whose retry is due first. A call that has an answer uses only the first group.
+    fn select_node(&self, has_answer: bool) -> Option<(usize, Instant)> {
+        let is_untried = |index: &usize| self.attempts.iter().all(|attempt| attempt.node_index != *index);
+        let mut untried = self.node_set.list_indexes(self.first_index).filter(is_untried);
+        let available = untried.clone().find(|index| self.node_set.is_available(*index));
+        if has_answer {
+            return available.map(|index| (index, Instant::now()));
+        }
+        let retries = self.attempts.iter().filter_map(|attempt| match attempt.state {
+            AttemptState::Failed { retry_time, .. } => Some((attempt.node_index, retry_time)),
+            _ => None,
+        });
+        let untried = available.or_else(|| untried.next()).map(|index| (index, Instant::now()));
+        untried.or_else(|| retries.min_by_key(|(_, retry_time)| *retry_time))
+    }
+
+    fn list_open(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().filter(|attempt| matches!(attempt.state, AttemptState::Open(_)))
+    }
+
+    fn list_errors(&self) -> impl Iterator<Item = &ClientError> {
+        self.attempts.iter().filter_map(|attempt| match &attempt.state {
+            AttemptState::Failed { error, .. } => Some(error),
+            _ => None,
+        })
+    }
+
+    /// When a call with `answer_count` answers stops waiting for more. `None` while it needs another.
+    fn get_end_time(&self, answer_count: usize) -> Option<Instant> {
+        if answer_count == 0 || (answer_count == 1 && self.select_node(true).is_some()) {
+            return None;
+        }
+        let is_minority = answer_count < self.list_open().count();
+        let delay = self.node_set.get_hedge_delay(self.kind, 0);
+        let get_delay = |attempt: &Attempt| match (is_minority, self.node_set.is_available(attempt.node_index)) {
+            // The fastest nodes must not decide alone, because they may be the ones that lie.
+            (true, _) => delay * 8,
+            (false, true) => delay,
+            (false, false) => delay / 4,
+        };
+        Some(self.list_open().map(|attempt| attempt.start + get_delay(attempt)).max().unwrap_or_else(Instant::now))
+    }
+
+    fn finish_attempt(&mut self, node_index: usize, state: AttemptState) {
+        let attempt = self.attempts.iter_mut().find(|attempt| attempt.node_index == node_index);
+        if let Some(AttemptState::Open(probe)) = attempt.map(|attempt| std::mem::replace(&mut attempt.state, state)) {
+            probe.abort();
+        }
+    }
+
+    /// Returns `error` if it ends the call.
+    fn record_failure(&mut self, node_index: usize, error: ClientError) -> Result<(), ClientError> {
+        if error.is_fatal() {
+            return Err(error);
+        }
+        self.node_set.record_error(node_index, &error);
+        let delay = if is_permanent(&error) { MAX_RETRY_DELAY } else { error.get_retry_after() };
+        // From the attempt's start, so that a request that has waited for a height is repeated at once.
+        let attempt = self.attempts.iter().find(|attempt| attempt.node_index == node_index);
+        let retry_time =
+            attempt.map_or_else(Instant::now, |attempt| attempt.start) + delay.clamp(RETRY_DELAY, MAX_RETRY_DELAY);
+        self.finish_attempt(node_index, AttemptState::Failed { error: error.clone(), retry_time });
+        self.last_error = Some(error.clone());
+        let permanent_count = self.list_errors().filter(|error| is_permanent(error)).count();
+        if permanent_count == self.node_set.count_nodes() { Err(error) } else { Ok(()) }
+    }
+
+    fn hedge_if_late(&mut self, open_count: usize, answer_count: usize) {
+        if Instant::now() < self.hedge_time {
+            return;
+        }
+        let is_useful = answer_count < 2
+            && open_count + answer_count >= self.target_count
+            && self.select_node(answer_count > 0).is_some();
+        let mut delay = RETRY_DELAY;
+        if is_useful && self.node_set.reserve_hedge(self.kind) {
+            (self.target_count, self.hedge_count) = (self.target_count + 1, self.hedge_count + 1);
+            delay = self.node_set.get_hedge_delay(self.kind, self.hedge_count);
+        }
+        self.hedge_time = Instant::now() + delay;
+    }
+
+    /// A short process ends before a probe can time out, so a late read counts as a failed probe.
+    fn mark_silent_nodes(&self) {
+        let delay = self.node_set.get_hedge_delay(RequestKind::Read, 0);
+        for attempt in self.list_open() {
+            if self.kind == RequestKind::Read && attempt.start.elapsed() >= delay {
+                self.node_set.set_available(attempt.node_index, false);
+            }
+        }
+    }
+
+    fn build_timeout(&self) -> ClientError {
+        let describe_open =
+            |attempt: &Attempt| format!("{} has given no result", self.node_set.get_node(attempt.node_index).get_url());
+        let errors = self.last_error.iter().chain(self.list_errors()).map(ToString::to_string);
+        let messages = BTreeSet::from_iter(errors.chain(self.list_open().map(describe_open)).take(MAX_REPORTED_ERRORS));
+        let last_error = Vec::from_iter(messages).join("; ");
+        ClientError::Timeout { timeout: self.node_set.options.timeout, last_error }
+    }
+}

@@ -1,0 +1,182 @@
+//! Fetches headers and membership transitions from one node, and verifies them against the known chain.
+
+use qledger_schema::BlockView;
+use qledger_types::{CertifiedHeader, Height};
+
+use crate::failover::Fanout;
+use crate::{Client, ClientError, ProofError, RawClient, RequestKind, VerifiedHeader};
+
+/// The longest hash chain that is downloaded for a header of retired keys. It exceeds a transaction's lifetime.
+const MAX_LINK_LENGTH: u64 = 2048;
+/// How many listed nodes must serve an older header of retired keys.
+const WITNESS_COUNT: usize = 2;
+
+impl Client {
+    pub(crate) async fn fetch_latest_header(&self, node: &RawClient) -> Result<VerifiedHeader, ClientError> {
+        let header = match node.get_latest_block().await? {
+            BlockView { height: 0, .. } => self.fetch_header(node, 0).await?,
+            block => self.verify_header(node, &extract_certified(node, block)?).await?,
+        };
+        node.check_min_height(header.height)?;
+        Ok(header)
+    }
+
+    pub(crate) async fn fetch_header(&self, node: &RawClient, height: Height) -> Result<VerifiedHeader, ClientError> {
+        if let Some(header) = self.state.chain.lock().get_header(height) {
+            return Ok(header);
+        }
+        self.verify_header(node, &fetch_certified(node, height).await?).await
+    }
+
+    /// Skips the signature checks if the header or its child is cached.
+    pub(crate) async fn verify_header(
+        &self,
+        node: &RawClient,
+        certified: &CertifiedHeader,
+    ) -> Result<VerifiedHeader, ClientError> {
+        let matched = self.state.chain.lock().insert_matching(&certified.header);
+        match matched.filter(|header| header.result == certified.certificate.value.result) {
+            Some(header) => Ok(header),
+            None => self.verify_certified(node, certified).await,
+        }
+    }
+
+    /// Always checks the certificate.
+    pub(crate) async fn verify_certified(
+        &self,
+        node: &RawClient,
+        certified: &CertifiedHeader,
+    ) -> Result<VerifiedHeader, ClientError> {
+        let header = match self.verify_certificate(node, certified).await {
+            Err(error @ ClientError::InvalidResponse { .. }) => return Err(self.explain_rejection(node, error).await),
+            result => result?,
+        };
+        let trusted_height = self.state.chain.lock().get_first_trusted_height();
+        let is_cached = self.state.chain.lock().match_header(&certified.header).is_some();
+        let distance = trusted_height.saturating_sub(header.height);
+        let needs_witnesses = !is_cached && distance > MAX_LINK_LENGTH;
+        if needs_witnesses {
+            self.confirm_with_witnesses(node, certified).await?;
+        } else if !is_cached {
+            self.fetch_hash_chain(node, header.height.saturating_add(1), trusted_height).await?;
+        }
+        // Checked under the lock, because a concurrent call can retire the epoch or evict the child.
+        let mut chain = self.state.chain.lock();
+        if !needs_witnesses && let Err(error) = chain.check_trust(header, certified) {
+            return Err(self.reject_proof(node, error));
+        }
+        chain.insert_certified(header, certified).map(|()| header).map_err(|error| self.reject_proof(node, error))
+    }
+
+    fn reject_proof(&self, node: &RawClient, error: ProofError) -> ClientError {
+        self.state.convert_error(error, |error| node.reject_response(error))
+    }
+
+    /// Checks the certificate under the membership of its epoch, whether or not those keys are retired.
+    async fn verify_certificate(
+        &self,
+        node: &RawClient,
+        certified: &CertifiedHeader,
+    ) -> Result<VerifiedHeader, ClientError> {
+        let epoch = certified.header.membership_epoch;
+        let known_epoch = self.state.chain.lock().get_latest_epoch();
+        self.fetch_transitions(node, known_epoch, epoch).await?;
+        let reject_proof = |error| self.reject_proof(node, error);
+        let verifier = self.state.chain.lock().build_verifier(epoch).map_err(reject_proof)?;
+        let header = verifier.verify_header(certified).map_err(reject_proof)?;
+        // The header ends its epoch. The transition records that, so that this membership certifies no later height.
+        if certified.header.next_membership_hash != verifier.membership.compute_hash() {
+            self.fetch_transitions(node, known_epoch.max(epoch), epoch + 1).await?;
+            let transition = self.state.chain.lock().list_transitions(epoch, epoch + 1).remove(0);
+            if transition.certified.certificate.value != certified.certificate.value {
+                return Err(reject_proof(ProofError::from_conflict(&transition.certified, certified)));
+            }
+        }
+        Ok(header)
+    }
+
+    async fn fetch_transitions(&self, node: &RawClient, mut epoch: u64, last_epoch: u64) -> Result<(), ClientError> {
+        while epoch < last_epoch {
+            let transitions = node.get_transitions(epoch).await?.transitions;
+            let epochs = transitions.iter().map(|transition| transition.certified.header.membership_epoch);
+            if transitions.is_empty() || !epochs.eq((epoch..).take(transitions.len())) {
+                return Err(node.reject_response(format!("no transition follows membership epoch {epoch}")));
+            }
+            for transition in transitions {
+                let result = self.state.chain.lock().append_transition(&transition);
+                result.map_err(|error| self.reject_proof(node, error))?;
+                epoch += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// A certificate also fails if the node serves another chain, or a history with other membership transitions.
+    async fn explain_rejection(&self, node: &RawClient, error: ClientError) -> ClientError {
+        if let Ok(status) = node.with_min_height(0).get_status().await
+            && status.chain_id != self.get_chain_id()
+        {
+            let (url, actual, expected) = (node.get_url().into(), status.chain_id, self.get_chain_id());
+            return ClientError::WrongChain { url, actual, expected };
+        }
+        let known_epoch = self.state.chain.lock().get_latest_epoch();
+        self.fetch_transitions(node, 0, known_epoch).await.err().filter(ClientError::is_fatal).unwrap_or(error)
+    }
+
+    /// Caches the headers from `trusted_height` down to `first_height`, each verified by its child's parent hash.
+    async fn fetch_hash_chain(
+        &self,
+        node: &RawClient,
+        first_height: Height,
+        trusted_height: Height,
+    ) -> Result<(), ClientError> {
+        for height in (first_height..=trusted_height).rev() {
+            if self.state.chain.lock().get_header(height).is_some() {
+                continue;
+            }
+            let certified = fetch_certified(node, height).await?;
+            if height == trusted_height {
+                let header = self.verify_certificate(node, &certified).await?;
+                let result = self.state.chain.lock().insert_certified(header, &certified);
+                result.map_err(|error| self.reject_proof(node, error))?;
+            } else if self.state.chain.lock().insert_matching(&certified.header).is_none() {
+                return Err(node.reject_response(format!("block {height} is no ancestor of block {trusted_height}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Requires that [`WITNESS_COUNT`] nodes serve `certified`, and that none serves another valid certificate.
+    async fn confirm_with_witnesses(&self, node: &RawClient, certified: &CertifiedHeader) -> Result<(), ClientError> {
+        let height = certified.header.height;
+        let ask_witness = |witness: RawClient| async move {
+            let other = fetch_certified(&witness, height).await?;
+            if other.certificate.value != certified.certificate.value {
+                self.verify_certificate(&witness, &other).await?;
+                return Err(self.reject_proof(&witness, ProofError::from_conflict(certified, &other)));
+            }
+            Ok(())
+        };
+        let count = self.node_set.collect_answers(RequestKind::Read, Fanout::All, ask_witness).await?.len();
+        if count < WITNESS_COUNT.min(self.node_set.count_nodes()) {
+            let reason = ProofError::RetiredKeys(height);
+            return Err(node.reject_response(format!("{reason}; {count} listed node does, expected {WITNESS_COUNT}")));
+        }
+        Ok(())
+    }
+}
+
+/// Waits at the node for `height`. The result is unverified.
+pub(crate) async fn fetch_certified(node: &RawClient, height: Height) -> Result<CertifiedHeader, ClientError> {
+    let certified = extract_certified(node, node.with_min_height(height).get_block(height).await?)?;
+    match certified.header.height {
+        actual if actual == height => Ok(certified),
+        actual => Err(node.reject_response(format!("the header has height {actual}, expected {height}"))),
+    }
+}
+
+fn extract_certified(node: &RawClient, block: BlockView) -> Result<CertifiedHeader, ClientError> {
+    let certified = block.header.zip(block.certificate);
+    let (header, certificate) = certified.ok_or_else(|| node.reject_response("the block has no certificate"))?;
+    Ok(CertifiedHeader { header, certificate })
+}

@@ -1,0 +1,121 @@
+//! What surrounds every call: the survey of the listed nodes, and the loading and saving of the head.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use qledger_types::{Height, TrustedHeader};
+use tokio::time::{Instant, timeout};
+
+use crate::failover::Fanout;
+use crate::headers::fetch_certified;
+use crate::{Client, ClientError, RawClient, RequestKind};
+
+/// Bounds how long one node can hide a membership change or a conflict from a long-running client.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Returns the first verified answer, once the header that proves it is durable.
+    pub(crate) async fn run_call<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        kind: RequestKind,
+        attempt: impl Fn(RawClient) -> F,
+    ) -> Result<T, ClientError> {
+        self.prepare_call().await?;
+        let min_height = self.get_verified_height();
+        let answer = self.node_set.run_hedged(kind, |node| attempt(node.with_min_height(min_height))).await?;
+        self.state.save_head().await.map(|()| answer)
+    }
+
+    /// Like [`Self::run_call`], for a read of the current state: asks two nodes and returns the higher answer.
+    pub(crate) async fn read_highest<T, F: Future<Output = Result<(Height, T), ClientError>>>(
+        &self,
+        attempt: impl Fn(RawClient) -> F,
+    ) -> Result<T, ClientError> {
+        self.prepare_call().await?;
+        let min_height = self.get_verified_height();
+        let attempt = |node: RawClient| attempt(node.with_min_height(min_height));
+        let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Two, attempt).await?;
+        self.node_set.record_heights(answers.iter().map(|(index, (height, _))| (*index, *height)));
+        let (_, (_, answer)) = answers.into_iter().max_by_key(|(_, (height, _))| *height).expect("one node answered");
+        self.state.save_head().await.map(|()| answer)
+    }
+
+    /// Adopts the stored head, and surveys the nodes if that is due. Returns whether it did survey them.
+    pub(crate) async fn prepare_call(&self) -> Result<bool, ClientError> {
+        self.state.load_head().await?;
+        let mut has_surveyed = false;
+        // Every call waits for the first survey. A later survey delays only the call that runs it.
+        let first_survey = async {
+            if let Some(trusted) = self.node_set.options.trusted_header {
+                Box::pin(self.fetch_trusted_header(trusted)).await?;
+            }
+            Box::pin(self.survey_nodes()).await?;
+            has_surveyed = true;
+            Ok::<_, ClientError>(Instant::now().into())
+        };
+        let last_survey = self.last_survey.get_or_try_init(|| first_survey).await?;
+        {
+            let mut last_survey = last_survey.lock();
+            if last_survey.elapsed() < SURVEY_INTERVAL {
+                return Ok(has_surveyed);
+            }
+            *last_survey = Instant::now();
+        }
+        Box::pin(self.survey_nodes()).await.map(|()| true)
+    }
+
+    /// Verifies the latest header of each listed node, so that one honest node reveals every membership change.
+    async fn survey_nodes(&self) -> Result<(), ClientError> {
+        let (min_height, previous_height) = (self.get_verified_height(), self.state.get_head().height);
+        let attempt =
+            |node: RawClient| async move { self.fetch_latest_header(&node.with_min_height(min_height)).await };
+        let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
+        // A header that a later answer's transition has discarded counts as height 0.
+        let heights = Vec::from_iter(answers.into_iter().map(|(index, header)| {
+            let is_retained = self.state.chain.lock().get_header(header.height) == Some(header);
+            (index, if is_retained { header.height } else { 0 })
+        }));
+        self.node_set.record_heights(heights.iter().copied());
+        let (index, highest) = heights.iter().copied().max_by_key(|(_, height)| *height).expect("one node answered");
+        let lower_heights = heights.iter().map(|(_, height)| *height).chain([previous_height]);
+        let first_height = self.state.chain.lock().get_first_trusted_height().max(1);
+        // The header at `highest - 1` was already compared with its child.
+        let unlinked = lower_heights.filter(|height| (first_height..highest.saturating_sub(1)).contains(height));
+        self.compare_ancestors(self.node_set.get_node(index), BTreeSet::from_iter(unlinked)).await?;
+        self.state.chain.lock().committed_height = Height::MAX;
+        Ok(())
+    }
+
+    /// Detects a fork whose tips have different heights. The node may have pruned a height, so only a conflict fails.
+    async fn compare_ancestors(&self, node: &RawClient, heights: BTreeSet<Height>) -> Result<(), ClientError> {
+        let compare_header = |height| async move {
+            let verify_header = async { self.verify_header(node, &fetch_certified(node, height).await?).await };
+            match timeout(self.node_set.options.stall_timeout, verify_header).await {
+                Ok(Err(error)) if error.is_fatal() => Err(error),
+                _ => Ok(()),
+            }
+        };
+        futures_util::future::try_join_all(Vec::from_iter(heights.into_iter().map(compare_header))).await.map(drop)
+    }
+
+    /// Learns the memberships up to `trusted` from a node that has this block.
+    async fn fetch_trusted_header(&self, trusted: TrustedHeader) -> Result<(), ClientError> {
+        let check_hash = |node: &RawClient, actual| {
+            let message =
+                || format!("{} has block hash {actual}, expected the trusted header {trusted}", node.get_url());
+            if actual == trusted.block_hash { Ok(()) } else { Err(ClientError::Config(message())) }
+        };
+        let attempt = |node: RawClient| async move {
+            if trusted.height == 0 {
+                return check_hash(&node, self.get_chain_id());
+            }
+            let certified = fetch_certified(&node, trusted.height).await?;
+            check_hash(&node, certified.header.compute_hash())?;
+            self.verify_certified(&node, &certified).await.map(drop)
+        };
+        self.node_set.run_hedged(RequestKind::Read, attempt).await?;
+        let mut chain = self.state.chain.lock();
+        chain.committed_height = chain.committed_height.max(trusted.height);
+        Ok(())
+    }
+}
