@@ -1,20 +1,25 @@
-//! Steps and timeouts of one height: given the ballot and the local verdicts, what this validator does next.
+//! Steps and timeouts of one height: given the votes and the local results, what this validator does next.
 
-use qledger_types::{Choice, ExecutionResult, Hash, ImplementationSet, Lock, Phase, Round, ValidatorId, Value};
+use std::sync::Arc;
 
-use crate::Ballot;
+use qledger_types::{
+    Certificate, Choice, ExecutionResult, Hash, ImplementationSet, Lock, Phase, RoundCertificate, ValidatorId, Value,
+};
 
-/// How many timeouts a proposal may take to be fetched and executed.
-const EXECUTION_TIMEOUT_FACTOR: u64 = 3;
-/// C13: a large validator and peers that claim a later round can be a `nil` supermajority without any message, and
-/// would otherwise pass through every round in one step.
-const MIN_ROUND_MS: u64 = 25;
+use crate::VoteKeeper;
+
+/// Timeouts from the start of a round within which its proposal must be fetched and executed.
+const PREVOTE_TIMEOUT_COUNT: u64 = 3;
+/// Timeouts from the start of a round after which a validator without a precommit signs a `Timeout`.
+const ROUND_TIMEOUT_COUNT: u64 = 5;
+/// How far a block's `time_ms` may be ahead of the local clock, and so how early it can reject a transfer's deadline.
+pub const MAX_CLOCK_LEAD_MS: u64 = 250;
 
 /// What this node knows about a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
     Invalid,
-    /// Batches are missing, or the block's time is not acceptable yet.
+    /// Batches are missing.
     Unresolved,
     Executing,
     /// The primary executor is not running.
@@ -29,79 +34,125 @@ pub enum Verdict {
 
 /// The node around the round machine.
 pub trait Environment {
-    fn get_verdict(&self, block_hash: &Hash) -> Verdict;
-    /// Extra time that the block's size justifies.
+    fn get_monotonic_ms(&self) -> u64;
+    fn get_unix_ms(&self) -> u64;
+    fn get_block_status(&self, block_hash: &Hash) -> Verdict;
+    /// The time that the block's size adds to each deadline.
     fn estimate_work_ms(&self, block_hash: &Hash) -> u64;
-    /// Whether `validator` is connected and able to sign, as far as this node knows.
+    /// Whether `validator` is connected and has not reported `diverged`.
     fn is_available(&self, validator: ValidatorId) -> bool;
-    fn get_proposer(&self) -> ValidatorId;
-    /// `None` while this node must not sign.
-    fn get_signer(&self) -> Option<ValidatorId>;
-    fn get_lock(&self) -> Option<Lock>;
 }
 
+/// What the signer would sign in the current round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Instruction {
-    /// Sign this vote in the current round and add it to the ballot.
-    Vote { phase: Phase, choice: Choice, attested: ImplementationSet },
-    /// The machine has left `failed_round` for a later one.
-    RoundChanged { failed_round: Round, is_disputed: bool },
-    /// Nothing to do before `deadline_ms`, unless something arrives.
-    Wait { deadline_ms: u64 },
+pub enum Role {
+    Voting {
+        lock: Option<Lock>,
+    },
+    /// Only a timeout, at the round's deadline.
+    Waiting,
+    /// Only a timeout, at once.
+    Skipping,
 }
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Instruction {
+    /// `justification` is the prevote quorum that overrides the lock.
+    Prevote {
+        choice: Choice,
+        attested: ImplementationSet,
+        justification: Option<Certificate>,
+    },
+    Precommit {
+        choice: Choice,
+        attested: ImplementationSet,
+    },
+    Timeout,
+    /// Pass the certificate to [`RoundMachine::enter_round`].
+    EnterRound(Arc<RoundCertificate>),
+    /// Nothing to do before `deadline_ms`, unless something arrives.
+    Wait {
+        deadline_ms: u64,
+    },
+}
+
+const UNATTESTED: ImplementationSet = ImplementationSet(0);
+const NIL_PREVOTE: Instruction =
+    Instruction::Prevote { choice: Choice::Nil, attested: UNATTESTED, justification: None };
+const NIL_PRECOMMIT: Instruction = Instruction::Precommit { choice: Choice::Nil, attested: UNATTESTED };
 
 #[derive(Debug, Clone, Copy)]
 pub struct Timeouts {
     pub base_ms: u64,
     pub max_ms: u64,
+    /// The cap on a block's age at its prevote.
+    pub max_block_age_ms: u64,
 }
 
-#[derive(Debug, Clone, Copy)]
-pub struct RoundMachine {
-    timeouts: Timeouts,
-    /// How often the timeouts have grown.
-    growth_count: u64,
-    /// When the height's block is due.
-    due_ms: u64,
-    round: Round,
-    round_start_ms: u64,
-    has_timed_out: bool,
+/// The earliest deadline that one poll has found unexpired.
+struct Deadlines {
+    now_ms: u64,
+    earliest_ms: u64,
+}
+
+impl Deadlines {
+    /// Returns whether `deadline_ms` has passed, and otherwise records it.
+    fn poll_deadline(&mut self, deadline_ms: u64) -> bool {
+        if self.now_ms < deadline_ms {
+            self.earliest_ms = self.earliest_ms.min(deadline_ms);
+        }
+        self.now_ms >= deadline_ms
+    }
+}
+
+#[derive(Debug, Default)]
+struct RoundState {
+    start_ms: u64,
+    has_prevoted_on_timeout: bool,
     prevote_deadline_ms: Option<u64>,
     precommit_deadline_ms: Option<u64>,
 }
 
+#[derive(Debug)]
+pub struct RoundMachine {
+    timeouts: Timeouts,
+    timeout_ms: u64,
+    /// The monotonic time at which the height's block is due.
+    due_ms: u64,
+    parent_time_ms: u64,
+    round: RoundState,
+}
+
 impl RoundMachine {
-    pub fn new(timeouts: Timeouts, now_ms: u64) -> Self {
-        Self {
-            timeouts,
-            growth_count: 0,
-            due_ms: now_ms,
-            round: 0,
-            round_start_ms: now_ms,
-            has_timed_out: false,
-            prevote_deadline_ms: None,
-            precommit_deadline_ms: None,
+    pub fn new(timeouts: Timeouts) -> Self {
+        Self { timeouts, timeout_ms: timeouts.base_ms, due_ms: 0, parent_time_ms: 0, round: RoundState::default() }
+    }
+
+    /// The timeout shrinks by one step per height, so that a slow network does not relearn it for every block.
+    pub fn start_height(&mut self, now_ms: u64, due_ms: u64, parent_time_ms: u64) {
+        self.timeout_ms = self.timeout_ms.saturating_sub(self.get_step_ms()).max(self.timeouts.base_ms);
+        self.due_ms = due_ms;
+        self.parent_time_ms = parent_time_ms;
+        self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
+    }
+
+    /// Enters the round after the verified `certificate`, whose round must not be below the current one. Returns
+    /// whether the failed round was deadlocked.
+    pub fn enter_round(
+        &mut self,
+        votes: &mut VoteKeeper,
+        environment: &impl Environment,
+        certificate: Arc<RoundCertificate>,
+    ) -> bool {
+        let now_ms = environment.get_monotonic_ms();
+        let is_deadlocked = votes.is_deadlocked(|validator| environment.is_available(validator));
+        // C15: the timeout grows only if a longer one might have helped.
+        if self.round.has_prevoted_on_timeout || (now_ms >= self.compute_deadline_ms(1, 0) && !is_deadlocked) {
+            self.timeout_ms = self.timeout_ms.saturating_add(self.get_step_ms()).min(self.timeouts.max_ms);
         }
-    }
-
-    /// Timeouts shrink by one step per height, so that a slow network does not relearn them for every block.
-    pub fn start_height(&mut self, now_ms: u64, due_ms: u64) {
-        *self = Self { growth_count: self.growth_count.saturating_sub(1), due_ms, ..Self::new(self.timeouts, now_ms) };
-    }
-
-    pub fn enter_round(&mut self, round: Round, now_ms: u64) {
-        if round > self.round {
-            *self = Self {
-                growth_count: self.growth_count,
-                due_ms: self.due_ms,
-                round,
-                ..Self::new(self.timeouts, now_ms)
-            };
-        }
-    }
-
-    pub fn get_round(&self) -> Round {
-        self.round
+        self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
+        votes.enter_round(certificate);
+        is_deadlocked
     }
 
     pub fn get_due_ms(&self) -> u64 {
@@ -109,166 +160,193 @@ impl RoundMachine {
     }
 
     pub fn get_round_start_ms(&self) -> u64 {
-        self.round_start_ms
+        self.round.start_ms
     }
 
-    fn get_timeout_ms(&self) -> u64 {
-        (self.timeouts.base_ms + self.growth_count * self.timeouts.base_ms / 2).min(self.timeouts.max_ms)
+    pub fn get_timeout_ms(&self) -> u64 {
+        self.timeout_ms
     }
 
-    /// Returns the next state and its instruction. Repeat until [`Instruction::Wait`], carrying out each instruction
-    /// in between.
-    #[must_use]
+    fn get_step_ms(&self) -> u64 {
+        self.timeouts.base_ms.div_ceil(2)
+    }
+
+    /// `timeout_count` timeouts and `work_ms` after the round's start or the block's due time, whichever is later.
+    fn compute_deadline_ms(&self, timeout_count: u64, work_ms: u64) -> u64 {
+        let duration_ms = self.timeout_ms.saturating_mul(timeout_count).saturating_add(work_ms);
+        self.round.start_ms.max(self.due_ms).saturating_add(duration_ms)
+    }
+
+    /// Returns the next step of the round whose proposer is `proposer`. `signer` is `None` while nothing can be signed.
     pub fn poll_instruction(
-        mut self,
-        ballot: &Ballot,
+        &mut self,
+        votes: &VoteKeeper,
         environment: &impl Environment,
-        now_ms: u64,
-    ) -> (Self, Instruction) {
-        let mut deadline_ms = u64::MAX;
-        let mut has_expired = |at_ms: u64| {
-            if now_ms < at_ms {
-                deadline_ms = deadline_ms.min(at_ms);
-            }
-            now_ms >= at_ms
+        proposer: ValidatorId,
+        signer: Option<(ValidatorId, Role)>,
+    ) -> Instruction {
+        let proposal = votes.get_proposal(votes.get_round());
+        let mut step = Step {
+            work_ms: proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash)),
+            deadlines: Deadlines { now_ms: environment.get_monotonic_ms(), earliest_ms: u64::MAX },
+            machine: self,
+            votes,
+            environment,
+            proposer,
         };
-        let instruction = match environment.get_signer() {
-            Some(signer) => self.poll_votes(ballot, environment, signer, now_ms, &mut has_expired),
-            None => None,
-        };
-        let instruction = instruction.or_else(|| self.poll_round_change(ballot, environment, now_ms, &mut has_expired));
-        (self, instruction.unwrap_or(Instruction::Wait { deadline_ms }))
-    }
-
-    fn poll_votes(
-        &mut self,
-        ballot: &Ballot,
-        environment: &impl Environment,
-        signer: ValidatorId,
-        now_ms: u64,
-        has_expired: &mut impl FnMut(u64) -> bool,
-    ) -> Option<Instruction> {
-        for phase in [Phase::Prevote, Phase::Precommit] {
-            let tally = ballot.get_tally(self.round, phase);
-            let Some(own_vote) = tally.and_then(|tally| tally.get_vote(signer)) else {
-                let (choice, attested) = match phase {
-                    Phase::Prevote => self.choose_prevote(ballot, environment, has_expired)?,
-                    Phase::Precommit => self.choose_precommit(ballot, environment, now_ms, has_expired)?,
-                };
-                return Some(Instruction::Vote { phase, choice, attested });
-            };
-            // C12: a cross-check finished late, and the quorum may depend on it.
-            if let Choice::Value(value) = own_vote.choice
-                && tally.is_some_and(|tally| tally.get_certificate().is_none())
-                && let Verdict::Executed { result, attested, .. } = environment.get_verdict(&value.block_hash)
-                && result == value.result
-                && attested.is_strict_superset_of(own_vote.attested)
-            {
-                return Some(Instruction::Vote { phase, choice: own_vote.choice, attested });
-            }
-        }
-        None
-    }
-
-    /// C9.
-    fn choose_prevote(
-        &mut self,
-        ballot: &Ballot,
-        environment: &impl Environment,
-        has_expired: &mut impl FnMut(u64) -> bool,
-    ) -> Option<(Choice, ImplementationSet)> {
-        let start_ms = self.round_start_ms.max(self.due_ms);
-        let timeout_ms = self.get_timeout_ms();
-        let Some(proposal) = ballot.get_proposal(self.round) else {
-            // Skipping a proposer that is known to be gone usually finishes before the block is due.
-            let proposer = environment.get_proposer();
-            if !environment.is_available(proposer) || ballot.has_left_round(proposer, self.round) {
-                return Some(NIL);
-            }
-            return self.vote_on_timeout(has_expired(start_ms + timeout_ms), NIL);
-        };
-        let block_hash = proposal.block_hash;
-        let failed = (Choice::Failed(block_hash), ImplementationSet::default());
-        let deadline_ms = start_ms + EXECUTION_TIMEOUT_FACTOR * timeout_ms + environment.estimate_work_ms(&block_hash);
-        match environment.get_verdict(&block_hash) {
-            Verdict::Invalid => Some(NIL),
-            Verdict::Failed => Some(failed),
-            Verdict::Unresolved => self.vote_on_timeout(has_expired(deadline_ms), NIL),
-            Verdict::Executing => self.vote_on_timeout(has_expired(deadline_ms), failed),
-            Verdict::Executed { result, attested, .. } => {
-                let value = Value { block_hash, result };
-                let is_allowed = environment
-                    .get_lock()
-                    .is_none_or(|lock| lock.value == value || ballot.is_unlocked(&lock, self.round, &value));
-                Some(if is_allowed { (Choice::Value(value), attested) } else { NIL })
-            }
-        }
-    }
-
-    /// C10.
-    fn choose_precommit(
-        &mut self,
-        ballot: &Ballot,
-        environment: &impl Environment,
-        now_ms: u64,
-        has_expired: &mut impl FnMut(u64) -> bool,
-    ) -> Option<(Choice, ImplementationSet)> {
-        let quorum = ballot.get_valid().map(|valid| &valid.certificate).filter(|quorum| quorum.round == self.round);
-        if let Some(quorum) = quorum
-            && let Verdict::Executed { result, attested, is_durable } =
-                environment.get_verdict(&quorum.value.block_hash)
-        {
-            if result != quorum.value.result {
-                return Some(NIL);
-            }
-            return is_durable.then_some((Choice::Value(quorum.value), attested));
-        }
-        let count = ballot.count_phase(self.round, Phase::Prevote);
-        if count.is_nil_supermajority {
-            return Some(NIL);
-        }
-        if count.is_any_supermajority && self.prevote_deadline_ms.is_none() {
-            self.prevote_deadline_ms = Some(now_ms + self.compute_wait_ms(ballot, environment));
-        }
-        self.vote_on_timeout(has_expired(self.prevote_deadline_ms?), NIL)
-    }
-
-    fn vote_on_timeout<T>(&mut self, has_expired: bool, vote: T) -> Option<T> {
-        self.has_timed_out |= has_expired;
-        has_expired.then_some(vote)
-    }
-
-    /// How long to wait for the rest of a phase's votes after two thirds.
-    fn compute_wait_ms(&self, ballot: &Ballot, environment: &impl Environment) -> u64 {
-        let proposal = ballot.get_proposal(self.round);
-        self.get_timeout_ms() + proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash))
-    }
-
-    /// C13 to C15.
-    fn poll_round_change(
-        &mut self,
-        ballot: &Ballot,
-        environment: &impl Environment,
-        now_ms: u64,
-        has_expired: &mut impl FnMut(u64) -> bool,
-    ) -> Option<Instruction> {
-        let count = ballot.count_phase(self.round, Phase::Precommit);
-        if count.is_any_supermajority && self.precommit_deadline_ms.is_none() {
-            self.precommit_deadline_ms = Some(now_ms + self.compute_wait_ms(ballot, environment));
-        }
-        let has_ended_on_nil = count.is_nil_supermajority && has_expired(self.round_start_ms + MIN_ROUND_MS);
-        let has_expired = self.precommit_deadline_ms.is_some_and(has_expired);
-        let following = self.round.checked_add(1).filter(|_| has_ended_on_nil || has_expired);
-        let round = ballot.find_round_to_join(self.round).or(following)?;
-
-        let failed_round = self.round;
-        // A claim of a later round is unproven. If it excluded its author, timeouts might never grow to reach that vote.
-        let is_disputed = ballot.is_disputed(failed_round, |validator| environment.is_available(validator));
-        let can_grow = self.get_timeout_ms() < self.timeouts.max_ms;
-        self.growth_count += u64::from((self.has_timed_out || has_expired) && !is_disputed && can_grow);
-        self.enter_round(round, now_ms);
-        Some(Instruction::RoundChanged { failed_round, is_disputed })
+        let signature = signer.and_then(|(validator, role)| step.choose_signature(validator, role));
+        let instruction = signature.or_else(|| step.choose_round_change());
+        instruction.unwrap_or(Instruction::Wait { deadline_ms: step.deadlines.earliest_ms })
     }
 }
 
-const NIL: (Choice, ImplementationSet) = (Choice::Nil, ImplementationSet(0));
+/// The inputs of one poll.
+struct Step<'a, E> {
+    machine: &'a mut RoundMachine,
+    votes: &'a VoteKeeper,
+    environment: &'a E,
+    proposer: ValidatorId,
+    /// The time that the proposed block's size adds to each deadline.
+    work_ms: u64,
+    deadlines: Deadlines,
+}
+
+impl<E: Environment> Step<'_, E> {
+    /// The timeout comes first, so that a vote which the signer keeps refusing cannot block the round.
+    fn choose_signature(&mut self, validator: ValidatorId, role: Role) -> Option<Instruction> {
+        if self.must_time_out(validator, role) {
+            return Some(Instruction::Timeout);
+        }
+        let Role::Voting { lock } = role else { return None };
+        if self.votes.get_vote(Phase::Prevote, validator).is_none() {
+            return self.choose_prevote(lock);
+        }
+        if let Some((value, attested)) = self.find_enlarged_vote(Phase::Prevote, validator) {
+            return Some(self.build_prevote(lock, value, attested));
+        }
+        if self.votes.get_vote(Phase::Precommit, validator).is_none() {
+            return self.choose_precommit();
+        }
+        let (value, attested) = self.find_enlarged_vote(Phase::Precommit, validator)?;
+        Some(Instruction::Precommit { choice: Choice::Value(value), attested })
+    }
+
+    /// C13: a validator without a precommit times out at the round's deadline, or once no precommit quorum can form.
+    fn must_time_out(&mut self, validator: ValidatorId, role: Role) -> bool {
+        let round = self.votes.get_round();
+        self.votes.get_vote(Phase::Precommit, validator).is_none()
+            && self.votes.get_timeout(round, validator).is_none()
+            && (role == Role::Skipping
+                || self.votes.count_phase(round, Phase::Precommit).has_nil_third
+                || self.deadlines.poll_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
+    }
+
+    /// C12: the value of the own vote, if a late cross-check has enlarged its attested set and no quorum exists yet.
+    fn find_enlarged_vote(&self, phase: Phase, validator: ValidatorId) -> Option<(Value, ImplementationSet)> {
+        let tally =
+            self.votes.get_tally(self.votes.get_round(), phase).filter(|tally| tally.get_certificate().is_none())?;
+        let own_vote = tally.get_vote(validator)?;
+        let Choice::Value(value) = own_vote.choice else { return None };
+        let Verdict::Executed { result, attested, .. } = self.environment.get_block_status(&value.block_hash) else {
+            return None;
+        };
+        (result == value.result && attested.is_strict_superset_of(own_vote.attested)).then_some((value, attested))
+    }
+
+    /// C9: the primary executor's value for the proposed block, `failed` without a result, and otherwise `nil`.
+    fn choose_prevote(&mut self, lock: Option<Lock>) -> Option<Instruction> {
+        let round = self.votes.get_round();
+        let Some(block_hash) = self.votes.get_proposal(round).map(|proposal| proposal.block_hash) else {
+            // Skipping an absent proposer at once usually ends its round before the block is due.
+            if !self.environment.is_available(self.proposer) || self.votes.get_timeout(round, self.proposer).is_some() {
+                return Some(NIL_PREVOTE);
+            }
+            return self.prevote_at_deadline(self.machine.compute_deadline_ms(1, 0), NIL_PREVOTE);
+        };
+        let Some(block) = self.votes.get_block(&block_hash) else { return Some(NIL_PREVOTE) };
+        let failed =
+            Instruction::Prevote { choice: Choice::Failed(block_hash), attested: UNATTESTED, justification: None };
+        let deadline_ms = self.machine.compute_deadline_ms(PREVOTE_TIMEOUT_COUNT, self.work_ms);
+        match self.environment.get_block_status(&block_hash) {
+            Verdict::Invalid => Some(NIL_PREVOTE),
+            Verdict::Failed => Some(failed),
+            Verdict::Executing => self.prevote_at_deadline(deadline_ms, failed),
+            Verdict::Executed { result, attested, .. } if self.poll_block_time(&block_hash, block.header.time_ms) => {
+                Some(self.build_prevote(lock, Value { block_hash, result }, attested))
+            }
+            Verdict::Executed { .. } | Verdict::Unresolved => self.prevote_at_deadline(deadline_ms, NIL_PREVOTE),
+        }
+    }
+
+    fn prevote_at_deadline(&mut self, deadline_ms: u64, prevote: Instruction) -> Option<Instruction> {
+        let has_expired = self.deadlines.poll_deadline(deadline_ms);
+        self.machine.round.has_prevoted_on_timeout |= has_expired;
+        has_expired.then_some(prevote)
+    }
+
+    /// A prevote for `value`, or for `nil` if `lock` forbids that.
+    fn build_prevote(&self, lock: Option<Lock>, value: Value, attested: ImplementationSet) -> Instruction {
+        let choice = Choice::Value(value);
+        let Some(lock) = lock.filter(|lock| lock.value != value) else {
+            return Instruction::Prevote { choice, attested, justification: None };
+        };
+        match self.votes.list_prevote_quorums().find(|quorum| quorum.value == value && quorum.round >= lock.round) {
+            Some(quorum) => Instruction::Prevote { choice, attested, justification: Some(quorum.clone()) },
+            None => NIL_PREVOTE,
+        }
+    }
+
+    /// C8: returns whether the block has a prevote quorum, or its `time_ms` is close to the local clock. A time that is
+    /// still too far ahead sets a deadline.
+    fn poll_block_time(&mut self, block_hash: &Hash, time_ms: u64) -> bool {
+        if self.votes.list_prevote_quorums().any(|quorum| quorum.value.block_hash == *block_hash) {
+            return true;
+        }
+        let unix_ms = self.environment.get_unix_ms();
+        let max_age_ms = self.machine.timeout_ms.saturating_mul(PREVOTE_TIMEOUT_COUNT);
+        let max_age_ms = max_age_ms.min(self.machine.timeouts.max_block_age_ms).saturating_add(self.work_ms);
+        // The lowest valid time is never too far ahead, so a parent from the future does not halt the chain.
+        let is_lowest = time_ms == self.machine.parent_time_ms.saturating_add(1);
+        let wait_ms = time_ms.saturating_sub(unix_ms).saturating_sub(MAX_CLOCK_LEAD_MS);
+        unix_ms.saturating_sub(time_ms) <= max_age_ms
+            && (is_lowest || self.deadlines.poll_deadline(self.deadlines.now_ms.saturating_add(wait_ms)))
+    }
+
+    /// C10: the value of the round's prevote quorum if this node computed it, and otherwise `nil`.
+    fn choose_precommit(&mut self) -> Option<Instruction> {
+        let round = self.votes.get_round();
+        let quorum = self.votes.get_valid().map(|valid| &valid.certificate).filter(|quorum| quorum.round == round);
+        if let Some(quorum) = quorum
+            && let Verdict::Executed { result, attested, is_durable } =
+                self.environment.get_block_status(&quorum.value.block_hash)
+        {
+            if result != quorum.value.result {
+                return Some(NIL_PRECOMMIT);
+            }
+            return is_durable.then_some(Instruction::Precommit { choice: Choice::Value(quorum.value), attested });
+        }
+        self.poll_phase_end(Phase::Prevote).then_some(NIL_PRECOMMIT)
+    }
+
+    /// Returns whether over two thirds voted `nil` in `phase`, or voted anything at least one timeout ago.
+    fn poll_phase_end(&mut self, phase: Phase) -> bool {
+        let count = self.votes.count_phase(self.votes.get_round(), phase);
+        let wait_end_ms = self.deadlines.now_ms.saturating_add(self.machine.timeout_ms).saturating_add(self.work_ms);
+        let deadline_ms = match phase {
+            Phase::Prevote => &mut self.machine.round.prevote_deadline_ms,
+            Phase::Precommit => &mut self.machine.round.precommit_deadline_ms,
+        };
+        count.has_nil_supermajority
+            || (count.has_any_supermajority && self.deadlines.poll_deadline(*deadline_ms.get_or_insert(wait_end_ms)))
+    }
+
+    /// C14: the certificate of the next round, or of the current one once its precommit phase has ended.
+    fn choose_round_change(&mut self) -> Option<Instruction> {
+        let round = self.votes.get_round();
+        let certificate = match self.votes.build_round_certificate(round.checked_add(1)?) {
+            None if self.poll_phase_end(Phase::Precommit) => self.votes.build_round_certificate(round),
+            certificate => certificate,
+        };
+        certificate.map(Instruction::EnterRound)
+    }
+}

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use qledger_quorum::{Voter, evaluate_quorum, is_supermajority};
 use qledger_types::{Certificate, Choice, Endorsement, Evidence, Hash, Membership, Signed, ValidatorId, Value, Vote};
 
+use crate::get_stake;
+
 #[derive(Debug, Default)]
 pub struct Tally {
     votes: BTreeMap<ValidatorId, Signed<Vote>>,
@@ -45,21 +47,27 @@ impl Tally {
             Some(held) if is_enlargement(held, &vote) => {}
             Some(_) => return,
             None => {
-                let stake = membership.validators[usize::from(vote.validator)].stake;
-                self.stake += stake;
-                *self.stake_by_choice.entry(choice).or_default() += stake;
+                let stake = get_stake(membership, vote.validator);
+                self.stake = self.stake.saturating_add(stake);
+                let choice_stake = self.stake_by_choice.entry(choice).or_default();
+                *choice_stake = choice_stake.saturating_add(stake);
             }
         }
         let (height, round, phase) = (vote.height, vote.round, vote.phase);
         self.votes.insert(vote.validator, vote);
         if let Choice::Value(value) = choice
             && self.certificate.is_none()
-            && is_supermajority(self.stake_by_choice[&choice], total_stake)
+            && is_supermajority(self.get_choice_stake(&choice), total_stake)
             && evaluate_quorum(membership, self.list_voters(value)).is_quorum()
         {
             let endorsements = self.list_votes_for(value).map(Endorsement::from).collect();
             self.certificate = Some(Certificate { height, round, phase, value, endorsements });
         }
+    }
+
+    /// In ascending validator order.
+    pub(crate) fn list_votes(&self) -> impl Iterator<Item = &Signed<Vote>> {
+        self.votes.values()
     }
 
     fn list_votes_for(&self, value: Value) -> impl Iterator<Item = &Signed<Vote>> {
@@ -82,13 +90,23 @@ impl Tally {
     }
 
     pub(crate) fn get_nil_stake(&self) -> u64 {
-        self.stake_by_choice.get(&Choice::Nil).copied().unwrap_or(0)
+        self.get_choice_stake(&Choice::Nil)
     }
 
-    /// The stake that names this block, with any result or none.
-    pub(crate) fn sum_block_stake(&self, block_hash: &Hash) -> u64 {
-        let choices = self.stake_by_choice.iter();
-        choices.filter(|(choice, _)| choice.get_block_hash() == Some(*block_hash)).map(|(_, stake)| stake).sum()
+    fn get_choice_stake(&self, choice: &Choice) -> u64 {
+        self.stake_by_choice.get(choice).copied().unwrap_or(0)
+    }
+
+    /// The stake that names each block, with any result or none.
+    pub(crate) fn sum_block_stakes(&self) -> BTreeMap<Hash, u64> {
+        let mut block_stakes = BTreeMap::<Hash, u64>::new();
+        for (choice, stake) in &self.stake_by_choice {
+            if let Some(block_hash) = choice.get_block_hash() {
+                let block_stake = block_stakes.entry(block_hash).or_default();
+                *block_stake = block_stake.saturating_add(*stake);
+            }
+        }
+        block_stakes
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use qledger_replica::{Report, UNSEEN_HEIGHT_COUNT};
+use qledger_replica::Report;
 use qledger_types::PublicKey;
 use tracing::{debug, error, info, warn};
 use tracing_subscriber::EnvFilter;
@@ -54,16 +54,16 @@ impl PeerLog {
 pub fn log_report(node: &Node, report: &Report) {
     match report {
         Report::InvalidInput { peer, reason } => node.peer_log.record_invalid_input(peer, reason),
-        Report::RoundFailed { height, round, is_disputed: true } => {
+        Report::RoundFailed { height, round, is_deadlocked: true } => {
             warn!(
                 height,
                 round, "round ended without a quorum: results differ, or an implementation's votes are missing"
             );
         }
         Report::RoundFailed { height, round, .. } => info!(height, round, "round ended without a decision"),
-        Report::CaughtUp { height, abstain_through } => info!(height, abstain_through, "caught up with the network"),
+        Report::CaughtUp { height, is_abstaining } => info!(height, is_abstaining, "caught up with the network"),
         // C19 and C20: every validator of a new network starts without a signing record.
-        Report::Rejoined { height: height @ ..=UNSEEN_HEIGHT_COUNT, round } => {
+        Report::Rejoined { height: height @ 1, round } => {
             info!(height, round, "signing one of the network's first blocks");
         }
         Report::Rejoined { height, round } => warn!(height, round, "signing again without the old signing record"),
@@ -75,6 +75,10 @@ pub fn log_report(node: &Node, report: &Report) {
         Report::Diverged { height } => {
             error!(height, "the primary executor contradicted a certificate; voting is stopped until a swap");
         }
+        Report::ForeignVote { height } => {
+            error!(height, "another process votes with this validator's key; voting is stopped until it ends")
+        }
+        Report::SignerRefused(refusal) => warn!(%refusal, "the signer refused a request"),
         Report::Stage { height, stage } => debug!(height, ?stage, "reached a stage"),
     }
 }

@@ -12,8 +12,8 @@ use qledger_network::Channel;
 use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, Report, Stage};
 use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
-    ChainTip, ChainVerifier, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed,
-    SigningRecord, encode,
+    ChainTip, ChainVerifier, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey,
+    Signed, encode,
 };
 use tokio::sync::Semaphore;
 
@@ -21,6 +21,7 @@ use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
 use crate::logging::log_report;
 use crate::node::Node;
+use crate::signer::{SignerEvent, SignerThread};
 
 /// A snapshot costs O(validators), so it is taken at most this often, except after a commit.
 const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(25);
@@ -34,7 +35,8 @@ pub struct Session {
     pub replica: Replica,
     ledger: Arc<Ledger>,
     local_events: Sender<Event>,
-    signing_record: RecordFile<SigningRecord>,
+    signer: SignerThread,
+    disputed_block: RecordFile<DisputedBlock>,
     operations: RecordFile<Vec<Operation>>,
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
@@ -63,17 +65,24 @@ fn encode_message(message: &Message) -> (Channel, Bytes) {
 
 impl Session {
     pub fn start(node: Arc<Node>, ledger: Arc<Ledger>, local_events: Sender<Event>) -> Result<Self> {
-        let (signing_record, stored_record) = node.directory.open_signing_record()?;
+        let (verifier, signer_events) = (Arc::new(ChainVerifier(node.chain_id)), local_events.clone());
+        let signer = SignerThread::start(&node, ledger.clone(), verifier.clone(), move |event| {
+            let _ = signer_events.send(match event {
+                SignerEvent::Response(response) => Event::Signer(response),
+                SignerEvent::Reset => Event::SignerReset,
+            });
+        })?;
+        let (disputed_block, stored_dispute) = node.directory.open_disputed_block()?;
         let (operations, stored_operations) = node.directory.open_operations()?;
         let head = ledger.get_head();
         let boot = Boot {
             chain_id: node.chain_id,
             key: node.key.clone(),
             settings: node.config.replica.clone(),
-            verifier: Arc::new(ChainVerifier(node.chain_id)),
+            verifier,
             tip: ChainTip::clone(&head.tip),
-            tip_certificate: head.certified.as_ref().map(|certified| certified.certificate.clone()),
-            signing_record: stored_record,
+            tip_header: head.certified.clone(),
+            disputed: stored_dispute.map(Arc::new),
             batches: ledger.list_unfinalized_batches()?,
             operations: stored_operations.unwrap_or_default(),
             nonce: rand::random(),
@@ -88,7 +97,8 @@ impl Session {
             replica,
             ledger,
             local_events,
-            signing_record,
+            signer,
+            disputed_block,
             operations,
             workers: BTreeMap::new(),
             tip: head.tip.clone(),
@@ -147,10 +157,9 @@ impl Session {
 
     fn run_effect(&mut self, effect: Effect) -> Result<()> {
         match effect {
-            Effect::Persist(record) => {
-                let start = Instant::now();
-                self.signing_record.write_value(&record).context("signing stopped: cannot sync the signing record")?;
-                self.node.metrics.record_step("signing_record", start.elapsed());
+            Effect::Sign(request) => self.signer.submit_request(*request),
+            Effect::StoreDispute(disputed) => {
+                self.disputed_block.write_value(&disputed).context("cannot store the disputed block")?;
             }
             Effect::StoreOperations(operations) => {
                 self.operations
@@ -287,8 +296,8 @@ impl Session {
                     self.node.metrics.record_stage(stage, time.elapsed());
                 }
             }
-            Report::RoundFailed { is_disputed, .. } => {
-                let cause = if is_disputed { "dispute" } else { "other" };
+            Report::RoundFailed { is_deadlocked, .. } => {
+                let cause = if is_deadlocked { "dispute" } else { "other" };
                 self.node.metrics.failed_rounds.get_or_create(&[("cause", cause)]).inc();
             }
             Report::EvidenceFound(_) => _ = self.node.metrics.evidence_found.inc(),

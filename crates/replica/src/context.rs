@@ -41,17 +41,12 @@ impl Context {
         self.tip.height.saturating_add(1)
     }
 
-    pub fn is_tip_durable(&self) -> bool {
-        self.durable_height >= self.tip.height
-    }
-
     /// The time without a block from which finality counts as halted.
     pub fn get_halt_age_ms(&self) -> u64 {
         let interval_ms = u64::from(self.get_membership().parameters.block_interval_ms);
         interval_ms.saturating_mul(HALT_INTERVAL_COUNT).saturating_add(HALT_MARGIN_MS)
     }
 
-    /// Uses only the monotonic clock, so that a wrong wall clock cannot cause a rejoin (C20).
     pub fn is_halted(&self) -> bool {
         self.now.monotonic_ms >= self.finalized_at_ms.saturating_add(self.get_halt_age_ms())
     }

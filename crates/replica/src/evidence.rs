@@ -166,7 +166,7 @@ impl EvidencePool {
         let mut membership = Membership::clone(context.get_membership());
         let mut byte_count = size_of::<u32>();
         let selected = self.operations.values().filter(|operation| {
-            byte_count += encode(operation).len();
+            byte_count = byte_count.saturating_add(encode(operation).len());
             byte_count <= MAX_OPERATION_BYTES && self.try_operation(context, &mut membership, operation).is_ok()
         });
         selected.take(MAX_BLOCK_OPERATIONS).cloned().collect()

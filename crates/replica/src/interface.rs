@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use qledger_signer::{Refusal, Request, Response};
 use qledger_types::{
-    Batch, BatchHeader, Certificate, ChainTip, Declaration, Evidence, ExecutionResult, FinalizedBlock, Hash, Height,
-    ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey, Records, Rejoin, Round, SecretKey,
-    SignatureVerifier, Signed, SigningRecord, Transaction,
+    Batch, BatchHeader, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
+    FinalizedBlock, Hash, Height, ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey,
+    Records, Rejoin, Round, SecretKey, SignatureVerifier, Signed, Transaction,
 };
 
 /// Local settings. None of them affects safety.
@@ -16,7 +17,7 @@ pub struct Settings {
     pub base_timeout_ms: u64,
     /// The cap on both timeouts as they grow.
     pub max_timeout_ms: u64,
-    /// How far a fresh proposal's time may be from the local clock.
+    /// The cap on how far a block's time may be behind the local clock at its prevote (C8).
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
     pub backlog_limit: u64,
@@ -59,15 +60,15 @@ pub struct Boot {
     pub verifier: Arc<dyn SignatureVerifier>,
     /// The last durable height.
     pub tip: ChainTip,
-    /// That height's certificate, unless it is genesis.
-    pub tip_certificate: Option<Certificate>,
-    /// `None` if the record is missing or damaged.
-    pub signing_record: Option<SigningRecord>,
+    /// That height's header and certificate, unless it is genesis.
+    pub tip_header: Option<CertifiedHeader>,
+    /// The last one given to [`Effect::StoreDispute`].
+    pub disputed: Option<Arc<DisputedBlock>>,
     /// The durable batches beyond the tip's lane tips, in the order in which they were stored.
     pub batches: Vec<BatchHeader>,
     /// The last list given to [`Effect::StoreOperations`].
     pub operations: Vec<Operation>,
-    /// Random, so that answers meant for an earlier process are ignored.
+    /// Random, so that nodes spread their requests over different peers.
     pub nonce: u64,
 }
 
@@ -125,6 +126,10 @@ pub enum Event {
         stored: Signed<Proposal>,
         received: Signed<Proposal>,
     },
+    /// The reply to the oldest unanswered [`Effect::Sign`].
+    Signer(Box<Response>),
+    /// The connection to a remote signer is new. No request from before this event will be answered.
+    SignerReset,
     /// The reply to [`Effect::SyncBatches`].
     BatchesSynced {
         ordinal: u64,
@@ -165,9 +170,11 @@ pub enum Event {
 /// Effects must be started in order.
 #[derive(Debug, Clone)]
 pub enum Effect {
-    /// Sync the record before starting any later effect. If that fails, stop the replica for good.
-    Persist(Box<SigningRecord>),
-    /// Replace the durable list of pending operations. Blocks later effects, like `Persist`.
+    /// Pass the request to the signer, which must answer each one, in order, with [`Event::Signer`].
+    Sign(Box<Request>),
+    /// Replace the stored disputed block. Its loss only lets a halt move to another block.
+    StoreDispute(Arc<DisputedBlock>),
+    /// Replace the durable list of pending operations. Sync it before starting any later effect.
     StoreOperations(Vec<Operation>),
     /// Best effort: the replica repeats what matters.
     Send {
@@ -245,18 +252,18 @@ pub enum Report {
         peer: PublicKey,
         reason: String,
     },
-    /// A round ended without a decision.
+    /// A round ended without a decision. If `is_deadlocked`, no longer wait could have given a quorum (C15).
     RoundFailed {
         height: Height,
         round: Round,
-        is_disputed: bool,
+        is_deadlocked: bool,
     },
     /// The node knows the certified tip and may answer clients.
     CaughtUp {
         height: Height,
-        abstain_through: Height,
+        is_abstaining: bool,
     },
-    /// An abstaining validator signs again because the chain cannot advance without it.
+    /// An abstaining validator signs again from `round`, with the highest lock of all validators.
     Rejoined {
         height: Height,
         round: Round,
@@ -265,6 +272,11 @@ pub enum Report {
     FirstVote {
         height: Height,
     },
+    /// The validator key has signed a vote that the signer does not know: a second node runs with this key.
+    ForeignVote {
+        height: Height,
+    },
+    SignerRefused(Refusal),
     EvidenceFound(Evidence),
     Diverged {
         height: Height,

@@ -2,22 +2,44 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qledger_consensus::find_highest_of_one_third;
-use qledger_types::{Height, Membership, Message, PublicKey, Round, Signed, ValidatorId, Vote};
+use qledger_quorum::is_at_least_one_third;
+use qledger_types::{Height, Membership, Message, Operation, PublicKey, Round, Signed, ValidatorId, Vote};
 
 /// Messages kept per peer for a round or height that this node has not reached: two rounds' worth.
 const MAX_DEFERRED_MESSAGES: usize = 8;
-/// Work units that a peer may cause per second; `inbound.rs` has the costs.
+/// Work units that a peer may cause per second, where one unit is about 25 µs.
 const WORK_BUDGET: u32 = 8192;
 /// A peer that sends this many invalid messages is ignored for the rest of the second.
 const MAX_INVALID_COUNT: u32 = 8;
 const BUDGET_PERIOD_MS: u64 = 1000;
+const SIGNATURE_CHECK_UNITS: u32 = 2;
+
+/// The work units that `message` costs, apart from its work on lanes. `sender` is `None` for an observer.
+pub(crate) fn estimate_cost(membership: &Membership, sender: Option<ValidatorId>, message: &Message) -> u32 {
+    match message {
+        Message::Valid(_)
+        | Message::Disputed(_)
+        | Message::RoundCertificate(_)
+        | Message::CertificateRequest { .. }
+        | Message::RecoveryQuery { .. } => 256,
+        Message::Operation(Operation::Evidence(evidence)) => {
+            let offender = membership.validators.get(usize::from(evidence.get_offender()));
+            let former_key_count = offender.map_or(0, |offender| offender.former_keys.len() as u32);
+            former_key_count.saturating_mul(SIGNATURE_CHECK_UNITS).saturating_add(32)
+        }
+        Message::LateProposal(_) | Message::Operation(_) | Message::RecoveryAnswer(_) => 32,
+        Message::Vote { proposal: Some(_), .. } if sender.is_none() => 32,
+        _ => 0,
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Peer {
     pub finalized_height: Height,
     /// The peer's round at the height after `finalized_height`.
     pub round: Round,
+    /// The round of its lock at that height, from a recovery statement.
+    pub lock_round: Option<Round>,
     pub is_diverged: bool,
     deferred: VecDeque<Message>,
     period_start_ms: u64,
@@ -26,8 +48,16 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn record_position(&mut self, finalized_height: Height, round: Round) {
-        (self.finalized_height, self.round) = (finalized_height, round).max((self.finalized_height, self.round));
+    /// Records what the peer claims. Claims only rise while a connection lasts.
+    pub fn record_position(&mut self, finalized_height: Height, round: Round, lock_round: Option<Round>) {
+        if finalized_height > self.finalized_height {
+            self.finalized_height = finalized_height;
+            self.round = round;
+            self.lock_round = lock_round;
+        } else if finalized_height == self.finalized_height {
+            self.round = self.round.max(round);
+            self.lock_round = self.lock_round.max(lock_round);
+        }
     }
 
     pub fn defer_message(&mut self, message: Message) {
@@ -42,15 +72,17 @@ impl Peer {
 
     /// Returns whether the peer may cause `cost` more units of work.
     pub fn charge_cost(&mut self, cost: u32, now_ms: u64) -> bool {
-        if now_ms >= self.period_start_ms + BUDGET_PERIOD_MS {
-            (self.period_start_ms, self.work_done, self.invalid_count) = (now_ms, 0, 0);
+        if now_ms >= self.period_start_ms.saturating_add(BUDGET_PERIOD_MS) {
+            self.period_start_ms = now_ms;
+            self.work_done = 0;
+            self.invalid_count = 0;
         }
         self.work_done = self.work_done.saturating_add(cost);
         self.invalid_count < MAX_INVALID_COUNT && (cost == 0 || self.work_done <= WORK_BUDGET)
     }
 
     pub fn record_invalid(&mut self) {
-        self.invalid_count += 1;
+        self.invalid_count = self.invalid_count.saturating_add(1);
     }
 }
 
@@ -107,7 +139,7 @@ impl Peers {
 
     pub fn record_vote(&mut self, vote: &Signed<Vote>) {
         let held = self.latest_votes.get(&vote.validator);
-        if held.is_none_or(|held| (held.height, held.round) < (vote.height, vote.round)) {
+        if held.is_none_or(|held| (held.height, held.round, held.phase) < (vote.height, vote.round, vote.phase)) {
             self.latest_votes.insert(vote.validator, vote.clone());
         }
     }
@@ -118,9 +150,13 @@ impl Peers {
 
     /// The highest finalized height that at least one honest validator claims.
     pub fn compute_network_height(&self, membership: &Membership) -> Height {
-        let claims = self
-            .list_validators()
-            .map(|(_, id, peer)| (peer.finalized_height, membership.validators[usize::from(id)].stake));
-        find_highest_of_one_third(claims, 0, membership.sum_stake()).unwrap_or(0)
+        let mut claims: Vec<_> = self.list_validators().map(|(_, id, peer)| (peer.finalized_height, id)).collect();
+        claims.sort_unstable();
+        let (total_stake, mut stake) = (membership.sum_stake(), 0_u64);
+        let claim = claims.into_iter().rev().find(|(_, id)| {
+            stake = stake.saturating_add(membership.sum_validator_stakes([*id]));
+            is_at_least_one_third(stake, total_stake)
+        });
+        claim.map_or(0, |(height, _)| height)
     }
 }

@@ -10,7 +10,10 @@ pub enum Timer {
     // Consensus and recovery.
     RoundStep,
     RoundRepeat,
+    CertificateRequest,
     RecoveryQuery,
+    RecoveryWait,
+    SignerRetry,
     // Mempool.
     BlockDue,
     FullCutCheck,

@@ -48,7 +48,17 @@ impl Signer {
         record: SignerRecord,
         seed: Hash,
     ) -> Self {
-        let tip = genesis.build_tip();
+        Self::from_genesis_tip(genesis.build_tip(), key, verifier, record, seed)
+    }
+
+    /// Like [`Self::new`]. The block hash of `tip` is the chain id.
+    pub fn from_genesis_tip(
+        tip: qledger_types::ChainTip,
+        key: Arc<dyn SigningKey>,
+        verifier: Arc<dyn SignatureVerifier>,
+        record: SignerRecord,
+        seed: Hash,
+    ) -> Self {
         let genesis_hash = tip.registry.membership.compute_hash();
         let membership_hash = record.parent.as_ref().map_or(genesis_hash, |parent| parent.header.next_membership_hash);
         let mut signer = Self {

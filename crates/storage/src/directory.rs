@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use qledger_files::{sync_parent, sync_path, write_atomically};
-use qledger_types::{Hash, Operation, SigningRecord};
+use qledger_types::{DisputedBlock, Hash, Operation, SigningRecord};
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum};
@@ -122,5 +122,9 @@ impl DataDirectory {
     /// Logs and counts damage in a file of this directory.
     pub fn report_damage(&self, error: &dyn std::fmt::Display) {
         self.counters.report_damage(error);
+    }
+
+    pub fn open_disputed_block(&self) -> Result<(RecordFile<DisputedBlock>, Option<DisputedBlock>)> {
+        RecordFile::open(self.path.join("disputed-block"))
     }
 }

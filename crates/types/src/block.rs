@@ -101,6 +101,12 @@ pub struct FinalizedBlock {
     pub outputs: Arc<Outputs>,
 }
 
+impl FinalizedBlock {
+    pub fn build_certified_header(&self) -> CertifiedHeader {
+        CertifiedHeader { header: self.block.header.clone(), certificate: self.certificate.clone() }
+    }
+}
+
 /// Everything that the next height builds on.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChainTip {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Block, Certificate, Height, LaneTip, Operation, Proposal, ReadMessage, Records, Round, Signed, Transaction,
-    ValidatorId, Vote,
+    Batch, Block, Certificate, Hash, Height, LaneTip, Operation, Proposal, ReadMessage, Records, RecoveryStatement,
+    Round, RoundCertificate, Signed, Timeout, Transaction, ValidatorId, Vote,
 };
 
 /// The limit on an encoded [`Message`]. A full batch takes 0.7 MiB, and a proposal for 2,048 validators under 1 MiB.
@@ -22,7 +22,7 @@ pub struct ValidBlock {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerStatus {
     pub finalized_height: Height,
-    /// The sender's round at the next height. It signs nothing in earlier rounds.
+    /// The sender's round at the next height.
     pub round: Round,
     /// The head of the sender's own lane.
     pub lane_head: LaneTip,
@@ -54,18 +54,20 @@ pub struct BatchRequest {
     pub batch_count: u32,
 }
 
-/// What the sender knows about the chain, and about the validator that asked.
+/// A block on which over two thirds of the stake prevoted in a failed round.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DisputedBlock {
+    pub block: Arc<Block>,
+    pub round: Round,
+    /// The dispute certificate: prevotes of `round` on `block`, with any result or none, in ascending validator order.
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, { crate::MAX_VALIDATORS }>")]
+    pub prevotes: Vec<Signed<Vote>>,
+}
+
+/// The reply to [`Message::RecoveryQuery`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryAnswer {
-    pub nonce: u64,
-    pub finalized_height: Height,
-    pub round: Round,
-    /// False while the sender has no signing record, so that its own disk may have been lost.
-    pub has_record: bool,
-    pub is_abstaining: bool,
-    pub valid: Option<ValidBlock>,
-    /// The block that the sender would propose again, if `valid` is `None`.
-    pub disputed: Option<Arc<Block>>,
+    pub statement: Signed<RecoveryStatement>,
     /// The latest vote of the asking validator that the sender holds.
     pub latest_vote: Option<Signed<Vote>>,
 }
@@ -83,13 +85,13 @@ pub enum Message {
         vote: Signed<Vote>,
         proposal: Option<Signed<Proposal>>,
     },
-    /// A proposal that arrived after its round, passed on so that a conflict is noticed.
+    /// A proposal that no prevote of the sender carried, passed on so that a conflict is noticed.
     LateProposal(Signed<Proposal>),
     Valid(ValidBlock),
     Status(PeerStatus),
     Operation(Operation),
     RecoveryQuery {
-        nonce: u64,
+        nonce: Hash,
     },
     RecoveryAnswer(Box<RecoveryAnswer>),
     HeldTips(Vec<HeldTip>),
@@ -98,9 +100,26 @@ pub enum Message {
     /// Intake that an overloaded entry node asks the receiver to put into its own lane.
     Forward(Records<Transaction>),
     Read(ReadMessage),
+    Timeout(Signed<Timeout>),
+    /// Asks for the highest round certificate of `height`, and for its valid or else its disputed block.
+    CertificateRequest {
+        height: Height,
+    },
+    RoundCertificate(Arc<RoundCertificate>),
+    Disputed(Arc<DisputedBlock>),
 }
 
 impl Message {
+    /// The height, round and signer of a proposal, vote or timeout.
+    pub fn get_signed_slot(&self) -> Option<(Height, Round, ValidatorId)> {
+        match self {
+            Self::Proposal { proposal, .. } => Some((proposal.height, proposal.round, proposal.proposer)),
+            Self::Vote { vote, .. } => Some((vote.height, vote.round, vote.validator)),
+            Self::Timeout(timeout) => Some((timeout.height, timeout.round, timeout.validator)),
+            _ => None,
+        }
+    }
+
     /// Bulk messages use their own connection, so that votes never queue behind them.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Batch(_) | Self::Forward(_))

@@ -1,9 +1,11 @@
 //! Four production replicas with instant disks and executors. The fuzzer also sends as one of the validators.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::sync::{Arc, LazyLock, Mutex};
 
 use qledger_replica::{Boot, Effect, Event, Now, Replica, Report, Settings};
+use qledger_signer::Signer;
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
 use qledger_types::*;
 
@@ -38,6 +40,7 @@ impl SignatureVerifier for CachingVerifier {
 
 pub struct Network {
     replicas: Vec<Replica>,
+    signers: Vec<Signer>,
     now_ms: u64,
     events: VecDeque<(usize, Event)>,
     batches: BTreeMap<Hash, Arc<Batch>>,
@@ -57,6 +60,7 @@ impl Network {
     pub fn start() -> Self {
         let mut network = Self {
             replicas: Vec::new(),
+            signers: Vec::new(),
             now_ms: 0,
             events: VecDeque::new(),
             batches: BTreeMap::new(),
@@ -77,12 +81,15 @@ impl Network {
                 settings: Settings::default(),
                 verifier: Arc::new(CachingVerifier),
                 tip: GENESIS.build_tip(),
-                tip_certificate: None,
-                signing_record: Some(SigningRecord::default()),
+                tip_header: None,
+                disputed: None,
                 batches: Vec::new(),
                 operations: Vec::new(),
                 nonce: 0,
             };
+            let record = SignerRecord { is_complete: true, ..SignerRecord::default() };
+            let key = Arc::new(KEYS[index].clone());
+            network.signers.push(Signer::new(&GENESIS, key, Arc::new(CachingVerifier), record, Hash::ZERO));
             let (replica, effects) = Replica::new(boot, network.get_now());
             network.replicas.push(replica);
             effects.into_iter().for_each(|effect| network.run_effect(index, effect));
@@ -162,6 +169,10 @@ impl Network {
                     self.send_message(index, Some(peer), Message::Batch(Arc::clone(&self.batches[&hash])));
                 }
                 return;
+            }
+            Effect::Sign(request) => {
+                let Ok(response) = self.signers[index].handle_request(*request, |_| Ok::<_, Infallible>(()));
+                Event::Signer(Box::new(response))
             }
             Effect::SyncBatches { ordinal } => Event::BatchesSynced { ordinal },
             Effect::StartExecutor { executor, .. } => Event::ExecutorReady(executor),

@@ -7,7 +7,7 @@ use qledger_registry::build_header;
 use qledger_replica::Event;
 use qledger_types::{
     Batch, Block, Choice, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message, Outputs, PeerStatus,
-    Phase, Proposal, Records, RecoveryAnswer, Round, Signable, ValidatorId, Vote,
+    Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, Round, Signable, Timeout, ValidatorId, Vote,
 };
 use rustc_hash::FxHashMap;
 
@@ -103,7 +103,7 @@ impl World {
     }
 
     fn sign_vote(&mut self, node: NodeIndex, vote: Vote) -> Rc<Message> {
-        self.vote_checker.note_prevote(&vote);
+        self.vote_checker.record_prevote(&vote);
         Rc::new(Message::Vote { vote: vote.sign(&self.chain_id, &self.nodes[node].key), proposal: None })
     }
 
@@ -119,7 +119,12 @@ impl World {
             let (phase, attested) =
                 (select_item(&mut self.rng, &[Phase::Prevote, Phase::Precommit]), ALL_IMPLEMENTATIONS);
             let vote = Vote { height, round, phase, choice: Choice::Nil, validator, attested, declaration: None };
-            messages.push(self.sign_vote(node, vote));
+            let timeout = Timeout { height, round, validator };
+            messages.push(if self.rng.bool() {
+                self.sign_vote(node, vote)
+            } else {
+                Rc::new(Message::Timeout(timeout.sign(&self.chain_id, &self.nodes[node].key)))
+            });
         }
         for receiver in 0..self.nodes.len() {
             if self.rng.bool() {
@@ -187,21 +192,18 @@ impl World {
                     None
                 }
             }
-            Message::RecoveryAnswer(answer) if self.adversary.has_behavior(Behavior::Lie) => {
+            Message::RecoveryAnswer(answer) if self.adversary.has_behavior(Behavior::ForgeReplies) => {
                 self.coverage.increment_count(Counter::FalseRecoveryAnswer);
-                // A third of the stake can move every node to any round, and S3 promises no liveness.
-                let max_round = self.scenario.byzantine_implementation.map_or(Round::MAX, |_| answer.round + 3);
-                Some(Message::RecoveryAnswer(Box::new(RecoveryAnswer {
-                    nonce: answer.nonce,
-                    finalized_height: select_item(&mut self.rng, &[0, answer.finalized_height, u64::MAX]),
-                    round: select_item(&mut self.rng, &[0, answer.round.saturating_add(3), 1000, Round::MAX])
-                        .min(max_round),
-                    has_record: true,
+                let honest = answer.statement.content;
+                let statement = RecoveryStatement {
+                    height: select_item(&mut self.rng, &[0, honest.height, u64::MAX]),
+                    round: select_item(&mut self.rng, &[0, honest.round.saturating_add(3), Round::MAX]),
+                    lock_round: select_item(&mut self.rng, &[None, None, Some(honest.round), Some(Round::MAX)]),
                     is_abstaining: self.rng.bool(),
-                    valid: None,
-                    disputed: None,
-                    latest_vote: None,
-                })))
+                    ..honest
+                };
+                let statement = statement.sign(&self.chain_id, &self.nodes[node].key);
+                Some(Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote: None })))
             }
             _ => None,
         };
@@ -227,7 +229,7 @@ impl World {
         let (header, _) =
             build_header(&parent, &*self.verifier, proposal.round, block.header.time_ms + 1, &body).ok()?;
         let (block_hash, block) = (header.compute_hash(), Arc::new(Block { header, body }));
-        self.note_block(block_hash, &block);
+        self.record_block(block_hash, &block);
         let proposal = Proposal { block_hash, ..*proposal }.sign(&self.chain_id, &self.nodes[node].key);
         Some(Message::Proposal { proposal, block, justification: None })
     }
@@ -247,7 +249,7 @@ impl World {
 
     /// What `server` returns for a request for `finalized`.
     pub fn forge_block(&mut self, server: NodeIndex, mut finalized: Box<FinalizedBlock>) -> Box<FinalizedBlock> {
-        if !self.nodes[server].is_byzantine || !self.adversary.has_behavior(Behavior::Lie) {
+        if !self.nodes[server].is_byzantine || !self.adversary.has_behavior(Behavior::ForgeReplies) {
             return finalized;
         }
         self.coverage.increment_count(Counter::ForgedBlock);

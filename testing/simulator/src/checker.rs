@@ -58,13 +58,13 @@ impl Checker {
         self.finalized_batches.contains(hash)
     }
 
-    pub fn note_batch(&mut self, batch: &Arc<Batch>) -> Hash {
+    pub fn record_batch(&mut self, batch: &Arc<Batch>) -> Hash {
         let hash = batch.compute_hash();
         self.batches.entry(hash).or_insert_with(|| Arc::clone(batch));
         hash
     }
 
-    pub fn note_disk_loss(&mut self) {
+    pub fn record_disk_loss(&mut self) {
         self.recent_batches.clear();
     }
 

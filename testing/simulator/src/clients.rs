@@ -49,7 +49,7 @@ impl Clients {
         Transaction { body, signature: Signature::ZERO }
     }
 
-    pub fn note_forwarded(&mut self, transactions: &[Transaction]) {
+    pub fn record_forwarded(&mut self, transactions: &[Transaction]) {
         for transaction in transactions {
             self.pending.entry(transaction.body.reference).and_modify(|pending| pending.is_forwarded = true);
         }

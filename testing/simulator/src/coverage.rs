@@ -16,11 +16,13 @@ define_counters! {
     Steps, FinalizedBlocks, FinalizedTransactions, SeedsWith4To7Validators, SeedsWith8To31Validators,
     SeedsWith32To319Validators, SeedsWith320Validators,
     // Network, process and disk faults.
-    Delay, Loss, PhaseLoss, ConsensusLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, SlowDisk, Crash,
+    Delay, Loss, PhaseLoss, ConsensusLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, ClockStep,
+    SignerRestart, SlowDisk, Crash,
     CrashBetweenEffects, TotalPowerLoss, UnsyncedRecordLost, UnsyncedBatchLost, UnsyncedBlockLost, DiskRollback,
-    EmptyDisk, SigningRecordLoss,
+    EmptyDisk, CopiedDisk, MassRestore, SigningRecordLoss,
     // Executor faults and operator actions.
-    ExecutorKill, WrongResult, ExecutorCrash, ExecutorHang, BadImport, Swap, Patch, OperatorRejoin, ValidatorAdded,
+    ExecutorKill, WrongResult, ExecutorCrash, ExecutorHang, BadImport, ConsecutiveBug,
+    Swap, Patch, OperatorRejoin, ValidatorAdded,
     ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated,
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
@@ -28,9 +30,10 @@ define_counters! {
     // Reads.
     ReadAnswered, ReadAnsweredDuringHalt, ReadCutOff, ReadUndecided,
     // Protocol branches.
-    RoundFailed, RoundDisputed, FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration,
+    RoundFailed, RoundDeadlocked, TimeoutSigned, RoundCertificateSent, DisputeCertificateSent, DisputeRestored,
+    FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration,
     FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,
-    FailedPrevote, EnlargedVote, LockRestored, Abstained, Rejoined, DoubleSignAfterDiskLoss, Diverged,
+    FailedPrevote, EnlargedVote, LockRestored, Abstained, Rejoined, DoubleSignAfterRollback, Diverged,
     DoubleProposalExposed, DoubleProposalRecorded, DoubleVoteRecorded, LateProposalRelayed, StoredProposalCompared,
     InvalidInputRejected, BlockFetched, BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
     DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance,

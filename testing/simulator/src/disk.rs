@@ -3,14 +3,18 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use qledger_types::{Batch, BatchHeader, ChainTip, FinalizedBlock, Hash, Height, Operation, SigningRecord};
+use qledger_types::{
+    Batch, BatchHeader, ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, MembershipTransition, Operation,
+    SignerRecord,
+};
 use rustc_hash::FxHashMap;
 
 use crate::{Counter, Coverage};
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    pub record: Option<SigningRecord>,
+    pub record: SignerRecord,
+    pub disputed: Option<Arc<DisputedBlock>>,
     pub operations: Vec<Operation>,
     /// Index `i` holds height `i + 1`.
     pub blocks: Vec<(Arc<FinalizedBlock>, Arc<ChainTip>)>,
@@ -28,6 +32,14 @@ impl Disk {
 
     pub fn get_synced_block(&self, height: Height) -> Option<&Arc<FinalizedBlock>> {
         (1..=self.synced_height).contains(&height).then(|| &self.blocks[height as usize - 1].0)
+    }
+
+    /// The synced transition into `epoch`.
+    pub fn find_transition(&self, epoch: u64) -> Option<MembershipTransition> {
+        let synced = &self.blocks[..self.synced_height as usize];
+        let (finalized, tip) = synced.iter().find(|(_, tip)| tip.registry.membership.epoch == epoch)?;
+        let certified = finalized.build_certified_header();
+        Some(MembershipTransition { certified, membership: (*tip.registry.membership).clone() })
     }
 
     pub fn get_batch_count(&self) -> usize {

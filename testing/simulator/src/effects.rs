@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qledger_replica::{Effect, Event, Report};
-use qledger_types::{Batch, Hash, Height, Message, PublicKey};
+use qledger_types::{Batch, Hash, Message, PublicKey};
 
 use crate::node::{Input, NodeIndex};
 use crate::world::{World, trace};
@@ -13,7 +13,7 @@ use crate::{Checked, Counter, require};
 const MAX_SLOW_SYNC_MS: u64 = 800;
 
 impl World {
-    fn draw_sync_delay_ms(&mut self, node: NodeIndex) -> u64 {
+    pub fn draw_sync_delay_ms(&mut self, node: NodeIndex) -> u64 {
         let is_slow = self.now_ms < self.nodes[node].slow_disk_until_ms;
         self.rng.u64(1..=if is_slow { MAX_SLOW_SYNC_MS } else { self.scenario.max_sync_ms })
     }
@@ -38,33 +38,19 @@ impl World {
 
     pub fn apply_write(&mut self, node: NodeIndex, write: Effect) {
         match write {
-            Effect::Persist(record) => self.nodes[node].disk.record = Some(*record),
+            Effect::StoreDispute(disputed) => self.nodes[node].disk.disputed = Some(disputed),
             Effect::StoreOperations(operations) => {
-                self.note_stored_operations(node, &operations);
+                self.record_stored_operations(node, &operations);
                 self.nodes[node].disk.operations = operations;
             }
             effect => unreachable!("{effect:?} is not a blocking write"),
         }
     }
 
-    /// C17: a record that moves to a later height drops its lock, which only the durable block can replace.
-    fn check_record_height(&self, node: NodeIndex, height: Height) -> Checked {
-        let disk = &self.nodes[node].disk;
-        let previous_height = disk.record.as_ref().map_or(0, |record| record.height);
-        require!(
-            height <= previous_height.max(disk.synced_height + 1),
-            "P1: node {node} moved its signing record to height {height} with blocks synced to {}",
-            disk.synced_height
-        );
-        Ok(())
-    }
-
     fn start_effect(&mut self, node: NodeIndex, effect: Effect) -> Checked {
-        if let Effect::Persist(record) = &effect {
-            self.check_record_height(node, record.height)?;
-        }
         match effect {
-            Effect::Persist(_) | Effect::StoreOperations(_) => {
+            Effect::Sign(request) => self.queue_signer_request(node, *request)?,
+            Effect::StoreDispute(_) | Effect::StoreOperations(_) => {
                 let delay_ms = self.draw_sync_delay_ms(node);
                 let process = self.nodes[node].get_process();
                 process.effects.push_front(effect);
@@ -74,7 +60,7 @@ impl World {
             Effect::Send { peer, message } => self.emit_message(node, Some(peer), message)?,
             Effect::Broadcast(message) => self.emit_message(node, None, message)?,
             Effect::StoreBatch { batch, ordinal } => {
-                let hash = self.checker.note_batch(&batch);
+                let hash = self.checker.record_batch(&batch);
                 self.nodes[node].disk.store_batch(hash, batch);
                 let batch_count = self.nodes[node].disk.get_batch_count();
                 let batch_counts = &mut self.nodes[node].get_process().batch_counts;
@@ -175,17 +161,16 @@ impl World {
                 require!(is_byzantine, "node {node} rejected input from the honest peer {peer:?}: {reason}");
                 Counter::InvalidInputRejected
             }
-            Report::RoundFailed { is_disputed: true, .. } => Counter::RoundDisputed,
+            Report::RoundFailed { is_deadlocked: true, .. } => Counter::RoundDeadlocked,
             Report::RoundFailed { .. } => Counter::RoundFailed,
-            Report::CaughtUp { height, abstain_through } => {
+            Report::CaughtUp { height, is_abstaining } => {
                 self.check_caught_up(node, height)?;
                 // At genesis nobody has a signing record yet.
-                self.coverage.add_count(Counter::Abstained, abstain_through > height && height > 0);
+                self.coverage.add_count(Counter::Abstained, is_abstaining && height > 0);
                 return Ok(());
             }
             Report::Rejoined { height, .. } => {
-                self.vote_checker.note_rejoin(self.nodes[node].validator, height);
-                self.coverage.add_count(Counter::Rejoined, height > 2);
+                self.coverage.add_count(Counter::Rejoined, height > 1);
                 return Ok(());
             }
             Report::EvidenceFound(evidence) => return self.check_accusation(&evidence),
@@ -193,7 +178,13 @@ impl World {
                 require!(self.scenario.bug.is_some(), "P4: node {node} diverged at height {height} without a bug");
                 Counter::Diverged
             }
-            Report::FirstVote { .. } | Report::Stage { .. } => return Ok(()),
+            Report::ForeignVote { height } => {
+                let validator = self.nodes[node].validator;
+                let is_possible = self.nodes[node].is_byzantine || self.vote_checker.has_forgotten(validator, height);
+                require!(is_possible, "node {node} reports its own vote at height {height} as foreign");
+                return Ok(());
+            }
+            Report::SignerRefused(_) | Report::FirstVote { .. } | Report::Stage { .. } => return Ok(()),
         };
         self.coverage.increment_count(counter);
         Ok(())

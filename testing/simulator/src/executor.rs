@@ -106,11 +106,17 @@ impl World {
         let bug_kind = model.bug.filter(|bug| request.time_ms >= START_UNIX_MS + bug.start_ms).map(|bug| bug.kind);
         let (mut result, mut outputs) = self.execute_block(request.height, request.time_ms, &batches);
         let correct_result = result;
+        // Bugs in two implementations never give the same wrong result.
+        let error_mask = executor.implementation + 1;
         match bug_kind {
-            Some(BugKind::WrongStateRoot) => result.state_root.0[0] ^= 1,
-            Some(BugKind::NondeterministicRoot) => result.state_root = Hash([self.rng.u8(..); 32]),
+            Some(BugKind::WrongStateRoot) => result.state_root.0[0] ^= error_mask,
+            Some(BugKind::NondeterministicRoot) => {
+                result.state_root = Hash::from_value(HashTag::State, &(error_mask, self.rng.u8(..)))
+            }
             Some(BugKind::WrongReceipts) => {
-                outputs = Outputs::new(outputs.get_receipts().iter().skip(1).copied().collect(), Records::default());
+                let alter_receipt =
+                    |receipt: &Receipt| Receipt { from_balance: u64::from(error_mask).into(), ..*receipt };
+                outputs = Outputs::new(outputs.get_receipts().iter().map(alter_receipt).collect(), Records::default());
                 result = outputs.build_result(result.state_root);
             }
             _ => {}
@@ -155,6 +161,19 @@ impl World {
         });
         for (executor, _) in contradicted.collect::<Vec<_>>() {
             self.schedule_event(node, 1, Event::ExecutorContradicted { executor, height: certificate.height });
+        }
+    }
+
+    pub fn replace_bug(&mut self, bug: ExecutorBug) {
+        self.coverage.increment_count(Counter::ConsecutiveBug);
+        (0..self.nodes.len()).for_each(|node| self.patch_program(node));
+        self.scenario.bug = Some(bug);
+        for node in &mut self.nodes {
+            node.has_patched_program = false;
+            let executors = node.process.iter_mut().flat_map(|process| &mut process.executors);
+            executors
+                .filter(|(id, _)| id.implementation == bug.implementation)
+                .for_each(|(_, model)| model.bug = Some(bug));
         }
     }
 

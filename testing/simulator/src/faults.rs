@@ -7,10 +7,11 @@ use crate::network::Impairment;
 use crate::node::NodeIndex;
 use crate::scenario::select_item;
 use crate::world::{Task, World, trace};
-use crate::{Checked, Counter, Fault};
+use crate::{Checked, Counter, Fault, ScriptedFault};
 
 /// Beyond the default `clock_tolerance_ms`.
 const MAX_CLOCK_SKEW_MS: i64 = 25_000;
+const CLOCK_STEP_MS: i64 = 3_600_000;
 
 impl World {
     /// A fault duration that ends by the heal time.
@@ -68,6 +69,17 @@ impl World {
                 let max_ms = select_item(&mut self.rng, &[0, 500, MAX_CLOCK_SKEW_MS]);
                 nodes.into_iter().for_each(|node| self.nodes[node].clock_skew_ms = self.rng.i64(-max_ms..=max_ms));
             }
+            Fault::ClockStep => {
+                self.coverage.increment_count(Counter::ClockStep);
+                let skew_ms = select_item(&mut self.rng, &[CLOCK_STEP_MS, -CLOCK_STEP_MS]);
+                self.inject_scripted_fault(ScriptedFault::SetClocks { nodes: nodes.clone(), skew_ms });
+                self.schedule_task(
+                    duration_ms,
+                    Task::InjectScriptedFault(ScriptedFault::SetClocks { nodes, skew_ms: 0 }),
+                );
+            }
+            Fault::MassRestore => self.draw_mass_restore(nodes, duration_ms),
+            Fault::SignerRestart => nodes.into_iter().try_for_each(|node| self.restart_signer(node))?,
             Fault::SlowDisk => {
                 self.coverage.increment_count(Counter::SlowDisk);
                 nodes.into_iter().for_each(|node| self.nodes[node].slow_disk_until_ms = end_ms);
@@ -81,6 +93,55 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    pub fn inject_scripted_fault(&mut self, fault: ScriptedFault) {
+        trace!(self, "fault {fault:?}");
+        match fault {
+            ScriptedFault::SetClocks { nodes, skew_ms } => {
+                nodes.into_iter().for_each(|node| self.nodes[node].clock_skew_ms = skew_ms)
+            }
+            ScriptedFault::BackUp => (0..self.nodes.len()).for_each(|node| self.back_up_disk(node)),
+            ScriptedFault::Restore { nodes, downtime_ms } => self.restore_copies(&nodes, downtime_ms),
+            ScriptedFault::ReplaceBug(bug) => self.replace_bug(bug),
+        }
+    }
+
+    fn back_up_disk(&mut self, node: NodeIndex) {
+        let machine = &mut self.nodes[node];
+        machine
+            .backup
+            .insert(machine.disk.clone())
+            .lose_unsynced_writes(&mut self.rng, &mut crate::Coverage::default());
+    }
+
+    /// Takes backups, or restores `nodes` except one that holds the whole chain.
+    fn draw_mass_restore(&mut self, mut nodes: Vec<NodeIndex>, downtime_ms: u64) {
+        if self.nodes.iter().any(|node| node.backup.is_none()) {
+            return self.inject_scripted_fault(ScriptedFault::BackUp);
+        }
+        let holders: Vec<NodeIndex> = (0..self.nodes.len())
+            .filter(|node| self.nodes[*node].disk.synced_height == self.checker.get_tip().height)
+            .collect();
+        if let Some(holder) = self.rng.choice(holders) {
+            nodes.retain(|node| *node != holder);
+            self.inject_scripted_fault(ScriptedFault::Restore { nodes, downtime_ms });
+        }
+    }
+
+    fn restore_copies(&mut self, nodes: &[NodeIndex], downtime_ms: u64) {
+        self.coverage.increment_count(Counter::MassRestore);
+        (0..self.nodes.len())
+            .for_each(|node| self.crash_node(node, if nodes.contains(&node) { 1 } else { downtime_ms }));
+        for node in nodes {
+            let machine = &mut self.nodes[*node];
+            machine.disk = machine.backup.take().unwrap_or_default();
+            machine.disk.record.is_complete = false;
+            self.vote_checker.record_disk_loss(machine.validator, None);
+            // No running process or intact disk need know of what these nodes signed above the chain's height.
+            self.vote_checker.exempt_heights(machine.validator, self.checker.get_tip().height + 1);
+        }
+        self.checker.record_disk_loss();
     }
 
     fn degrade_links(&mut self, fault: Fault, receivers: &[NodeIndex], end_ms: u64) {
@@ -141,8 +202,7 @@ impl World {
     fn lose_disk(&mut self, node: NodeIndex) {
         let machine = &mut self.nodes[node];
         if machine.backup.is_none() && self.rng.u8(..3) > 0 {
-            let backup = machine.backup.insert(machine.disk.clone());
-            return backup.lose_unsynced_writes(&mut self.rng, &mut crate::Coverage::default());
+            return self.back_up_disk(node);
         }
         let validator = machine.validator;
         if !self.is_within_fault_budget(Some(validator)) {
@@ -153,17 +213,21 @@ impl World {
         let machine = &mut self.nodes[node];
         let counter = if let Some(backup) = machine.backup.take() {
             machine.disk = backup;
-            Counter::DiskRollback
+            // The record's file detects a file copy, but not a block-level snapshot.
+            let is_snapshot = self.rng.bool();
+            machine.disk.record.is_complete &= is_snapshot;
+            if is_snapshot { Counter::DiskRollback } else { Counter::CopiedDisk }
         } else if self.rng.bool() {
             machine.disk = Disk::default();
             Counter::EmptyDisk
         } else {
-            machine.disk.record = None;
+            machine.disk.record = Default::default();
             Counter::SigningRecordLoss
         };
         self.coverage.increment_count(counter);
-        self.vote_checker.note_disk_loss(validator, machine.disk.record.as_ref().map(|record| record.height));
-        self.checker.note_disk_loss();
+        let record = &machine.disk.record;
+        self.vote_checker.record_disk_loss(validator, record.is_complete.then_some(record.used_slot.0));
+        self.checker.record_disk_loss();
         trace!(self, "node {node} suffers {counter:?}");
     }
 }

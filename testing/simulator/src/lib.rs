@@ -18,6 +18,7 @@ mod progress;
 mod quorum_oracle;
 mod reads;
 mod scenario;
+mod signer_host;
 mod verifier;
 mod vote_checker;
 mod world;
@@ -27,7 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use coverage::{Counter, Coverage};
 use rayon::prelude::*;
-pub use scenario::{Behavior, BugKind, ExecutorBug, Fault, Scenario};
+pub use scenario::{Behavior, BugKind, ExecutorBug, Fault, Scenario, ScriptedFault};
 
 /// Describes a violated property.
 type Checked<T = ()> = Result<T, String>;

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::disk::Disk;
 use crate::executor::Executor;
 use crate::network::Connection;
+use crate::signer_host::SignerHost;
 use crate::world::{START_UNIX_MS, Task, World, trace};
 use crate::{Checked, Counter, require};
 
@@ -30,7 +31,7 @@ pub enum Input {
         peer: PublicKey,
         connection: Connection,
     },
-    /// The `Persist` or `StoreOperations` at the front of the effect queue is durable.
+    /// The `StoreDispute` or `StoreOperations` at the front of the effect queue is durable.
     WriteSynced,
     BatchesSynced {
         ordinal: u64,
@@ -38,10 +39,14 @@ pub enum Input {
     },
     BlockSynced(Height),
     ExecutorFinished(ExecutorId),
+    SignerFinished {
+        generation: u64,
+    },
 }
 
 pub struct Process {
     pub replica: Replica,
+    pub signer: SignerHost,
     /// Effects that have not been started, or the blocking write in progress and those behind it.
     pub effects: VecDeque<Effect>,
     pub is_writing: bool,
@@ -142,14 +147,13 @@ impl World {
         if machine.process.is_some() || machine.is_retired {
             return Ok(());
         }
+        let signer = self.build_signer_host(node);
+        let machine = &self.nodes[node];
         let (disk, tip) = (&machine.disk, ChainTip::clone(self.get_node_tip(node)));
-        trace!(
-            self,
-            "node {node} boots at height {} with {:?}",
-            tip.height,
-            disk.record.as_ref().map(|record| (record.height, record.round))
-        );
-        let has_lock = disk.record.as_ref().is_some_and(|record| record.lock.is_some() && record.height > tip.height);
+        trace!(self, "node {node} boots at height {} with {:?}", tip.height, disk.record.used_slot);
+        let has_lock = disk.record.lock.as_ref().is_some_and(|lock| lock.certificate.height > tip.height);
+        let has_dispute = disk.disputed.as_ref().is_some_and(|disputed| disputed.block.header.height > tip.height);
+        self.coverage.add_count(Counter::DisputeRestored, has_dispute);
         self.coverage.add_count(Counter::LockRestored, has_lock);
         self.coverage.add_count(Counter::TwinStarted, machine.is_twin);
         let boot = Boot {
@@ -157,8 +161,8 @@ impl World {
             key: machine.key.clone(),
             settings: self.scenario.settings.clone(),
             verifier: self.verifier.clone(),
-            tip_certificate: disk.blocks.last().map(|(finalized, _)| finalized.certificate.clone()),
-            signing_record: disk.record.clone(),
+            tip_header: disk.blocks.last().map(|(finalized, _)| finalized.build_certified_header()),
+            disputed: disk.disputed.clone(),
             batches: disk.list_unfinalized_batches(&tip),
             operations: disk.operations.clone(),
             nonce: self.rng.u64(..),
@@ -167,6 +171,7 @@ impl World {
         let (replica, effects) = Replica::new(boot, self.read_clocks(node));
         self.nodes[node].process = Some(Process {
             replica,
+            signer,
             effects: VecDeque::new(),
             is_writing: false,
             connections: FxHashMap::default(),
@@ -186,15 +191,14 @@ impl World {
 
     /// Kills the process, drops unsynced writes, and boots the node again after `downtime_ms`.
     pub fn crash_node(&mut self, node: NodeIndex, downtime_ms: u64) {
+        if self.nodes[node].process.is_some() {
+            self.interrupt_signer(node);
+        }
         let Some(mut process) = self.nodes[node].process.take() else { return };
         trace!(self, "node {node} crashes for {downtime_ms} ms");
         self.nodes[node].incarnation += 1;
-        if let Some(write) = process.effects.pop_front().filter(|_| process.is_writing) {
-            if self.rng.bool() {
-                self.apply_write(node, write);
-            } else {
-                self.coverage.add_count(Counter::UnsyncedRecordLost, matches!(write, Effect::Persist(_)));
-            }
+        if let Some(write) = process.effects.pop_front().filter(|_| process.is_writing && self.rng.bool()) {
+            self.apply_write(node, write);
         }
         self.nodes[node].disk.lose_unsynced_writes(&mut self.rng, &mut self.coverage);
         // Peers notice a killed process at once, and a power loss only after a timeout.
@@ -234,8 +238,13 @@ impl World {
                 let exposed = self.find_exposed_proposal(node, connection.node, &message);
                 let mut message = Rc::unwrap_or_clone(message);
                 // Votes forged under its key would make a Byzantine replica abstain or jump to a flooded round.
-                if let (Message::RecoveryAnswer(answer), true) = (&mut message, self.nodes[node].is_byzantine) {
-                    answer.latest_vote = None;
+                let machine = &self.nodes[node];
+                match &mut message {
+                    Message::RecoveryAnswer(answer) if machine.is_byzantine => answer.latest_vote = None,
+                    Message::Vote { vote, .. } if machine.is_byzantine && vote.validator == machine.validator => {
+                        return Ok(());
+                    }
+                    _ => {}
                 }
                 self.step_node(node, Event::Message { peer, message })?;
                 return exposed.map_or(Ok(()), |proposal| self.check_exposure(node, &proposal));
@@ -258,6 +267,8 @@ impl World {
                 machine.disk.synced_height = machine.disk.synced_height.max(height);
                 Event::Committed { height }
             }
+            Input::SignerFinished { generation } if generation != process.signer.generation => return Ok(()),
+            Input::SignerFinished { .. } => return self.finish_signer_request(node),
             Input::ExecutorFinished(executor) => return self.finish_executor_job(node, executor),
         };
         self.step_node(node, event)
@@ -282,8 +293,8 @@ impl World {
         let process = self.nodes[node].get_process();
         process.reads.assign_reads(&effects);
         process.effects.extend(effects);
-        let deadline_ms = process.replica.get_deadline_ms();
-        require!(deadline_ms > self.now_ms, "node {node} busy-waits: its deadline {deadline_ms} is not in the future");
+        let (deadline_ms, timer) = (process.replica.get_deadline_ms(), process.replica.get_next_timer());
+        require!(deadline_ms > self.now_ms, "node {node} busy-waits: {timer:?} expires at {deadline_ms}");
         if deadline_ms < process.tick_ms {
             process.tick_ms = deadline_ms;
             self.schedule_input(node, deadline_ms - self.now_ms, Input::Tick);

@@ -178,8 +178,7 @@ impl World {
         }
         for (validator, declaration) in self.operator.declarations.clone() {
             let node = &mut self.nodes[usize::from(validator)];
-            let is_stored =
-                node.disk.record.as_ref().is_some_and(|record| record.declaration.as_ref() == Some(&declaration));
+            let is_stored = node.disk.record.declaration.as_ref() == Some(&declaration);
             if !is_stored && node.is_responsive() && node.get_process().replica.check_declaration(&declaration).is_ok()
             {
                 self.step_node(validator.into(), Event::Swap(declaration))?;

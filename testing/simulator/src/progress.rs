@@ -7,7 +7,7 @@ use crate::node::NodeIndex;
 use crate::world::{World, trace};
 use crate::{Checked, Counter};
 
-/// The time after the heal within which every condition must hold. A skewed clock can put the chain's time 25 s ahead.
+/// The time after the heal within which every condition must hold.
 const PROGRESS_TIMEOUT_MS: u64 = 90_000;
 /// Every honest node must finalize this many blocks beyond the chain's height at the heal time.
 const REQUIRED_BLOCK_COUNT: Height = 3;

@@ -26,11 +26,16 @@ pub enum Fault {
     OneWayPartition,
     Pause,
     ClockSkew,
+    /// Some clocks step by an hour together, and are corrected soon after.
+    ClockStep,
     SlowDisk,
     Crash,
     CrashBetweenEffects,
     TotalPowerLoss,
     DiskLoss,
+    /// All nodes stop, and any of them but one start first from file copies of an earlier time.
+    MassRestore,
+    SignerRestart,
     ExecutorKill,
     Swap,
     Patch,
@@ -41,11 +46,11 @@ pub enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    const ALL: [Self; 20] = [
+    const ALL: [Self; 23] = [
         Self::Delay, Self::Loss, Self::PhaseLoss, Self::Disconnect, Self::Partition, Self::OneWayPartition, Self::Pause,
         Self::ClockSkew, Self::SlowDisk, Self::Crash, Self::CrashBetweenEffects, Self::TotalPowerLoss, Self::DiskLoss,
         Self::ExecutorKill, Self::Swap, Self::Patch, Self::Rejoin, Self::MembershipChange, Self::KeyRotation,
-        Self::ConsensusLoss,
+        Self::ConsensusLoss, Self::ClockStep, Self::MassRestore, Self::SignerRestart,
     ];
 }
 
@@ -64,13 +69,20 @@ pub enum Behavior {
     /// Transactions beyond every quota enter the own lane and are forwarded to all others.
     FloodLanes,
     /// Fetched blocks are forged, and recovery answers hide heights, locks and votes.
-    Lie,
+    ForgeReplies,
 }
 
 impl Behavior {
     /// [`Self::FloodLanes`] needs small quotas, so it is added with them.
-    const DRAWN: [Self; 7] =
-        [Self::Twins, Self::Equivocate, Self::Collude, Self::ForkLane, Self::WithholdLane, Self::Flood, Self::Lie];
+    const DRAWN: [Self; 7] = [
+        Self::Twins,
+        Self::Equivocate,
+        Self::Collude,
+        Self::ForkLane,
+        Self::WithholdLane,
+        Self::Flood,
+        Self::ForgeReplies,
+    ];
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -92,6 +104,24 @@ pub struct ExecutorBug {
     pub start_ms: u64,
 }
 
+/// A fault with a fixed time and fixed nodes.
+#[derive(Debug, Clone)]
+pub enum ScriptedFault {
+    SetClocks {
+        nodes: Vec<usize>,
+        skew_ms: i64,
+    },
+    /// Copies the files of every node.
+    BackUp,
+    /// Stops all nodes, starts `nodes` at once from their copies, and starts the others after `downtime_ms`.
+    Restore {
+        nodes: Vec<usize>,
+        downtime_ms: u64,
+    },
+    /// Patches the current bug everywhere, and activates this one.
+    ReplaceBug(ExecutorBug),
+}
+
 #[derive(Debug, Clone)]
 pub struct Scenario {
     pub seed: u64,
@@ -101,10 +131,14 @@ pub struct Scenario {
     pub max_latency_ms: u64,
     pub max_sync_ms: u64,
     pub max_execution_ms: u64,
+    /// 0 for a signer inside the node.
+    pub signer_round_trip_ms: u64,
     /// No fault lasts beyond this time.
     pub heal_ms: u64,
     pub mean_fault_gap_ms: u64,
     pub faults: Vec<Fault>,
+    /// Each with its time.
+    pub script: Vec<(u64, ScriptedFault)>,
     /// May include the spare node, which follows the validators of `stakes` and joins by a membership change.
     pub byzantine: BTreeSet<ValidatorId>,
     pub behaviors: Vec<Behavior>,
@@ -134,9 +168,11 @@ impl Scenario {
             max_latency_ms: 5,
             max_sync_ms: 5,
             max_execution_ms: 5,
+            signer_round_trip_ms: 0,
             heal_ms: 10_000,
             mean_fault_gap_ms: 1000,
             faults: Vec::new(),
+            script: Vec::new(),
             byzantine: BTreeSet::new(),
             behaviors: Vec::new(),
             byzantine_implementation: None,
@@ -167,6 +203,7 @@ impl Scenario {
         scenario.max_latency_ms = select_item(rng, &[2, 20, 80]);
         scenario.max_sync_ms = select_item(rng, &[2, 10, 50]);
         scenario.max_execution_ms = select_item(rng, &[2, 20, 150]);
+        scenario.signer_round_trip_ms = select_item(rng, &[0, 0, 1, 5]);
         let max_heal_ms = if is_large { 6000 } else { select_item(rng, &[10_000, 10_000, 15_000, 40_000]) };
         scenario.heal_ms = rng.u64(3000..max_heal_ms);
         scenario.mean_fault_gap_ms = select_item(rng, &[300, 700, 1500]);
@@ -178,15 +215,20 @@ impl Scenario {
             scenario.add_adversary(rng);
         }
         if rng.u8(..3) == 0 {
-            use BugKind::*;
-            scenario.bug = Some(ExecutorBug {
-                implementation: scenario.byzantine_implementation.unwrap_or(rng.u8(..IMPLEMENTATION_COUNT)),
-                kind: select_item(rng, &[WrongStateRoot, WrongReceipts, NondeterministicRoot, Crash, Hang, BadImport]),
-                start_ms: rng.u64(..scenario.heal_ms).saturating_sub(1000),
-            });
+            scenario.add_bugs(rng);
         }
         if !scenario.byzantine.is_empty() && scenario.faults.contains(&Fault::MembershipChange) && rng.bool() {
             scenario.byzantine.insert(validator_count as ValidatorId);
+        }
+        // A mass restore exceeds the one-third budget. It is safe only if every current validator answers truthfully.
+        if scenario.faults.contains(&Fault::MassRestore) {
+            use Fault::*;
+            let excluded: &[Fault] = if scenario.byzantine.is_empty() && rng.bool() {
+                &[DiskLoss, Rejoin, MembershipChange, KeyRotation]
+            } else {
+                &[MassRestore]
+            };
+            scenario.faults.retain(|fault| !excluded.contains(fault));
         }
         if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
             scenario.use_small_quotas();
@@ -200,6 +242,21 @@ impl Scenario {
         self.settings.backlog_limit = 400;
         self.settings.network_transactions_per_second = 30 * self.stakes.len() as u64;
         self.settings.forward_transactions_per_second = 0;
+    }
+
+    /// One bug, or up to three that follow each other.
+    fn add_bugs(&mut self, rng: &mut Rng) {
+        use BugKind::*;
+        let mut start_times_ms: Vec<u64> =
+            (0..select_item(rng, &[1, 1, 2, 3])).map(|_| rng.u64(..self.heal_ms).saturating_sub(1000)).collect();
+        start_times_ms.sort_unstable();
+        let mut bugs = start_times_ms.into_iter().map(|start_ms| ExecutorBug {
+            implementation: self.byzantine_implementation.unwrap_or(rng.u8(..IMPLEMENTATION_COUNT)),
+            kind: select_item(rng, &[WrongStateRoot, WrongReceipts, NondeterministicRoot, Crash, Hang, BadImport]),
+            start_ms,
+        });
+        self.bug = bugs.next();
+        self.script.extend(bugs.map(|bug| (bug.start_ms, ScriptedFault::ReplaceBug(bug))));
     }
 
     fn add_adversary(&mut self, rng: &mut Rng) {

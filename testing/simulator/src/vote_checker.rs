@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qledger_replica::Effect;
+use qledger_signer::Request;
 use qledger_types::{
     Block, Choice, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal, Round, Signed,
     ValidatorId, Value, Vote,
@@ -11,9 +12,14 @@ use qledger_types::{
 use rustc_hash::FxHashMap;
 
 use crate::node::NodeIndex;
-use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
+use crate::quorum_oracle::{Support, Supporters, is_quorum};
 use crate::world::World;
 use crate::{Checked, Counter, require};
+
+/// From C8.
+const MAX_CLOCK_LEAD_MS: u64 = 250;
+/// More than the size of any simulated block adds to its permitted age.
+const MAX_WORK_MS: u64 = 50;
 
 #[derive(Default)]
 pub struct VoteChecker {
@@ -22,25 +28,23 @@ pub struct VoteChecker {
     votes: BTreeMap<(ValidatorId, Height, Round, Phase), Vote>,
     /// Everyone who prevoted each value, Byzantine validators included.
     prevotes: BTreeMap<(Height, Value), BTreeMap<Round, Supporters>>,
-    /// Everyone who prevoted on each block, with any result or none.
-    block_prevoters: FxHashMap<Hash, BTreeSet<ValidatorId>>,
+    requested_prevotes: BTreeSet<(ValidatorId, Round, Hash)>,
     /// Each validator's latest precommit for a value.
     locks: BTreeMap<(ValidatorId, Height), Lock>,
     /// The highest height at which each validator has sent a signed message.
     signed_heights: BTreeMap<ValidatorId, Height>,
     /// The highest signed height that each validator lost together with its signing record.
     forgotten_heights: BTreeMap<ValidatorId, Height>,
-    /// The heights at which a validator may contradict itself: it counts against the one-third budget there.
+    /// The heights at which a validator rejoined without the lock that it may have had.
+    rejoins: BTreeSet<(ValidatorId, Height)>,
+    /// The heights at which an undetectable rollback lets a validator contradict itself.
     exemptions: BTreeSet<(ValidatorId, Height)>,
     /// The double proposals whose evidence is on each honest node's disk.
     stored_offenses: BTreeMap<NodeIndex, Vec<Proposal>>,
 }
 
 impl VoteChecker {
-    pub fn note_prevote(&mut self, vote: &Vote) {
-        if let (Phase::Prevote, Some(block_hash)) = (vote.phase, vote.choice.get_block_hash()) {
-            self.block_prevoters.entry(block_hash).or_default().insert(vote.validator);
-        }
+    pub fn record_prevote(&mut self, vote: &Vote) {
         if let (Phase::Prevote, Choice::Value(value)) = (vote.phase, vote.choice) {
             let supporters = self.prevotes.entry((vote.height, value)).or_default().entry(vote.round).or_default();
             supporters.entry(vote.validator).or_insert(Support::from(vote)).attested |= vote.attested.0;
@@ -48,17 +52,20 @@ impl VoteChecker {
     }
 
     /// A node cannot always detect a rollback to `record_height`. It always detects a missing record (`None`).
-    pub fn note_disk_loss(&mut self, validator: ValidatorId, record_height: Option<Height>) {
+    pub fn record_disk_loss(&mut self, validator: ValidatorId, record_height: Option<Height>) {
         let signed_height = self.get_signed_height(validator);
         self.forgotten_heights.insert(validator, signed_height);
-        let undetectable_heights = record_height.into_iter().flat_map(|height| height..=signed_height);
-        self.exemptions.extend(undetectable_heights.map(|height| (validator, height)));
+        record_height.into_iter().for_each(|height| self.exempt_heights(validator, height));
         self.stored_offenses.remove(&usize::from(validator));
     }
 
-    pub fn note_rejoin(&mut self, validator: ValidatorId, height: Height) {
+    pub fn exempt_heights(&mut self, validator: ValidatorId, first_height: Height) {
+        self.exemptions.extend((first_height..=self.get_signed_height(validator)).map(|height| (validator, height)));
+    }
+
+    pub fn record_rejoin(&mut self, validator: ValidatorId, height: Height) {
         if self.has_forgotten(validator, height) {
-            self.exemptions.insert((validator, height));
+            self.rejoins.insert((validator, height));
         }
     }
 
@@ -72,6 +79,12 @@ impl VoteChecker {
 
     pub fn find_unrecorded_offense(&self, membership: &Membership) -> Option<&Proposal> {
         self.stored_offenses.values().flatten().find(|proposal| !is_recorded(membership, proposal))
+    }
+
+    /// Whether the block has a prevote quorum, with any result.
+    fn has_block_quorum(&self, membership: &Membership, block_hash: Hash) -> bool {
+        let mut values = self.prevotes.keys().filter(|(_, value)| value.block_hash == block_hash);
+        values.any(|(height, value)| self.has_prevote_quorum(membership, *height, *value, 0..=Round::MAX))
     }
 
     fn has_prevote_quorum(
@@ -99,7 +112,7 @@ fn get_double_proposal(operation: &Operation) -> Option<Proposal> {
 }
 
 impl World {
-    pub fn note_block(&mut self, block_hash: Hash, block: &Arc<Block>) {
+    pub fn record_block(&mut self, block_hash: Hash, block: &Arc<Block>) {
         self.vote_checker.blocks.insert(block_hash, Arc::clone(block));
     }
 
@@ -116,7 +129,7 @@ impl World {
             }
             Message::Vote { vote, proposal } => {
                 self.update_digest(vote.signature);
-                self.vote_checker.note_prevote(vote);
+                self.vote_checker.record_prevote(vote);
                 if let Some(Proposal { height, round, block_hash, .. }) = proposal.as_deref() {
                     self.nodes[node].get_process().named_proposals.insert((*height, *round), *block_hash);
                 }
@@ -124,10 +137,13 @@ impl World {
                     self.check_vote(node, vote, proposal.as_ref())?;
                 }
             }
+            Message::Timeout(_) => self.coverage.increment_count(Counter::TimeoutSigned),
+            Message::RoundCertificate(_) => self.coverage.increment_count(Counter::RoundCertificateSent),
+            Message::Disputed(_) => self.coverage.increment_count(Counter::DisputeCertificateSent),
             Message::LateProposal(_) => self.coverage.increment_count(Counter::LateProposalRelayed),
             Message::Forward(transactions) => {
                 self.coverage.increment_count(Counter::IntakeForwarded);
-                self.clients.note_forwarded(transactions);
+                self.clients.record_forwarded(transactions);
             }
             _ => {}
         }
@@ -139,10 +155,12 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Broadcast(Message::Proposal { proposal, block, .. }) => {
-                    self.note_block(proposal.block_hash, block);
+                    self.record_block(proposal.block_hash, block);
                 }
-                Effect::Broadcast(Message::Vote { vote, .. }) if vote.phase == Phase::Prevote => {
-                    self.check_block_time(node, vote, unix_ms)?;
+                Effect::Sign(request) => {
+                    if let Request::SignPrevote { vote, .. } = &**request {
+                        self.check_block_time(node, vote, unix_ms)?;
+                    }
                 }
                 _ => {}
             }
@@ -151,27 +169,29 @@ impl World {
     }
 
     fn check_block_time(&mut self, node: NodeIndex, prevote: &Vote, unix_ms: u64) -> Checked {
-        let Some(block_hash) = prevote.choice.get_block_hash() else { return Ok(()) };
-        let offset_ms = self.vote_checker.blocks[&block_hash].header.time_ms.abs_diff(unix_ms);
-        let prevoters = self.vote_checker.block_prevoters.entry(block_hash).or_default();
-        // A repeated prevote was checked when it was first cast.
-        if offset_ms > self.scenario.settings.clock_tolerance_ms && !prevoters.contains(&prevote.validator) {
-            let membership = &self.checker.get_tip_at(prevote.height - 1).registry.membership;
+        let (Vote { height, round, validator, .. }, Choice::Value(value)) = (prevote, prevote.choice) else {
+            return Ok(());
+        };
+        let (time_ms, parent) =
+            (self.vote_checker.blocks[&value.block_hash].header.time_ms, self.checker.get_tip_at(height - 1));
+        let earliest_ms = unix_ms - self.scenario.settings.clock_tolerance_ms - MAX_WORK_MS;
+        let is_timely = (earliest_ms..=(unix_ms + MAX_CLOCK_LEAD_MS).max(parent.time_ms + 1)).contains(&time_ms);
+        // A repeated prevote was checked when it was first requested.
+        if self.vote_checker.requested_prevotes.insert((*validator, *round, value.block_hash)) && !is_timely {
             require!(
-                !is_under_one_third(membership, |id| prevoters.contains(&id)),
-                "C8: node {node} prevoted on a block {offset_ms} ms from its clock, after only {prevoters:?}"
+                self.vote_checker.has_block_quorum(&parent.registry.membership, value.block_hash),
+                "C8: node {node} prevoted a block with time {time_ms} and no prevote quorum at local time {unix_ms}"
             );
             self.coverage.increment_count(Counter::PrevoteBeyondClockTolerance);
         }
-        prevoters.insert(prevote.validator);
         Ok(())
     }
 
-    /// C16, C17 and C19.
+    /// C16 and C17.
     fn check_signing_allowed(&mut self, node: NodeIndex, height: Height, round: Round) -> Checked {
-        let synced_slot = self.nodes[node].disk.record.as_ref().map(|record| (record.height, record.round));
+        let synced_slot = self.nodes[node].disk.record.used_slot;
         require!(
-            synced_slot >= Some((height, round)),
+            synced_slot >= (height, round),
             "node {node} sent a message for height {height}, round {round} with the synced record at {synced_slot:?}"
         );
         require!(
@@ -179,11 +199,6 @@ impl World {
             "node {node} signed at height {height} before it passed the voting gate"
         );
         let validator = self.nodes[node].validator;
-        require!(
-            !self.vote_checker.has_forgotten(validator, height)
-                || self.vote_checker.exemptions.contains(&(validator, height)),
-            "node {node} signed at height {height}, where it must abstain after losing its signing record"
-        );
         let signed_height = self.vote_checker.signed_heights.entry(validator).or_default();
         *signed_height = height.max(*signed_height);
         Ok(())
@@ -196,13 +211,20 @@ impl World {
         if earlier.is_some_and(|earlier| earlier != block_hash) {
             let is_exempt = self.vote_checker.exemptions.contains(&(proposer, height));
             require!(is_exempt, "honest node {node} proposed twice: {proposal:?} after {earlier:?}");
-            self.coverage.increment_count(Counter::DoubleSignAfterDiskLoss);
+            self.coverage.increment_count(Counter::DoubleSignAfterRollback);
         }
         Ok(())
     }
 
     fn check_vote(&mut self, node: NodeIndex, vote: &Vote, proposal: Option<&Signed<Proposal>>) -> Checked {
         let Vote { height, round, phase, choice, validator, .. } = *vote;
+        // A repeated vote needs no new signature: a restarted node may have it from a round certificate.
+        let earlier = self.vote_checker.votes.get(&(validator, height, round, phase));
+        if earlier
+            .is_some_and(|earlier| earlier.choice == choice && !vote.attested.is_strict_superset_of(earlier.attested))
+        {
+            return Ok(());
+        }
         self.check_signing_allowed(node, height, round)?;
         let is_exempt = self.vote_checker.exemptions.contains(&(validator, height));
         if let Some(earlier) = self.vote_checker.votes.insert((validator, height, round, phase), vote.clone()) {
@@ -211,10 +233,11 @@ impl World {
                 return Ok(());
             }
             require!(is_exempt, "honest node {node} voted twice: {vote:?} after {earlier:?}");
-            self.coverage.increment_count(Counter::DoubleSignAfterDiskLoss);
+            self.coverage.increment_count(Counter::DoubleSignAfterRollback);
         }
         let membership = &self.checker.get_tip_at(height - 1).registry.membership;
-        let lock = self.vote_checker.locks.get(&(validator, height)).filter(|_| !is_exempt);
+        let has_rejoined = self.vote_checker.rejoins.contains(&(validator, height));
+        let lock = self.vote_checker.locks.get(&(validator, height)).filter(|_| !is_exempt && !has_rejoined);
         match (phase, choice, lock) {
             (Phase::Prevote, Choice::Failed(_), _) => self.coverage.increment_count(Counter::FailedPrevote),
             (Phase::Prevote, Choice::Nil, Some(lock)) => {
@@ -230,7 +253,7 @@ impl World {
             (Phase::Precommit, Choice::Value(value), _) => {
                 let has_quorum = self.vote_checker.has_prevote_quorum(membership, height, value, round..=round);
                 require!(has_quorum, "P4: node {node} precommitted without a prevote quorum: {vote:?}");
-                self.check_precommit_durable(node, Lock { round, value })?;
+                self.check_precommit_durable(node, height, Lock { round, value })?;
                 self.vote_checker.locks.insert((validator, height), Lock { round, value });
             }
             _ => {}
@@ -238,10 +261,16 @@ impl World {
         Ok(())
     }
 
-    fn check_precommit_durable(&self, node: NodeIndex, lock: Lock) -> Checked {
+    fn check_precommit_durable(&self, node: NodeIndex, height: Height, lock: Lock) -> Checked {
         let disk = &self.nodes[node].disk;
-        let synced_lock = disk.record.as_ref().and_then(|record| record.lock);
-        require!(synced_lock == Some(lock), "node {node} precommitted {lock:?} with the synced lock {synced_lock:?}");
+        let synced_lock = disk.record.lock.as_ref().map(|lock| Lock::from(&lock.certificate));
+        // A precommit can wait behind a blocking write while the signer moves on.
+        let is_superseded = disk.record.used_slot > (height, lock.round)
+            || disk.record.parent.as_ref().is_some_and(|parent| parent.header.height >= height);
+        require!(
+            synced_lock == Some(lock) || is_superseded,
+            "node {node} precommitted {lock:?} with the synced lock {synced_lock:?}"
+        );
         for batch in self.checker.resolve_batches(&self.vote_checker.blocks[&lock.value.block_hash])? {
             let hash = batch.compute_hash();
             require!(disk.is_batch_synced(&hash), "P2: node {node} precommitted before batch {hash:?} was synced");
@@ -279,7 +308,7 @@ impl World {
         Ok(())
     }
 
-    pub fn note_stored_operations(&mut self, node: NodeIndex, operations: &[Operation]) {
+    pub fn record_stored_operations(&mut self, node: NodeIndex, operations: &[Operation]) {
         if !self.nodes[node].is_byzantine {
             let offenses = self.vote_checker.stored_offenses.entry(node).or_default();
             offenses.extend(operations.iter().filter_map(get_double_proposal));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use qledger_types::testing::build_genesis;
-use qledger_types::{Hash, Height, ValidatorId};
+use qledger_types::{Genesis, Hash, Height, ValidatorId};
 use rustc_hash::FxHasher;
 
 use crate::adversary::Adversary;
@@ -17,7 +17,7 @@ use crate::node::{Input, Node, NodeIndex};
 use crate::operator::Operator;
 use crate::verifier::MemoizingVerifier;
 use crate::vote_checker::VoteChecker;
-use crate::{Behavior, Checked, Counter, Coverage, Fault, Scenario, require};
+use crate::{Behavior, Checked, Counter, Coverage, Fault, Scenario, ScriptedFault, require};
 
 /// The Unix time at which the simulated clock reads 0.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -38,6 +38,7 @@ pub enum Task {
     Resume(NodeIndex),
     Connect(NodeIndex, NodeIndex),
     InjectFault,
+    InjectScriptedFault(ScriptedFault),
     SubmitTransactions,
     RequestRead,
     Supervise,
@@ -47,6 +48,7 @@ pub struct World {
     pub scenario: Scenario,
     pub rng: Rng,
     pub now_ms: u64,
+    pub genesis: Genesis,
     pub chain_id: Hash,
     pub verifier: Arc<MemoizingVerifier>,
     /// Validator `i` runs on node `i`. Twins follow.
@@ -108,6 +110,7 @@ impl World {
             tasks: BTreeMap::new(),
             digest: FxHasher::default(),
             scenario,
+            genesis,
         }
     }
 
@@ -135,6 +138,9 @@ impl World {
             self.schedule_task(delay_ms, Task::Boot(node));
         }
         self.schedule_task(self.scenario.mean_fault_gap_ms, Task::InjectFault);
+        for (time_ms, fault) in self.scenario.script.clone() {
+            self.schedule_task(time_ms, Task::InjectScriptedFault(fault));
+        }
         self.schedule_task(0, Task::SubmitTransactions);
         self.schedule_task(0, Task::RequestRead);
         self.schedule_task(0, Task::Supervise);
@@ -151,6 +157,7 @@ impl World {
                     Task::Resume(node) => self.resume_node(node)?,
                     Task::Connect(first, second) => self.connect_nodes(first, second)?,
                     Task::InjectFault => self.inject_fault()?,
+                    Task::InjectScriptedFault(fault) => self.inject_scripted_fault(fault),
                     Task::SubmitTransactions => self.submit_transactions()?,
                     Task::RequestRead => self.request_read()?,
                     Task::Supervise => {

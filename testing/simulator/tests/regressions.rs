@@ -29,7 +29,7 @@ fn faulty_cross_check_does_not_block_independence() {
 fn false_round_in_a_recovery_answer_does_not_halt_the_chain() {
     assert_no_violation(40, |scenario| {
         scenario.byzantine = [3].into();
-        scenario.behaviors = vec![Behavior::Lie];
+        scenario.behaviors = vec![Behavior::ForgeReplies];
         scenario.faults = vec![Fault::Crash];
     });
 }

@@ -25,7 +25,7 @@ fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
     let summary = run_seeds(0..600, |seed| run_scenario(&Scenario::generate(seed, None), false));
     assert_eq!(summary.violations, []);
     let too_rare =
-        [Counter::SeedsWith32To319Validators, Counter::SeedsWith320Validators, Counter::DoubleSignAfterDiskLoss];
+        [Counter::SeedsWith32To319Validators, Counter::SeedsWith320Validators, Counter::DoubleSignAfterRollback];
     for counter in Counter::ALL.iter().filter(|counter| !too_rare.contains(counter)) {
         assert!(summary.coverage.get_count(*counter) > 0, "no seed reached {counter:?}");
     }

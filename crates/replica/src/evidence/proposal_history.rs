@@ -1,16 +1,15 @@
 //! Remembers signed proposals, so that a second one for the same slot becomes evidence (C21).
 
-use std::collections::BTreeMap;
-use std::error::Error;
+use std::collections::{BTreeMap, BTreeSet};
 
+use qledger_quorum::VerificationError;
 use qledger_registry::select_proposer;
-use qledger_types::{Evidence, Height, Message, Proposal, PublicKey, Round, Signed, ValidatorId};
+use qledger_types::{Certificate, Evidence, Hash, Height, Message, Proposal, PublicKey, Round, Signed, ValidatorId};
 
 use super::EvidencePool;
-use crate::Effect;
 use crate::context::Context;
-use crate::inbound::Checked;
 use crate::outbox::Outbox;
+use crate::{Effect, InvalidInput};
 
 /// Slots kept in memory. Older heights are compared with the proposal stored beside their block.
 const MAX_SLOT_COUNT: usize = 16_384;
@@ -24,7 +23,13 @@ pub(crate) struct ProposalHistory {
     /// Each proposal with the key that signed it. Only proposals of the scheduled proposer of a reached slot, so
     /// nobody can flood it to evict its own.
     proposals: BTreeMap<(Height, Round), (Signed<Proposal>, PublicKey)>,
-    /// When a late proposal of each validator was last passed on.
+    /// The scheduled proposer of each reached slot, which the registry of a later height no longer determines.
+    schedule: BTreeMap<(Height, Round), ValidatorId>,
+    /// The slots whose proposal this node has not sent to its peers in any form.
+    unsent_slots: BTreeSet<(Height, Round)>,
+    /// The slots of the last two heights whose proposal was sent again because a vote names another block.
+    contradicted_slots: BTreeSet<(Height, Round)>,
+    /// When a proposal of each validator for a slot outside `schedule` was last passed on.
     relay_times_ms: BTreeMap<ValidatorId, u64>,
     /// The second of the monotonic clock that `former_key_check_count` belongs to.
     budget_second: u64,
@@ -34,6 +39,7 @@ pub(crate) struct ProposalHistory {
 impl ProposalHistory {
     pub fn insert_proposal(&mut self, proposal: &Signed<Proposal>, signer: PublicKey) {
         self.proposals.insert((proposal.height, proposal.round), (proposal.clone(), signer));
+        self.unsent_slots.insert((proposal.height, proposal.round));
         if self.proposals.len() > MAX_SLOT_COUNT {
             self.proposals.pop_first();
         }
@@ -52,9 +58,10 @@ impl ProposalHistory {
     /// Returns whether `key_count` more former keys may be tried in this second.
     fn charge_former_keys(&mut self, key_count: usize, now_ms: u64) -> bool {
         if self.budget_second != now_ms / 1000 {
-            (self.budget_second, self.former_key_check_count) = (now_ms / 1000, 0);
+            self.budget_second = now_ms / 1000;
+            self.former_key_check_count = 0;
         }
-        self.former_key_check_count += key_count;
+        self.former_key_check_count = self.former_key_check_count.saturating_add(key_count);
         key_count == 0 || self.former_key_check_count <= MAX_FORMER_KEY_CHECKS
     }
 }
@@ -68,15 +75,77 @@ impl EvidencePool {
         self.proposal_history.insert_proposal(proposal, context.public_key);
     }
 
+    /// Records the `proposers` of `round` and of the round after it.
+    pub fn record_schedule(&mut self, height: Height, round: Round, proposers: [ValidatorId; 2]) {
+        let schedule = &mut self.proposal_history.schedule;
+        schedule.extend([(height, round), (height, round.saturating_add(1))].into_iter().zip(proposers));
+        while schedule.len() > MAX_SLOT_COUNT {
+            schedule.pop_first();
+        }
+    }
+
+    /// C21: returns the proposal that the own prevote of this slot carries.
+    pub fn attach_proposal(&mut self, height: Height, round: Round) -> Option<Signed<Proposal>> {
+        self.proposal_history.unsent_slots.remove(&(height, round));
+        self.get_proposal(height, round).cloned()
+    }
+
+    /// C21: sends every proposal below `round` of the current height that no own prevote has carried.
+    pub fn send_unattached_proposals(&mut self, context: &Context, outbox: &mut Outbox, round: Round) {
+        let history = &mut self.proposal_history;
+        for slot in history.unsent_slots.extract_if(..(context.get_height(), round), |_| true) {
+            if let Some((proposal, _)) = history.proposals.get(&slot).filter(|_| context.validator.is_some()) {
+                outbox.broadcast_message(Message::LateProposal(proposal.clone()));
+            }
+        }
+    }
+
+    /// C21: sends the known proposal of the slot, once, if a vote or certificate names another `block_hash`.
+    pub fn compare_voted_block(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        slot: (Height, Round),
+        block_hash: Hash,
+    ) {
+        let history = &mut self.proposal_history;
+        if let Some((proposal, _)) =
+            history.proposals.get(&slot).filter(|(proposal, _)| proposal.block_hash != block_hash)
+            && context.validator.is_some()
+            && history.contradicted_slots.insert(slot)
+        {
+            history.unsent_slots.remove(&slot);
+            history.contradicted_slots.retain(|(height, _)| *height >= context.tip.height);
+            outbox.broadcast_message(Message::LateProposal(proposal.clone()));
+        }
+    }
+
+    /// Returns the proposal to store beside the block that `certificate` finalizes. One that matches the certificate
+    /// need not be sent, because the holders of any other send theirs.
+    pub fn finalize_proposal(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        certificate: &Certificate,
+    ) -> Option<Signed<Proposal>> {
+        self.compare_voted_block(
+            context,
+            outbox,
+            (certificate.height, certificate.round),
+            certificate.value.block_hash,
+        );
+        self.attach_proposal(certificate.height, certificate.round)
+    }
+
     /// Returns the key that signed `proposal`, or `None` if the search would exceed `MAX_FORMER_KEY_CHECKS`.
     fn find_signer(
         &mut self,
         context: &Context,
         proposal: &Signed<Proposal>,
-    ) -> Result<Option<PublicKey>, Box<dyn Error>> {
+    ) -> Result<Option<PublicKey>, InvalidInput> {
         let Proposal { height, proposer, .. } = proposal.content;
         let validator = context.tip.registry.membership.validators.get(usize::from(proposer));
-        let validator = validator.ok_or_else(|| format!("a proposal names the unknown validator {proposer}"))?;
+        let validator = validator.ok_or(VerificationError::UnknownValidator(proposer))?;
         let has_signed = |key: &PublicKey| proposal.is_signed_by(key, &*context.verifier);
         let known_signer = self.proposal_history.get_known_signer(proposal).filter(|key| *key != validator.key);
         if let Some(signer) = known_signer.into_iter().chain([validator.key]).find(has_signed) {
@@ -88,7 +157,7 @@ impl EvidencePool {
         }
         match former_keys.iter().copied().rfind(has_signed) {
             Some(signer) => Ok(Some(signer)),
-            None => Err(format!("the signature on a proposal of validator {proposer} is invalid").into()),
+            None => Err(VerificationError::Signature(proposer).into()),
         }
     }
 
@@ -100,7 +169,7 @@ impl EvidencePool {
         outbox: &mut Outbox,
         current_round: Round,
         proposal: &Signed<Proposal>,
-    ) -> Result<bool, Box<dyn Error>> {
+    ) -> Result<bool, InvalidInput> {
         let Proposal { height, round, proposer, .. } = proposal.content;
         let known = self.proposal_history.get_proposal(height, round).cloned();
         if known.as_ref() == Some(proposal) || (height, round) > (context.get_height(), current_round.saturating_add(1))
@@ -114,7 +183,10 @@ impl EvidencePool {
                 self.publish_double_proposal(context, outbox, known, proposal.clone());
             }
             None if height < context.get_height() => {
-                // This process stored the previous height's block, with no proposal that it lacks in memory.
+                if self.proposal_history.schedule.get(&(height, round)) == Some(&proposer) {
+                    self.proposal_history.insert_proposal(proposal, signer);
+                }
+                // If this process stored the block at `height`, the proposal beside it came from `proposals`.
                 let is_previous = height == context.tip.height && height >= self.first_height;
                 if !is_previous {
                     outbox.push_effect(Effect::LoadProposal(proposal.clone()));
@@ -135,13 +207,16 @@ impl EvidencePool {
         outbox: &mut Outbox,
         current_round: Round,
         proposal: Signed<Proposal>,
-    ) -> Checked {
+    ) -> Result<(), InvalidInput> {
         let is_verified = self.inspect_proposal(context, outbox, current_round, &proposal)?;
         let now_ms = context.now.monotonic_ms;
         let history = &mut self.proposal_history;
         if is_verified
             && history.get_proposal(proposal.height, proposal.round).is_none()
-            && history.relay_times_ms.get(&proposal.proposer).is_none_or(|last| now_ms >= last + RELAY_INTERVAL_MS)
+            && history
+                .relay_times_ms
+                .get(&proposal.proposer)
+                .is_none_or(|last| now_ms >= last.saturating_add(RELAY_INTERVAL_MS))
         {
             history.relay_times_ms.insert(proposal.proposer, now_ms);
             outbox.broadcast_message(Message::LateProposal(proposal));

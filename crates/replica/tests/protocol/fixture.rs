@@ -1,15 +1,20 @@
-//! One replica with scripted peers, clocks and executors.
+//! One replica and its signer, with scripted peers, clocks and executors.
 
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use qledger_quorum::can_form_quorum;
 use qledger_registry::{build_header, select_proposer};
 use qledger_replica::{Boot, Effect, Event, Now, Replica, ReplicaStatus, Settings};
+use qledger_signer::{Request, Response, Signer};
 use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis, derive_validator_key};
 use qledger_types::{
-    Block, Body, ChainTip, ChainVerifier, Choice, Domain, FinalizedBlock, Hash, Height, ImplementationSet, LaneTip,
-    Message, Operation, Outputs, PeerStatus, Phase, Proposal, PublicKey, Records, RecoveryAnswer, Round, Signable,
-    Signature, SignatureVerifier, Signed, SigningRecord, ValidatorId, Value, Vote,
+    Block, Body, Certificate, CertifiedHeader, ChainTip, ChainVerifier, Choice, DisputedBlock, Domain, Endorsement,
+    FinalizedBlock, Hash, Header, Height, ImplementationSet, LaneTip, Message, Operation, Outputs, PeerStatus, Phase,
+    Proposal, PublicKey, Records, RecoveryAnswer, RecoveryStatement, Round, RoundCertificate, RoundExit, Signable,
+    Signature, SignatureVerifier, Signed, SignerRecord, Timeout, ValidBlock, ValidatorId, Value, Vote,
 };
 
 pub const CHAIN_ID: Hash = Hash([7; 32]);
@@ -49,18 +54,50 @@ pub fn build_nil_prevote(validator: ValidatorId, height: Height) -> Vote {
     Vote { height, round: 0, phase: Phase::Prevote, choice: Choice::Nil, validator, attested, declaration: None }
 }
 
-/// The answer of a peer with an intact disk that knows no valid or disputed block.
-pub fn build_answer(finalized_height: Height, round: Round) -> RecoveryAnswer {
-    RecoveryAnswer {
-        nonce: 0,
-        finalized_height,
+/// The value that the fixture's executors compute for `block`.
+pub fn compute_value(block: &Block) -> Value {
+    Value { block_hash: block.header.compute_hash(), result: build_empty_outputs().build_result(Hash::ZERO) }
+}
+
+/// A vote at height 1 that attests every implementation.
+pub fn sign_vote(validator: ValidatorId, round: Round, phase: Phase, choice: Choice) -> Signed<Vote> {
+    let vote = Vote { round, phase, choice, attested: ImplementationSet(0b1111), ..build_nil_prevote(validator, 1) };
+    vote.sign(&CHAIN_ID, &derive_validator_key(validator))
+}
+
+/// The prevote quorum of `voters` for a block of height 1.
+pub fn build_valid_block(block: &Arc<Block>, round: Round, voters: &[ValidatorId]) -> ValidBlock {
+    let (phase, value) = (Phase::Prevote, compute_value(block));
+    let endorsements =
+        voters.iter().map(|id| Endorsement::from(&sign_vote(*id, round, phase, Choice::Value(value)))).collect();
+    ValidBlock { block: Arc::clone(block), certificate: Certificate { height: 1, round, phase, value, endorsements } }
+}
+
+pub fn sign_timeout(validator: ValidatorId, height: Height, round: Round) -> Signed<Timeout> {
+    Timeout { height, round, validator }.sign(&CHAIN_ID, &derive_validator_key(validator))
+}
+
+/// The statement of a peer with a complete record and no lock. `Fixture::deliver_answer` fills in the rest.
+pub fn build_answer(finalized_height: Height, round: Round) -> RecoveryStatement {
+    RecoveryStatement {
+        nonce: Hash::ZERO,
+        responder: PublicKey::ZERO,
+        height: finalized_height + 1,
         round,
-        has_record: true,
+        lock_round: None,
         is_abstaining: false,
-        valid: None,
-        disputed: None,
-        latest_vote: None,
     }
+}
+
+/// An unsigned header that puts a signer on top of `tip`, which need not belong to a real chain.
+fn build_signer_parent(tip: &ChainTip) -> Arc<CertifiedHeader> {
+    let template = build_empty_block(&build_genesis_tip(), 0, 1).header.clone();
+    let header =
+        Header { height: tip.height, next_membership_hash: tip.registry.membership.compute_hash(), ..template };
+    let value = Value { block_hash: tip.block_hash, result: tip.result };
+    let certificate =
+        Certificate { height: tip.height, round: 0, phase: Phase::Precommit, value, endorsements: Vec::new() };
+    Arc::new(CertifiedHeader { header, certificate })
 }
 
 #[derive(Default)]
@@ -75,7 +112,8 @@ impl SignatureVerifier for CountingVerifier {
 
 pub struct Options {
     pub tip: ChainTip,
-    pub signing_record: Option<SigningRecord>,
+    pub record: SignerRecord,
+    pub disputed: Option<Arc<DisputedBlock>>,
     pub unix_ms: u64,
     pub settings: Settings,
     pub operations: Vec<Operation>,
@@ -85,7 +123,8 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             tip: build_genesis_tip(),
-            signing_record: Some(SigningRecord::default()),
+            record: SignerRecord { is_complete: true, ..SignerRecord::default() },
+            disputed: None,
             unix_ms: BOOT_UNIX_MS,
             settings: Settings::default(),
             operations: Vec::new(),
@@ -95,6 +134,9 @@ impl Default for Options {
 
 pub struct Fixture {
     pub replica: Replica,
+    pub signer: Signer,
+    /// The signer's latest synced record.
+    pub record: SignerRecord,
     /// The tip of the latest `Effect::Commit`, or of the boot.
     pub tip: ChainTip,
     pub now: Now,
@@ -109,7 +151,7 @@ pub struct Fixture {
 impl Fixture {
     /// Boots `validator`, connected to all other validators.
     pub fn boot_validator(validator: ValidatorId, options: Options) -> Self {
-        let Options { tip, signing_record, unix_ms, settings, operations } = options;
+        let Options { tip, mut record, disputed, unix_ms, settings, operations } = options;
         let (now, verifier) = (Now { monotonic_ms: 0, unix_ms }, Arc::new(CountingVerifier::default()));
         let boot = Boot {
             chain_id: CHAIN_ID,
@@ -117,17 +159,25 @@ impl Fixture {
             settings,
             verifier: verifier.clone(),
             tip: tip.clone(),
-            tip_certificate: None,
-            signing_record,
+            tip_header: None,
+            disputed,
             batches: Vec::new(),
             operations,
             nonce: 0,
         };
+        record.parent.get_or_insert_with(|| build_signer_parent(&tip));
+        record.membership_epoch = tip.registry.membership.epoch;
+        let (genesis_tip, key) =
+            (ChainTip { block_hash: CHAIN_ID, ..tip.clone() }, Arc::new(derive_validator_key(validator)));
+        let signer =
+            Signer::from_genesis_tip(genesis_tip, key, Arc::new(ChainVerifier(CHAIN_ID)), record.clone(), Hash::ZERO);
         let (replica, effects) = Replica::new(boot, now);
         let peer_ids: Vec<_> =
             tip.registry.membership.list_active().map(|(id, _)| id).filter(|id| *id != validator).collect();
         let mut fixture = Self {
             replica,
+            signer,
+            record,
             tip,
             now,
             peer_ids: peer_ids.clone(),
@@ -140,26 +190,40 @@ impl Fixture {
         fixture
     }
 
-    /// Executors import and execute, and blocks become durable, without delay.
+    /// The signer signs, executors import and execute, and blocks become durable, without delay.
     fn run_effects(&mut self, effects: Vec<Effect>) {
-        self.effects.extend(effects.iter().cloned());
-        for effect in effects {
-            match effect {
-                Effect::StartExecutor { executor, .. } => self.deliver_event(Event::ExecutorReady(executor)),
-                Effect::Execute { executor, request, with_outputs } => {
-                    let outputs = build_empty_outputs();
-                    let (result, outputs) = (outputs.build_result(Hash::ZERO), with_outputs.then_some(outputs));
-                    self.deliver_event(Event::Executed { executor, block_hash: request.block_hash, result, outputs });
-                }
-                Effect::Commit { tip, .. } => {
-                    self.tip = Arc::unwrap_or_clone(tip);
-                    if !self.is_commit_deferred {
-                        self.deliver_event(Event::Committed { height: self.tip.height });
-                    }
-                }
-                _ => {}
+        let mut queue = VecDeque::from(effects);
+        while let Some(effect) = queue.pop_front() {
+            self.effects.push(effect.clone());
+            if let Some(event) = self.run_effect(effect) {
+                queue.extend(self.replica.step(self.now, event));
             }
         }
+    }
+
+    fn run_effect(&mut self, effect: Effect) -> Option<Event> {
+        match effect {
+            Effect::Sign(request) => Some(Event::Signer(Box::new(self.call_signer(*request)))),
+            Effect::StartExecutor { executor, .. } => Some(Event::ExecutorReady(executor)),
+            Effect::Execute { executor, request, with_outputs } => {
+                let outputs = build_empty_outputs();
+                let (result, outputs) = (outputs.build_result(Hash::ZERO), with_outputs.then_some(outputs));
+                Some(Event::Executed { executor, block_hash: request.block_hash, result, outputs })
+            }
+            Effect::Commit { tip, .. } => {
+                self.tip = Arc::unwrap_or_clone(tip);
+                (!self.is_commit_deferred).then_some(Event::Committed { height: self.tip.height })
+            }
+            _ => None,
+        }
+    }
+
+    fn call_signer(&mut self, request: Request) -> Response {
+        let Ok(response) = self.signer.handle_request(request, |record| {
+            self.record = record.clone();
+            Ok::<_, Infallible>(())
+        });
+        response
     }
 
     pub fn deliver_event(&mut self, event: Event) {
@@ -171,8 +235,44 @@ impl Fixture {
         self.deliver_event(Event::Message { peer: get_validator_key(sender), message });
     }
 
-    pub fn deliver_answer(&mut self, sender: ValidatorId, answer: RecoveryAnswer) {
-        self.deliver_message(sender, Message::RecoveryAnswer(Box::new(answer)));
+    pub fn deliver_answer(&mut self, sender: ValidatorId, statement: RecoveryStatement) {
+        self.deliver_answer_with_vote(sender, statement, None);
+    }
+
+    pub fn deliver_answer_with_vote(
+        &mut self,
+        sender: ValidatorId,
+        statement: RecoveryStatement,
+        latest_vote: Option<Signed<Vote>>,
+    ) {
+        let statement = RecoveryStatement {
+            nonce: self.signer.get_status().nonce,
+            responder: get_validator_key(sender),
+            ..statement
+        };
+        let statement = statement.sign(&CHAIN_ID, &derive_validator_key(sender));
+        self.deliver_message(sender, Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote })));
+    }
+
+    pub fn deliver_vote(&mut self, vote: Signed<Vote>) {
+        self.deliver_message(vote.validator, Message::Vote { vote, proposal: None });
+    }
+
+    pub fn deliver_timeout(&mut self, validator: ValidatorId, round: Round) {
+        self.deliver_message(validator, Message::Timeout(sign_timeout(validator, self.tip.height + 1, round)));
+    }
+
+    /// Delivers a certificate of every validator's timeout in the round before `round`.
+    pub fn enter_round(&mut self, round: Round) {
+        let height = self.tip.height + 1;
+        let exits = self
+            .tip
+            .registry
+            .membership
+            .list_active()
+            .map(|(id, _)| RoundExit::Timeout(sign_timeout(id, height, round - 1)));
+        let certificate = RoundCertificate { height, round: round - 1, exits: exits.collect() };
+        self.deliver_message(self.peer_ids[0], Message::RoundCertificate(Arc::new(certificate)));
     }
 
     pub fn deliver_height_claim(&mut self, sender: ValidatorId, finalized_height: Height) {
@@ -186,14 +286,19 @@ impl Fixture {
         self.deliver_message(owner, Message::Status(status));
     }
 
-    /// Delivers `block` as the proposal of its header's round, and returns that proposal.
-    pub fn deliver_proposal(&mut self, block: &Arc<Block>) -> Signed<Proposal> {
+    /// The proposal of `block` in its header's round.
+    pub fn build_proposal(&self, block: &Arc<Block>) -> Message {
         let (height, round) = (block.header.height, block.header.round);
         let proposer = select_proposer(&self.tip.registry, height, round);
         let proposal = Proposal { height, round, proposer, block_hash: block.header.compute_hash() };
         let proposal = proposal.sign(&CHAIN_ID, &derive_validator_key(proposer));
-        let message = Message::Proposal { proposal: proposal.clone(), block: Arc::clone(block), justification: None };
-        self.deliver_message(proposer, message);
+        Message::Proposal { proposal, block: Arc::clone(block), justification: None }
+    }
+
+    pub fn deliver_proposal(&mut self, block: &Arc<Block>) -> Signed<Proposal> {
+        let message = self.build_proposal(block);
+        let Message::Proposal { proposal, .. } = message.clone() else { unreachable!() };
+        self.deliver_message(proposal.proposer, message);
         proposal
     }
 
@@ -205,11 +310,12 @@ impl Fixture {
         self.deliver_message(validator, Message::Vote { vote, proposal: None });
     }
 
-    /// Every peer reports round 0 of the next height, so the replica catches up and signs from round 2.
+    /// Every peer reports round 0 of the next height. The two rounds that this closes end, so the replica signs in round 2.
     pub fn complete_recovery(&mut self) {
         for peer_id in self.peer_ids.clone() {
             self.deliver_answer(peer_id, build_answer(self.tip.height, 0));
         }
+        self.enter_round(2);
     }
 
     /// Finalizes `block` through catch-up.
@@ -217,7 +323,18 @@ impl Fixture {
         let (height, peer_id) = (block.header.height, self.peer_ids[0]);
         self.deliver_height_claim(peer_id, height);
         self.advance_time(250);
-        let finalized = Some(build_finalized_block(&self.tip, block));
+        let mut finalized = build_finalized_block(&self.tip, block);
+        // A vote that the signer did not sign would stop it. Only a validator that every quorum needs keeps one.
+        if can_form_quorum(&self.tip.registry.membership, self.peer_ids.clone()) {
+            let certificate = &mut finalized.certificate;
+            let votes = certificate.list_votes().filter(|vote| self.peer_ids.contains(&vote.validator));
+            let sign_again = |vote: Signed<Vote>| {
+                let key = derive_validator_key(vote.validator);
+                Endorsement::from(&Vote { attested: ImplementationSet(0b1111), ..vote.content }.sign(&CHAIN_ID, &key))
+            };
+            certificate.endorsements = votes.map(sign_again).collect();
+        }
+        let finalized = Some(finalized);
         self.deliver_event(Event::BlockFetched { peer: get_validator_key(peer_id), height, finalized });
         assert_eq!(self.tip.height, height);
     }
@@ -244,6 +361,13 @@ impl Fixture {
     pub fn take_proposed_blocks(&mut self) -> Vec<Arc<Block>> {
         self.take_effects(|effect| match effect {
             Effect::Broadcast(Message::Proposal { block, .. }) => Some(block),
+            _ => None,
+        })
+    }
+
+    pub fn take_votes(&mut self) -> Vec<Vote> {
+        self.take_effects(|effect| match effect {
+            Effect::Broadcast(Message::Vote { vote, .. }) => Some(vote.content),
             _ => None,
         })
     }

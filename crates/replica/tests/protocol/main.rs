@@ -3,14 +3,15 @@
 mod batch_fetches;
 mod blocked_lanes;
 mod catch_up;
+mod disputes;
+mod double_proposals;
 mod fixture;
 mod former_keys;
 mod forwarding;
 mod operator_commands;
 mod proposals;
 mod regressions;
-mod restart_in_dispute;
+mod restarts;
 mod rounds;
 mod status;
 mod stored_evidence;
-mod unsynced_tip;

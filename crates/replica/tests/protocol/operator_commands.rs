@@ -1,6 +1,6 @@
 //! A swap or rejoin needs the signature of this validator's operator, on this chain (C20, C24).
 
-use qledger_replica::{Effect, Event};
+use qledger_replica::Event;
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{Declaration, Hash, Message, Rejoin, Signable, Signed, ValidatorId, Vote};
 
@@ -20,10 +20,6 @@ fn list_unauthorized<T: Signable>(build_command: impl Fn(ValidatorId) -> T) -> V
     ]
 }
 
-fn count_persisted_records(fixture: &mut Fixture) -> usize {
-    fixture.take_effects(|effect| matches!(effect, Effect::Persist(_)).then_some(())).len()
-}
-
 #[test]
 fn swap_requires_the_operator_signature() {
     let mut fixture = Fixture::boot_validator(VALIDATOR, Options::default());
@@ -31,21 +27,34 @@ fn swap_requires_the_operator_signature() {
     for declaration in list_unauthorized(build_declaration) {
         assert!(fixture.replica.check_declaration(&declaration).is_err(), "{declaration:?}");
         fixture.deliver_event(Event::Swap(declaration));
-        assert_eq!((fixture.get_status().implementation, count_persisted_records(&mut fixture)), (Some(1), 0));
+        assert_eq!((fixture.get_status().implementation, fixture.record.declaration.is_some()), (Some(1), false));
     }
     fixture.deliver_event(Event::Swap(build_declaration(VALIDATOR).sign(&CHAIN_ID, &derive_operator_key(VALIDATOR))));
-    assert_eq!((fixture.get_status().implementation, count_persisted_records(&mut fixture)), (Some(3), 1));
+    assert_eq!((fixture.get_status().implementation, fixture.record.declaration.is_some()), (Some(3), true));
+}
+
+#[test]
+fn swap_survives_a_restart_before_recovery_has_ended() {
+    let mut fixture = Fixture::boot_validator(VALIDATOR, Options { record: Default::default(), ..Options::default() });
+    let declaration = Declaration { validator: VALIDATOR, implementation: 3, sequence: 1 };
+    fixture.deliver_event(Event::Swap(declaration.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR))));
+    let restarted = Fixture::boot_validator(VALIDATOR, Options { record: fixture.record, ..Options::default() });
+    assert_eq!((restarted.get_status().implementation, restarted.get_status().is_abstaining), (Some(3), true));
 }
 
 #[test]
 fn rejoin_requires_the_operator_signature_and_the_current_height() {
-    let mut fixture = Fixture::boot_validator(VALIDATOR, Options { signing_record: None, ..Options::default() });
+    let mut fixture = Fixture::boot_validator(VALIDATOR, Options { record: Default::default(), ..Options::default() });
     // Validator 3 does not answer, and validators 0 and 2 are no quorum.
     for peer_id in [0, 2] {
         fixture.deliver_answer(peer_id, build_answer(0, 0));
     }
     fixture.advance_time(1500);
     assert!(fixture.get_status().is_caught_up);
+    fixture.enter_round(1);
+    for peer_id in [0, 2] {
+        fixture.deliver_answer(peer_id, build_answer(0, 1));
+    }
     let sign_rejoin = |height| Rejoin { validator: VALIDATOR, height }.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR));
     let unauthorized = list_unauthorized(|validator| Rejoin { validator, height: 1 });
     for rejoin in unauthorized.into_iter().chain([0, 2].map(sign_rejoin)) {

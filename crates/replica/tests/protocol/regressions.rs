@@ -5,11 +5,11 @@ use std::sync::Arc;
 use qledger_registry::select_proposer;
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{
-    Batch, HeldTip, LaneTip, Message, Operation, PeerStatus, Proposal, Records, Signable, Transaction,
-};
+use qledger_types::{Batch, HeldTip, LaneTip, Message, Operation, Proposal, Records, Signable, Transaction};
 
-use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_empty_block, build_genesis_tip};
+use crate::fixture::{
+    BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_empty_block, build_genesis_tip, build_valid_block,
+};
 
 #[test]
 fn holder_reports_the_announced_branch() {
@@ -39,16 +39,11 @@ fn proposer_does_not_repropose_a_block_of_a_later_round() {
     let tip = build_genesis_tip();
     let mut fixture = Fixture::boot_validator(select_proposer(&tip.registry, 1, 2), Options::default());
     fixture.complete_recovery();
-    assert_eq!(fixture.get_status().round, 2);
-
-    // While the replica waits for tip reports, the prevote of validator 0 makes round 3's block the disputed one.
-    let block = build_empty_block(&tip, 3, BOOT_UNIX_MS);
-    let proposal = fixture.deliver_proposal(&block);
-    for validator in [proposal.proposer, 0] {
-        fixture.deliver_failed_prevote(validator, &block);
-    }
-    assert_eq!(fixture.get_status().round, 3);
-    assert_eq!(fixture.take_proposed_blocks(), []);
+    // The prevote quorum arrives while the replica waits for tip reports.
+    let valid = build_valid_block(&build_empty_block(&tip, 3, BOOT_UNIX_MS), 3, &fixture.peer_ids);
+    fixture.deliver_message(0, Message::Valid(valid));
+    fixture.advance_time(300);
+    assert_eq!((fixture.get_status().round, fixture.take_proposed_blocks()), (2, vec![]));
 }
 
 /// No batch arrives between the two proposals, and the rounds between them have no proposal.
@@ -63,8 +58,7 @@ fn pruned_block_is_resolved_again_when_it_is_proposed_again() {
     let block_hash = fixture.deliver_proposal(&block).block_hash;
 
     let round = (20..).find(|round| get_proposer(*round) != validator).unwrap();
-    let status = PeerStatus { finalized_height: 0, round, lane_head: LaneTip::EMPTY, is_diverged: false };
-    fixture.deliver_message(0, Message::Status(status));
+    fixture.enter_round(round);
     let proposer = get_proposer(round);
     let proposal = Proposal { height: 1, round, proposer, block_hash }.sign(&CHAIN_ID, &derive_validator_key(proposer));
     fixture.deliver_message(proposer, Message::Proposal { proposal, block, justification: None });

@@ -1,56 +1,117 @@
-//! When a round ends, and when its timeout grows (C13, C15).
+//! When a round ends, and how a node that is behind follows (C13, C14).
 
-use qledger_replica::{Effect, Event, Report};
-use qledger_types::testing::build_genesis;
-use qledger_types::{Hash, LaneTip, Message, PeerStatus, Round, ValidatorId};
+use std::sync::Arc;
 
-use crate::fixture::{Fixture, Options, get_validator_key};
+use qledger_replica::{Effect, Report};
+use qledger_types::{
+    Choice, LaneTip, Message, PeerStatus, Phase, Round, RoundCertificate, RoundExit, Signature, ValidatorId,
+};
 
-fn claim_last_round(fixture: &mut Fixture, peer_ids: [ValidatorId; 2]) {
-    let status = PeerStatus { finalized_height: 0, round: Round::MAX, lane_head: LaneTip::EMPTY, is_diverged: false };
-    peer_ids.into_iter().for_each(|peer_id| fixture.deliver_message(peer_id, Message::Status(status)));
+use crate::fixture::{
+    BOOT_UNIX_MS, Fixture, Options, build_empty_block, compute_value, get_validator_key, sign_timeout, sign_vote,
+};
+
+/// Validator 2 holds 11% of the stake, and is not the proposer of round 2.
+fn boot_in_round_two() -> Fixture {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    fixture.complete_recovery();
+    fixture.take_votes();
+    fixture
 }
 
-/// Validator 0 holds 62%, and validators 1 and 3, with 27%, count as `nil` in every round.
-#[test]
-fn round_that_ends_on_nil_lasts_at_least_25_ms() {
-    let mut fixture = Fixture::boot_validator(0, Options::default());
-    fixture.complete_recovery();
-    fixture.deliver_event(Event::PeerDisconnected(get_validator_key(2)));
-    claim_last_round(&mut fixture, [1, 3]);
-    let first_round = fixture.get_status().round;
-    for _ in 0..2000 {
-        let round = fixture.get_status().round;
-        fixture.advance_time(24);
-        assert!(fixture.get_status().round <= round + 1, "round {round} and the next ended within 24 ms");
-    }
-    assert!(fixture.get_status().round > first_round + 10);
+fn claim_round(fixture: &mut Fixture, peer_id: ValidatorId, round: Round) {
+    let status = PeerStatus { finalized_height: 0, round, lane_head: LaneTip::EMPTY, is_diverged: false };
+    fixture.deliver_message(peer_id, Message::Status(status));
 }
 
-/// Validator 0 alone is a supermajority. The votes that would complete its quorum may only be slow.
+fn deliver_certificate(fixture: &mut Fixture, round: Round, exits: Vec<RoundExit>) {
+    fixture.deliver_message(1, Message::RoundCertificate(Arc::new(RoundCertificate { height: 1, round, exits })));
+}
+
+fn take_timeout_rounds(fixture: &mut Fixture) -> Vec<Round> {
+    fixture.take_effects(|effect| match effect {
+        Effect::Broadcast(Message::Timeout(timeout)) => Some(timeout.round),
+        _ => None,
+    })
+}
+
 #[test]
-fn claim_of_a_later_round_does_not_make_a_round_disputed() {
-    let tip = build_genesis(&[(0, 70), (1, 20), (2, 10)], Hash::ZERO, 1).build_tip();
-    let mut fixture = Fixture::boot_validator(0, Options { tip, ..Options::default() });
-    fixture.complete_recovery();
-    claim_last_round(&mut fixture, [1, 2]);
-    fixture.advance_time(10_000);
-    let disputed_flags = fixture.take_effects(|effect| match effect {
-        Effect::Report(Report::RoundFailed { is_disputed, .. }) => Some(is_disputed),
+fn claims_of_a_later_round_only_prompt_requests_to_each_claimant() {
+    let mut fixture = boot_in_round_two();
+    [0, 1, 3].into_iter().for_each(|peer_id| claim_round(&mut fixture, peer_id, Round::MAX));
+    fixture.advance_time(300);
+    assert_eq!(fixture.get_status().round, 2);
+    let mut asked = fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::CertificateRequest { height: 1 } } => Some(peer),
         _ => None,
     });
-    assert!(disputed_flags.len() > 4 && !disputed_flags.contains(&true), "{disputed_flags:?}");
+    let mut expected = [0, 1, 3].map(get_validator_key);
+    asked.sort();
+    expected.sort();
+    assert_eq!(asked, expected);
 }
 
 #[test]
-fn new_connection_ends_the_claim_of_a_later_round() {
-    let mut fixture = Fixture::boot_validator(0, Options::default());
-    fixture.complete_recovery();
-    claim_last_round(&mut fixture, [1, 3]);
-    fixture.advance_time(5000);
-    [1, 3].into_iter().for_each(|peer_id| fixture.deliver_event(Event::PeerConnected(get_validator_key(peer_id))));
-    // Validator 0 alone is no supermajority, so only a round that had already ended can be left.
-    let round = fixture.get_status().round;
-    fixture.advance_time(60_000);
-    assert!(fixture.get_status().round <= round + 1, "rounds {round} to {} ended", fixture.get_status().round);
+fn invalid_round_certificate_is_rejected() {
+    let build_exit = |validator, round| RoundExit::Timeout(sign_timeout(validator, 1, round));
+    let mut forged = sign_timeout(1, 1, 9);
+    forged.signature = Signature::ZERO;
+    let prevote = RoundExit::Precommit(sign_vote(1, 9, Phase::Prevote, Choice::Nil));
+    for second_exit in
+        [None, Some(build_exit(0, 9)), Some(build_exit(1, 8)), Some(RoundExit::Timeout(forged)), Some(prevote)]
+    {
+        let mut fixture = boot_in_round_two();
+        deliver_certificate(&mut fixture, 9, [build_exit(0, 9)].into_iter().chain(second_exit).collect());
+        let rejections =
+            fixture.take_effects(|effect| matches!(effect, Effect::Report(Report::InvalidInput { .. })).then_some(()));
+        assert_eq!((fixture.get_status().round, rejections.len()), (2, 1));
+    }
+}
+
+#[test]
+fn round_certificate_survives_a_restart_and_is_served() {
+    let mut fixture = boot_in_round_two();
+    fixture.enter_round(40);
+    fixture.advance_time(600);
+    let mut restarted = Fixture::boot_validator(2, Options { record: fixture.record, ..Options::default() });
+    restarted.deliver_message(0, Message::CertificateRequest { height: 1 });
+    let served_rounds = restarted.take_effects(|effect| match effect {
+        Effect::Send { message: Message::RoundCertificate(certificate), .. } => Some(certificate.round),
+        _ => None,
+    });
+    assert_eq!((restarted.get_status().round, served_rounds), (40, vec![39]));
+}
+
+/// The two largest validators are a round certificate but no quorum, which needs this validator's precommit.
+#[test]
+fn relayed_precommits_for_a_value_do_not_end_the_round_early() {
+    let mut fixture = boot_in_round_two();
+    let block = build_empty_block(&fixture.tip, 2, BOOT_UNIX_MS);
+    let sign_votes = |phase| [0, 1].map(|id| sign_vote(id, 2, phase, Choice::Value(compute_value(&block))));
+    deliver_certificate(&mut fixture, 2, sign_votes(Phase::Precommit).map(RoundExit::Precommit).into());
+    fixture.deliver_proposal(&block);
+    for vote in sign_votes(Phase::Prevote) {
+        fixture.deliver_message(3, Message::Vote { vote, proposal: None });
+    }
+    assert_eq!(fixture.tip.height, 1);
+}
+
+#[test]
+fn timeouts_of_one_third_are_joined_at_once() {
+    let mut fixture = boot_in_round_two();
+    [1, 3].into_iter().for_each(|validator| fixture.deliver_timeout(validator, 2));
+    assert_eq!(take_timeout_rounds(&mut fixture), [0; 0]);
+
+    let mut fixture = boot_in_round_two();
+    fixture.deliver_timeout(0, 2);
+    assert_eq!((take_timeout_rounds(&mut fixture), fixture.get_status().round), (vec![2], 3));
+}
+
+#[test]
+fn recovering_validator_signs_a_timeout_at_the_round_deadline() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    fixture.advance_time(2499);
+    assert_eq!(take_timeout_rounds(&mut fixture), [0; 0]);
+    fixture.advance_time(1);
+    assert_eq!(take_timeout_rounds(&mut fixture), [0]);
 }

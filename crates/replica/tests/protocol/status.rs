@@ -19,7 +19,7 @@ fn restart_during_a_halt_reports_halted_until_the_next_block() {
     fixture.complete_recovery();
     assert_eq!((fixture.get_status().state, fixture.get_status().finality_age_ms), (NodeState::Halted, 60_000));
 
-    // The disputed block that ends a halt is as old as the halt.
+    // A block with a prevote quorum keeps its time, and can be as old as the halt.
     fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.tip.time_ms + 1));
     assert_eq!((fixture.get_status().state, fixture.get_status().finality_age_ms), (NodeState::Live, 0));
 }

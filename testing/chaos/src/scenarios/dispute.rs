@@ -19,6 +19,8 @@ pub struct Halt {
     pub started_at: Instant,
     /// The block on which the executors differ.
     pub disputed_block_hash: Hash,
+    /// Hashes that later reports named. Each must be that of the disputed block with another time.
+    pub later_block_hashes: Vec<Hash>,
 }
 
 pub fn find_bug(name: &str) -> Result<Bug> {
@@ -61,7 +63,12 @@ pub fn halt_on_bug(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result
     harness.log(format!("HALTED at height {}; the votes for height {}:", report.height, report.votes.height));
     log_results(harness, &report);
     let started_at = harness.history.lock().find_observation_time(report.height).context("no block was observed")?;
-    Ok(Halt { height: report.height, started_at, disputed_block_hash: report.votes.results[0].block_hash })
+    Ok(Halt {
+        height: report.height,
+        started_at,
+        disputed_block_hash: report.votes.results[0].block_hash,
+        later_block_hashes: Vec::new(),
+    })
 }
 
 fn shows_symptom(report: &HaltReport, correct: &BTreeSet<usize>, symptom: Symptom) -> bool {
@@ -85,6 +92,22 @@ impl Halt {
         harness.wait_while_checking(duration, |harness| harness.check_halted_at(self.height))
     }
 
+    /// C7: the block that ended the halt differs from each reported one only in its time.
+    fn check_next_block(&self, harness: &mut Harness) -> Result<()> {
+        let client = harness.select_client()?.with_min_height(self.height + 1);
+        let parent_time_ms = harness.runtime.block_on(client.get_block(self.height))?.time_ms;
+        let header =
+            harness.runtime.block_on(client.get_block(self.height + 1))?.header.context("the block has no header")?;
+        for expected in self.later_block_hashes.iter().chain([&self.disputed_block_hash]) {
+            let is_match = |time_ms| qledger_types::Header { time_ms, ..header }.compute_hash() == *expected;
+            ensure!(
+                (parent_time_ms..=header.time_ms).any(is_match),
+                "the halt ended with {header:?}, expected the disputed block {expected:?} with another time"
+            );
+        }
+        Ok(())
+    }
+
     /// Calls `repair`, waits for the backlog to drain, settles the load and records the recovery times.
     ///
     /// With `is_backlog_kept`, no node has restarted and clients have not sent admitted transactions again. The disputed
@@ -103,14 +126,8 @@ impl Halt {
         let resumed_at = harness.history.lock().find_observation_time(self.height + 1).context("no next block")?;
         let resume_time = resumed_at - repaired_at;
         harness.log(format!("RESUMED: height {} is finalized after {resume_time:.2?}", self.height + 1));
-        if is_backlog_kept {
-            let client = harness.select_client()?.with_min_height(self.height + 1);
-            let actual = harness.runtime.block_on(client.get_block(self.height + 1))?.hash;
-            let expected = self.disputed_block_hash;
-            ensure!(
-                actual == expected,
-                "the halt ended with block {actual:?}, expected the disputed block {expected:?}"
-            );
+        if is_backlog_kept || !self.later_block_hashes.is_empty() {
+            self.check_next_block(harness)?;
         }
 
         let timeout = harness.scale_timeout(30) + Duration::from_micros(50 * backlog_count);

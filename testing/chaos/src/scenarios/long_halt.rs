@@ -75,7 +75,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let duration = harness.options.get_fault_duration(1800, 20);
     limit_caches(harness, harness.rate * duration.as_secs() / 4)?;
     harness.start_network()?;
-    let halt = halt_on_bug(harness, &bug, &faulty)?;
+    let mut halt = halt_on_bug(harness, &bug, &faulty)?;
     harness.load.set_resending_admitted(false);
     let get_remaining = |quarter: u32| (duration * quarter / 4).saturating_sub(halt.started_at.elapsed());
 
@@ -92,10 +92,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let results = harness.wait_until("the halt report lists a result", harness.scale_timeout(30), |harness| {
         Ok(Some(harness.fetch_halt_report()?.votes.results).filter(|results| !results.is_empty()))
     })?;
-    for result in results {
-        let (actual, expected) = (result.block_hash, halt.disputed_block_hash);
-        ensure!(actual == expected, "the dispute moved to block {actual:?}, expected it to stay on {expected:?}");
-    }
+    halt.later_block_hashes.extend(results.iter().map(|result| result.block_hash));
 
     let (backlog_count, refused_count, read_count) = {
         let history = harness.history.lock();

@@ -1,0 +1,100 @@
+//! Who prevoted for which result, for the status and the halt report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_consensus::VoteKeeper;
+use qledger_quorum::{Voter, evaluate_quorum};
+use qledger_types::{Choice, Vote};
+
+use super::Consensus;
+use crate::{ResultSupport, VoteSummary};
+
+/// The number of finalized heights with conflicting results that are reported.
+const MAX_CONFLICT_COUNT: usize = 16;
+
+impl Consensus {
+    pub fn summarize_current_votes(&self) -> VoteSummary {
+        summarize_votes(&self.votes)
+    }
+
+    pub fn summarize_previous_votes(&self) -> Option<VoteSummary> {
+        self.previous_votes.as_ref().map(summarize_votes)
+    }
+
+    /// The finalized heights at which prevotes had different results for one block, latest first.
+    pub fn list_conflicts(&self) -> Vec<VoteSummary> {
+        let previous = self.previous_votes.as_ref().and_then(summarize_conflict);
+        previous.into_iter().chain(self.conflicts.iter().cloned()).take(MAX_CONFLICT_COUNT).collect()
+    }
+
+    pub(super) fn archive_votes(&mut self, finished: VoteKeeper) {
+        if let Some(conflict) = self.previous_votes.replace(finished).as_ref().and_then(summarize_conflict) {
+            self.conflicts.push_front(conflict);
+            self.conflicts.truncate(MAX_CONFLICT_COUNT);
+        }
+    }
+}
+
+fn summarize_votes(keeper: &VoteKeeper) -> VoteSummary {
+    let (membership, prevotes) = (keeper.get_membership(), keeper.list_reported_prevotes());
+    let mut votes_by_choice: BTreeMap<Choice, Vec<&Vote>> = BTreeMap::new();
+    prevotes.clone().for_each(|vote| votes_by_choice.entry(vote.choice).or_default().push(vote));
+    let mut results: Vec<ResultSupport> = (votes_by_choice.into_iter())
+        .filter_map(|(choice, votes)| {
+            let mut stake_by_implementation = vec![0; membership.implementations.len()];
+            for voter in votes.iter().map(|vote| Voter::from(*vote)) {
+                let validator = membership.get_active(voter.validator)?;
+                let implementation = voter.declared_implementation.unwrap_or(validator.implementation);
+                // Prevotes that arrive after a quorum are reported without being verified.
+                if let Some(stake) = stake_by_implementation.get_mut(usize::from(implementation)) {
+                    *stake = validator.stake.saturating_add(*stake);
+                }
+            }
+            Some(ResultSupport {
+                block_hash: choice.get_block_hash()?,
+                result: if let Choice::Value(value) = choice { Some(value.result) } else { None },
+                validators: votes.iter().map(|vote| vote.validator).collect(),
+                stake_by_implementation,
+                evaluation: evaluate_quorum(membership, votes.iter().map(|vote| Voter::from(*vote))),
+            })
+        })
+        .collect();
+    results.sort_by_key(|support| std::cmp::Reverse(support.stake_by_implementation.iter().sum::<u64>()));
+    let voters: BTreeSet<_> = prevotes.map(|vote| vote.validator).collect();
+    let missing_validators = membership.list_active().map(|(id, _)| id).filter(|id| !voters.contains(id)).collect();
+    VoteSummary { height: keeper.get_height(), results, missing_validators }
+}
+
+fn summarize_conflict(keeper: &VoteKeeper) -> Option<VoteSummary> {
+    has_conflicting_results(keeper.list_reported_prevotes().map(|vote| vote.choice)).then(|| summarize_votes(keeper))
+}
+
+/// `Choice::Failed` conflicts with no result: a correct executor that is slow or importing also causes it.
+fn has_conflicting_results(choices: impl IntoIterator<Item = Choice>) -> bool {
+    let mut results = BTreeMap::new();
+    choices.into_iter().any(|choice| match choice {
+        Choice::Value(value) => *results.entry(value.block_hash).or_insert(value.result) != value.result,
+        Choice::Nil | Choice::Failed(_) => false,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::{ExecutionResult, Hash, Value};
+
+    use super::*;
+
+    fn build_choice(block_hash: Hash, state_root: Hash) -> Choice {
+        let result = ExecutionResult { state_root, receipts_root: Hash::ZERO, write_set_digest: Hash::ZERO };
+        Choice::Value(Value { block_hash, result })
+    }
+
+    #[test]
+    fn conflict_requires_two_results_for_one_block() {
+        let (first_hash, second_hash) = (Hash::ZERO, Hash([1; 32]));
+        let (choice, failed) = (build_choice(first_hash, first_hash), Choice::Failed(first_hash));
+        assert!(!has_conflicting_results([choice, failed, Choice::Nil, choice]));
+        assert!(!has_conflicting_results([choice, build_choice(second_hash, second_hash)]));
+        assert!(has_conflicting_results([failed, choice, build_choice(first_hash, second_hash)]));
+    }
+}

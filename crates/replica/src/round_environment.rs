@@ -1,0 +1,35 @@
+//! The read-only view of clocks, peers and execution results that the round machine decides on.
+
+use qledger_consensus::{Environment, Verdict};
+use qledger_types::{Hash, ValidatorId};
+
+use crate::context::Context;
+use crate::execution::Execution;
+
+pub(crate) struct RoundEnvironment<'a> {
+    pub context: &'a Context,
+    pub execution: &'a Execution,
+}
+
+impl Environment for RoundEnvironment<'_> {
+    fn get_monotonic_ms(&self) -> u64 {
+        self.context.now.monotonic_ms
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        self.context.now.unix_ms
+    }
+
+    fn get_block_status(&self, block_hash: &Hash) -> Verdict {
+        self.execution.evaluate_block(self.context, block_hash)
+    }
+
+    fn estimate_work_ms(&self, block_hash: &Hash) -> u64 {
+        self.execution.estimate_work_ms(block_hash)
+    }
+
+    fn is_available(&self, validator: ValidatorId) -> bool {
+        Some(validator) == self.context.validator
+            || self.context.peers.get_peer(&self.context.get_key(validator)).is_some_and(|peer| !peer.is_diverged)
+    }
+}

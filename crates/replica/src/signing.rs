@@ -1,0 +1,152 @@
+//! The replica's end of the signer: requests in flight, and the certificates that move the signer (C16, C17).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use qledger_signer::{Output, Request, Response, Status};
+use qledger_types::{CertifiedHeader, Membership, PublicKey, RoundCertificate};
+
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Report, Timer};
+
+/// The delay before a request with the purpose of a refused one.
+const RETRY_DELAY_MS: u64 = 100;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// Starts the signer, or moves it to a height or round.
+    Position,
+    /// A proposal, vote or timeout.
+    Consensus,
+    Recovery,
+    /// A recovery statement for this peer.
+    Answer(PublicKey),
+    Declaration,
+}
+
+pub(crate) struct SignerClient {
+    /// `None` until the signer has answered `Start`.
+    status: Option<Status>,
+    pending: VecDeque<Purpose>,
+    retry_times_ms: BTreeMap<Purpose, u64>,
+    /// The highest durable block and all later ones, each with the membership that it commits to.
+    parents: VecDeque<(Arc<CertifiedHeader>, Arc<Membership>)>,
+    /// The epoch of the membership that the signer was last given.
+    supplied_epoch: Option<u64>,
+}
+
+impl SignerClient {
+    pub fn new(context: &Context, outbox: &mut Outbox, tip_header: Option<CertifiedHeader>) -> Self {
+        let parents = tip_header.map(|parent| (Arc::new(parent), Arc::clone(context.get_membership())));
+        let mut client = Self {
+            status: None,
+            pending: VecDeque::new(),
+            retry_times_ms: BTreeMap::new(),
+            parents: parents.into_iter().collect(),
+            supplied_epoch: None,
+        };
+        client.start_signer(context, outbox);
+        client
+    }
+
+    /// Discards the requests in flight. The height follows at once, so that no recovery statement understates it.
+    pub fn start_signer(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.status = None;
+        self.supplied_epoch = None;
+        self.pending.clear();
+        self.send_request(outbox, Purpose::Position, Request::Start);
+        self.send_durable_parent(context, outbox);
+    }
+
+    pub fn get_status(&self) -> Option<&Status> {
+        self.status.as_ref()
+    }
+
+    /// Returns the status if no request with `purpose` is in flight or was refused within `RETRY_DELAY_MS`.
+    pub fn poll_idle_status(&self, outbox: &mut Outbox, purpose: Purpose) -> Option<Status> {
+        let retry_time_ms = self.retry_times_ms.get(&purpose).copied().unwrap_or(0);
+        let is_idle = !self.pending.contains(&purpose) && outbox.timers.poll_timer(Timer::SignerRetry, retry_time_ms);
+        self.status.filter(|_| is_idle)
+    }
+
+    /// The membership of the signer's height, if this node still or already has it.
+    pub fn find_membership<'a>(&'a self, context: &'a Context) -> Option<&'a Membership> {
+        let parent_height = self.status?.height.checked_sub(1)?;
+        let parent = self.parents.iter().find(|(parent, _)| parent.header.height == parent_height);
+        let current = (parent_height == context.tip.height).then(|| context.get_membership());
+        parent.map(|(_, membership)| membership).or(current).map(Arc::as_ref)
+    }
+
+    pub fn is_pending(&self, purpose: Purpose) -> bool {
+        self.pending.contains(&purpose)
+    }
+
+    pub fn send_request(&mut self, outbox: &mut Outbox, purpose: Purpose, request: Request) {
+        self.pending.push_back(purpose);
+        outbox.push_effect(Effect::Sign(Box::new(request)));
+    }
+
+    /// Returns the output with the purpose of its request, unless the signer refused.
+    pub fn receive_response(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        response: Response,
+    ) -> Option<(Purpose, Output)> {
+        let purpose = self.pending.pop_front()?;
+        self.status = Some(response.status);
+        match response.result {
+            Ok(output) => Some((purpose, output)),
+            Err(refusal) => {
+                // A peer repeats its own query.
+                if !matches!(purpose, Purpose::Answer(_)) {
+                    self.retry_times_ms.insert(purpose, context.now.monotonic_ms.saturating_add(RETRY_DELAY_MS));
+                }
+                self.supplied_epoch = None;
+                outbox.push_report(Report::SignerRefused(refusal));
+                None
+            }
+        }
+    }
+
+    /// `parent` has become the tip of `context`.
+    pub fn add_parent(&mut self, context: &Context, parent: CertifiedHeader) {
+        self.drop_superseded_parents(context);
+        self.parents.push_back((Arc::new(parent), Arc::clone(context.get_membership())));
+    }
+
+    /// Moves the signer to the height after the durable block, and then to the round after `round_certificate`.
+    pub fn advance_position(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        round_certificate: Option<&Arc<RoundCertificate>>,
+    ) {
+        let Some(status) = self.poll_idle_status(outbox, Purpose::Position) else { return };
+        if status.height <= context.durable_height {
+            self.send_durable_parent(context, outbox);
+        } else if let Some(certificate) = round_certificate
+            && certificate.height == status.height
+            && certificate.round.saturating_add(1) > status.round
+        {
+            self.send_request(outbox, Purpose::Position, Request::EnterRound(Arc::clone(certificate)));
+        }
+    }
+
+    fn drop_superseded_parents(&mut self, context: &Context) {
+        while self.parents.get(1).is_some_and(|(parent, _)| parent.header.height <= context.durable_height) {
+            self.parents.pop_front();
+        }
+    }
+
+    /// C17: the signer never returns to a height, so it leaves one only when that height's block is durable.
+    fn send_durable_parent(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.drop_superseded_parents(context);
+        let durable = self.parents.front().filter(|(parent, _)| parent.header.height <= context.durable_height);
+        let Some((parent, membership)) = durable.cloned() else { return };
+        let is_new = self.supplied_epoch.replace(membership.epoch) != Some(membership.epoch);
+        let request = Request::EnterHeight { parent, membership: is_new.then_some(membership) };
+        self.send_request(outbox, Purpose::Position, request);
+    }
+}

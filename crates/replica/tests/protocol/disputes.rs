@@ -1,0 +1,112 @@
+//! A halt stays on the disputed body, with a current time, also across restarts (C7).
+
+use std::sync::Arc;
+
+use qledger_registry::select_proposer;
+use qledger_replica::Effect;
+use qledger_types::testing::derive_operator_key;
+use qledger_types::{
+    Block, Body, Choice, Declaration, DisputedBlock, Hash, LaneCut, LaneTip, Message, Operation, Phase, Signable,
+    ValidatorId,
+};
+
+use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, build_genesis_tip, sign_vote};
+
+const VALIDATOR: ValidatorId = 2;
+
+/// A body that the validator would not build itself.
+fn build_disputed_body() -> Body {
+    let declaration =
+        Declaration { validator: 1, implementation: 2, sequence: 1 }.sign(&CHAIN_ID, &derive_operator_key(1));
+    Body { cut: Vec::new(), operations: vec![Operation::Declaration(declaration)] }
+}
+
+fn build_dispute(body: Body) -> DisputedBlock {
+    let block = build_block(&build_genesis_tip(), 2, BOOT_UNIX_MS, body);
+    let prevotes = [0, 1].map(|id| sign_vote(id, 2, Phase::Prevote, Choice::Failed(block.header.compute_hash())));
+    DisputedBlock { block, round: 2, prevotes: prevotes.into() }
+}
+
+fn boot_validator(disputed: Option<Arc<DisputedBlock>>) -> Fixture {
+    let mut fixture = Fixture::boot_validator(VALIDATOR, Options { disputed, ..Options::default() });
+    fixture.complete_recovery();
+    fixture
+}
+
+/// Lets round 2 end with a dispute.
+fn observe_dispute() -> Fixture {
+    let (mut fixture, disputed) = (boot_validator(None), build_dispute(build_disputed_body()));
+    fixture.deliver_proposal(&disputed.block);
+    disputed.prevotes.into_iter().for_each(|vote| fixture.deliver_vote(vote));
+    fixture.enter_round(3);
+    fixture
+}
+
+fn propose_in_own_round(fixture: &mut Fixture) -> Arc<Block> {
+    fixture.take_proposed_blocks();
+    fixture.enter_round((20..).find(|round| select_proposer(&fixture.tip.registry, 1, *round) == VALIDATOR).unwrap());
+    fixture.advance_time(300);
+    fixture.take_proposed_blocks().pop().unwrap()
+}
+
+/// With the original time, a transfer would settle long after its deadline.
+#[test]
+fn disputed_body_is_proposed_again_with_the_current_time() {
+    let mut fixture = observe_dispute();
+    fixture.advance_time(24_000);
+    let proposed = propose_in_own_round(&mut fixture);
+    assert_eq!((&proposed.body, proposed.header.time_ms), (&build_disputed_body(), BOOT_UNIX_MS + 24_000));
+}
+
+#[test]
+fn disputed_block_survives_a_restart_of_all_validators() {
+    let mut stored = observe_dispute().take_effects(|effect| match effect {
+        Effect::StoreDispute(disputed) => Some(disputed),
+        _ => None,
+    });
+    assert_eq!(stored.len(), 1);
+    assert_eq!(propose_in_own_round(&mut boot_validator(stored.pop())).body, build_disputed_body());
+}
+
+#[test]
+fn dispute_from_a_peer_or_the_disk_needs_a_valid_certificate() {
+    let alterations: [fn(&mut DisputedBlock); 6] = [
+        |_| {},
+        |disputed| disputed.prevotes.truncate(1),
+        |disputed| disputed.prevotes[1] = disputed.prevotes[0].clone(),
+        |disputed| disputed.prevotes[1].signature = disputed.prevotes[0].signature,
+        |disputed| disputed.round += 1,
+        |disputed| Arc::make_mut(&mut disputed.block).header.time_ms += 1,
+    ];
+    for (index, alter_dispute) in alterations.into_iter().enumerate() {
+        let mut disputed = Arc::new(build_dispute(build_disputed_body()));
+        alter_dispute(Arc::make_mut(&mut disputed));
+        let mut informed = boot_validator(None);
+        informed.deliver_message(3, Message::Disputed(Arc::clone(&disputed)));
+        for mut fixture in [informed, boot_validator(Some(disputed))] {
+            assert_eq!(
+                propose_in_own_round(&mut fixture).body == build_disputed_body(),
+                index == 0,
+                "alteration {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn disputed_cut_with_lost_batches_is_replaced() {
+    let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 1, hash: Hash([1; 32]) } }];
+    let disputed = build_dispute(Body { cut, operations: Vec::new() });
+    assert_eq!(propose_in_own_round(&mut boot_validator(Some(Arc::new(disputed)))).body, Body::default());
+}
+
+#[test]
+fn status_reports_the_prevotes_of_one_round() {
+    let mut fixture = observe_dispute();
+    let before = fixture.get_status();
+    assert!(before.disputed_block.is_some());
+    // Only the own prevote for the new block has arrived.
+    propose_in_own_round(&mut fixture);
+    let after = fixture.get_status();
+    assert_eq!((after.current_votes, after.disputed_block), (before.current_votes, before.disputed_block));
+}
