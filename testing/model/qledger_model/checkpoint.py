@@ -2,6 +2,7 @@
 
 import struct
 
+from .containers import Bucket
 from .records import (
     ACCOUNT_LAYOUT,
     MAX_ACCOUNTS,
@@ -12,58 +13,76 @@ from .records import (
     InvalidInputError,
     split_records,
 )
-from .state import Bucket, State
+from .state import State
 
 MAGIC = b"QLEDGERC"
 FORMAT_VERSION = 1
-PADDING = bytes(4064)
 HEADER_LAYOUT = struct.Struct("<8sIIQQ4064s")
 BUCKET_HEADER_LAYOUT = struct.Struct("<QQ")
 
 
+def encode_buckets(buckets: dict[int, Bucket]) -> bytes:
+    return b"".join(
+        BUCKET_HEADER_LAYOUT.pack(key, len(bucket)) + b"".join(bucket) for key, bucket in sorted(buckets.items())
+    )
+
+
 def encode_checkpoint(state: State) -> bytes:
-    parts = [HEADER_LAYOUT.pack(MAGIC, FORMAT_VERSION, len(state.window), state.height, len(state.accounts), PADDING)]
-    parts.extend(account.encode() for account in state.accounts)
-    for expiry, bucket in sorted(state.window.items()):
-        parts.append(BUCKET_HEADER_LAYOUT.pack(expiry, len(bucket)))
-        parts.extend(bucket)
-    return b"".join(parts)
+    header = HEADER_LAYOUT.pack(MAGIC, FORMAT_VERSION, len(state.window), state.height, len(state.accounts), b"")
+    return header + b"".join(account.encode() for account in state.accounts) + encode_buckets(state.window)
+
+
+class CheckpointReader:
+    """Reads and validates the parts that both format versions have."""
+
+    def __init__(self, encoded: bytes) -> None:
+        self._encoded = encoded
+        self._offset = 0
+
+    def read_bytes(self, size: int) -> bytes:
+        start, self._offset = self._offset, self._offset + size
+        if self._offset > len(self._encoded):
+            raise InvalidInputError(f"checkpoint has {len(self._encoded)} bytes, expected at least {self._offset}")
+        return self._encoded[start : self._offset]
+
+    def read_header(self, expected_version: int) -> tuple[int, int, int, bytes]:
+        """Return (bucket_count, height, account_count, bytes 32 to 4,095)."""
+        header = self.read_bytes(HEADER_LAYOUT.size)
+        magic, version, bucket_count, height, account_count, remainder = HEADER_LAYOUT.unpack(header)
+        if magic != MAGIC:
+            raise InvalidInputError(f"checkpoint magic is {magic!r}, expected {MAGIC!r}")
+        if version != expected_version:
+            raise InvalidInputError(f"checkpoint version is {version}, expected {expected_version}")
+        if height > MAX_HEIGHT:  # E1
+            raise InvalidInputError(f"checkpoint height {height} exceeds {MAX_HEIGHT}")
+        if not 1 <= account_count <= MAX_ACCOUNTS:  # E2
+            raise InvalidInputError(f"checkpoint account_count {account_count} is outside 1..={MAX_ACCOUNTS}")
+        return bucket_count, height, account_count, remainder
+
+    def read_buckets(self, bucket_count: int, min_key: int, max_key: int) -> dict[int, Bucket]:
+        buckets = {}
+        for _ in range(bucket_count):
+            key, hash_count = BUCKET_HEADER_LAYOUT.unpack(self.read_bytes(BUCKET_HEADER_LAYOUT.size))
+            if not min_key <= key <= max_key:
+                raise InvalidInputError(f"checkpoint bucket key {key} is outside {min_key}..={max_key}")
+            if hash_count == 0:  # E3
+                raise InvalidInputError(f"checkpoint bucket with key {key} has hash_count 0")
+            buckets[key] = split_records(self.read_bytes(TRANSACTION_HASH_SIZE * hash_count), TRANSACTION_HASH_SIZE)
+            min_key = key + 1
+        return buckets
+
+    def check_end(self) -> None:
+        if self._offset != len(self._encoded):
+            raise InvalidInputError(f"checkpoint has {len(self._encoded)} bytes, expected {self._offset}")
 
 
 def decode_checkpoint(encoded: bytes) -> State:
-    offset = 0
-
-    def read_bytes(size: int) -> bytes:
-        nonlocal offset
-        if offset + size > len(encoded):
-            raise InvalidInputError(f"checkpoint has {len(encoded)} bytes, expected at least {offset + size}")
-        offset += size
-        return encoded[offset - size : offset]
-
-    magic, version, bucket_count, height, account_count, padding = HEADER_LAYOUT.unpack(read_bytes(HEADER_LAYOUT.size))
-    if magic != MAGIC:
-        raise InvalidInputError(f"checkpoint magic is {magic!r}, expected {MAGIC!r}")
-    if version != FORMAT_VERSION:
-        raise InvalidInputError(f"checkpoint version is {version}, expected {FORMAT_VERSION}")
-    if padding != PADDING:
+    reader = CheckpointReader(encoded)
+    bucket_count, height, account_count, padding = reader.read_header(FORMAT_VERSION)
+    if any(padding):
         raise InvalidInputError("checkpoint bytes 32 to 4095 are not all zero")
-    if height > MAX_HEIGHT:  # E1
-        raise InvalidInputError(f"checkpoint height {height} exceeds {MAX_HEIGHT}")
-    if not 1 <= account_count <= MAX_ACCOUNTS:  # E2
-        raise InvalidInputError(f"checkpoint account_count {account_count} is outside 1..={MAX_ACCOUNTS}")
-    encoded_accounts = read_bytes(ACCOUNT_LAYOUT.size * account_count)
+    encoded_accounts = reader.read_bytes(ACCOUNT_LAYOUT.size * account_count)
     accounts = [Account(*fields) for fields in ACCOUNT_LAYOUT.iter_unpack(encoded_accounts)]
-
-    window: dict[int, Bucket] = {}
-    min_expiry, max_expiry = height + 1, height + MAX_LIFETIME  # E3
-    for _ in range(bucket_count):
-        expiry, hash_count = BUCKET_HEADER_LAYOUT.unpack(read_bytes(BUCKET_HEADER_LAYOUT.size))
-        if not min_expiry <= expiry <= max_expiry:
-            raise InvalidInputError(f"checkpoint bucket expiry {expiry} is outside {min_expiry}..={max_expiry}")
-        if hash_count == 0:  # E3
-            raise InvalidInputError(f"checkpoint bucket with expiry {expiry} has hash_count 0")
-        window[expiry] = split_records(read_bytes(TRANSACTION_HASH_SIZE * hash_count), TRANSACTION_HASH_SIZE)
-        min_expiry = expiry + 1
-    if offset != len(encoded):
-        raise InvalidInputError(f"checkpoint has {len(encoded)} bytes, expected {offset}")
+    window = reader.read_buckets(bucket_count, height + 1, height + MAX_LIFETIME)  # E3
+    reader.check_end()
     return State(height, accounts, window)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from .commitments import commit_records
+from .containers import Record
 from .records import (
     MAX_ACCOUNTS,
     MAX_BLOCK_TRANSACTIONS,
@@ -24,7 +25,7 @@ from .records import (
     decode_transaction_id,
     encode_transaction_id,
 )
-from .state import State
+from .state import BaseState, State
 
 
 class BlockOutputs(NamedTuple):
@@ -34,15 +35,18 @@ class BlockOutputs(NamedTuple):
     changes: list[Change]
 
 
-def execute_block(state: State, chain_id: bytes, height: int, time_ms: int, bodies: Sequence[bytes]) -> BlockOutputs:
-    """Execute a block of 112-byte `bodies`, mutating `state`."""
-    if height != state.height + 1:  # E6
-        raise InvalidInputError(f"block height {height} is not state height {state.height} plus 1")
+def check_block(state_height: int, height: int, body_count: int, max_body_count: int) -> None:
+    if height != state_height + 1:  # E6
+        raise InvalidInputError(f"block height {height} is not state height {state_height} plus 1")
     if height > MAX_HEIGHT:  # E1
         raise InvalidInputError(f"block height {height} exceeds {MAX_HEIGHT}")
-    if len(bodies) > MAX_BLOCK_TRANSACTIONS:  # E6
-        raise InvalidInputError(f"body_count {len(bodies)} exceeds {MAX_BLOCK_TRANSACTIONS}")
+    if body_count > max_body_count:  # E6
+        raise InvalidInputError(f"body_count {body_count} exceeds {max_body_count}")
 
+
+def execute_block(state: State, chain_id: bytes, height: int, time_ms: int, bodies: Sequence[bytes]) -> BlockOutputs:
+    """Execute a block of 112-byte `bodies`, mutating `state`."""
+    check_block(state.height, height, len(bodies), MAX_BLOCK_TRANSACTIONS)
     receipts = []
     changed_ids: set[int] = set()
     for encoded_body in bodies:
@@ -156,7 +160,13 @@ def merge_write_sets(blocks: Sequence[BlockOutputs]) -> tuple[list[Change], list
     return sorted(latest_changes.values()), transaction_ids
 
 
-def apply_write_set(state: State, new_height: int, changes: Sequence[Change], transaction_ids: Sequence[bytes]) -> None:
+def apply_write_set(
+    state: BaseState[Record],
+    new_height: int,
+    changes: Sequence[tuple[int, Record]],
+    transaction_ids: Sequence[bytes],
+    max_lifetime: int = MAX_LIFETIME,
+) -> None:
     """E17, mutating `state`. After InvalidInputError, `state` may be partially updated."""
     if not state.height < new_height <= MAX_HEIGHT:
         raise InvalidInputError(f"new_height {new_height} is outside {state.height + 1}..={MAX_HEIGHT}")
@@ -172,8 +182,8 @@ def apply_write_set(state: State, new_height: int, changes: Sequence[Change], tr
 
     for transaction_id in transaction_ids:
         expiry, transaction_hash = decode_transaction_id(transaction_id)
-        if expiry > new_height + MAX_LIFETIME:
-            raise InvalidInputError(f"expiry {expiry} exceeds new_height {new_height} plus {MAX_LIFETIME}")
+        if expiry > new_height + max_lifetime:
+            raise InvalidInputError(f"expiry {expiry} exceeds new_height {new_height} plus {max_lifetime}")
         if expiry > new_height:
             state.append_hash(expiry, transaction_hash)
 

@@ -1,13 +1,19 @@
-"""The model as an executor: phases and request handling (X2, X4 to X8)."""
+"""The model as an executor: phases and request handling (X2, X4 to X9)."""
 
-import struct
 from pathlib import Path
 
 from . import protocol
 from .checkpoint import decode_checkpoint
 from .execution import BlockOutputs, apply_write_set, compute_execution_result, execute_block
-from .records import BODY_LAYOUT, CHANGE_LAYOUT, TRANSACTION_ID_SIZE, Account, Change, InvalidInputError, split_records
+from .protocol import check_payload_size, split_payload, unpack_header
+from .records import BODY_LAYOUT, CHANGE_LAYOUT, TRANSACTION_ID_SIZE, Account, Change, InvalidInputError
 from .state import State
+from .version2 import checkpoint as checkpoint2
+from .version2 import execution as execution2
+from .version2 import protocol as protocol2
+from .version2 import write_set as write_set2
+from .version2.records import encode_u32
+from .version2.state import AnyState, upgrade_state
 
 IMPLEMENTATION_NAME = b"model"
 
@@ -19,33 +25,34 @@ PHASE_TRANSITIONS = {
     protocol.EXECUTE: ("ready", "pending"),
     protocol.COMMIT: ("pending", "ready"),
     protocol.DISCARD: ("pending", "ready"),
+    protocol.APPLY_2: ("ready", "ready"),
+    protocol.EXECUTE_2: ("ready", "pending"),
 }
 
 
-def check_payload_size(payload: bytes, expected_size: int) -> None:
-    if len(payload) != expected_size:
-        raise InvalidInputError(f"payload has {len(payload)} bytes, expected {expected_size}")
-
-
-def unpack_header(layout: struct.Struct, payload: bytes) -> tuple[int, ...]:
-    if len(payload) < layout.size:
-        raise InvalidInputError(f"payload has {len(payload)} bytes, expected at least {layout.size}")
-    return layout.unpack_from(payload)
+def check_with_outputs(with_outputs: int) -> None:
+    """X7."""
+    if with_outputs not in (0, 1):
+        raise InvalidInputError(f"with_outputs is {with_outputs}, expected 0 or 1")
 
 
 class Executor:
     chain_id: bytes  # Set by hello.
-    state: State  # Set by import. Excludes the pending block.
-    pending_state: State  # Set by execute.
-    outputs: BlockOutputs  # Set by execute.
+    state: AnyState  # Set by import. Excludes the pending block.
+    pending_state: AnyState  # Set by execute.
+    outputs: BlockOutputs  # Set by execute, version 1.
+    outputs2: execution2.BlockOutputs  # Set by execute, version 2.
 
     def __init__(self) -> None:
         self.phase = "new"
+        self.hello_version = 1
 
     def check_header(self, request_type: int, length: int) -> None:
         """X2: the checks that do not wait for the payload."""
         if request_type not in PHASE_TRANSITIONS:
             raise InvalidInputError(f"unknown request type {request_type}")
+        if request_type in (protocol.APPLY_2, protocol.EXECUTE_2) and self.hello_version == 1:  # X4
+            raise InvalidInputError(f"request type {request_type} needs a hello with version 2")
         required_phase, _ = PHASE_TRANSITIONS[request_type]
         if self.phase != required_phase:
             raise InvalidInputError(f"request type {request_type} is not allowed in phase {self.phase}")
@@ -62,6 +69,8 @@ class Executor:
             protocol.EXECUTE: self._handle_execute,
             protocol.COMMIT: self._handle_commit,
             protocol.DISCARD: self._handle_discard,
+            protocol.APPLY_2: self._handle_apply2,
+            protocol.EXECUTE_2: self._handle_execute2,
         }
         reply = handlers[request_type](payload)
         _, self.phase = PHASE_TRANSITIONS[request_type]
@@ -71,11 +80,12 @@ class Executor:
         """X4."""
         check_payload_size(payload, protocol.HELLO_LAYOUT.size)
         version, thread_count, self.chain_id = protocol.HELLO_LAYOUT.unpack(payload)
-        if version != protocol.PROTOCOL_VERSION:
-            raise InvalidInputError(f"protocol version is {version}, expected {protocol.PROTOCOL_VERSION}")
+        if version not in protocol.RULE_VERSIONS:
+            raise InvalidInputError(f"hello version is {version}, expected one of {protocol.RULE_VERSIONS}")
         if not 1 <= thread_count <= protocol.MAX_THREAD_COUNT:
             raise InvalidInputError(f"thread_count {thread_count} is outside 1..={protocol.MAX_THREAD_COUNT}")
-        return protocol.PROTOCOL_VERSION.to_bytes(4, "little") + IMPLEMENTATION_NAME
+        self.hello_version = version
+        return encode_u32(version) + IMPLEMENTATION_NAME
 
     def _handle_import(self, payload: bytes) -> bytes:
         """X5."""
@@ -85,31 +95,30 @@ class Executor:
             encoded = Path(payload.decode()).read_bytes()
         except (OSError, ValueError) as error:
             raise InvalidInputError(f"cannot read checkpoint: {error}") from error
-        self.state = decode_checkpoint(encoded)
+        self.state = decode_checkpoint(encoded) if self.hello_version == 1 else checkpoint2.decode_checkpoint(encoded)
         return self.state.compute_root()
+
+    def get_version1_state(self) -> State:
+        """X9."""
+        if not isinstance(self.state, State):
+            raise InvalidInputError("a state of version 2 accepts no block or write set of version 1")
+        return self.state
 
     def _handle_apply(self, payload: bytes) -> bytes:
         """X6."""
-        new_height, change_count, id_count = unpack_header(protocol.APPLY_HEADER_LAYOUT, payload)
-        changes_offset = protocol.APPLY_HEADER_LAYOUT.size
-        ids_offset = changes_offset + change_count * CHANGE_LAYOUT.size
-        check_payload_size(payload, ids_offset + id_count * TRANSACTION_ID_SIZE)
-        changes = [
-            Change(account_id, Account(*fields))
-            for account_id, *fields in CHANGE_LAYOUT.iter_unpack(payload[changes_offset:ids_offset])
-        ]
-        apply_write_set(self.state, new_height, changes, split_records(payload[ids_offset:], TRANSACTION_ID_SIZE))
+        new_height, *counts = unpack_header(protocol.APPLY_HEADER_LAYOUT, payload)
+        sizes = CHANGE_LAYOUT.size, TRANSACTION_ID_SIZE
+        records, transaction_ids = split_payload(payload, protocol.APPLY_HEADER_LAYOUT.size, counts, sizes)
+        changes = [Change(account_id, Account(*fields)) for account_id, *fields in map(CHANGE_LAYOUT.unpack, records)]
+        apply_write_set(self.get_version1_state(), new_height, changes, transaction_ids)
         return self.state.compute_root()
 
     def _handle_execute(self, payload: bytes) -> bytes:
         """X7."""
         height, time_ms, with_outputs, body_count = unpack_header(protocol.EXECUTE_HEADER_LAYOUT, payload)
-        bodies_offset = protocol.EXECUTE_HEADER_LAYOUT.size
-        check_payload_size(payload, bodies_offset + body_count * BODY_LAYOUT.size)
-        if with_outputs not in (0, 1):
-            raise InvalidInputError(f"with_outputs is {with_outputs}, expected 0 or 1")
-        bodies = split_records(payload[bodies_offset:], BODY_LAYOUT.size)
-        self.pending_state = self.state.copy()
+        (bodies,) = split_payload(payload, protocol.EXECUTE_HEADER_LAYOUT.size, [body_count], [BODY_LAYOUT.size])
+        check_with_outputs(with_outputs)
+        self.pending_state = self.get_version1_state().copy()
         self.outputs = execute_block(self.pending_state, self.chain_id, height, time_ms, bodies)
         result = compute_execution_result(self.pending_state, self.outputs)
         if with_outputs == 0:
@@ -120,6 +129,21 @@ class Executor:
             + b"".join(receipt.encode() for receipt in receipts)
             + b"".join(change.encode() for change in changes)
         )
+
+    def _handle_apply2(self, payload: bytes) -> bytes:
+        """X9."""
+        self.state = upgrade_state(self.state)
+        write_set2.apply_write_set(self.state, protocol2.decode_apply(payload))
+        return self.state.compute_root()
+
+    def _handle_execute2(self, payload: bytes) -> bytes:
+        """X9."""
+        height, time_ms, with_outputs, settings, bodies = protocol2.decode_execute(payload)
+        check_with_outputs(with_outputs)
+        self.pending_state = upgrade_state(self.state)
+        self.outputs2 = execution2.execute_block(self.pending_state, self.chain_id, height, time_ms, settings, bodies)
+        result = execution2.compute_execution_result(self.pending_state, self.outputs2)
+        return protocol2.encode_outputs(result, self.outputs2) if with_outputs else result
 
     def _handle_commit(self, payload: bytes) -> bytes:
         """X8."""

@@ -3,9 +3,9 @@
 import struct
 from collections.abc import Sequence
 
-from .records import Change
+from .records import Change, InvalidInputError, split_records
 
-PROTOCOL_VERSION = 1
+RULE_VERSIONS = (1, 2)
 MAX_PAYLOAD_SIZE = 2**30
 MAX_THREAD_COUNT = 1024
 MAX_PATH_SIZE = 4096
@@ -17,6 +17,8 @@ APPLY = 3
 EXECUTE = 4
 COMMIT = 5
 DISCARD = 6
+APPLY_2 = 7
+EXECUTE_2 = 8
 FAILURE = 255
 
 FRAME_HEADER_LAYOUT = struct.Struct("<BQ")
@@ -26,11 +28,34 @@ EXECUTE_HEADER_LAYOUT = struct.Struct("<QQBI")
 OUTPUTS_HEADER_LAYOUT = struct.Struct("<96sII")
 
 
+def check_payload_size(payload: bytes, expected_size: int) -> None:
+    if len(payload) != expected_size:
+        raise InvalidInputError(f"payload has {len(payload)} bytes, expected {expected_size}")
+
+
+def unpack_header(layout: struct.Struct, payload: bytes) -> tuple[int, ...]:
+    if len(payload) < layout.size:
+        raise InvalidInputError(f"payload has {len(payload)} bytes, expected at least {layout.size}")
+    return layout.unpack_from(payload)
+
+
+def split_payload(
+    payload: bytes, offset: int, record_counts: Sequence[int], record_sizes: Sequence[int]
+) -> list[list[bytes]]:
+    """Return the lists of records that start at `offset`. They must end where `payload` does."""
+    record_lists = []
+    for record_count, record_size in zip(record_counts, record_sizes, strict=True):
+        record_lists.append(split_records(payload[offset : offset + record_count * record_size], record_size))
+        offset += record_count * record_size
+    check_payload_size(payload, offset)
+    return record_lists
+
+
 def encode_frame(frame_type: int, payload: bytes) -> bytes:
     return FRAME_HEADER_LAYOUT.pack(frame_type, len(payload)) + payload
 
 
-def encode_hello(chain_id: bytes, thread_count: int = 1, version: int = PROTOCOL_VERSION) -> bytes:
+def encode_hello(chain_id: bytes, thread_count: int = 1, version: int = 1) -> bytes:
     return HELLO_LAYOUT.pack(version, thread_count, chain_id)
 
 

@@ -29,7 +29,7 @@ class InvalidInputError(ValueError):
 
 
 class Status(IntEnum):
-    """E9 and E10."""
+    """E9 and E10. Only rule version 2 has the statuses from 10 (V13, V14, V17)."""
 
     SETTLED = 0
     UNKNOWN_SENDER = 1
@@ -41,6 +41,22 @@ class Status(IntEnum):
     INSUFFICIENT_FUNDS = 7
     BALANCE_OVERFLOW = 8
     ACCOUNT_LIMIT = 9
+    DUPLICATE = 10
+    UNUSABLE_KEY = 11
+    DEBITS_FROZEN = 12
+    CREDITS_FROZEN = 13
+    UNKNOWN_MEMBER = 14
+    NOT_AUTHORIZED = 15
+    ACCOUNT_QUOTA = 16
+    HAS_MEMBER = 17
+    NO_MEMBER = 18
+    SUPPLY_OVERFLOW = 19
+    UNKNOWN_HOLD = 20
+    HOLD_EXPIRED = 21
+    HOLD_EXISTS = 22
+    HOLD_QUOTA = 23
+    EXCEEDS_HOLD = 24
+    GROUP_FAILED = 25
 
 
 class Account(NamedTuple):

@@ -24,10 +24,11 @@ CHAIN_ID = bytes(range(32))
 
 def test_committed_vectors_equal_generator_output() -> None:
     generated = generate_vector_files()
-    committed = {path.name: path.read_text() for path in VECTOR_DIRECTORY.glob("*.json")}
+    committed = {str(path.relative_to(VECTOR_DIRECTORY)): path.read_text() for path in VECTOR_DIRECTORY.rglob("*.json")}
     stale_names = [name for name in sorted(generated | committed) if generated.get(name) != committed.get(name)]
     assert not stale_names, "run `python -m qledger_model.vectors spec/vectors` and delete obsolete files"
-    assert sum(map(len, generated.values())) < MAX_VECTOR_BYTES
+    for directory in {Path(name).parent for name in generated}:
+        assert sum(len(text) for name, text in generated.items() if Path(name).parent == directory) < MAX_VECTOR_BYTES
 
 
 def test_genesis_root_matches_direct_computation() -> None:
@@ -74,4 +75,4 @@ def test_random_blocks_preserve_invariants_and_reach_every_status() -> None:
         assert len(set(transaction_ids)) == len(transaction_ids)
         apply_write_set(replica, state.height, changes, transaction_ids)
         assert replica == state
-    assert statuses == set(Status) - {Status.ACCOUNT_LIMIT}
+    assert statuses == set(range(Status.ACCOUNT_LIMIT))

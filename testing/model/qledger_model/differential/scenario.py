@@ -53,7 +53,7 @@ class Scenario:
         """Yield one conversation per executor process. Each overwrites the previous one's checkpoint file."""
         for index in range(2):
             yield self._record_conversation(is_first=index == 0)
-            self._state = self._executor.state
+            self._state = self._executor.get_version1_state()
         # Invalid input ends a process early, so these conversations use small states.
         self._mutation_probability = 0.1
         for _ in range(3):
@@ -154,7 +154,7 @@ class Scenario:
     def _record_block(self, body_count: int) -> None:
         """Execute a block and commit it, or discard it and then drop, reorder or apply it."""
         random = self._random
-        generator = BlockGenerator(random, self._executor.state, self._replay_candidates)
+        generator = BlockGenerator(random, self._executor.get_version1_state(), self._replay_candidates)
         bodies = generator.generate_bodies(body_count)
         while True:
             with_outputs = int(random.random() < 0.75)
@@ -175,7 +175,7 @@ class Scenario:
 
     def _record_block_limit(self) -> None:
         """X7: a block of the maximum size succeeds, and one more body is a failure."""
-        generator = BlockGenerator(self._random, self._executor.state, self._replay_candidates)
+        generator = BlockGenerator(self._random, self._executor.get_version1_state(), self._replay_candidates)
         bodies = generator.generate_bodies(100)
         for body_count in (MAX_BLOCK_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS + 1):
             malformed = [bytes(BODY_LAYOUT.size)] * (body_count - len(bodies))
@@ -184,7 +184,7 @@ class Scenario:
             self._record_request("discard", protocol.DISCARD)
 
     def _record_merged_apply(self) -> None:
-        state = self._executor.state.copy()
+        state = self._executor.get_version1_state().copy()
         blocks = []
         for _ in range(min(self._random.randint(1, 5), MAX_HEIGHT - state.height)):
             generator = BlockGenerator(self._random, state, self._replay_candidates)
@@ -195,7 +195,7 @@ class Scenario:
 
     def _record_synthetic_apply(self) -> None:
         """Apply a valid write set that no block produced: height jumps, arbitrary accounts and repeated ids."""
-        random, state = self._random, self._executor.state
+        random, state = self._random, self._executor.get_version1_state()
         distance = random.choice((1, 2, 10, 500, MAX_LIFETIME - 1, MAX_LIFETIME, MAX_LIFETIME + 1, 2**33))
         new_height = min(state.height + distance, MAX_HEIGHT)
         account_count = len(state.accounts)

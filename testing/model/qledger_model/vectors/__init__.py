@@ -1,14 +1,16 @@
-"""Deterministic generator of spec/vectors/*.json."""
+"""Deterministic generator of the files in spec/vectors."""
 
 import json
 
-from . import execution_cases, failure_cases, structure_cases
+from . import execution_cases, failure_cases, structure_cases, version2
+
+DIRECTORY_BY_VERSION = {1: "", 2: "version-2/"}
 
 
 def generate_vector_files() -> dict[str, str]:
-    """Return each file's text by file name."""
+    """Return each file's text by relative path."""
     return {
-        f"{vector.name}.json": json.dumps(vector.document, indent=1) + "\n"
-        for module in (execution_cases, structure_cases, failure_cases)
+        f"{DIRECTORY_BY_VERSION[vector.hello_version]}{vector.name}.json": json.dumps(vector.document, indent=1) + "\n"
+        for module in (execution_cases, structure_cases, failure_cases, version2)
         for vector in module.generate_vectors()
     }

@@ -6,9 +6,10 @@ Each case states its expected statuses and failures, so generating the vectors a
 import tempfile
 from collections.abc import Sequence
 from hashlib import sha256
+from typing import TypeVar
 
 from .. import protocol
-from ..checkpoint import encode_checkpoint
+from ..containers import Bucket
 from ..execution import BlockOutputs
 from ..executor import Executor
 from ..records import (
@@ -23,13 +24,16 @@ from ..records import (
     encode_transaction_id,
     encode_transfer_target,
 )
-from ..state import Bucket, State
+from ..state import State
+from ..version2.checkpoint import encode_checkpoint
+from ..version2.state import AnyState
 
 TIME_MS = 1_800_000_000_000
 SKIPPED = None
 
 # A body and its expected status, or SKIPPED.
 Case = tuple[Body, Status | None]
+AnyBody = TypeVar("AnyBody")
 
 
 def derive_bytes(label: str, size: int = 32) -> bytes:
@@ -56,40 +60,38 @@ def build_changes(*account_ids: int) -> list[Change]:
     return [Change(account_id, Account(derive_key(account_id), 500 + account_id, 7)) for account_id in account_ids]
 
 
-def expect_status(status: Status | None, *bodies: Body) -> list[Case]:
+def expect_status(status: Status | None, *bodies: AnyBody) -> list[tuple[AnyBody, Status | None]]:
     return [(body, status) for body in bodies]
 
 
-def expect_settled(*bodies: Body) -> list[Case]:
+def expect_settled(*bodies: AnyBody) -> list[tuple[AnyBody, Status | None]]:
     return expect_status(Status.SETTLED, *bodies)
 
 
-class Vector:
-    def __init__(self, name: str, description: str, initial: State | bytes) -> None:
+class Recorder:
+    hello_version = 1
+
+    def __init__(self, name: str, description: str, initial: AnyState | bytes) -> None:
         """`initial` is a valid state, or the bytes of an invalid checkpoint."""
         self.name = name
         self.executor = Executor()
         self._body_count = 0
         self._steps: list[dict[str, object]] = []
         chain_id = derive_bytes(f"chain {name}")
-        checkpoint = encode_checkpoint(initial) if isinstance(initial, State) else initial
-        self.executor.handle_request(protocol.HELLO, protocol.encode_hello(chain_id))
+        checkpoint = initial if isinstance(initial, bytes) else encode_checkpoint(initial)
+        self.executor.handle_request(protocol.HELLO, protocol.encode_hello(chain_id, version=self.hello_version))
         with tempfile.NamedTemporaryFile() as file:
             file.write(checkpoint)
             file.flush()
             state_root = self._send_request(protocol.IMPORT, file.name.encode(), isinstance(initial, bytes))
         self.document = {
-            "version": 1,
+            "version": self.hello_version,
             "description": description,
             "chain_id": chain_id.hex(),
             "checkpoint": checkpoint.hex(),
             "state_root": state_root,
             "steps": self._steps,
         }
-
-    @property
-    def state(self) -> State:
-        return self.executor.state
 
     def _send_request(self, request_type: int, payload: bytes, expect_failure: bool) -> str | None:
         try:
@@ -105,6 +107,24 @@ class Vector:
         reply = self._send_request(request_type, payload, expect_failure)
         self._steps.append({"note": note, "type": request_type, "request": payload.hex(), "reply": reply})
 
+    def record_block_end(self, discard: bool) -> None:
+        if discard:
+            self.record_step("X8: discard", protocol.DISCARD)
+        else:
+            self.record_step("X8: commit", protocol.COMMIT)
+
+    def generate_reference(self) -> bytes:
+        self._body_count += 1
+        return derive_bytes(f"reference {self._body_count}", 16)
+
+
+class Vector(Recorder):
+    """A conversation under rule version 1."""
+
+    @property
+    def state(self) -> State:
+        return self.executor.get_version1_state()
+
     def record_block(
         self, note: str, cases: Sequence[Case], *, time_ms: int = TIME_MS, with_outputs: int = 1, discard: bool = False
     ) -> BlockOutputs:
@@ -115,10 +135,7 @@ class Vector:
         actual = [(receipt.reference, receipt.status) for receipt in self.executor.outputs.receipts]
         expected = [(body.reference, status) for body, status in cases if status is not SKIPPED]
         assert actual == expected, f"{self.name}: {note}: receipts are {actual}, expected {expected}"
-        if discard:
-            self.record_step("X8: discard", protocol.DISCARD)
-        else:
-            self.record_step("X8: commit", protocol.COMMIT)
+        self.record_block_end(discard)
         return self.executor.outputs
 
     def record_apply(
@@ -128,8 +145,7 @@ class Vector:
 
     def _build_body(self, kind: int, sender: int, amount: int, target: bytes, expiry: int | None) -> Body:
         """Build a body with a unique reference and the sender's initial key."""
-        self._body_count += 1
-        reference = derive_bytes(f"reference {self._body_count}", 16)
+        reference = self.generate_reference()
         expiry = self.state.height + 10 if expiry is None else expiry
         return Body(1, kind, 0, sender, amount, expiry, 0, reference, derive_key(sender), target)
 

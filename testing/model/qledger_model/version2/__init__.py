@@ -1,0 +1,1 @@
+"""Rule version 2 (spec/execution-2.md). Each module extends the parent package's module of the same name."""
