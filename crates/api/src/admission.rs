@@ -1,13 +1,15 @@
 //! Decides, for a slice of transactions, which already have a result, which are refused and which enter the lane.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use qledger_schema::Refusal;
 use qledger_storage::{Ledger, Outcome};
-use qledger_types::{Height, MAX_LIFETIME, Records, Transaction, TransactionId, UnusableKey};
+use qledger_types::{Account, Height, MAX_LIFETIME, Records, Transaction, TransactionId, UnusableKey};
 
 use crate::context::Context;
 use crate::error::ApiResult;
+use crate::member::{Caller, Member};
 
 /// `Ok(Outcome::Unexpired)` is `pending`.
 pub type Verdict = Result<Outcome, Refusal>;
@@ -27,38 +29,41 @@ impl Lookup {
     }
 }
 
-/// The transactions that passed every check but the signature's.
+/// The transactions that passed every check but those of the signature and the budgets.
 struct Candidates {
     indexes: Vec<usize>,
     transactions: Arc<Records<Transaction>>,
+    /// The sender of each transaction of the request, at `sender_height`.
+    senders: Vec<Option<Account>>,
+    sender_height: Height,
 }
 
 pub async fn admit_transactions(
     context: &Arc<Context>,
+    caller: &Caller,
     ledger: &Arc<Ledger>,
     transactions: impl AsRef<[Transaction]> + Send + 'static,
 ) -> ApiResult<Lookup> {
-    let transaction_count = transactions.as_ref().len();
-    context.admission_window.run_admission(transaction_count, check_and_send(context, ledger, transactions)).await
-}
-
-async fn check_and_send(
-    context: &Arc<Context>,
-    ledger: &Arc<Ledger>,
-    transactions: impl AsRef<[Transaction]> + Send + 'static,
-) -> ApiResult<Lookup> {
+    let (transaction_count, signature_check) = (transactions.as_ref().len(), &caller.signature_check);
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
         // The request body is kept until admission ends, so that it counts against `max_request_bytes`.
         move || Ok((screen_transactions(&context, &ledger, transactions.as_ref())?, transactions))
     };
-    let ((mut lookup, candidates), _body) = context.submission_workers.run_blocking(work).await?;
-    if !candidates.indexes.is_empty() {
-        for index in context.node.verify_signatures(Arc::clone(&candidates.transactions)).await {
+    let shared_checks = async {
+        let ((lookup, candidates), body) = context.submission_workers.run_blocking(work).await?;
+        let is_confirmed = signature_check.confirm_signatures(&*context.node, &candidates.transactions).await;
+        Ok((lookup, candidates, is_confirmed, body))
+    };
+    let (mut lookup, candidates, is_confirmed, _body) =
+        context.admission_window.run_admission(transaction_count, shared_checks).await?;
+    if !is_confirmed {
+        for index in signature_check.find_invalid_signatures(&*context.node, &candidates.transactions).await? {
             lookup.verdicts[candidates.indexes[index]] = Err(Refusal::InvalidSignature);
         }
-        send_candidates(context, &mut lookup, candidates);
     }
+    let account_count = ledger.get_state().get_summary().account_count;
+    send_candidates(context, &caller.member, account_count, &mut lookup, candidates);
     context.metrics.count_refusals(&lookup.verdicts);
     Ok(lookup)
 }
@@ -122,11 +127,19 @@ fn screen_transactions(
     } else {
         indexes.iter().map(|index| transactions[*index]).collect()
     };
-    Ok((lookup, Candidates { indexes, transactions: Arc::new(selected) }))
+    Ok((lookup, Candidates { indexes, transactions: Arc::new(selected), senders: accounts, sender_height: key_height }))
 }
 
 /// Ids and capacity are checked again under the lock, because other requests ran during signature verification.
-fn send_candidates(context: &Context, lookup: &mut Lookup, candidates: Candidates) {
+fn send_candidates(
+    context: &Context,
+    member: &Member,
+    account_count: u64,
+    lookup: &mut Lookup,
+    candidates: Candidates,
+) {
+    let mut budgets = context.outcome_budgets.lock();
+    let submission = budgets.begin_submission(&member.name, candidates.sender_height, account_count);
     let mut log = context.intake_log.lock();
     let capacity = log.refresh_capacity(context.node.get_replica_status());
     let mut admitted = Vec::with_capacity(candidates.indexes.len());
@@ -136,6 +149,12 @@ fn send_candidates(context: &Context, lookup: &mut Lookup, candidates: Candidate
         }
         if admitted.len() as u64 >= capacity {
             lookup.verdicts[index] = Err(Refusal::BacklogFull);
+            continue;
+        }
+        let body = &candidates.transactions[candidate_index].body;
+        let sender = candidates.senders[index].as_ref().expect("a candidate's sender exists");
+        if let Err(refusal) = budgets.charge_transaction(&submission, &lookup.ids[index], body, sender) {
+            lookup.verdicts[index] = Err(refusal);
             continue;
         }
         log.insert_id(&lookup.ids[index]);
@@ -150,7 +169,10 @@ fn send_candidates(context: &Context, lookup: &mut Lookup, candidates: Candidate
         context.metrics.count_admissions(admitted.len());
         return;
     }
-    admitted.iter().for_each(|index| log.remove_id(&lookup.ids[candidates.indexes[*index]]));
+    for id in admitted.iter().map(|index| &lookup.ids[candidates.indexes[*index]]) {
+        log.remove_id(id);
+        budgets.refund_deposit(id, Instant::now());
+    }
     for index in candidates.indexes {
         if lookup.verdicts[index].is_ok() && !log.contains_id(&lookup.ids[index]) {
             lookup.verdicts[index] = Err(Refusal::BacklogFull);

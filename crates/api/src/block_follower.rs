@@ -45,9 +45,11 @@ fn record_block(context: &Context, ledger: &Ledger, height: Height) {
     // Storage reports an unreadable block itself, and no answer depends on this one.
     if let Ok(Some(block)) = ledger.get_block(height) {
         for receipts in block.outputs.get_receipts().chunks(RECEIPTS_PER_LOCK) {
+            context.outcome_budgets.lock().record_receipts(receipts);
             let mut log = context.intake_log.lock();
             receipts.iter().for_each(|receipt| log.record_receipt(receipt));
         }
     }
     context.intake_log.lock().advance_height(height);
+    context.outcome_budgets.lock().finish_block(height);
 }

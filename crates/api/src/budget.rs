@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use qledger_schema::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ApiResult};
@@ -11,20 +12,30 @@ use crate::error::{ApiError, ApiResult};
 /// How long work may queue for a blocking thread before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
+#[derive(Clone)]
 pub struct Budget {
     name: &'static str,
     limit: u32,
     semaphore: Arc<Semaphore>,
+    /// The node's budget, if this is a member's share of it.
+    parent: Option<Arc<Budget>>,
 }
 
 /// Returns its units to the budget when dropped.
 pub struct Reservation {
     _permit: OwnedSemaphorePermit,
+    _parent_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Budget {
     pub fn new(name: &'static str, limit: u32) -> Self {
-        Self { name, limit, semaphore: Arc::new(Semaphore::new(limit as usize)) }
+        Self { name, limit, semaphore: Arc::new(Semaphore::new(limit as usize)), parent: None }
+    }
+
+    /// One member's part: three quarters, so that some is always left for the others, but at least `min_limit`.
+    pub fn create_share(&self, min_limit: u32) -> Self {
+        let limit = (self.limit - self.limit / 4).max(min_limit);
+        Self { parent: Some(Arc::new(self.clone())), ..Self::new(self.name, limit) }
     }
 
     pub fn get_name(&self) -> &'static str {
@@ -38,15 +49,24 @@ impl Budget {
     /// Never waits. A `unit_count` above the limit takes the whole budget, so that one request alone always fits.
     pub fn reserve_units(&self, unit_count: usize) -> ApiResult<Reservation> {
         let unit_count = unit_count.min(self.limit.max(1) as usize) as u32;
-        let permit = Arc::clone(&self.semaphore).try_acquire_many_owned(unit_count);
-        permit.map(|_permit| Reservation { _permit }).map_err(|_| ApiError::from_limit(self.name, self.limit))
+        self.complete_reservation(Arc::clone(&self.semaphore).try_acquire_many_owned(unit_count).ok())
+    }
+
+    fn complete_reservation(&self, permit: Option<OwnedSemaphorePermit>) -> ApiResult<Reservation> {
+        let Self { name, limit, parent, .. } = self;
+        let permit = permit.ok_or_else(|| match parent {
+            None => ApiError::from_limit(name, *limit),
+            Some(_) => ApiError::new(ErrorCode::Overloaded, format!("this member is at its share of {name}: {limit}")),
+        })?;
+        let parent_reservation =
+            parent.as_ref().map(|parent| parent.reserve_units(permit.num_permits())).transpose()?;
+        Ok(Reservation { _permit: permit, _parent_permit: parent_reservation.map(|reservation| reservation._permit) })
     }
 
     /// Like [`Self::reserve_units`], but waits in arrival order for up to `timeout`.
     pub async fn reserve_within(&self, unit_count: usize, timeout: Duration) -> ApiResult<Reservation> {
         let permit = Arc::clone(&self.semaphore).acquire_many_owned(unit_count.min(self.limit as usize) as u32);
-        let permit = tokio::time::timeout(timeout, permit).await.ok().and_then(Result::ok);
-        permit.map(|_permit| Reservation { _permit }).ok_or_else(|| ApiError::from_limit(self.name, self.limit))
+        self.complete_reservation(tokio::time::timeout(timeout, permit).await.ok().and_then(Result::ok))
     }
 
     /// Runs `work` on a blocking thread, once one unit is free.
@@ -61,18 +81,16 @@ impl Budget {
     }
 }
 
-impl Reservation {
-    /// Keeps the reservation for as long as any part of `bytes` is referenced.
-    pub fn attach_to(self, bytes: Bytes) -> Bytes {
-        struct Owner {
-            bytes: Bytes,
-            _reservation: Reservation,
-        }
-        impl AsRef<[u8]> for Owner {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
-        Bytes::from_owner(Owner { bytes, _reservation: self })
+/// Keeps `reservations` for as long as any part of `bytes` is referenced.
+pub fn attach_reservations(bytes: Bytes, reservations: Vec<Reservation>) -> Bytes {
+    struct Owner {
+        bytes: Bytes,
+        _reservations: Vec<Reservation>,
     }
+    impl AsRef<[u8]> for Owner {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Owner { bytes, _reservations: reservations })
 }

@@ -3,15 +3,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
-use tokio_rustls::TlsAcceptor;
 
-use crate::access::Members;
+use crate::credentials::{load_tls, load_tokens};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -31,15 +27,25 @@ pub struct ApiConfig {
     /// The certificate chain, in PEM.
     pub tls_certificate: Option<PathBuf>,
     pub tls_key: Option<PathBuf>,
-    /// One `NAME TOKEN` per line.
+    /// One `NAME TOKEN` or `NAME TOKEN monitoring` per line.
     pub tokens_file: Option<PathBuf>,
+    /// Further names that the `Host` header may have without TLS.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_hosts: Vec<String>,
     pub limits: Limits,
 }
 
 impl Default for ApiConfig {
     fn default() -> Self {
         let listen_address = (Ipv4Addr::LOCALHOST, 8600).into();
-        Self { listen_address, tls_certificate: None, tls_key: None, tokens_file: None, limits: Limits::default() }
+        Self {
+            listen_address,
+            tls_certificate: None,
+            tls_key: None,
+            tokens_file: None,
+            allowed_hosts: Vec::new(),
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -70,6 +76,12 @@ pub struct Limits {
     pub requests_per_second: NonZeroU32,
     /// Per member token.
     pub transactions_per_second: NonZeroU32,
+    /// Rejected transactions per member.
+    pub rejections_per_second: NonZeroU32,
+    pub account_rejections_per_second: NonZeroU32,
+    /// Opened accounts per member.
+    pub openings_per_hour: NonZeroU32,
+    pub account_openings_per_hour: NonZeroU32,
 }
 
 impl Default for Limits {
@@ -88,6 +100,10 @@ impl Default for Limits {
             io_timeout_ms: 30_000,
             requests_per_second: const { NonZeroU32::new(10_000).unwrap() },
             transactions_per_second: const { NonZeroU32::new(50_000).unwrap() },
+            rejections_per_second: const { NonZeroU32::new(1000).unwrap() },
+            account_rejections_per_second: const { NonZeroU32::new(100).unwrap() },
+            openings_per_hour: const { NonZeroU32::new(100_000).unwrap() },
+            account_openings_per_hour: const { NonZeroU32::new(50_000).unwrap() },
         }
     }
 }
@@ -115,37 +131,21 @@ impl Limits {
 impl ApiConfig {
     /// Also reads and checks the files that it names.
     pub fn validate_settings(&self) -> Result<(), ConfigError> {
-        self.load_credentials().map(drop)
-    }
-
-    pub(crate) fn load_credentials(&self) -> Result<(Option<TlsAcceptor>, Option<Members>), ConfigError> {
         self.limits.validate_settings()?;
-        let tls = match (&self.tls_certificate, &self.tls_key) {
-            (Some(certificate), Some(key)) => Some(load_tls(certificate, key)?),
-            (None, None) => None,
-            _ => return Err(ConfigError("api.tls_certificate and api.tls_key must be set together".into())),
-        };
-        let members = self.tokens_file.as_ref().map(|path| Members::load(path, &self.limits)).transpose()?;
-        if !self.listen_address.ip().to_canonical().is_loopback() && (tls.is_none() || members.is_none()) {
+        let tls = load_tls(self)?;
+        let tokens = self.tokens_file.as_ref().map(|path| load_tokens(path, drop)).transpose()?;
+        if let Some(host) = self.allowed_hosts.iter().find(|host| host.contains([':', '/', '*'])) {
+            return Err(ConfigError(format!(
+                "api.allowed_hosts has `{host}`, expected a name without a port or wildcard"
+            )));
+        }
+        if !self.listen_address.ip().to_canonical().is_loopback() && (tls.is_none() || tokens.is_none()) {
             return Err(ConfigError(format!(
                 "api.listen_address {} is not a loopback address, so api.tls_certificate, api.tls_key and api.tokens_file \
                  are required",
                 self.listen_address
             )));
         }
-        Ok((tls, members))
+        Ok(())
     }
-}
-
-fn load_tls(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor, ConfigError> {
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
-    let key =
-        PrivateKeyDer::from_pem_file(key_path).map_err(|error| ConfigError::from_file("tls_key", key_path, error))?;
-    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
-        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
-    Ok(Arc::new(config).into())
 }

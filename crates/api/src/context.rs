@@ -4,43 +4,48 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use qledger_replica::ReplicaStatus;
 use qledger_schema::ErrorCode;
 use qledger_storage::Ledger;
 use qledger_types::{Genesis, Hash, Height};
 use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::access::Members;
 use crate::admission_window::AdmissionWindow;
 use crate::block_cache::{AccountIndex, BlockCache, IdIndex};
 use crate::budget::Budget;
+use crate::connections::Connections;
 use crate::error::{ApiError, ApiResult};
 use crate::intake_log::IntakeLog;
+use crate::member::{Member, Resources};
 use crate::metrics::Metrics;
-use crate::{Limits, NodeHandle};
+use crate::outcome_budgets::OutcomeBudgets;
+use crate::tokens::{Tokens, TokensFile};
+use crate::{ApiConfig, NodeHandle};
 
 pub struct Context {
     pub node: Arc<dyn NodeHandle>,
     pub genesis: Arc<Genesis>,
     pub chain_id: Hash,
-    pub limits: Limits,
-    pub members: Option<Members>,
+    pub config: ApiConfig,
+    pub tls: RwLock<Option<TlsAcceptor>>,
+    pub tokens: RwLock<Tokens>,
+    /// The member of every request, unless there is a tokens file.
+    pub anonymous_member: Arc<Member>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
-    pub connections: Budget,
-    pub streams: Budget,
-    pub waiting_transactions: Budget,
+    pub connections: Connections,
+    pub resources: Resources,
     pub admission_window: AdmissionWindow,
-    pub request_bytes: Budget,
-    pub response_bytes: Budget,
     // Separate, so that statements and streams delay neither a submission nor the reads that prove its receipt.
     pub submission_workers: Budget,
     pub history_workers: Budget,
     pub statement_workers: Budget,
     pub stream_workers: Budget,
     pub intake_log: Mutex<IntakeLog>,
+    pub outcome_budgets: Mutex<OutcomeBudgets>,
     pub id_indexes: BlockCache<IdIndex>,
     pub account_indexes: BlockCache<AccountIndex>,
     /// The finalized height when the replica was first seen caught up, or `Height::MAX` before that.
@@ -48,34 +53,40 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(node: Arc<dyn NodeHandle>, genesis: Arc<Genesis>, limits: Limits, members: Option<Members>) -> Self {
+    pub fn new(node: Arc<dyn NodeHandle>, genesis: Arc<Genesis>, config: ApiConfig) -> Self {
+        let limits = &config.limits;
+        let resources = Resources::new(limits);
         Self {
             node,
             chain_id: genesis.compute_chain_id(),
             genesis,
-            members,
+            tls: RwLock::default(),
+            tokens: RwLock::default(),
+            anonymous_member: Arc::new(Member::new_anonymous(limits, resources.clone())),
             metrics: Metrics::default(),
             shutdown: CancellationToken::new(),
-            connections: Budget::new("max_connections", limits.max_connections),
-            streams: Budget::new("max_streams", limits.max_streams),
-            waiting_transactions: Budget::new("max_waiting_transactions", limits.max_waiting_transactions),
+            connections: Connections::new(limits.max_connections),
+            resources,
             admission_window: AdmissionWindow::new(limits.max_admitting_transactions),
-            request_bytes: Budget::new("max_request_bytes", limits.max_request_bytes),
-            response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
             submission_workers: Budget::new("worker_count", limits.worker_count),
             history_workers: Budget::new("worker_count", limits.worker_count),
             statement_workers: Budget::new("worker_count", limits.worker_count),
             stream_workers: Budget::new("worker_count", limits.worker_count),
             intake_log: Mutex::new(IntakeLog::new(limits.max_recent_admissions as usize)),
+            outcome_budgets: Mutex::new(OutcomeBudgets::new(limits.clone())),
             id_indexes: BlockCache::default(),
             account_indexes: BlockCache::default(),
             caught_up_height: Height::MAX.into(),
-            limits,
+            config,
         }
     }
 
+    pub fn apply_tokens(&self, file: TokensFile) {
+        self.tokens.write().apply_file(file, |name| Member::new(name, &self.config.limits, &self.resources));
+    }
+
     pub fn get_io_timeout(&self) -> Duration {
-        Duration::from_millis(self.limits.io_timeout_ms.into())
+        Duration::from_millis(self.config.limits.io_timeout_ms.into())
     }
 
     /// The height that the ledger must reach before any answer, or `None` while the replica has not caught up.
@@ -129,7 +140,7 @@ impl Context {
     }
 
     pub async fn require_height(&self, ledger: &Ledger, min_height: Height) -> ApiResult<()> {
-        let timeout = Duration::from_millis(self.limits.min_height_timeout_ms.into());
+        let timeout = Duration::from_millis(self.config.limits.min_height_timeout_ms.into());
         if ledger.get_height() >= min_height || self.wait_for_height(ledger, min_height, Instant::now() + timeout).await
         {
             return Ok(());

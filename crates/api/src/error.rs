@@ -31,6 +31,10 @@ impl ApiError {
         Self::new(ErrorCode::Syncing, "the node has not caught up yet; see /v1/status")
     }
 
+    pub fn from_damage() -> Self {
+        Self::new(ErrorCode::Syncing, "the node is rebuilding its state after disk damage")
+    }
+
     pub fn from_limit(name: &str, value: u32) -> Self {
         Self::new(ErrorCode::Overloaded, format!("the node is at its limit: {name} is {value}"))
     }
@@ -52,6 +56,7 @@ impl From<StorageError> for ApiError {
         match error {
             StorageError::IndexLagging { .. } => Self::new(ErrorCode::Overloaded, error),
             StorageError::Stopped(_) => Self::new(ErrorCode::Unhealthy, "the node's storage has stopped"),
+            StorageError::StateDamaged(_) => Self::from_damage(),
             _ => Self::from_internal(error),
         }
     }

@@ -4,15 +4,17 @@ use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use qledger_schema::{BinaryHeader, ErrorCode, MAX_SUBMISSION_TRANSACTIONS};
 use qledger_types::{Height, Transaction};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use crate::budget::attach_reservations;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+use crate::member::Member;
 
 pub const MAX_JSON_BODY_BYTES: usize = 4096;
 pub const MAX_BINARY_BODY_BYTES: usize =
@@ -47,19 +49,35 @@ pub struct ReadQuery {
 }
 
 /// The body counts against `max_request_bytes` until its last reference is dropped.
-pub async fn read_body(context: &Context, body: Body, max_bytes: usize) -> ApiResult<Bytes> {
+pub async fn read_body(context: &Context, member: &Member, body: Body, max_bytes: usize) -> ApiResult<Bytes> {
+    let timeout = context.get_io_timeout();
+    tokio::time::timeout(timeout, collect_body(member, body, max_bytes))
+        .await
+        .map_err(|_| ApiError::new(ErrorCode::RequestTimeout, format!("the request body took over {timeout:?}")))?
+}
+
+/// Reserves memory as bytes arrive, because a `Content-Length` costs its sender nothing.
+async fn collect_body(member: &Member, mut body: Body, max_bytes: usize) -> ApiResult<Bytes> {
     let build_size_error =
         || ApiError::new(ErrorCode::BodyTooLarge, format!("the request body exceeds {max_bytes} bytes"));
-    let length = body.size_hint().exact().unwrap_or(max_bytes as u64);
-    if length > max_bytes as u64 {
+    let max_length = body.size_hint().exact().unwrap_or(max_bytes as u64);
+    if max_length > max_bytes as u64 {
         return Err(build_size_error());
     }
-    let reservation = context.request_bytes.reserve_units(length as usize)?;
-    let timeout = context.get_io_timeout();
-    match tokio::time::timeout(timeout, Limited::new(body, max_bytes).collect()).await {
-        Ok(Ok(collected)) => Ok(reservation.attach_to(collected.to_bytes())),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(build_size_error()),
-        Ok(Err(error)) => Err(ApiError::from_request(format!("cannot read the request body: {error}"))),
-        Err(_) => Err(ApiError::new(ErrorCode::RequestTimeout, format!("the request body took over {timeout:?}"))),
+    let (mut buffer, mut reservations) = (Vec::new(), Vec::new());
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| ApiError::from_request(format!("cannot read the request body: {error}")))?;
+        let Some(data) = frame.data_ref() else { continue };
+        let length = buffer.len() + data.len();
+        if length as u64 > max_length {
+            return Err(build_size_error());
+        }
+        if length > buffer.capacity() {
+            let capacity = (2 * length).min(max_length as usize);
+            reservations.push(member.resources.request_bytes.reserve_units(capacity - buffer.capacity())?);
+            buffer.reserve_exact(capacity - buffer.len());
+        }
+        buffer.extend_from_slice(data);
     }
+    Ok(attach_reservations(buffer.into(), reservations))
 }

@@ -1,22 +1,27 @@
 //! The HTTP API of a node (`docs/api.md`). It serves members and auditors, and has no administration.
 
-mod access;
 mod admission;
 mod admission_window;
 mod block_cache;
 mod block_follower;
 mod budget;
 mod config;
+mod connections;
 mod context;
+mod credentials;
 mod error;
 mod extract;
 mod halt;
 mod intake_log;
+mod member;
 mod metrics;
 mod middleware;
 mod node;
+mod outcome_budgets;
 mod routes;
 mod server;
+mod signature_check;
+mod tokens;
 mod waiting;
 mod web;
 

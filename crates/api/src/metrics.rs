@@ -7,25 +7,32 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::admission::Verdict;
-use crate::budget::Budget;
 
 pub struct Metrics {
     registry: Registry,
     responses: Family<[(&'static str, u16); 1], Counter>,
     admitted: Counter,
     refused: Counter,
+    reload_failed: Gauge,
     reserved: Family<[(&'static str, &'static str); 1], Gauge>,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
-        let (responses, admitted, refused, reserved) = Default::default();
-        let mut metrics =
-            Self { registry: Registry::with_prefix("qledger_api"), responses, admitted, refused, reserved };
+        let (responses, admitted, refused, reload_failed, reserved) = Default::default();
+        let mut metrics = Self {
+            registry: Registry::with_prefix("qledger_api"),
+            responses,
+            admitted,
+            refused,
+            reload_failed,
+            reserved,
+        };
         let registry = &mut metrics.registry;
         registry.register("responses", "Responses by HTTP status", metrics.responses.clone());
         registry.register("admitted_transactions", "Transactions passed to the lane", metrics.admitted.clone());
         registry.register("refused_transactions", "Transactions refused at admission", metrics.refused.clone());
+        registry.register("reload_failed", "1 if a credentials file is invalid", metrics.reload_failed.clone());
         registry.register("limit_usage", "Units in use of each named limit", metrics.reserved.clone());
         metrics
     }
@@ -44,10 +51,28 @@ impl Metrics {
         self.refused.inc_by(verdicts.iter().filter(|verdict| verdict.is_err()).count() as u64);
     }
 
-    pub fn append_text(&self, text: &mut String, budgets: &[&Budget]) {
-        for budget in budgets {
-            self.reserved.get_or_create(&[("limit", budget.get_name())]).set(budget.count_reserved() as i64);
-        }
-        encode_registry(text, &self.registry).expect("writing to a string cannot fail");
+    pub fn record_reload(&self, is_successful: bool) {
+        self.reload_failed.set((!is_successful).into());
     }
+
+    pub fn record_usage(&self, limit_name: &'static str, unit_count: usize) {
+        self.reserved.get_or_create(&[("limit", limit_name)]).set(unit_count as i64);
+    }
+
+    /// Returns the node's series and the API's in the Prometheus text format.
+    pub fn render_text(&self, mut node_series: String) -> String {
+        encode_registry(&mut node_series, &self.registry).expect("writing to a string cannot fail");
+        convert_openmetrics(&node_series)
+    }
+}
+
+/// OpenMetrics omits `_total` from a counter's `HELP` and `TYPE` lines. The Prometheus format requires it there.
+fn convert_openmetrics(text: &str) -> String {
+    let counter_names: Vec<_> =
+        text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter")).collect();
+    let convert_line = |line: &str| match line.splitn(4, ' ').collect::<Vec<_>>()[..] {
+        ["#", keyword, name, rest] if counter_names.contains(&name) => format!("# {keyword} {name}_total {rest}\n"),
+        _ => format!("{line}\n"),
+    };
+    text.lines().map(convert_line).collect()
 }

@@ -24,10 +24,12 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>>;
     /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Public, through /health/live.
     fn get_failure(&self) -> Option<String>;
-    /// The indexes of the invalid signatures. At most 16,384 well-formed transactions per call, often just one.
-    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>>;
+    /// Whether all signatures are valid. At most 16,384 well-formed transactions per call, often just one.
+    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<bool>;
+    /// The indexes of the invalid signatures. It may be slow, but must not delay [`Self::verify_signatures`].
+    fn find_invalid_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>>;
     /// Queues `Event::Intake`. Returns false if the queue is full or closed.
     fn send_intake(&self, transactions: Records<Transaction>) -> bool;
-    /// Prometheus text format 0.0.4, without "# EOF". The API appends its own qledger_api_* series.
+    /// OpenMetrics text, without "# EOF". The API appends its own qledger_api_* series.
     fn render_metrics(&self) -> String;
 }

@@ -7,26 +7,33 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::CONNECTION;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use qledger_types::Genesis;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
 use crate::block_follower::follow_blocks;
 use crate::budget::Budget;
+use crate::connections::Connection;
 use crate::context::Context;
+use crate::credentials::{FileDigests, compute_file_digests, install_credentials, watch_credentials};
 use crate::error::ApiError;
-use crate::{ApiConfig, ConfigError, NodeHandle};
+use crate::{ApiConfig, ConfigError, Limits, NodeHandle};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Connections past `max_connections` that are kept just long enough to be told so. Further ones are closed.
 const MAX_REFUSED_CONNECTIONS: u32 = 64;
 const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Sockets beyond `max_connections`: the refused ones, and evicted ones whose tasks have not ended yet.
+const MAX_EXCESS_SOCKETS: u32 = MAX_REFUSED_CONNECTIONS + 16;
+const MIN_CONNECTIONS: u32 = 16;
 /// Bounds a request's head, and each connection's read and write buffers.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -35,7 +42,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ApiServer {
     listener: TcpListener,
     local_address: SocketAddr,
-    tls: Option<TlsAcceptor>,
+    hangup: Signal,
+    file_digests: FileDigests,
     context: Arc<Context>,
 }
 
@@ -45,12 +53,17 @@ impl ApiServer {
         genesis: Arc<Genesis>,
         node: Arc<dyn NodeHandle>,
     ) -> Result<Self, ConfigError> {
-        let (tls, members) = config.load_credentials()?;
+        config.validate_settings()?;
+        let hangup =
+            signal(SignalKind::hangup()).map_err(|error| ConfigError(format!("cannot handle SIGHUP: {error}")))?;
         let (local_address, listener) = open_listener(config.listen_address).map_err(|error| {
             ConfigError(format!("cannot listen on api.listen_address {}: {error}", config.listen_address))
         })?;
-        let context = Arc::new(Context::new(node, genesis, config.limits.clone(), members));
-        Ok(Self { listener, local_address, tls, context })
+        let (mut config, file_digests) = (config.clone(), compute_file_digests(config));
+        fit_descriptor_limit(&mut config.limits, genesis.validators.len());
+        let context = Arc::new(Context::new(node, genesis, config));
+        install_credentials(&context)?;
+        Ok(Self { listener, local_address, hangup, file_digests, context })
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -59,39 +72,38 @@ impl ApiServer {
 
     /// After `shutdown`, waiting requests are answered with what is known, and streams end.
     pub async fn serve_requests(self, shutdown: impl Future<Output = ()> + Send + 'static) {
-        let Self { listener, tls, context, .. } = self;
+        let Self { listener, hangup, file_digests, context, .. } = self;
         let _cancel_on_drop = context.shutdown.clone().drop_guard();
         let router = crate::routes::build_router(&context);
-        let refusal = ApiError::from_limit("max_connections", context.limits.max_connections);
+        let max_connections = context.config.limits.max_connections;
+        let refusal = ApiError::from_limit("max_connections", max_connections);
         let refusing_router = Router::new().fallback(move || async move { ([(CONNECTION, "close")], refusal) });
         let refused_connections = Budget::new("refused connections", MAX_REFUSED_CONNECTIONS);
         let (tasks, mut shutdown) = (TaskTracker::new(), pin!(shutdown));
         tasks.spawn(context.shutdown.clone().run_until_cancelled_owned(follow_blocks(Arc::clone(&context))));
+        let watcher = watch_credentials(Arc::clone(&context), hangup, file_digests);
+        tasks.spawn(context.shutdown.clone().run_until_cancelled_owned(watcher));
+        let sockets = Arc::new(Semaphore::new(max_connections as usize + MAX_EXCESS_SOCKETS as usize));
         loop {
-            let socket = tokio::select! {
+            let (socket, permit) = tokio::select! {
                 () = &mut shutdown => break,
-                accepted = listener.accept() => match accepted {
-                    Ok((socket, _)) => socket,
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an API connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                        continue;
-                    }
-                },
+                accepted = accept_socket(&listener, &sockets) => accepted,
             };
-            let (reservation, router, lifetime) = if let Ok(reservation) = context.connections.reserve_units(1) {
-                (reservation, &router, Duration::MAX)
+            let connection = context.connections.admit_connection();
+            let (router, lifetime, refusal) = if connection.is_some() {
+                (&router, Duration::MAX, None)
             } else if let Ok(reservation) = refused_connections.reserve_units(1) {
-                (reservation, &refusing_router, REFUSED_CONNECTION_TIMEOUT)
+                (&refusing_router, REFUSED_CONNECTION_TIMEOUT, Some(reservation))
             } else {
                 continue;
             };
-            let connection = serve_socket(Arc::clone(&context), tls.clone(), router.clone(), socket);
+            let eviction = connection.as_ref().map(|connection| connection.eviction.clone()).unwrap_or_default();
+            let service = serve_socket(Arc::clone(&context), router.clone(), connection, socket);
             tasks.spawn(async move {
-                if let Ok(Err(error)) = timeout(lifetime, connection).await {
+                if let Some(Ok(Err(error))) = eviction.run_until_cancelled(timeout(lifetime, service)).await {
                     tracing::debug!(%error, "an API connection failed");
                 }
-                drop(reservation);
+                drop((permit, refusal));
             });
         }
         drop(listener);
@@ -110,34 +122,76 @@ fn open_listener(address: SocketAddr) -> std::io::Result<(SocketAddr, TcpListene
     Ok((socket.local_addr()?, socket.listen(LISTEN_BACKLOG)?))
 }
 
+/// Lowers the limits so that clients cannot take the file descriptors that storage, executors and the mesh need.
+fn fit_descriptor_limit(limits: &mut Limits, validator_count: usize) {
+    let descriptor_limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+    // Half of what the two sockets per validator leave.
+    let socket_count =
+        u32::try_from(descriptor_limit.saturating_sub(2 * validator_count as u64) / 2).unwrap_or(u32::MAX);
+    let max_connections = socket_count.saturating_sub(MAX_EXCESS_SOCKETS).max(MIN_CONNECTIONS);
+    if max_connections < limits.max_connections {
+        let max_streams = limits.max_streams.min(max_connections / 2);
+        tracing::warn!(descriptor_limit, max_connections, max_streams, "lowered api.limits to fit the open-file limit");
+        (limits.max_connections, limits.max_streams) = (max_connections, max_streams);
+    }
+}
+
+async fn accept_socket(listener: &TcpListener, sockets: &Arc<Semaphore>) -> (TcpStream, OwnedSemaphorePermit) {
+    let permit = Arc::clone(sockets).acquire_owned().await.expect("the semaphore is never closed");
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return (socket, permit),
+            Err(error) => tracing::warn!(%error, "cannot accept an API connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
+/// `connection` is `None` for a refused one.
 async fn serve_socket(
     context: Arc<Context>,
-    tls: Option<TlsAcceptor>,
     router: Router,
+    connection: Option<Arc<Connection>>,
     socket: TcpStream,
 ) -> Result<(), axum::BoxError> {
+    let io_timeout = context.get_io_timeout();
     socket.set_nodelay(true)?;
+    // The buffers and the boxed future below are allocated only for a client that sends something.
+    timeout(io_timeout, socket.readable()).await??;
     // A client that stops reading is disconnected.
     let mut socket = TimeoutWriter::new(socket);
-    socket.set_timeout(Some(context.get_io_timeout()));
-    let socket = Box::pin(socket);
-    match tls {
-        Some(tls) => serve_http(&context, router, timeout(context.get_io_timeout(), tls.accept(socket)).await??).await,
-        None => serve_http(&context, router, socket).await,
-    }
+    socket.set_timeout(Some(io_timeout));
+    let (socket, tls) = (Box::pin(socket), context.tls.read().clone());
+    Box::pin(async move {
+        match tls {
+            Some(tls) => {
+                serve_http(&context, router, connection, timeout(io_timeout, tls.accept(socket)).await??).await
+            }
+            None => serve_http(&context, router, connection, socket).await,
+        }
+    })
+    .await
 }
 
 async fn serve_http(
     context: &Context,
     router: Router,
+    connection: Option<Arc<Connection>>,
     socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
 ) -> Result<(), axum::BoxError> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        if let Some(connection) = &connection {
+            request.extensions_mut().insert(Arc::clone(connection));
+        }
+        router.call(request)
+    });
     let mut connection = pin!(
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(context.get_io_timeout())
             .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router))
+            .serve_connection(TokioIo::new(socket), service)
     );
     if let Some(result) = context.shutdown.run_until_cancelled(connection.as_mut()).await {
         return Ok(result?);

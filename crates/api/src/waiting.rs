@@ -14,6 +14,7 @@ use crate::admission::Lookup;
 use crate::budget::Reservation;
 use crate::context::Context;
 use crate::error::ApiResult;
+use crate::member::Member;
 
 pub struct Wait {
     deadline: Instant,
@@ -22,10 +23,15 @@ pub struct Wait {
 
 impl Wait {
     /// Call it before admission, so that a refusal means that nothing was admitted.
-    pub fn reserve_transactions(context: &Context, wait_ms: u64, transaction_count: usize) -> ApiResult<Self> {
-        let wait = Duration::from_millis(wait_ms.min(context.limits.max_wait_ms.into()));
+    pub fn reserve_transactions(
+        context: &Context,
+        member: &Member,
+        wait_ms: u64,
+        transaction_count: usize,
+    ) -> ApiResult<Self> {
+        let wait = Duration::from_millis(wait_ms.min(context.config.limits.max_wait_ms.into()));
         let _reservation =
-            context.waiting_transactions.reserve_units(if wait.is_zero() { 0 } else { transaction_count })?;
+            member.resources.waiting_transactions.reserve_units(if wait.is_zero() { 0 } else { transaction_count })?;
         Ok(Self { deadline: Instant::now() + wait, _reservation })
     }
 

@@ -54,8 +54,12 @@ impl NodeHandle for Node {
         failure.or_else(|| stall.map(describe_stall))
     }
 
-    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
+    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<bool> {
         Box::pin(self.verification.verify_intake(transactions))
+    }
+
+    fn find_invalid_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
+        Box::pin(self.verification.find_invalid_intake(transactions))
     }
 
     fn send_intake(&self, transactions: Records<Transaction>) -> bool {

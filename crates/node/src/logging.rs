@@ -8,6 +8,7 @@ use prometheus_client::metrics::counter::Counter;
 use qledger_replica::Report;
 use qledger_types::PublicKey;
 use tracing::{debug, error, info, warn};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 use crate::config::{LogConfig, LogFormat};
@@ -15,15 +16,20 @@ use crate::node::Node;
 
 const PEER_LOG_WINDOW: Duration = Duration::from_secs(10);
 const MAX_PEER_LINES_PER_WINDOW: u64 = 10;
+/// Further lines are dropped.
+const MAX_QUEUED_LINES: usize = 16_384;
 
-pub fn install_subscriber(config: &LogConfig) {
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&config.filter)).with_writer(std::io::stderr);
+/// A separate thread writes, so that a blocked or closed standard error cannot stop the node. Dropping the result flushes.
+pub fn install_subscriber(config: &LogConfig) -> WorkerGuard {
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINES).finish(std::io::stderr());
+    let builder = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&config.filter)).with_writer(writer);
     // Fails only if the embedding program has installed its own subscriber, which is then kept.
     let _ = match config.format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).with_target(false).try_init(),
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
+    guard
 }
 
 /// Counts every invalid input, but logs only a few per window, so that a peer cannot fill the disk.

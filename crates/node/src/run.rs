@@ -41,7 +41,7 @@ pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()>
     config.validate_settings()?;
     config.check_sandbox()?;
     restrict_umask();
-    install_subscriber(&config.log);
+    let _log_guard = install_subscriber(&config.log);
     // Each validator takes two sockets, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the open-file limit");

@@ -12,11 +12,11 @@ pub struct HexError {
 }
 
 macro_rules! define_byte_array {
-    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
+    ($(#[$attribute:meta])* $name:ident, $length:expr, $pattern:tt) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
         #[derive(Serialize, Deserialize, utoipa::ToSchema, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-        #[schema(value_type = String)]
+        #[schema(value_type = String, pattern = $pattern)]
         #[repr(transparent)]
         pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
 
@@ -48,31 +48,31 @@ macro_rules! define_byte_array {
 
 define_byte_array!(
     /// A SHA-256 digest.
-    Hash, 32
+    Hash, 32, "^[0-9a-fA-F]{64}$"
 );
 define_byte_array!(
     /// An Ed25519 public key.
-    PublicKey, 32
+    PublicKey, 32, "^[0-9a-fA-F]{64}$"
 );
 define_byte_array!(
     /// An Ed25519 signature.
-    Signature, 64
+    Signature, 64, "^[0-9a-fA-F]{128}$"
 );
 define_byte_array!(
     /// The big-endian expiry height, then the 24-byte transaction hash (E5).
-    TransactionId, 32
+    TransactionId, 32, "^[0-9a-fA-F]{64}$"
 );
 define_byte_array!(
     /// Sixteen bytes chosen by the sender of a transaction.
-    Reference, 16
+    Reference, 16, "^[0-9a-fA-F]{32}$"
 );
 define_byte_array!(
     /// Hides the balances in one block's receipts from a third party (V20).
-    Salt, 16
+    Salt, 16, "^[0-9a-fA-F]{32}$"
 );
 define_byte_array!(
     /// Commits to every leg of a group (V9).
-    GroupHash, 24
+    GroupHash, 24, "^[0-9a-fA-F]{48}$"
 );
 
 /// The first byte of every hash input, so that no two kinds of object share a digest.

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use qledger_schema::{AccountAbsence, AccountProof, AccountView, ErrorCode, StatementEntry, StatementPage};
-use qledger_storage::{Ledger, LocatedReceipt};
+use qledger_storage::{Ledger, LocatedReceipt, StorageError};
 use qledger_types::{AccountId, Height};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -57,7 +57,7 @@ pub async fn get_account(
 async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_proof: bool) -> ApiResult<AccountView> {
     // The state is in memory, but may be one height ahead of what is durable. Waiting for that height here, instead of
     // in `Ledger::read_account`, blocks no thread.
-    let read = ledger.get_state().read_account(id, with_proof).map_err(ApiError::from_internal)?;
+    let read = ledger.get_state().read_account(id, with_proof).map_err(StorageError::from)?;
     let (height, window_root) = (read.summary.height, read.summary.auxiliary_root);
     let Some(account) = read.account else {
         refuse_absent_account(context, ledger, id).await?;
@@ -71,7 +71,7 @@ async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_pr
 
 /// Fails with a proof of absence, unless account `id` exists.
 async fn refuse_absent_account(context: &Context, ledger: &Ledger, id: AccountId) -> ApiResult<()> {
-    let read = ledger.get_state().read_account(0, true).map_err(ApiError::from_internal)?;
+    let read = ledger.get_state().read_account(0, true).map_err(StorageError::from)?;
     let (height, account_count) = (read.summary.height, read.summary.account_count);
     if u64::from(id) < account_count {
         return Ok(());
@@ -101,6 +101,7 @@ pub struct StatementQuery {
     /// Start after this entry number. The first entry is 1.
     after_entry: u64,
     /// The page size: 100 by default, at most 50,000.
+    #[param(minimum = 1, maximum = 50_000)]
     limit: Option<usize>,
     #[param(inline)]
     format: StatementFormat,

@@ -35,7 +35,7 @@ async fn read_height<T: Send + 'static>(
 
 /// Get a finalized block with its certificate
 #[utoipa::path(get, path = "/v1/blocks/{height}",
-    params(("height" = String, Path, description = "A height, or `latest`"), ReadQuery),
+    params(("height" = String, Path, pattern = "^([0-9]{1,19}|latest)$"), ReadQuery),
     responses((status = 200, description = "The block", body = BlockView)))]
 pub async fn get_block(
     State(context): State<Arc<Context>>,
@@ -80,7 +80,7 @@ fn read_block(ledger: &Ledger, height: Height) -> ApiResult<BlockView> {
 
 /// Get a block's receipts in binary
 #[utoipa::path(get, path = "/v1/blocks/{height}/receipts",
-    params(("height" = String, Path, description = "A height, or `latest`"), ReadQuery),
+    params(("height" = String, Path, pattern = "^([0-9]{1,19}|latest)$"), ReadQuery),
     responses((status = 200, description = "A `QLRC` list", body = BinaryList, content_type = "application/octet-stream")))]
 pub async fn get_block_receipts(
     State(context): State<Arc<Context>>,
@@ -99,7 +99,7 @@ pub async fn get_block_receipts(
 ///
 /// They are in execution order, and include those that were skipped without a receipt.
 #[utoipa::path(get, path = "/v1/blocks/{height}/transactions",
-    params(("height" = String, Path, description = "A height, or `latest`"), ReadQuery),
+    params(("height" = String, Path, pattern = "^([0-9]{1,19}|latest)$"), ReadQuery),
     responses((status = 200, description = "A `QLTX` list", body = BinaryList, content_type = "application/octet-stream")))]
 pub async fn get_block_transactions(
     State(context): State<Arc<Context>>,

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Query, ReadQuery};
 use crate::halt::build_halt_report;
+use crate::member::Resources;
 
 struct Snapshot {
     /// `Syncing` whenever reads are refused, whatever the replica says.
@@ -103,11 +104,13 @@ pub async fn get_halt(
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
 pub async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
-    let mut text = context.node.render_metrics();
-    let Context { connections, streams, waiting_transactions, request_bytes, response_bytes, .. } = &*context;
-    let admitting_transactions = context.admission_window.get_budget();
-    let budgets = [connections, streams, waiting_transactions, admitting_transactions, request_bytes, response_bytes];
-    context.metrics.append_text(&mut text, &budgets);
+    let Resources { streams, waiting_transactions, request_bytes, response_bytes } = &context.resources;
+    for budget in [streams, waiting_transactions, context.admission_window.get_budget(), request_bytes, response_bytes]
+    {
+        context.metrics.record_usage(budget.get_name(), budget.count_reserved());
+    }
+    context.metrics.record_usage("max_connections", context.connections.count_open());
+    let text = context.metrics.render_text(context.node.render_metrics());
     ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }
 
@@ -135,6 +138,7 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
     match check_health(&context)? {
+        _ if context.node.get_ledger().is_some_and(|ledger| ledger.is_state_damaged()) => Err(ApiError::from_damage()),
         Health { state: NodeState::Syncing, height } => {
             Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}")))
         }

@@ -8,17 +8,19 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
-use qledger_schema::{ReceiptView, StreamCursor, StreamFilter, StreamProgress, is_streamed};
+use qledger_schema::{ErrorCode, ReceiptView, StreamCursor, StreamFilter, StreamProgress, is_streamed};
 use qledger_storage::Ledger;
 use qledger_types::{AccountId, Height, Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use utoipa::IntoParams;
 
 use super::build_history_error;
@@ -26,6 +28,7 @@ use crate::budget::Reservation;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Query, read_body};
+use crate::member::Caller;
 
 const MAX_STREAM_ACCOUNTS: usize = 1024;
 const MAX_FILTER_BYTES: usize = 32 * MAX_STREAM_ACCOUNTS;
@@ -62,6 +65,7 @@ struct Subscriber {
     /// Sorted. Empty for every account.
     accounts: Arc<[AccountId]>,
     cursor: StreamCursor,
+    revocation: CancellationToken,
     _reservation: Reservation,
 }
 
@@ -76,11 +80,13 @@ type Page = (Vec<(u32, Receipt)>, Option<u32>);
     responses((status = 200, description = "Server-sent events", body = String, content_type = "text/event-stream")))]
 pub async fn get_stream(
     State(context): State<Arc<Context>>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<StreamQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let accounts = query.accounts.as_deref().map(parse_accounts).transpose()?.unwrap_or_default();
-    open_stream(context, StartQuery { min_height: query.min_height, cursor: query.cursor }, &headers, accounts).await
+    open_stream(context, caller, StartQuery { min_height: query.min_height, cursor: query.cursor }, &headers, accounts)
+        .await
 }
 
 /// Stream the finalized receipts of many accounts
@@ -90,17 +96,20 @@ pub async fn get_stream(
     responses((status = 200, description = "Server-sent events", body = String, content_type = "text/event-stream")))]
 pub async fn post_stream(
     State(context): State<Arc<Context>>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<StartQuery>,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Response> {
-    let StreamFilter { accounts } = serde_json::from_slice(&read_body(&context, body, MAX_FILTER_BYTES).await?)
-        .map_err(|error| ApiError::from_request(format!("the body is not a stream filter: {error}")))?;
-    open_stream(context, query, &headers, sort_accounts(accounts)?).await
+    let StreamFilter { accounts } =
+        serde_json::from_slice(&read_body(&context, &caller.member, body, MAX_FILTER_BYTES).await?)
+            .map_err(|error| ApiError::from_request(format!("the body is not a stream filter: {error}")))?;
+    open_stream(context, caller, query, &headers, sort_accounts(accounts)?).await
 }
 
 async fn open_stream(
     context: Arc<Context>,
+    caller: Caller,
     query: StartQuery,
     headers: &HeaderMap,
     accounts: Arc<[AccountId]>,
@@ -108,11 +117,11 @@ async fn open_stream(
     let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(query.cursor).map(|text: String| text.parse::<StreamCursor>());
     let cursor = cursor.transpose().map_err(ApiError::from_request)?;
-    let _reservation = context.streams.reserve_units(1)?;
+    let _reservation = caller.member.resources.streams.reserve_units(1)?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     let cursor = cursor.unwrap_or(StreamCursor { height: ledger.get_height() + 1, index: 0 });
     let cursor = cursor.max(StreamCursor::FIRST);
-    let mut subscriber = Subscriber { context, accounts, cursor, _reservation };
+    let mut subscriber = Subscriber { context, accounts, cursor, revocation: caller.revocation, _reservation };
 
     // The id tells a reconnecting browser where this stream began. The first page is read before the response starts,
     // so that missing history is an HTTP error.
@@ -122,7 +131,8 @@ async fn open_stream(
     }
     let later_chunks = futures_util::stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber.filter(|subscriber| !subscriber.context.shutdown.is_cancelled())?;
-        Some(match subscriber.read_chunk().await {
+        let result = subscriber.revocation.clone().run_until_cancelled_owned(subscriber.read_chunk()).await;
+        Some(match result.unwrap_or_else(|| Err(ApiError::new(ErrorCode::Unauthorized, "the token was revoked"))) {
             Ok(chunk) => (chunk, Some(subscriber)),
             Err(error) => {
                 let mut chunk = Vec::new();

@@ -19,11 +19,11 @@ use utoipa::IntoParams;
 use zerocopy::FromBytes;
 
 use super::{BinaryList, build_history_error};
-use crate::access::Member;
 use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult, DEFAULT_RETRY_AFTER_MS};
 use crate::extract::{MAX_BINARY_BODY_BYTES, MAX_JSON_BODY_BYTES, Path, Query, read_body};
+use crate::member::Caller;
 use crate::waiting::Wait;
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -66,15 +66,15 @@ impl From<BinaryError> for ApiError {
 
 async fn run_submission(
     context: &Arc<Context>,
-    member: Option<Extension<Arc<Member>>>,
+    caller: &Caller,
     query: BatchQuery,
     transactions: impl AsRef<[Transaction]> + Send + 'static,
 ) -> ApiResult<(Arc<Ledger>, Lookup)> {
     let count = transactions.as_ref().len();
-    member.map_or(Ok(()), |member| member.charge_transactions(count))?;
+    caller.member.charge_transactions(count)?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
-    let wait = Wait::reserve_transactions(context, query.wait_ms, count)?;
-    let mut lookup = admit_transactions(context, &ledger, transactions).await?;
+    let wait = Wait::reserve_transactions(context, &caller.member, query.wait_ms, count)?;
+    let mut lookup = admit_transactions(context, caller, &ledger, transactions).await?;
     wait.wait_for_results(context, &ledger, &mut lookup).await;
     Ok((ledger, lookup))
 }
@@ -86,12 +86,13 @@ async fn run_submission(
     responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
 pub async fn submit_transaction(
     State(context): State<Arc<Context>>,
-    member: Option<Extension<Arc<Member>>>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<TransactionQuery>,
     body: Body,
 ) -> ApiResult<Json<TransactionStatus>> {
-    let request: TransactionRequest = serde_json::from_slice(&read_body(&context, body, MAX_JSON_BODY_BYTES).await?)
-        .map_err(|error| ApiError::from_request(format!("the body is not a transaction: {error}")))?;
+    let request: TransactionRequest =
+        serde_json::from_slice(&read_body(&context, &caller.member, body, MAX_JSON_BODY_BYTES).await?)
+            .map_err(|error| ApiError::from_request(format!("the body is not a transaction: {error}")))?;
     if request.chain_id != context.chain_id {
         return Err(BinaryError::WrongChain { actual: request.chain_id, expected: context.chain_id }.into());
     }
@@ -99,7 +100,7 @@ pub async fn submit_transaction(
         request.to_transaction().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     transaction.body.parse_action().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     let batch_query = BatchQuery { min_height: query.min_height.unwrap_or(0), wait_ms: query.wait_ms };
-    let (ledger, lookup) = run_submission(&context, member, batch_query, [transaction]).await?;
+    let (ledger, lookup) = run_submission(&context, &caller, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {
         if let (Refusal::Malformed, Err(error)) = (refusal, check_new_key(&transaction)) {
             return ApiError::new(refusal.get_error_code(), format!("the new {error}"));
@@ -119,13 +120,13 @@ pub async fn submit_transaction(
     responses((status = 200, description = "The results", body = BinaryList, content_type = "application/octet-stream")))]
 pub async fn submit_batch(
     State(context): State<Arc<Context>>,
-    member: Option<Extension<Arc<Member>>>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<BatchQuery>,
     body: Body,
 ) -> ApiResult<Response> {
-    let body = read_body(&context, body, MAX_BINARY_BODY_BYTES).await?;
+    let body = read_body(&context, &caller.member, body, MAX_BINARY_BODY_BYTES).await?;
     decode_records::<Transaction>(&context.chain_id, &body)?;
-    let (_, lookup) = run_submission(&context, member, query, BinarySubmission(body)).await?;
+    let (_, lookup) = run_submission(&context, &caller, query, BinarySubmission(body)).await?;
     let results: Vec<SubmissionResult> =
         lookup.verdicts.iter().map(|verdict| convert_verdict(verdict).into()).collect();
     let needs_retry = lookup.verdicts.iter().any(|verdict| verdict.is_err_and(Refusal::is_retryable));
@@ -149,17 +150,18 @@ fn convert_verdict(verdict: &Verdict) -> Outcome {
 ///
 /// Without a receipt the status is `unknown`, unless this node received the transaction: the id may be mistyped.
 #[utoipa::path(get, path = "/v1/transactions/{id}",
-    params(("id" = String, Path, description = "64 hexadecimal digits"), TransactionQuery),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$"), TransactionQuery),
     responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
 pub async fn get_transaction(
     State(context): State<Arc<Context>>,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
     Query(query): Query<TransactionQuery>,
 ) -> ApiResult<Json<TransactionStatus>> {
     let id: TransactionId =
         id.parse().map_err(|error| ApiError::from_request(format!("invalid transaction id: {error}")))?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
-    let wait = Wait::reserve_transactions(&context, query.wait_ms, 1)?;
+    let wait = Wait::reserve_transactions(&context, &caller.member, query.wait_ms, 1)?;
     let reader = Arc::clone(&ledger);
     let mut lookup = context.history_workers.run_blocking(move || Lookup::read_ledger(&reader, vec![id])).await?;
     wait.wait_for_results(&context, &ledger, &mut lookup).await;

@@ -45,6 +45,9 @@ pub struct TestNode {
     pub is_intake_open: AtomicBool,
     /// The benchmark turns it off, to time the API alone.
     pub verifies_signatures: AtomicBool,
+    /// Holding it stalls every search for invalid signatures.
+    pub search_lock: Arc<tokio::sync::Mutex<()>>,
+    pub barrier_result: Mutex<Result<Height, String>>,
     pub failure: Mutex<Option<String>>,
     status: Mutex<Arc<ReplicaStatus>>,
     model: Mutex<(ModelState, HashSet<TransactionId>)>,
@@ -68,18 +71,25 @@ impl NodeHandle for TestNode {
     }
 
     fn confirm_read_height(&self) -> BoxFuture<Result<u64, String>> {
-        Box::pin(std::future::ready(Ok(self.ledger.get_height())))
+        Box::pin(std::future::ready(self.barrier_result.lock().clone()))
     }
 
     fn get_failure(&self) -> Option<String> {
         self.failure.lock().clone()
     }
 
-    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
-        let is_valid = |list: &[Transaction]| SignatureLibrary::default().verify_transactions(&self.chain_id, list);
+    fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<bool> {
         let is_skipped = !self.verifies_signatures.load(Ordering::SeqCst);
-        let indexes = if is_skipped || is_valid(&transactions) { 0..0 } else { 0..transactions.len() };
-        Box::pin(std::future::ready(indexes.filter(|index| !is_valid(&transactions[*index..=*index])).collect()))
+        Box::pin(std::future::ready(is_skipped || self.has_valid_signatures(&transactions)))
+    }
+
+    fn find_invalid_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
+        let is_invalid = |index: &usize| !self.has_valid_signatures(&transactions[*index..=*index]);
+        let (indexes, lock) = ((0..transactions.len()).filter(is_invalid).collect(), Arc::clone(&self.search_lock));
+        Box::pin(async move {
+            drop(lock.lock().await);
+            indexes
+        })
     }
 
     fn send_intake(&self, transactions: Records<Transaction>) -> bool {
@@ -166,12 +176,18 @@ impl TestNode {
             intake: Mutex::default(),
             is_intake_open: true.into(),
             verifies_signatures: true.into(),
+            search_lock: Arc::default(),
+            barrier_result: Mutex::new(Ok(0)),
             failure: Mutex::default(),
             status: Mutex::new(Arc::new(status)),
             model: Mutex::new((model, HashSet::new())),
             reference_count: 0.into(),
             directory,
         })
+    }
+
+    fn has_valid_signatures(&self, transactions: &[Transaction]) -> bool {
+        SignatureLibrary::default().verify_transactions(&self.chain_id, transactions)
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut ReplicaStatus)) {

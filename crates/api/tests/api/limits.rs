@@ -86,7 +86,10 @@ async fn tls_tokens_and_rate_limits_apply() {
 #[tokio::test]
 async fn excess_connections_are_refused() {
     let api = TestNode::new().serve_with_limits(Limits { max_connections: 1, ..Limits::default() }).await;
-    let socket = connect_socket(&api, "").await;
+    let mut idle_socket = connect_socket(&api, "").await;
+    let mut socket = connect_socket(&api, "GET /v1/stream HTTP/1.1\r\nhost: a\r\n\r\n").await;
+    socket.read_u8().await.unwrap();
+    assert!(idle_socket.read_u8().await.is_err());
     assert_eq!(get_code(api.get_status().await), ErrorCode::Overloaded);
     drop(socket);
     wait_until(async || api.get_status().await.is_ok()).await;
@@ -100,7 +103,7 @@ async fn in_flight_bytes_and_waiters_are_bounded() {
     let api = node.serve_with_limits(limits).await;
     let transfers = vec![node.sign_transfer(1, 2, 3); MAX_SUBMISSION_TRANSACTIONS];
     let head = "POST /v1/transactions/batch HTTP/1.1\r\nhost: a\r\ncontent-length: 2883640\r\n\r\n";
-    let socket = connect_socket(&api, head).await;
+    let socket = connect_socket(&api, &(head.to_owned() + &"0".repeat(2_883_639))).await;
     wait_for_usage(&api, "max_request_bytes", 2_883_640).await;
     assert_eq!(
         get_code(api.submit_batch(&node.chain_id, &transfers[..1], Duration::ZERO).await),

@@ -4,6 +4,7 @@ mod client;
 mod client_failover;
 mod client_former_keys;
 mod client_state;
+mod fairness;
 mod fixture;
 mod halt;
 mod limits;

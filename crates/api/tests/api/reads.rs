@@ -58,6 +58,28 @@ async fn every_read_honours_min_height() {
 }
 
 #[tokio::test]
+async fn only_ledger_reads_without_min_height_wait_for_the_barrier() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { min_height_timeout_ms: 1, ..Limits::default() }).await;
+    let build_request = |path: &str| build_http_client().get(format!("{}{path}", api.get_url()));
+    let partition = (Err("2 of 4 validators are reachable".to_owned()), ErrorCode::Partitioned, "2 of 4");
+    for (barrier_result, expected_code, cause) in [(Ok(7), ErrorCode::HeightNotReached, "7"), partition] {
+        *node.barrier_result.lock() = barrier_result;
+        for path in list_ledger_paths() {
+            let (status, error) = read_error(build_request(&path)).await;
+            assert_eq!((status, error.code, error.message.contains(cause)), (503, expected_code, true), "{path}");
+            assert_eq!(build_request(&format!("{path}?min_height=0")).send().await.unwrap().status(), 200, "{path}");
+        }
+    }
+    assert_eq!(read_error(build_request("/health/ready")).await.1.code, ErrorCode::Partitioned);
+    for path in ["/v1/status", "/v1/halt", "/v1/genesis", "/metrics", "/health/live"] {
+        assert_eq!(build_request(path).send().await.unwrap().status(), 200, "{path}");
+    }
+    node.submit_batch(&api, &[node.sign_transfer(1, 2, 3)], Duration::ZERO).await;
+    assert_eq!(node.intake.lock().len(), 1);
+}
+
+#[tokio::test]
 async fn status_honours_min_height_if_a_state_sync_starts_during_the_request() {
     let node = TestNode::new();
     node.finalize_empty_blocks(1).await;

@@ -166,7 +166,7 @@ async fn bad_requests_get_json_errors_that_name_the_cause() {
         (post_json("amount", json!("5.0")), ErrorCode::InvalidRequest, "5.0"),
         (post_json("amount", json!("6")), ErrorCode::InvalidSignature, "signature"),
         (post_json("from", json!(3)), ErrorCode::WrongKey, "from 3"),
-        (post_json("version", json!(2)), ErrorCode::MalformedTransaction, "version is 2"),
+        (post_json("version", json!(3)), ErrorCode::MalformedTransaction, "version is 3"),
         (post_json("to", json!(null)), ErrorCode::MalformedTransaction, "`to`"),
         (post_json("memo", json!("x".repeat(5000))), ErrorCode::BodyTooLarge, "4096"),
         (post_binary(Vec::clear), ErrorCode::InvalidRequest, "QLTX"),

@@ -7,6 +7,7 @@ use super::{Verdict, Work};
 /// Splitting eight ways instead of two bounds the cost of a job in which every signature is invalid.
 const SPLIT_FACTOR: usize = 8;
 
+#[derive(Clone, Copy)]
 pub(super) struct Checker {
     pub chain_id: Hash,
     pub library: SignatureLibrary,
@@ -29,13 +30,14 @@ impl Checker {
             let index = well_formed[position];
             verdicts[index] = match group[index] {
                 Work::Message { .. } => Verdict::InvalidMessage("a transaction's signature is invalid".into()),
-                work @ Work::Intake { .. } => {
-                    let is_valid = |part: &[Transaction]| self.library.verify_transactions(&self.chain_id, part);
-                    Verdict::InvalidIntake(split_invalid(work.get_transactions(), &is_valid))
-                }
+                Work::Intake { .. } => Verdict::InvalidIntake,
             };
         }
         verdicts
+    }
+
+    pub fn find_invalid_transactions(&self, transactions: &[Transaction]) -> Vec<usize> {
+        find_invalid(transactions, &|part| self.library.verify_transactions(&self.chain_id, part))
     }
 
     /// Everything except the transactions' signatures. The API checks the form of intake itself.

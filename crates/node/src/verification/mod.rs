@@ -3,6 +3,7 @@
 
 mod check;
 mod queue;
+mod search;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 
 use self::check::Checker;
 use self::queue::{GROUP_TRANSACTIONS, Queue};
+use self::search::Search;
 use crate::metrics::Metrics;
 
 /// A proposal's execution and commit are on the critical path, and the next block's signatures are not yet. This value
@@ -28,7 +30,7 @@ type MessageCallback = Box<dyn FnOnce(Result<Message, String>) + Send>;
 #[expect(clippy::large_enum_variant, reason = "a job covers many transactions")]
 enum Work {
     Message { message: Message, callback: MessageCallback },
-    Intake { transactions: Arc<Records<Transaction>>, range: Range<usize>, reply: oneshot::Sender<Vec<usize>> },
+    Intake { transactions: Arc<Records<Transaction>>, range: Range<usize>, reply: oneshot::Sender<bool> },
 }
 
 impl Work {
@@ -46,8 +48,7 @@ impl Work {
 enum Verdict {
     Valid,
     InvalidMessage(String),
-    /// Indexes within the job.
-    InvalidIntake(Vec<usize>),
+    InvalidIntake,
 }
 
 struct Shared {
@@ -59,6 +60,7 @@ struct Shared {
 
 pub struct VerificationPool {
     shared: Arc<Shared>,
+    search: Search,
 }
 
 impl VerificationPool {
@@ -69,7 +71,8 @@ impl VerificationPool {
         metrics: Arc<Metrics>,
     ) -> std::io::Result<Self> {
         let checker = Checker { chain_id, library };
-        let pool = Self { shared: Shared { queue: Mutex::default(), wakeup: Condvar::new(), checker, metrics }.into() };
+        let shared = Arc::new(Shared { queue: Mutex::default(), wakeup: Condvar::new(), checker, metrics });
+        let pool = Self { shared, search: Search::start(checker)? };
         for _ in 0..thread_count {
             let shared = pool.shared.clone();
             std::thread::Builder::new().name("verification".into()).spawn(move || run_worker(&shared))?;
@@ -93,26 +96,30 @@ impl VerificationPool {
         self.push_work(Some(peer), Work::Message { message, callback: Box::new(callback) });
     }
 
-    /// Returns the ascending indexes of the invalid signatures. The work starts before the first poll.
-    pub fn verify_intake(&self, transactions: Arc<Records<Transaction>>) -> impl Future<Output = Vec<usize>> + use<> {
+    /// Returns whether all signatures are valid. The work starts before the first poll.
+    pub fn verify_intake(&self, transactions: Arc<Records<Transaction>>) -> impl Future<Output = bool> + use<> {
         let push_part = |start: usize| {
             let range = start..transactions.len().min(start + GROUP_TRANSACTIONS);
             let (reply, receiver) = oneshot::channel();
-            self.push_work(None, Work::Intake { transactions: transactions.clone(), range: range.clone(), reply });
-            (range, receiver)
+            self.push_work(None, Work::Intake { transactions: transactions.clone(), range, reply });
+            receiver
         };
-        let parts: Vec<_> = (0..transactions.len()).step_by(GROUP_TRANSACTIONS).map(push_part).collect();
+        let receivers: Vec<_> = (0..transactions.len()).step_by(GROUP_TRANSACTIONS).map(push_part).collect();
         async move {
-            let mut invalid_indexes = Vec::new();
-            for (range, receiver) in parts {
-                match receiver.await {
-                    Ok(indexes) => invalid_indexes.extend(indexes.iter().map(|index| range.start + index)),
-                    // The pool stopped, and nothing unverified may be admitted.
-                    Err(_) => invalid_indexes.extend(range),
-                }
+            let mut is_valid = true;
+            for receiver in receivers {
+                is_valid &= receiver.await == Ok(true);
             }
-            invalid_indexes
+            is_valid
         }
+    }
+
+    /// Returns the ascending indexes of the invalid signatures. The caller bounds the number of concurrent calls.
+    pub fn find_invalid_intake(
+        &self,
+        transactions: Arc<Records<Transaction>>,
+    ) -> impl Future<Output = Vec<usize>> + use<> {
+        self.search.queue_job(transactions)
     }
 
     pub fn count_queued_transactions(&self) -> usize {

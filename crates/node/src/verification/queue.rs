@@ -164,8 +164,7 @@ fn deliver_verdict(work: Work, verdict: Option<Verdict>) {
         (Work::Message { message, callback }, Some(Verdict::Valid)) => callback(Ok(message)),
         (Work::Message { callback, .. }, Some(Verdict::InvalidMessage(reason))) => callback(Err(reason)),
         // Sending fails only if the client has disconnected.
-        (Work::Intake { reply, .. }, Some(Verdict::Valid)) => drop(reply.send(Vec::new())),
-        (Work::Intake { reply, .. }, Some(Verdict::InvalidIntake(indexes))) => drop(reply.send(indexes)),
+        (Work::Intake { reply, .. }, Some(verdict)) => _ = reply.send(verdict == Verdict::Valid),
         _ => {}
     }
 }

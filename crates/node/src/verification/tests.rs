@@ -55,12 +55,14 @@ impl Fixture {
 #[tokio::test]
 async fn intake_reports_exactly_the_invalid_indexes() {
     let pool = VerificationPool::start(CHAIN_ID, CHECKER.library, 2, Metrics::new().into()).unwrap();
-    let mut transactions: Vec<_> = (1..=20).map(build_transaction).collect();
-    for index in [0, 7, 19] {
+    let mut transactions: Vec<_> = (1..=300).map(build_transaction).collect();
+    for index in [0, 7, 128, 299] {
         transactions[index] = build_forgery();
     }
-    assert_eq!(pool.verify_intake(Arc::new(transactions[..].into())).await, [0, 7, 19]);
-    assert_eq!(pool.verify_intake(Arc::new(transactions[1..7].into())).await, [0; 0]);
+    assert!(!pool.verify_intake(Arc::new(transactions[..].into())).await);
+    assert!(pool.verify_intake(Arc::new(transactions[1..7].into())).await);
+    assert_eq!(pool.find_invalid_intake(Arc::new(transactions[..].into())).await, [0, 7, 128, 299]);
+    assert_eq!(pool.find_invalid_intake(Arc::new(transactions[1..7].into())).await, [0; 0]);
 }
 
 #[test]

@@ -1,0 +1,86 @@
+//! Loads the TLS certificate and the tokens, and loads them again on SIGHUP or when a file changes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use sha2::{Digest, Sha256};
+use tokio::signal::unix::Signal;
+use tokio_rustls::TlsAcceptor;
+
+use crate::context::Context;
+use crate::tokens::TokensFile;
+use crate::{ApiConfig, ConfigError};
+
+/// Polling the content also follows replaced symbolic links and network file systems, which inotify misses.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// `None` for a file that is not configured or not readable.
+pub type FileDigests = [Option<[u8; 32]>; 3];
+
+pub fn compute_file_digests(config: &ApiConfig) -> FileDigests {
+    [&config.tls_certificate, &config.tls_key, &config.tokens_file]
+        .map(|path| Some(Sha256::digest(std::fs::read(path.as_ref()?).ok()?).into()))
+}
+
+pub fn load_tls(config: &ApiConfig) -> Result<Option<TlsAcceptor>, ConfigError> {
+    let (certificate_path, key_path) = match (&config.tls_certificate, &config.tls_key) {
+        (Some(certificate_path), Some(key_path)) => (certificate_path, key_path),
+        (None, None) => return Ok(None),
+        _ => return Err(ConfigError("api.tls_certificate and api.tls_key must be set together".into())),
+    };
+    let certificates = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    let key =
+        PrivateKeyDer::from_pem_file(key_path).map_err(|error| ConfigError::from_file("tls_key", key_path, error))?;
+    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
+        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    Ok(Some(Arc::new(config).into()))
+}
+
+/// Passes the valid lines to `apply_file` even if it fails for another, so that a typo cannot keep a deleted token valid.
+pub fn load_tokens(path: &Path, apply_file: impl FnOnce(TokensFile)) -> Result<(), ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(|error| ConfigError::from_file("tokens_file", path, error))?;
+    let mut file = TokensFile::parse_text(&text);
+    let error = file.error.take();
+    apply_file(file);
+    error.map_or(Ok(()), |reason| Err(ConfigError::from_file("tokens_file", path, reason)))
+}
+
+/// An unusable certificate or an unreadable tokens file leaves the previous one in use.
+pub fn install_credentials(context: &Context) -> Result<(), ConfigError> {
+    let tls_result = load_tls(&context.config).map(|tls| *context.tls.write() = tls);
+    let tokens_path = context.config.tokens_file.as_ref();
+    let result =
+        tls_result.and(tokens_path.map_or(Ok(()), |path| load_tokens(path, |file| context.apply_tokens(file))));
+    context.metrics.record_reload(result.is_ok());
+    result
+}
+
+/// `loaded_digests` must have been computed before the credentials were installed.
+pub async fn watch_credentials(context: Arc<Context>, mut hangup: Signal, mut loaded_digests: FileDigests) {
+    let mut previous_digests = loaded_digests;
+    loop {
+        let is_requested = matches!(tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await, Ok(Some(())));
+        let context = Arc::clone(&context);
+        let poll_files = move || {
+            let digests = compute_file_digests(&context.config);
+            // A change must last for one interval, so that a half-written file revokes nothing.
+            if !is_requested && (digests == loaded_digests || digests != previous_digests) {
+                return (loaded_digests, digests);
+            }
+            match install_credentials(&context) {
+                Ok(()) => tracing::info!("reloaded the API's credentials"),
+                Err(error) => tracing::error!(%error, "cannot reload all of the API's credentials"),
+            }
+            (digests, digests)
+        };
+        let Ok(digests) = tokio::task::spawn_blocking(poll_files).await else { return };
+        (loaded_digests, previous_digests) = digests;
+    }
+}

@@ -1,0 +1,108 @@
+//! Who makes a request, and what that client may use.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use governor::clock::Clock;
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use qledger_schema::{ErrorCode, MAX_SUBMISSION_TRANSACTIONS};
+use tokio_util::sync::CancellationToken;
+
+use crate::Limits;
+use crate::budget::Budget;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::MAX_BINARY_BODY_BYTES;
+use crate::signature_check::SignatureCheck;
+
+/// An extension of every request for a non-public endpoint.
+#[derive(Clone)]
+pub struct Caller {
+    pub member: Arc<Member>,
+    /// The member's. Without tokens, the connection's.
+    pub signature_check: Arc<SignatureCheck>,
+    /// Cancelled when the token is deleted or its scope changes.
+    pub revocation: CancellationToken,
+}
+
+/// What requests hold at the same time: those of the whole node, or those of one member.
+#[derive(Clone)]
+pub struct Resources {
+    pub streams: Budget,
+    pub waiting_transactions: Budget,
+    pub request_bytes: Budget,
+    pub response_bytes: Budget,
+}
+
+impl Resources {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            streams: Budget::new("max_streams", limits.max_streams),
+            waiting_transactions: Budget::new("max_waiting_transactions", limits.max_waiting_transactions),
+            request_bytes: Budget::new("max_request_bytes", limits.max_request_bytes),
+            response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
+        }
+    }
+
+    fn create_shares(&self) -> Self {
+        Self {
+            streams: self.streams.create_share(0),
+            waiting_transactions: self.waiting_transactions.create_share(MAX_SUBMISSION_TRANSACTIONS as u32),
+            request_bytes: self.request_bytes.create_share(MAX_BINARY_BODY_BYTES as u32),
+            response_bytes: self.response_bytes.create_share(0),
+        }
+    }
+}
+
+pub struct Member {
+    pub name: Arc<str>,
+    pub resources: Resources,
+    /// Each makes a connection unevictable.
+    pub open_requests: Budget,
+    pub signature_check: Arc<SignatureCheck>,
+    request_limiter: Option<DefaultDirectRateLimiter>,
+    transaction_limiter: Option<DefaultDirectRateLimiter>,
+}
+
+impl Member {
+    pub fn new(name: &str, limits: &Limits, resources: &Resources) -> Self {
+        // The largest submission must be able to pass, however low the rate.
+        let min_burst = const { NonZeroU32::new(MAX_SUBMISSION_TRANSACTIONS as u32).unwrap() };
+        let rate = limits.transactions_per_second;
+        Self {
+            name: name.into(),
+            request_limiter: Some(RateLimiter::direct(Quota::per_second(limits.requests_per_second))),
+            transaction_limiter: Some(RateLimiter::direct(Quota::per_second(rate).allow_burst(rate.max(min_burst)))),
+            ..Self::new_anonymous(limits, resources.create_shares())
+        }
+    }
+
+    /// Stands for all clients of a node without tokens.
+    pub fn new_anonymous(limits: &Limits, resources: Resources) -> Self {
+        Self {
+            name: "".into(),
+            resources,
+            open_requests: Budget::new("max_connections", limits.max_connections).create_share(0),
+            signature_check: Arc::default(),
+            request_limiter: None,
+            transaction_limiter: None,
+        }
+    }
+
+    pub fn charge_request(&self) -> ApiResult<()> {
+        self.charge_limiter(self.request_limiter.as_ref(), 1, "requests_per_second")
+    }
+
+    pub fn charge_transactions(&self, count: usize) -> ApiResult<()> {
+        self.charge_limiter(self.transaction_limiter.as_ref(), count as u32, "transactions_per_second")
+    }
+
+    fn charge_limiter(&self, limiter: Option<&DefaultDirectRateLimiter>, count: u32, name: &str) -> ApiResult<()> {
+        let Some((limiter, count)) = limiter.zip(NonZeroU32::new(count)) else { return Ok(()) };
+        let build_error = || ApiError::new(ErrorCode::RateLimited, format!("member {} exceeds {name}", self.name));
+        match limiter.check_n(count) {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(refusal)) => Err(build_error().with_retry_after(refusal.wait_time_from(limiter.clock().now()))),
+            Err(_) => Err(build_error()),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The tokens file.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+use qledger_schema::ErrorCode;
+use sha2::{Digest, Sha256};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::error::{ApiError, ApiResult};
+use crate::member::{Caller, Member};
+
+const MIN_TOKEN_LENGTH: usize = 32;
+
+/// Tokens are looked up by digest, so that the time of a lookup reveals nothing about one.
+type TokenDigest = [u8; 32];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    Member,
+    Monitoring,
+}
+
+#[derive(Default)]
+pub struct TokensFile {
+    /// Each valid line's name and scope.
+    entries: HashMap<TokenDigest, (Arc<str>, Scope)>,
+    /// Describes the first invalid line.
+    pub error: Option<String>,
+}
+
+impl TokensFile {
+    pub fn parse_text(text: &str) -> Self {
+        let mut file = Self::default();
+        for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+            if let Err(reason) = file.parse_line(line) {
+                file.error.get_or_insert(format!("line {line_number} {reason}"));
+            }
+        }
+        if file.entries.is_empty() {
+            file.error.get_or_insert("the file holds no token".into());
+        }
+        file
+    }
+
+    fn parse_line(&mut self, line: &str) -> Result<(), String> {
+        let (name, token, scope) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [] => return Ok(()),
+            [first, ..] if first.starts_with('#') => return Ok(()),
+            [name, token] => (name, token, Scope::Member),
+            [name, token, scope] if scope.eq_ignore_ascii_case("monitoring") => (name, token, Scope::Monitoring),
+            _ => return Err("is not `NAME TOKEN` or `NAME TOKEN monitoring`".into()),
+        };
+        if token.len() < MIN_TOKEN_LENGTH || !token.is_ascii() {
+            return Err(format!("does not have a token of at least {MIN_TOKEN_LENGTH} ASCII characters"));
+        }
+        let digest = Sha256::digest(token).into();
+        match self.entries.insert(digest, (name.into(), scope)) {
+            None => Ok(()),
+            Some(earlier) => {
+                if earlier.1 == Scope::Monitoring {
+                    self.entries.insert(digest, earlier);
+                }
+                Err("repeats a token".into())
+            }
+        }
+    }
+}
+
+struct Grant {
+    caller: Caller,
+    scope: Scope,
+    _revoke_on_drop: DropGuard,
+}
+
+#[derive(Default)]
+pub struct Tokens(HashMap<TokenDigest, Grant>);
+
+impl Tokens {
+    /// Revokes every token that `file` does not list unchanged. A name keeps its limits and their usage.
+    pub fn apply_file(&mut self, file: TokensFile, create_member: impl Fn(&str) -> Member) {
+        let members = self.0.values().map(|grant| Arc::clone(&grant.caller.member));
+        let mut members: HashMap<_, _> = members.map(|member| (Arc::clone(&member.name), member)).collect();
+        self.0.retain(|digest, grant| {
+            file.entries.get(digest) == Some(&(Arc::clone(&grant.caller.member.name), grant.scope))
+        });
+        for (digest, (name, scope)) in file.entries {
+            let member = Arc::clone(members.entry(name).or_insert_with_key(|name| create_member(name).into()));
+            self.0.entry(digest).or_insert_with(|| {
+                let (signature_check, revocation) = (Arc::clone(&member.signature_check), CancellationToken::new());
+                let _revoke_on_drop = revocation.clone().drop_guard();
+                Grant { caller: Caller { member, signature_check, revocation }, scope, _revoke_on_drop }
+            });
+        }
+    }
+
+    pub fn authenticate_request(&self, headers: &HeaderMap) -> ApiResult<(Caller, Scope)> {
+        headers
+            .get(AUTHORIZATION)
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .and_then(|(_, token)| self.0.get(&TokenDigest::from(Sha256::digest(token.trim()))))
+            .map(|grant| (grant.caller.clone(), grant.scope))
+            .ok_or_else(|| {
+                ApiError::new(ErrorCode::Unauthorized, "send a valid member token as `Authorization: Bearer TOKEN`")
+            })
+    }
+}
