@@ -26,6 +26,9 @@ Every choice below was reasoned from sizes and hash counts, not prototyped twice
   an authority.
 - Anyone can join a member by consent. If that counted against the quota, strangers could use it up, so one bit marks the accounts
   that the member opened itself.
+- The model's author found two holes in the first draft. A stranger could join a member and fill its hold quota for ever, so holds
+  count against a member only from accounts that it admitted. And a member could replace the key of an account between the operators'
+  approval of it as an authority and the activation, so an authority that belongs to another member cannot act.
 - A post or a void yields two receipts, and the index has 19 bits for a receipt's position. That limits a block to 245,760
   transactions and 32,768 expiries.
 - `state_root` keeps its formula, with `auxiliary_root` in the position of `window_root`, so programs that verify account proofs need no change.
