@@ -269,7 +269,9 @@ impl Replica {
                 Message::Vote { vote, .. } if Some(signer) == sender => self.context.peers.record_vote(vote),
                 _ => {}
             }
-            self.record_claim(peer, height.saturating_sub(1), round, None);
+            if sender.is_none_or(|sender| sender == signer) {
+                self.record_claim(peer, height.saturating_sub(1), round, None);
+            }
             // C4: nothing is allocated for a slot that this node may never reach.
             if self.consensus.is_future_slot(height, round) {
                 if let Some(state) = self.context.peers.get_mut(&peer).filter(|_| sender.is_some()) {

@@ -136,7 +136,10 @@ impl World {
     /// Answers the prevote of `voter` with a prevote and a precommit for the same choice from every colluder.
     pub fn collude_with_voter(&mut self, voter: NodeIndex, message: &Message) {
         let Message::Vote { vote, .. } = message else { return };
-        if vote.phase != Phase::Prevote || !self.adversary.has_behavior(Behavior::Collude) {
+        if vote.phase != Phase::Prevote
+            || vote.validator != self.nodes[voter].validator
+            || !self.adversary.has_behavior(Behavior::Collude)
+        {
             return;
         }
         for colluder in self.list_byzantine_nodes() {

@@ -127,6 +127,8 @@ impl World {
                     self.check_proposal(node, proposal)?;
                 }
             }
+            // C19: a new connection returns the peer's own latest vote.
+            Message::Vote { vote, .. } if vote.validator != self.nodes[node].validator => {}
             Message::Vote { vote, proposal } => {
                 self.update_digest(vote.signature);
                 self.vote_checker.record_prevote(vote);
