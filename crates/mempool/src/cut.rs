@@ -36,7 +36,7 @@ impl OpenLane<'_> {
     /// The last batch may exceed the credit, so a batch that is larger than a full bucket cannot block its lane.
     fn get_next_batch(&self) -> Option<(LaneTip, &BatchEntry)> {
         let is_eligible = self.credit > 0 && self.next_sequence <= self.last_sequence;
-        let batch = self.lane.get_on_chain(self.next_sequence).filter(|_| is_eligible)?;
+        let batch = self.lane.get_preferred(self.next_sequence).filter(|_| is_eligible)?;
         Some((batch, self.lane.get_entry(&batch)?))
     }
 }
@@ -48,7 +48,8 @@ impl TipReports {
     }
 
     pub fn has_fresh_supermajority(&self, membership: &Membership, now_ms: u64) -> bool {
-        let fresh = self.reports.iter().filter(|(_, (time_ms, _))| time_ms + REPORT_FRESHNESS_MS >= now_ms);
+        let fresh =
+            self.reports.iter().filter(|(_, (time_ms, _))| time_ms.saturating_add(REPORT_FRESHNESS_MS) >= now_ms);
         let stake = membership.sum_validator_stakes(fresh.map(|(id, _)| *id));
         is_supermajority(stake, membership.sum_stake())
     }
@@ -58,17 +59,18 @@ impl TipReports {
         let mut open_lanes = self.list_open_lanes(membership, lanes);
         // With more lanes than full batches in a block, a fixed order would starve the last ones.
         open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
-        let (mut tips, mut room, mut is_full) = (BTreeMap::new(), MAX_BLOCK_TRANSACTIONS as u64, false);
+        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), MAX_BLOCK_TRANSACTIONS as u64, false);
         while !open_lanes.is_empty() {
             open_lanes.retain_mut(|open| {
                 let Some((batch, entry)) = open.get_next_batch() else { return false };
                 let count = u64::from(entry.transaction_count);
-                if count > room {
+                if count > capacity {
                     is_full = true;
                     return false;
                 }
-                room -= count;
-                (open.next_sequence, open.credit) = (batch.sequence + 1, open.credit.saturating_sub(count));
+                capacity = capacity.saturating_sub(count);
+                (open.next_sequence, open.credit) =
+                    (batch.sequence.saturating_add(1), open.credit.saturating_sub(count));
                 tips.insert(open.id, batch);
                 true
             });
@@ -79,23 +81,26 @@ impl TipReports {
     fn list_open_lanes<'a>(&self, membership: &Membership, lanes: &'a Lanes) -> Vec<OpenLane<'a>> {
         let mut holders_by_lane = vec![Vec::new(); membership.validators.len()];
         for (reporter, (_, tips)) in &self.reports {
-            let stake = membership.validators[usize::from(*reporter)].stake;
+            let stake = membership.sum_validator_stakes([*reporter]);
             for tip in tips {
                 if let Some(sequence) = lanes.get_lane(tip.lane).and_then(|lane| find_held_sequence(lane, tip)) {
-                    holders_by_lane[usize::from(tip.lane)].push((sequence, stake));
+                    holders_by_lane
+                        .get_mut(usize::from(tip.lane))
+                        .into_iter()
+                        .for_each(|holders| holders.push((sequence, stake)));
                 }
             }
         }
         let total_stake = membership.sum_stake();
         let open_lane = |(id, mut holders): (ValidatorId, Vec<(u64, u64)>)| {
             holders.sort_unstable();
-            let mut holder_stake = 0;
+            let mut holder_stake = 0_u64;
             let (last_sequence, _) = holders.into_iter().rev().find(|(_, stake)| {
-                holder_stake += stake;
+                holder_stake = holder_stake.saturating_add(*stake);
                 is_supermajority(holder_stake, total_stake)
             })?;
             let lane = lanes.get_lane(id)?;
-            let next_sequence = lane.get_finalized().sequence + 1;
+            let next_sequence = lane.get_finalized().sequence.saturating_add(1);
             Some(OpenLane { id, lane, next_sequence, last_sequence, credit: lanes.compute_credit(lane) })
         };
         (0..).zip(holders_by_lane).filter_map(open_lane).collect()
@@ -107,8 +112,8 @@ fn find_held_sequence(lane: &Lane, tip: &HeldTip) -> Option<u64> {
     let finalized_sequence = lane.get_finalized().sequence;
     // A report from before the finalized tip wraps around to a negative offset.
     let offset = u64::try_from(tip.sequence.wrapping_sub(finalized_sequence as u32).cast_signed()).ok()?;
-    let sequence = finalized_sequence + offset;
-    let is_same_branch = match lane.get_on_chain(sequence) {
+    let sequence = finalized_sequence.saturating_add(offset);
+    let is_same_branch = match lane.get_preferred(sequence) {
         Some(batch) => tip.fingerprint.is_none() || HeldTip::new(tip.lane, batch) == *tip,
         // A reporter that is ahead cannot be compared. Count it unless the owner has forked.
         None => !lane.was_forked_recently(),

@@ -32,12 +32,16 @@ impl Intake {
     }
 
     pub fn get_count(&self) -> u64 {
-        (self.local.len() + self.forwarded.len()) as u64
+        self.local.len().saturating_add(self.forwarded.len()) as u64
     }
 
     /// When to seal: at most once per `interval_ms`, unless a batch is full. An idle lane seals at once.
     pub fn get_seal_time_ms(&self, interval_ms: u64) -> u64 {
-        if self.get_count() >= MAX_BATCH_TRANSACTIONS as u64 { 0 } else { self.last_seal_ms + interval_ms }
+        if self.get_count() >= MAX_BATCH_TRANSACTIONS as u64 {
+            0
+        } else {
+            self.last_seal_ms.saturating_add(interval_ms)
+        }
     }
 
     /// Empties the intake. Local transactions beyond `kept_rate` per second are to be forwarded.

@@ -33,7 +33,7 @@ pub struct Lane {
     finalized: LaneTip,
     batches: BTreeMap<LaneTip, BatchEntry>,
     /// The preferred branch, from the finalized tip's child on. It is the one that grew or was announced last.
-    chain: VecDeque<Hash>,
+    preferred_branch: VecDeque<Hash>,
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
@@ -50,7 +50,7 @@ impl Lane {
         Self {
             finalized,
             batches: BTreeMap::new(),
-            chain: VecDeque::new(),
+            preferred_branch: VecDeque::new(),
             transaction_count: 0,
             fork_countdown: 0,
             reserve_used_count: 0,
@@ -64,8 +64,8 @@ impl Lane {
     }
 
     pub fn get_head(&self) -> LaneTip {
-        let sequence = self.finalized.sequence + self.chain.len() as u64;
-        LaneTip { sequence, hash: self.chain.back().copied().unwrap_or(self.finalized.hash) }
+        let sequence = self.finalized.sequence.saturating_add(self.preferred_branch.len() as u64);
+        LaneTip { sequence, hash: self.preferred_branch.back().copied().unwrap_or(self.finalized.hash) }
     }
 
     pub fn get_transaction_count(&self) -> u64 {
@@ -78,12 +78,12 @@ impl Lane {
 
     /// The held batches outside the preferred branch, which bounds the steps of [`Self::trace_ancestry`].
     pub fn count_detached_batches(&self) -> usize {
-        self.batches.len() - self.chain.len()
+        self.batches.len().saturating_sub(self.preferred_branch.len())
     }
 
     /// Whether `batch` is held outside the preferred branch.
     pub fn is_detached(&self, batch: &LaneTip) -> bool {
-        !self.is_on_chain(batch) && self.batches.contains_key(batch)
+        !self.is_preferred(batch) && self.batches.contains_key(batch)
     }
 
     pub(crate) fn has_batch_through(&self, ordinal: u64) -> bool {
@@ -99,15 +99,18 @@ impl Lane {
     }
 
     /// The preferred branch's batch with this sequence number, the finalized tip included.
-    pub fn get_on_chain(&self, sequence: u64) -> Option<LaneTip> {
+    pub fn get_preferred(&self, sequence: u64) -> Option<LaneTip> {
         match sequence.checked_sub(self.finalized.sequence)? {
             0 => Some(self.finalized),
-            offset => Some(LaneTip { sequence, hash: *self.chain.get(usize::try_from(offset - 1).ok()?)? }),
+            offset => Some(LaneTip {
+                sequence,
+                hash: *self.preferred_branch.get(usize::try_from(offset.saturating_sub(1)).ok()?)?,
+            }),
         }
     }
 
-    pub fn is_on_chain(&self, batch: &LaneTip) -> bool {
-        self.get_on_chain(batch.sequence) == Some(*batch)
+    pub fn is_preferred(&self, batch: &LaneTip) -> bool {
+        self.get_preferred(batch.sequence) == Some(*batch)
     }
 
     /// `tip` and its held ancestors, newest first.
@@ -118,12 +121,12 @@ impl Lane {
 
     pub fn trace_ancestry(&self, tip: LaneTip) -> Ancestry {
         let (mut batch, mut transaction_count) = (tip, 0);
-        while !self.is_on_chain(&batch) {
+        while !self.is_preferred(&batch) {
             if batch.sequence <= self.finalized.sequence {
                 return Ancestry::Conflicting;
             }
             let Some(entry) = self.batches.get(&batch) else { return Ancestry::Missing { batch, transaction_count } };
-            transaction_count += u64::from(entry.transaction_count);
+            transaction_count = transaction_count.saturating_add(u64::from(entry.transaction_count));
             batch = get_parent(&batch, entry);
         }
         Ancestry::Complete
@@ -146,19 +149,21 @@ impl Lane {
         if self.list_at(batch.sequence).next().is_some() {
             self.fork_countdown = u8::MAX;
         }
-        self.transaction_count += u64::from(entry.transaction_count);
+        self.transaction_count = self.transaction_count.saturating_add(u64::from(entry.transaction_count));
         self.batches.insert(batch, entry);
         self.prefer_branch(batch);
     }
 
     /// Makes the branch through `batch` the preferred one, if all of it is held.
     pub(crate) fn prefer_branch(&mut self, batch: LaneTip) {
-        if !self.is_on_chain(&batch) && self.trace_ancestry(batch) == Ancestry::Complete {
-            let branch: Vec<Hash> = (self.walk_back(batch).take_while(|(ancestor, _)| !self.is_on_chain(ancestor)))
+        if !self.is_preferred(&batch) && self.trace_ancestry(batch) == Ancestry::Complete {
+            let branch: Vec<Hash> = (self.walk_back(batch).take_while(|(ancestor, _)| !self.is_preferred(ancestor)))
                 .map(|(ancestor, _)| ancestor.hash)
                 .collect();
-            self.chain.truncate((batch.sequence - self.finalized.sequence) as usize - branch.len());
-            self.chain.extend(branch.into_iter().rev());
+            self.preferred_branch.truncate(
+                (batch.sequence.saturating_sub(self.finalized.sequence) as usize).saturating_sub(branch.len()),
+            );
+            self.preferred_branch.extend(branch.into_iter().rev());
             self.extend_chain();
         }
     }
@@ -166,15 +171,15 @@ impl Lane {
     fn extend_chain(&mut self) {
         loop {
             let head = self.get_head();
-            let children = self.list_at(head.sequence + 1).filter(|(_, entry)| entry.parent == head.hash);
+            let children = self.list_at(head.sequence.saturating_add(1)).filter(|(_, entry)| entry.parent == head.hash);
             let Some((child, _)) = children.max_by_key(|(_, entry)| entry.ordinal) else { return };
-            self.chain.push_back(child.hash);
+            self.preferred_branch.push_back(child.hash);
         }
     }
 
     fn remove_batch(&mut self, batch: &LaneTip) {
         let removed_count = self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
-        self.transaction_count -= removed_count;
+        self.transaction_count = self.transaction_count.saturating_sub(removed_count);
         self.reserve_used_count = self.reserve_used_count.saturating_sub(removed_count);
     }
 
@@ -190,16 +195,16 @@ impl Lane {
             Ancestry::Missing { batch, .. } => batch.sequence,
             _ => 0,
         };
-        if self.is_on_chain(&tip) {
-            self.chain.drain(..(tip.sequence - self.finalized.sequence) as usize);
+        if self.is_preferred(&tip) {
+            self.preferred_branch.drain(..tip.sequence.saturating_sub(self.finalized.sequence) as usize);
         } else {
-            self.chain.clear();
+            self.preferred_branch.clear();
         }
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
         included.iter().for_each(|batch| self.remove_batch(batch));
         self.finalized = tip;
 
-        if self.batches.len() > self.chain.len() {
+        if self.batches.len() > self.preferred_branch.len() {
             let mut ruled_out = BTreeSet::new();
             for (batch, entry) in &self.batches {
                 let parent = get_parent(batch, entry);
@@ -234,5 +239,5 @@ pub struct Orphans {
 }
 
 fn get_parent(batch: &LaneTip, entry: &BatchEntry) -> LaneTip {
-    LaneTip { sequence: batch.sequence - 1, hash: entry.parent }
+    LaneTip { sequence: batch.sequence.saturating_sub(1), hash: entry.parent }
 }

@@ -53,7 +53,7 @@ pub struct Lanes {
 
 impl Lanes {
     /// `stored` are the durable batches from before a restart. They are exempt from the backlog quota.
-    /// No rate quota applies before the first call of [`Self::refill_buckets`].
+    /// No rate quota applies before the first call of [`Self::set_quota_clock`].
     pub fn new(registry: &Registry, backlog_limit: u64, stored: &[BatchHeader]) -> Self {
         let mut lanes = Self {
             membership: Arc::clone(&registry.membership),
@@ -88,13 +88,17 @@ impl Lanes {
     }
 
     /// Advances the buckets' monotonic clock. Each lane refills at an equal share of `network_rate` per second.
-    pub fn refill_buckets(&mut self, now_ms: u64, network_rate: u64) {
+    pub fn set_quota_clock(&mut self, now_ms: u64, network_rate: u64) {
         (self.now_ms, self.network_rate) = (now_ms, network_rate);
     }
 
     /// The transactions per second that each lane may sustain (C31).
     pub fn get_lane_rate(&self) -> u64 {
-        (self.network_rate / self.active_count).max(1)
+        self.divide_among_lanes(self.network_rate).max(1)
+    }
+
+    fn divide_among_lanes(&self, total: u64) -> u64 {
+        total.checked_div(self.active_count).unwrap_or(total)
     }
 
     fn get_quota(&self) -> Quota {
@@ -126,27 +130,30 @@ impl Lanes {
 
     /// How many more transactions `lane` may hold. Every lane is guaranteed an equal share of `limit`, and may use
     /// whatever the others leave of it, so all lanes together stay under twice the limit, besides their reserves.
-    fn compute_room(&self, lane: &Lane, limit: u64) -> u64 {
-        let guaranteed = (limit / self.active_count).saturating_sub(lane.get_transaction_count());
+    fn compute_capacity(&self, lane: &Lane, limit: u64) -> u64 {
+        let guaranteed = self.divide_among_lanes(limit).saturating_sub(lane.get_transaction_count());
         guaranteed.max(limit.saturating_sub(self.backlog_count))
     }
 
     /// How many more transactions the owner of `lane` accepts.
     pub fn compute_intake_capacity(&self, lane: ValidatorId) -> u64 {
         let lane = self.get_lane(lane).filter(|lane| (lane.get_batch_count() as u64) < MAX_OWNER_BATCHES);
-        lane.map_or(0, |lane| self.compute_room(lane, self.backlog_limit).min(self.compute_headroom(lane)))
+        lane.map_or(0, |lane| self.compute_capacity(lane, self.backlog_limit).min(self.compute_headroom(lane)))
     }
 
     /// Whether `lane`, with `unsealed_count` more transactions, is within the limits that `role` applies (C32).
     pub fn accepts_forwards(&self, role: ForwardRole, lane: ValidatorId, unsealed_count: u64) -> bool {
         let (Some(lane), limits) = (self.get_lane(lane), role.get_limits()) else { return false };
-        let is_below = |count, percent, total| u128::from(count) * 100 < u128::from(percent) * u128::from(total);
+        let is_below = |count, percent, total| {
+            u128::from(count).saturating_mul(100) < u128::from(percent).saturating_mul(u128::from(total))
+        };
         let headroom = self.compute_headroom(lane).saturating_sub(unsealed_count);
-        let (lane_count, share) = (lane.get_transaction_count() + unsealed_count, self.compute_share());
+        let (lane_count, share) = (lane.get_transaction_count().saturating_add(unsealed_count), self.compute_share());
         // The share keeps forwarding available when one validator has filled the backlog.
-        let has_room = is_below(self.backlog_count + unsealed_count, limits.max_backlog_percent, self.backlog_limit)
-            || is_below(lane_count, limits.max_share_percent, share);
-        has_room
+        let has_capacity =
+            is_below(self.backlog_count.saturating_add(unsealed_count), limits.max_backlog_percent, self.backlog_limit)
+                || is_below(lane_count, limits.max_share_percent, share);
+        has_capacity
             && !is_below(headroom, limits.min_headroom_percent, self.get_quota().burst_count)
             && is_below(lane.get_batch_count() as u64, limits.max_batch_percent, MAX_OWNER_BATCHES)
     }
@@ -159,26 +166,28 @@ impl Lanes {
 
     fn insert_batch(&mut self, batch: LaneTip, header: &BatchHeader, ordinal: u64) {
         let entry = BatchEntry { parent: header.parent, transaction_count: header.transaction_count, ordinal };
-        self.lanes[usize::from(header.lane)].insert_batch(batch, entry);
-        self.backlog_count += u64::from(header.transaction_count);
+        let Some(lane) = self.lanes.get_mut(usize::from(header.lane)) else { return };
+        lane.insert_batch(batch, entry);
+        self.backlog_count = self.backlog_count.saturating_add(u64::from(header.transaction_count));
     }
 
-    fn has_room(&self, lane: &Lane) -> bool {
+    fn has_capacity(&self, lane: &Lane) -> bool {
         // The slack covers owners whose view of the backlog is a little behind.
-        let limit = self.backlog_limit + self.backlog_limit / 4 + MAX_BATCH_TRANSACTIONS as u64;
-        self.compute_room(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES
+        let limit =
+            self.backlog_limit.saturating_add(self.backlog_limit / 4).saturating_add(MAX_BATCH_TRANSACTIONS as u64);
+        self.compute_capacity(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES
     }
 
     /// Whether only its lane's backlog quota prevents the admission of a batch.
     pub fn exceeds_quota(&self, header: &BatchHeader) -> bool {
-        self.get_lane(header.lane).is_some_and(|lane| !self.has_room(lane)) && self.check_batch(header).is_some()
+        self.get_lane(header.lane).is_some_and(|lane| !self.has_capacity(lane)) && self.check_batch(header).is_some()
     }
 
     /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's backlog quota.
     pub fn admit_batch(&mut self, header: &BatchHeader, is_exempt_from_quota: bool) -> Option<u64> {
         let batch = self.check_batch(header)?;
-        (is_exempt_from_quota || self.has_room(self.get_lane(header.lane)?)).then(|| {
-            self.last_ordinal += 1;
+        (is_exempt_from_quota || self.has_capacity(self.get_lane(header.lane)?)).then(|| {
+            self.last_ordinal = self.last_ordinal.saturating_add(1);
             self.insert_batch(batch, header, self.last_ordinal);
             self.last_ordinal
         })
@@ -186,7 +195,7 @@ impl Lanes {
 
     /// A lane's equal share of the backlog.
     fn compute_share(&self) -> u64 {
-        (self.backlog_limit / self.active_count).max(1)
+        self.divide_among_lanes(self.backlog_limit).max(1)
     }
 
     /// Returns whether a batch beyond the quota is admitted from its lane's reserve of one more share (C29). Abandoned
@@ -195,12 +204,13 @@ impl Lanes {
         if !self.exceeds_quota(header) {
             return false;
         }
-        let (share, lane) = (self.compute_share(), &mut self.lanes[usize::from(header.lane)]);
+        let share = self.compute_share();
+        let Some(lane) = self.lanes.get_mut(usize::from(header.lane)) else { return false };
         let has_reserve = lane.reserve_used_count < share || lane.is_reserve_renewed;
         let is_allowed = has_reserve && lane.get_batch_count() < MAX_LANE_BATCHES;
         if is_allowed {
             lane.is_reserve_renewed = false;
-            lane.reserve_used_count += u64::from(header.transaction_count);
+            lane.reserve_used_count = lane.reserve_used_count.saturating_add(u64::from(header.transaction_count));
         }
         is_allowed
     }
@@ -216,14 +226,14 @@ impl Lanes {
     /// `cut` must have passed the registry's checks.
     pub fn resolve_cut(&self, cut: &[LaneCut]) -> Result<ResolvedCut, CutError> {
         let mut missing = Vec::new();
-        let mut fetched_count = 0;
+        let mut fetched_count = 0_u64;
         for LaneCut { lane, tip } in cut {
-            match self.lanes[usize::from(*lane)].trace_ancestry(*tip) {
+            match self.get_lane(*lane).ok_or(CutError::Invalid)?.trace_ancestry(*tip) {
                 Ancestry::Complete => {}
                 Ancestry::Conflicting => return Err(CutError::Invalid),
                 Ancestry::Missing { batch, transaction_count } => {
                     missing.push(LaneCut { lane: *lane, tip: batch });
-                    fetched_count += transaction_count;
+                    fetched_count = fetched_count.saturating_add(transaction_count);
                 }
             }
         }
@@ -236,12 +246,13 @@ impl Lanes {
         let mut resolved = ResolvedCut::default();
         for LaneCut { lane, tip } in cut {
             let start = resolved.batches.len();
-            for (batch, entry) in self.lanes[usize::from(*lane)].walk_back(*tip) {
+            for (batch, entry) in self.get_lane(*lane).ok_or(CutError::Invalid)?.walk_back(*tip) {
                 resolved.batches.push(batch.hash);
-                resolved.transaction_count += u64::from(entry.transaction_count);
+                resolved.transaction_count =
+                    resolved.transaction_count.saturating_add(u64::from(entry.transaction_count));
                 resolved.last_ordinal = resolved.last_ordinal.max(entry.ordinal);
             }
-            resolved.batches[start..].reverse();
+            resolved.batches.split_at_mut(start).1.reverse();
         }
         if resolved.transaction_count > MAX_BLOCK_TRANSACTIONS as u64 { Err(CutError::Invalid) } else { Ok(resolved) }
     }
@@ -261,7 +272,7 @@ impl Lanes {
     /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
     pub fn finalize_tips(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
-        self.finalized_count += 1;
+        self.finalized_count = self.finalized_count.saturating_add(1);
         let stale_ordinal = (self.finalized_count.is_multiple_of(MAX_LIFETIME))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
         let (quota, share, mut orphans_by_lane) = (self.get_quota(), self.compute_share(), Vec::new());

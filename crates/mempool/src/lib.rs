@@ -2,6 +2,9 @@
 //!
 //! Only headers are held here. The transactions are on disk.
 
+#![forbid(unsafe_code)]
+#![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
+
 mod cut;
 mod forward;
 mod intake;

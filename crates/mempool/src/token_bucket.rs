@@ -38,7 +38,8 @@ impl TokenBucket {
     /// Charges `count` even without credit. The debt is at most one batch, so the bucket soon has credit again.
     pub fn charge_count(&mut self, quota: Quota, now_ms: u64, count: u64) {
         let max_deficit = quota.burst_count.saturating_add(MAX_BATCH_TRANSACTIONS as u64).saturating_mul(MS_PER_SECOND);
-        self.deficit = self.compute_deficit(quota, now_ms).saturating_add(count * MS_PER_SECOND).min(max_deficit);
+        self.deficit =
+            self.compute_deficit(quota, now_ms).saturating_add(count.saturating_mul(MS_PER_SECOND)).min(max_deficit);
         self.charged_at_ms = now_ms;
     }
 

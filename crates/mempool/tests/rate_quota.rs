@@ -34,7 +34,7 @@ impl Fixture {
 
     fn advance_time(&mut self, duration_ms: u64) {
         self.now_ms += duration_ms;
-        self.lanes.refill_buckets(self.now_ms, NETWORK_RATE);
+        self.lanes.set_quota_clock(self.now_ms, NETWORK_RATE);
     }
 
     fn add_transactions(&mut self, lane: ValidatorId, total_count: u64) {

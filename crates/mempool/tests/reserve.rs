@@ -25,7 +25,7 @@ fn renewals_do_not_accumulate_in_a_lane_that_advances() {
         let batch_count = lane.get_batch_count();
         assert!(batch_count <= *initial_count.get_or_insert(batch_count) + 1, "{batch_count} batches at {height}");
         let sequence = height - height / RESERVE_RENEWAL_HEIGHTS;
-        registry.progress.lane_tips[1] = lane.get_on_chain(sequence).unwrap();
+        registry.progress.lane_tips[1] = lane.get_preferred(sequence).unwrap();
         assert_eq!(lanes.finalize_tips(&registry), []);
     }
 }

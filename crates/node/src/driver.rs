@@ -13,7 +13,7 @@ use crate::node::Node;
 use crate::session::Session;
 
 /// After this many other inputs a waiting bulk input goes first, so that a flood of votes cannot starve the lanes.
-const MAX_CONTROL_STREAK: u32 = 16;
+const MAX_CONSECUTIVE_CONTROL_INPUTS: u32 = 16;
 
 struct Driver {
     node: Arc<Node>,
@@ -22,13 +22,14 @@ struct Driver {
     local_events: Receiver<Event>,
     session: Option<Session>,
     connected_peers: BTreeSet<PublicKey>,
-    control_streak: u32,
+    consecutive_control_count: u32,
 }
 
 /// Runs until a fatal error, after which nothing more is signed.
 pub fn run_driver(node: Arc<Node>, receivers: InboxReceivers) {
     let (local_events, connected_peers) = (crossbeam_channel::never(), BTreeSet::new());
-    let mut driver = Driver { node, receivers, local_events, session: None, connected_peers, control_streak: 0 };
+    let mut driver =
+        Driver { node, receivers, local_events, session: None, connected_peers, consecutive_control_count: 0 };
     loop {
         if let Err(error) = driver.process_next() {
             return driver.node.report_failure(&error);
@@ -60,13 +61,13 @@ impl Driver {
             let local = self.local_events.try_recv().map(|event| Input::Event(event, None));
             local.or_else(|_| self.receivers.control.try_recv()).ok()
         };
-        if self.control_streak < MAX_CONTROL_STREAK
+        if self.consecutive_control_count < MAX_CONSECUTIVE_CONTROL_INPUTS
             && let Some(input) = take_control()
         {
-            self.control_streak += 1;
+            self.consecutive_control_count += 1;
             return Some(input);
         }
-        self.control_streak = 0;
+        self.consecutive_control_count = 0;
         self.receivers.bulk.try_recv().ok().or_else(take_control)
     }
 

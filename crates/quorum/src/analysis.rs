@@ -28,7 +28,9 @@ pub struct Analysis {
 fn sum_by_implementation(membership: &Membership, validators: impl IntoIterator<Item = ValidatorId>) -> Vec<u64> {
     let mut stakes = vec![0; membership.implementations.len()];
     for validator in validators.into_iter().filter_map(|id| membership.get_active(id)) {
-        stakes[usize::from(validator.implementation)] += validator.stake;
+        if let Some(stake) = stakes.get_mut(usize::from(validator.implementation)) {
+            *stake = validator.stake.saturating_add(*stake);
+        }
     }
     stakes
 }
@@ -39,45 +41,56 @@ pub fn list_implementation_stakes(membership: &Membership) -> Vec<u64> {
 }
 
 fn compute_supermajority_stake(total_stake: u64) -> u64 {
-    2 * total_stake / 3 + 1
+    (total_stake.saturating_mul(2) / 3).saturating_add(1)
 }
 
 /// The least stake among the distinct `live` validators whose silence stops finality, or 0 if they are no quorum.
 pub fn compute_live_margin(membership: &Membership, live: impl IntoIterator<Item = ValidatorId>) -> u64 {
     let (live_stakes, total_stake) = (sum_by_implementation(membership, live), membership.sum_stake());
     let supermajority_margin =
-        (live_stakes.iter().sum::<u64>() + 1).saturating_sub(compute_supermajority_stake(total_stake));
+        live_stakes.iter().sum::<u64>().saturating_add(1).saturating_sub(compute_supermajority_stake(total_stake));
     let mut margins: Vec<u64> = (list_implementation_stakes(membership).into_iter().zip(live_stakes))
         .map(|(stake, live_stake)| {
-            (live_stake + 1).saturating_sub(compute_agreeing_stake(&membership.parameters, stake, total_stake))
+            live_stake.saturating_add(1).saturating_sub(compute_agreeing_stake(
+                &membership.parameters,
+                stake,
+                total_stake,
+            ))
         })
         .collect();
     margins.sort_unstable();
-    let silenced_count = (margins.len() + 1).saturating_sub(membership.parameters.min_implementations.into());
+    let silenced_count =
+        margins.len().saturating_add(1).saturating_sub(membership.parameters.min_implementations.into());
     supermajority_margin.min(margins.into_iter().take(silenced_count).sum())
 }
 
 /// `membership` must allow a quorum.
 pub fn analyze_membership(membership: &Membership) -> Analysis {
     let (stakes, total_stake) = (list_implementation_stakes(membership), membership.sum_stake());
-    let needs: Vec<u64> =
-        stakes.iter().map(|stake| compute_agreeing_stake(&membership.parameters, *stake, total_stake)).collect();
+    let get_stake = |index: usize| stakes.get(index).copied().unwrap_or(0);
+    let compute_required_stake = |index| compute_agreeing_stake(&membership.parameters, get_stake(index), total_stake);
     let list_members = |set: u32| (0..stakes.len()).filter(move |index| set & (1 << index) != 0);
     let agreeing_sets: Vec<u32> = (0..1_u32 << stakes.len())
         .filter(|set| set.count_ones() == u32::from(membership.parameters.min_implementations))
-        .filter(|set| list_members(*set).all(|index| needs[index] <= stakes[index]))
+        .filter(|set| list_members(*set).all(|index| compute_required_stake(index) <= get_stake(index)))
         .collect();
 
     let compute_cost = |faulty: usize| {
         let list_others = |set: u32| list_members(set).filter(move |index| *index != faulty);
         // The stake outside the faulty implementation that a quorum with this agreeing set needs.
         let sum_outside = |set: u32| {
-            let diversity_stake: u64 = list_others(set).map(|index| needs[index]).sum();
-            diversity_stake.max(compute_supermajority_stake(total_stake).saturating_sub(stakes[faulty]))
+            let diversity_stake: u64 = list_others(set).map(compute_required_stake).sum();
+            diversity_stake.max(compute_supermajority_stake(total_stake).saturating_sub(get_stake(faulty)))
         };
         let sum_double_signers = |left: u32, right: u32| {
-            let shared: u64 = list_others(left & right).map(|index| 2 * needs[index] - stakes[index]).sum();
-            shared.max((sum_outside(left) + sum_outside(right)).saturating_sub(total_stake - stakes[faulty]))
+            let shared: u64 = list_others(left & right)
+                .map(|index| compute_required_stake(index).saturating_mul(2).saturating_sub(get_stake(index)))
+                .sum();
+            shared.max(
+                sum_outside(left)
+                    .saturating_add(sum_outside(right))
+                    .saturating_sub(total_stake.saturating_sub(get_stake(faulty))),
+            )
         };
         let pairs = agreeing_sets.iter().flat_map(|left| agreeing_sets.iter().map(move |right| (*left, *right)));
         let outside_stake = agreeing_sets.iter().map(|set| sum_outside(*set)).min().unwrap_or(total_stake);

@@ -134,7 +134,7 @@ pub fn verify_transition(
 ) -> Result<(), VerificationError> {
     let CertifiedHeader { header, certificate } = &transition.certified;
     verify_finality(previous, verifier, header, certificate)?;
-    if transition.membership.epoch != previous.epoch + 1
+    if Some(transition.membership.epoch) != previous.epoch.checked_add(1)
         || transition.membership.compute_hash() != header.next_membership_hash
     {
         return Err(VerificationError::WrongMembership(header.height));

@@ -15,16 +15,21 @@ pub struct CrossCheckPlan {
 /// Plans for one active validator. Validators of one implementation spread over the others, so that swapping
 /// each to its first candidate leaves the stake as even as possible.
 pub fn plan_cross_checks(membership: &Membership, validator: ValidatorId) -> CrossCheckPlan {
-    let primary = membership.validators[usize::from(validator)].implementation;
+    let Some(primary) = membership.validators.get(usize::from(validator)).map(|own| own.implementation) else {
+        return CrossCheckPlan { candidates: Vec::new(), warm_count: 0 };
+    };
     let stakes = list_implementation_stakes(membership);
     let total_stake = membership.sum_stake();
     let mut others: Vec<(u64, ImplementationId)> =
         stakes.iter().copied().zip(0..).filter(|(stake, id)| *id != primary && *stake > 0).collect();
     // No cross-check helps after a loss that breaks Q1.
-    let survivable =
-        others.iter().map(|(stake, _)| *stake).filter(|stake| is_supermajority(total_stake - stake, total_stake));
+    let survivable = others
+        .iter()
+        .map(|(stake, _)| *stake)
+        .filter(|stake| is_supermajority(total_stake.saturating_sub(*stake), total_stake));
     let largest_other = survivable.max().unwrap_or(0);
-    let is_needed = !is_at_least_one_third(total_stake - stakes[usize::from(primary)] - largest_other, total_stake);
+    let other_stake: u64 = others.iter().map(|(stake, _)| stake).sum();
+    let is_needed = !is_at_least_one_third(other_stake.saturating_sub(largest_other), total_stake);
 
     let mut candidates = Vec::new();
     for (id, member) in membership.list_active().filter(|(_, member)| member.implementation == primary) {
@@ -33,7 +38,7 @@ pub fn plan_cross_checks(membership: &Membership, validator: ValidatorId) -> Cro
             candidates = others.iter().map(|(_, implementation)| *implementation).collect();
         }
         if let Some((stake, _)) = others.first_mut() {
-            *stake += member.stake;
+            *stake = stake.saturating_add(member.stake);
         }
     }
     if candidates.is_empty() {
@@ -41,6 +46,6 @@ pub fn plan_cross_checks(membership: &Membership, validator: ValidatorId) -> Cro
     }
     // If even the best spread leaves one implementation above two thirds, Q3 needs a cross-check after the swap too.
     let needs_second = others.iter().any(|(stake, _)| is_supermajority(*stake, total_stake));
-    let warm_count = if is_needed { 1 + usize::from(needs_second) } else { 0 };
+    let warm_count = if is_needed { usize::from(needs_second).saturating_add(1) } else { 0 };
     CrossCheckPlan { warm_count: warm_count.min(candidates.len()), candidates }
 }

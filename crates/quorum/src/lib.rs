@@ -1,5 +1,8 @@
 //! The quorum rule (Q1 to Q3 of `spec/consensus.md`), and the verification of votes and certificates.
 
+#![forbid(unsafe_code)]
+#![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
+
 mod analysis;
 mod batch;
 mod certificate;

@@ -20,7 +20,8 @@ pub fn is_at_least_one_third(stake: u64, total_stake: u64) -> bool {
 /// The least voted stake with which an implementation of `registered_stake` agrees (Q2).
 pub fn compute_agreeing_stake(parameters: &Parameters, registered_stake: u64, total_stake: u64) -> u64 {
     let share = parameters.implementation_quorum;
-    let own_share = (u128::from(registered_stake) * u128::from(share.numerator)).div_ceil(share.denominator.into());
+    let own_share =
+        (u128::from(registered_stake).saturating_mul(u128::from(share.numerator))).div_ceil(share.denominator.into());
     u64::try_from(own_share).unwrap_or(u64::MAX).max(total_stake.div_ceil(IMPLEMENTATION_FLOOR_DIVISOR)).max(1)
 }
 
@@ -93,25 +94,25 @@ impl Evaluation {
 /// Applies Q1 to Q3 to distinct `voters` for one value. Voters that [`crate::verify_vote`] would refuse for their
 /// validator or implementation are ignored.
 pub fn evaluate_quorum(membership: &Membership, voters: impl IntoIterator<Item = Voter>) -> Evaluation {
-    let implementation_count = membership.implementations.len().min(MAX_IMPLEMENTATIONS);
-    let mut implementations = vec![ImplementationTally::default(); implementation_count];
-    for validator in &membership.validators {
-        implementations[usize::from(validator.implementation)].registered_stake += validator.stake;
-    }
-    let mut voted_stake = 0;
+    // No sum saturates, because the registry limits the total stake to `MAX_TOTAL_STAKE`.
+    let stakes = crate::list_implementation_stakes(membership).into_iter().take(MAX_IMPLEMENTATIONS);
+    let mut implementations: Vec<_> =
+        stakes.map(|registered_stake| ImplementationTally { registered_stake, ..Default::default() }).collect();
+    let mut voted_stake = 0_u64;
     for voter in voters {
         let Some(validator) = membership.get_active(voter.validator) else { continue };
         let implementation = voter.declared_implementation.unwrap_or(validator.implementation);
-        if usize::from(implementation) >= implementation_count || !voter.attested.contains(implementation) {
-            continue;
+        let tally = implementations.get_mut(usize::from(implementation));
+        let Some(tally) = tally.filter(|_| voter.attested.contains(implementation)) else { continue };
+        voted_stake = voted_stake.saturating_add(validator.stake);
+        tally.voted_stake = tally.voted_stake.saturating_add(validator.stake);
+        tally.registered_stake = tally.registered_stake.saturating_add(validator.stake);
+        if let Some(former) = implementations.get_mut(usize::from(validator.implementation)) {
+            former.registered_stake = former.registered_stake.saturating_sub(validator.stake);
         }
-        voted_stake += validator.stake;
-        implementations[usize::from(validator.implementation)].registered_stake -= validator.stake;
-        implementations[usize::from(implementation)].registered_stake += validator.stake;
-        implementations[usize::from(implementation)].voted_stake += validator.stake;
         for (id, tally) in (0..).zip(&mut implementations) {
             if voter.attested.contains_other_than(id) {
-                tally.independent_stake += validator.stake;
+                tally.independent_stake = tally.independent_stake.saturating_add(validator.stake);
             }
         }
     }

@@ -57,7 +57,7 @@ impl BlockSync {
 
     fn start_fetch_backoff(&mut self, context: &Context, peer: &PublicKey, delay_ms: u64) {
         if context.peers.get_peer(peer).is_some() {
-            self.backoff_ends_ms.insert(*peer, context.now.monotonic_ms + delay_ms);
+            self.backoff_ends_ms.insert(*peer, context.now.monotonic_ms.saturating_add(delay_ms));
         }
     }
 
@@ -79,7 +79,7 @@ impl BlockSync {
             None if context
                 .peers
                 .get_peer(&peer)
-                .is_some_and(|state| state.finalized_height > height + FETCH_WINDOW) =>
+                .is_some_and(|state| state.finalized_height > height.saturating_add(FETCH_WINDOW)) =>
             {
                 self.unavailable.extend(context.peers.get_validator_id(&peer).map(|_| peer));
                 self.start_fetch_backoff(context, &peer, STALE_CLAIM_BACKOFF_MS);
@@ -141,8 +141,10 @@ impl BlockSync {
             return;
         }
         let behind_since_ms = *self.behind_since_ms.get_or_insert(context.now.monotonic_ms);
-        if last_height > height || outbox.timers.poll_timer(Timer::OwnProgressWait, behind_since_ms + own_progress_ms) {
-            (height..=last_height.min(height + FETCH_WINDOW - 1))
+        if last_height > height
+            || outbox.timers.poll_timer(Timer::OwnProgressWait, behind_since_ms.saturating_add(own_progress_ms))
+        {
+            (height..=last_height.min(height.saturating_add(FETCH_WINDOW - 1)))
                 .for_each(|height| self.request_block(context, outbox, decision, height));
         }
     }
@@ -160,7 +162,7 @@ impl BlockSync {
         let requests = self.requests.entry(height).or_default();
         // An observer's stalled request must not delay a request to a validator.
         let to_validators = requests.iter().filter(|(key, _)| context.peers.get_validator_id(key).is_some());
-        let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms + HEDGE_DELAY_MS).max().unwrap_or(0);
+        let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms.saturating_add(HEDGE_DELAY_MS)).max().unwrap_or(0);
         if requests.len() >= MAX_REQUESTS_PER_HEIGHT
             || !outbox.timers.poll_timer(Timer::BlockRequestHedge, hedge_time_ms)
         {
@@ -169,7 +171,7 @@ impl BlockSync {
         self.stalled.extend(requests.keys().filter(|key| context.peers.get_validator_id(key).is_some()));
         // A later height's reply is buffered unverified, at up to 128 MiB.
         let may_ask_observer = requests.keys().all(|key| context.peers.get_validator_id(key).is_some())
-            && (context.validator.is_none() || height == context.tip.height + 1);
+            && (context.validator.is_none() || height == context.tip.height.saturating_add(1));
         let (holders, are_validators) = self.poll_preferred_holders(context, outbox, decision, height);
         if let Some(peer) = outbox.select_peer(&holders).filter(|_| are_validators || may_ask_observer) {
             self.requests.entry(height).or_default().insert(peer, context.now.monotonic_ms);

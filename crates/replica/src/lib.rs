@@ -6,16 +6,13 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), deny(clippy::indexing_slicing, clippy::arithmetic_side_effects))]
 
-#[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects)]
 mod block_sync;
 mod consensus;
 mod context;
 mod evidence;
-#[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects)]
 mod execution;
 mod interface;
 mod invalid_input;
-#[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects)]
 mod mempool;
 mod outbox;
 mod peers;

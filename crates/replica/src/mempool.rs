@@ -91,7 +91,7 @@ impl Mempool {
                 let lane = self.lanes.get_lane(header.lane);
                 estimate_walk_cost(lane, parent).max(estimate_walk_cost(lane, tip))
             }
-            Message::BatchRequest(request) => 4 + request.batch_count.min(64),
+            Message::BatchRequest(request) => request.batch_count.min(64).saturating_add(4),
             _ => 0,
         }
     }
@@ -147,7 +147,7 @@ impl Mempool {
             self.next_cut_check_ms = outbox.timers.start_timer(Timer::FullCutCheck, FULL_CUT_INTERVAL_MS);
         }
         self.tip_reports.set_report(context.validator?, now_ms, self.lanes.list_held_tips());
-        let wait_end_ms = round.round_start_ms.max(round.due_ms) + REPORT_WAIT_MS;
+        let wait_end_ms = round.round_start_ms.max(round.due_ms).saturating_add(REPORT_WAIT_MS);
         if !self.tip_reports.has_fresh_supermajority(membership, now_ms)
             && !outbox.timers.poll_timer(Timer::TipReportWait, wait_end_ms)
         {
@@ -181,12 +181,12 @@ impl Mempool {
         }
     }
 
-    fn refill_buckets(&mut self, context: &Context) {
-        self.lanes.refill_buckets(context.now.monotonic_ms, context.settings.network_transactions_per_second);
+    fn set_quota_clock(&mut self, context: &Context) {
+        self.lanes.set_quota_clock(context.now.monotonic_ms, context.settings.network_transactions_per_second);
     }
 
     pub fn finalize_lanes(&mut self, context: &Context, outbox: &mut Outbox) {
-        self.refill_buckets(context);
+        self.set_quota_clock(context);
         for (lane, mut orphans) in self.lanes.finalize_tips(&context.tip.registry) {
             let resubmit = context.get_key(lane) == context.public_key;
             if resubmit {
@@ -205,7 +205,7 @@ impl Mempool {
         round: &RoundView,
         is_caught_up: bool,
     ) -> bool {
-        self.refill_buckets(context);
+        self.set_quota_clock(context);
         let Some(lane) = context.validator else { return false };
         if is_caught_up {
             self.seal_intake(context, outbox, round, lane);
@@ -229,7 +229,7 @@ impl Mempool {
         let window_start_ms = if may_be_full { 0 } else { round.due_ms.saturating_sub(REPORT_LEAD_MS) };
         if outbox.timers.poll_timer(Timer::TipReport, window_start_ms.max(self.next_report_ms)) {
             let interval_ms = (context.get_membership().validators.len() as u64 / 8).clamp(4, 40);
-            self.next_report_ms = context.now.monotonic_ms + interval_ms;
+            self.next_report_ms = context.now.monotonic_ms.saturating_add(interval_ms);
             self.reported_ordinal = ordinal;
             outbox.send_to_proposers(context, round.proposers, &Message::HeldTips(self.lanes.list_held_tips()));
         }

@@ -1,5 +1,3 @@
-#![allow(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
-
 use std::collections::BTreeMap;
 
 use qledger_quorum::{Voter, evaluate_quorum};

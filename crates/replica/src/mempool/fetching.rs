@@ -121,7 +121,7 @@ impl Mempool {
         if context.validator.is_none() || !self.lanes.get_lane(lane).is_some_and(is_incomplete) {
             return;
         }
-        let start_ms = context.now.monotonic_ms + GAP_FETCH_DELAY_MS;
+        let start_ms = context.now.monotonic_ms.saturating_add(GAP_FETCH_DELAY_MS);
         let fetch = self.fetches.start_fetch(Purpose::Gap, lane, head, start_ms);
         // The owner may have abandoned the target, unless it has just answered a request by hash.
         let is_ascending = fetch.request.is_some_and(|request| request.is_ascending);
@@ -148,7 +148,7 @@ impl Mempool {
             if request.is_ascending { fetch.matched_sequence == Some(header.sequence) } else { !fetch.is_over_quota };
         if is_complete {
             let detached_count = self.lanes.get_lane(header.lane).map_or(0, Lane::count_detached_batches);
-            let request_ms = context.now.monotonic_ms + detached_count as u64 / WALK_STEPS_PER_DELAY_MS;
+            let request_ms = context.now.monotonic_ms.saturating_add(detached_count as u64 / WALK_STEPS_PER_DELAY_MS);
             fetch.next_request_ms = fetch.next_request_ms.min(request_ms);
             fetches.next_request_ms = fetches.next_request_ms.min(request_ms);
         }
@@ -156,17 +156,17 @@ impl Mempool {
 
     pub(super) fn is_parent_preferred(&self, header: &BatchHeader) -> bool {
         let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
-        self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_on_chain(&parent))
+        self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_preferred(&parent))
     }
 
     /// Follows the owner's branch through `batch`, and notes where the next request starts.
     pub(super) fn follow_ascending_reply(&mut self, header: &BatchHeader, batch: LaneTip) {
         let is_linked = self.is_parent_preferred(header);
         self.lanes.prefer_branch(header.lane, batch);
-        let is_held = self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_on_chain(&batch));
+        let is_held = self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_preferred(&batch));
         let Some(fetch) = self.fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
         if is_held || is_linked {
-            fetch.matched_sequence = Some(batch.sequence - u64::from(!is_held));
+            fetch.matched_sequence = Some(batch.sequence.saturating_sub(u64::from(!is_held)));
         } else if fetch.request.is_some_and(|request| request.lowest_sequence == batch.sequence) {
             // The branches diverge somewhere below the request.
             fetch.matched_sequence = Some(0);
@@ -174,7 +174,7 @@ impl Mempool {
     }
 
     pub fn require_batches(&mut self, context: &Context, block_hash: Hash, missing: &[LaneCut]) {
-        let (fetches, start_ms) = (&mut self.fetches, context.now.monotonic_ms + PROPOSAL_FETCH_DELAY_MS);
+        let (fetches, start_ms) = (&mut self.fetches, context.now.monotonic_ms.saturating_add(PROPOSAL_FETCH_DELAY_MS));
         fetches.select_block(Some(block_hash));
         for cut in missing {
             fetches.start_fetch(Purpose::Block, cut.lane, cut.tip, start_ms);
@@ -186,7 +186,10 @@ impl Mempool {
         let (tip, count) = (request.tip, u64::from(request.batch_count).min(MAX_REQUESTED_BATCHES));
         let batches: Vec<Hash> = if tip.hash == Hash::ZERO && context.validator == Some(request.lane) {
             let parent_sequences = tip.sequence.saturating_sub(count).max(lane.get_finalized().sequence)..tip.sequence;
-            parent_sequences.map_while(|sequence| lane.get_on_chain(sequence + 1)).map(|batch| batch.hash).collect()
+            parent_sequences
+                .map_while(|sequence| lane.get_preferred(sequence.saturating_add(1)))
+                .map(|batch| batch.hash)
+                .collect()
         } else {
             lane.walk_back(tip).take(count as usize).map(|(batch, _)| batch.hash).collect()
         };
@@ -254,7 +257,7 @@ impl Mempool {
             true => fetch.matched_sequence >= Some(request.lowest_sequence),
             false => missing.sequence < request.highest_sequence,
         });
-        fetch.attempt_count = if answered.is_some() { 1 } else { fetch.attempt_count + 1 };
+        fetch.attempt_count = if answered.is_some() { 1 } else { fetch.attempt_count.saturating_add(1) };
         let known_sequence = if head_sequence < missing.sequence { head_sequence } else { finalized_sequence };
 
         let connected: Vec<PublicKey> = context.peers.list_validators().map(|(key, _, _)| key).collect();
@@ -264,8 +267,9 @@ impl Mempool {
         let ascent_start = (fetch.matched_sequence.take().or(is_over_quota.then_some(known_sequence)))
             .map(|sequence| sequence.max(finalized_sequence))
             .filter(|sequence| *sequence < missing.sequence && connected.contains(&owner));
-        let count = (missing.sequence - ascent_start.unwrap_or(known_sequence)).min(MAX_REQUESTED_BATCHES);
-        let tip = ascent_start.map_or(missing, |start| LaneTip { sequence: start + count, hash: Hash::ZERO });
+        let count = missing.sequence.saturating_sub(ascent_start.unwrap_or(known_sequence)).min(MAX_REQUESTED_BATCHES);
+        let tip =
+            ascent_start.map_or(missing, |start| LaneTip { sequence: start.saturating_add(count), hash: Hash::ZERO });
         let is_ascending = ascent_start.is_some();
         // The owner holds an honest lane and the proposer holds its block. After them, any validator may.
         let likely_holder = match (answered, fetch.attempt_count, purpose) {
@@ -278,14 +282,16 @@ impl Mempool {
         };
         let preferred = likely_holder.filter(|peer| connected.contains(peer));
         if let Some(peer) = preferred.or_else(|| self.select_fallback_peer(outbox, fetch, &connected)) {
-            let (lowest_sequence, highest_sequence) = (tip.sequence - count + 1, tip.sequence);
+            let (lowest_sequence, highest_sequence) =
+                (tip.sequence.saturating_sub(count).saturating_add(1), tip.sequence);
             fetch.request = Some(Request { peer, lowest_sequence, highest_sequence, is_ascending });
             fetch.expected_hash = tip.hash;
             let request = BatchRequest { lane: id, tip, batch_count: count as u32 };
             outbox.send_message(peer, Message::BatchRequest(request));
         }
         let backoff_factor = if purpose == Purpose::Gap { fetch.attempt_count.min(MAX_BACKOFF_FACTOR) } else { 1 };
-        fetch.next_request_ms = context.now.monotonic_ms + FETCH_TIMEOUT_MS * u64::from(backoff_factor);
+        fetch.next_request_ms =
+            context.now.monotonic_ms.saturating_add(FETCH_TIMEOUT_MS.saturating_mul(backoff_factor.into()));
         true
     }
 }

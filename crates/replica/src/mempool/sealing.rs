@@ -44,8 +44,8 @@ impl Mempool {
         if !outbox.timers.poll_timer(Timer::Seal, self.intake.get_seal_time_ms(interval_ms)) {
             return;
         }
-        let bandwidth_rate =
-            context.settings.lane_bytes_per_second / (size_of::<Transaction>() as u64 * self.count_peers());
+        let broadcast_bytes = self.count_peers().saturating_mul(size_of::<Transaction>() as u64);
+        let bandwidth_rate = context.settings.lane_bytes_per_second.checked_div(broadcast_bytes).unwrap_or(u64::MAX);
         let lane_rate = bandwidth_rate.min(self.lanes.get_lane_rate());
         let kept_rate = lane_rate.min(self.compute_max_kept_rate(context, lane));
         let mut drained = self.intake.drain_transactions(context.now.monotonic_ms, kept_rate);
@@ -71,7 +71,7 @@ impl Mempool {
         } else {
             // Below `lane_rate`, so that headroom recovers. Not 0: after a flood of all honest lanes, only Byzantine
             // lanes pass the sender's test, and their owners could drop every local transaction.
-            lane_rate - lane_rate / 4
+            lane_rate.saturating_sub(lane_rate / 4)
         }
     }
 
@@ -94,7 +94,7 @@ impl Mempool {
             outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
         }
         outbox.broadcast_message(Message::Batch(batch));
-        self.next_announcement_ms = context.now.monotonic_ms + ANNOUNCE_INTERVAL_MS;
+        self.next_announcement_ms = context.now.monotonic_ms.saturating_add(ANNOUNCE_INTERVAL_MS);
     }
 
     /// Forwards up to `part_count` transactions to each receiver in turn, and returns those that no quota allows.
@@ -136,6 +136,6 @@ impl Mempool {
 
     /// The other active validators, but at least 1.
     fn count_peers(&self) -> u64 {
-        (self.lanes.get_active_count() - 1).max(1)
+        self.lanes.get_active_count().saturating_sub(1).max(1)
     }
 }
