@@ -1,13 +1,15 @@
 """`python -m qledger_model.differential`: compare executor programs with the model."""
 
 import argparse
+import gc
 import itertools
 import shlex
 import shutil
 import sys
 import time
 
-from . import DEFAULT_MAX_ACCOUNT_COUNT, DEFAULT_TIMEOUT_SECONDS, run_seed
+from ..protocol import RULE_VERSIONS
+from . import DEFAULT_MAX_ACCOUNT_COUNT, DEFAULT_TIMEOUT_SECONDS, is_version_refused, run_seed
 from .replay import MismatchError
 
 
@@ -34,6 +36,12 @@ def parse_arguments() -> argparse.Namespace:
     limit.add_argument("--seeds", type=parse_positive_integer, help="number of consecutive seeds to run")
     parser.add_argument("--first-seed", type=int, default=0, help="default: %(default)s")
     parser.add_argument(
+        "--rule-version",
+        type=int,
+        choices=RULE_VERSIONS,
+        help="test only this version, and require it (default: 1, and 2 for each executor that accepts it)",
+    )
+    parser.add_argument(
         "--max-accounts",
         type=parse_positive_integer,
         default=DEFAULT_MAX_ACCOUNT_COUNT,
@@ -51,26 +59,37 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_differential(arguments: argparse.Namespace) -> int:
-    """Return the process exit status."""
+def select_commands(arguments: argparse.Namespace) -> dict[int, list[list[str]]]:
+    """Return the commands to test, by rule version."""
+    if arguments.rule_version:
+        return {arguments.rule_version: arguments.commands}
+    commands_by_version = {1: arguments.commands}
+    for command in arguments.commands:
+        if is_version_refused(command, 2, arguments.timeout):
+            print(f"{shlex.join(command)} refuses rule version 2, so only version 1 is tested")
+        else:
+            commands_by_version.setdefault(2, []).append(command)
+    return commands_by_version
+
+
+def run_differential(arguments: argparse.Namespace) -> None:
     start_time = time.monotonic()
-    request_count = 0
+    commands_by_version = select_commands(arguments)
+    request_counts = dict.fromkeys(commands_by_version, 0)
     for seed_count, seed in enumerate(itertools.count(arguments.first_seed), start=1):
-        try:
-            request_count += run_seed(seed, arguments.commands, arguments.max_accounts, arguments.timeout)
-        except MismatchError as error:
-            print(f"mismatch: {error}", file=sys.stderr)
-            print(
-                f"reproduce with: --first-seed {seed} --seeds 1 --max-accounts {arguments.max_accounts}",
-                file=sys.stderr,
-            )
-            return 1
+        for version, commands in commands_by_version.items():
+            request_counts[version] += run_seed(seed, version, commands, arguments.max_accounts, arguments.timeout)
         elapsed_seconds = time.monotonic() - start_time
         if seed_count == arguments.seeds or (arguments.seconds and elapsed_seconds >= arguments.seconds):
             break
-    print(f"no mismatch: {seed_count} seeds, {request_count} requests per executor, {elapsed_seconds:.1f} s")
-    return 0
+    totals = ", ".join(f"{count} requests for version {version}" for version, count in request_counts.items())
+    print(f"no mismatch: {seed_count} seeds, {totals}, {elapsed_seconds:.1f} s")
 
 
 if __name__ == "__main__":
-    sys.exit(run_differential(parse_arguments()))
+    # Large states hold millions of tuples, which each full collection traverses.
+    gc.set_threshold(1_000_000)
+    try:
+        run_differential(parse_arguments())
+    except MismatchError as error:
+        sys.exit(f"mismatch: {error}")

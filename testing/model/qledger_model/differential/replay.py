@@ -12,8 +12,15 @@ from tempfile import TemporaryFile
 
 from .. import protocol
 from ..records import CHANGE_LAYOUT, RECEIPT_LAYOUT, split_records
+from ..version2 import protocol as protocol2
+from ..version2.records import HOLD_CHANGE_SIZE
 
-HELLO_REPLY_PATTERN = re.compile(rb"\x01\x00\x00\x00[a-z0-9-]{1,32}")
+NAME_PATTERN = re.compile(rb"[a-z0-9-]{1,32}")
+OUTPUTS_HEADER_LAYOUTS = {
+    protocol.EXECUTE: protocol.OUTPUTS_HEADER_LAYOUT,
+    protocol.EXECUTE_2: protocol2.OUTPUTS_HEADER_LAYOUT,
+}
+OUTPUT_RECORD_SIZES = {"receipt": RECEIPT_LAYOUT.size, "change": CHANGE_LAYOUT.size, "hold change": HOLD_CHANGE_SIZE}
 READ_SIZE = 1 << 16
 MAX_PRINTED_BYTES = 200
 
@@ -90,23 +97,31 @@ class Connection:
 
 def split_reply_fields(request_type: int, reply: bytes) -> dict[str, bytes]:
     """Name the parts of a reply, with records before the digests that depend on them."""
-    if request_type != protocol.EXECUTE:
+    if request_type not in OUTPUTS_HEADER_LAYOUTS:
         return {"payload": reply}
     fields = {}
-    receipts_offset = protocol.OUTPUTS_HEADER_LAYOUT.size
-    if len(reply) >= receipts_offset:
-        _, receipt_count, _ = protocol.OUTPUTS_HEADER_LAYOUT.unpack_from(reply)
-        changes_offset = receipts_offset + receipt_count * RECEIPT_LAYOUT.size
-        for index, record in enumerate(split_records(reply[receipts_offset:changes_offset], RECEIPT_LAYOUT.size)):
-            fields[f"receipt {index}"] = record
-        for index, record in enumerate(split_records(reply[changes_offset:], CHANGE_LAYOUT.size)):
-            fields[f"change {index}"] = record
+    layout = OUTPUTS_HEADER_LAYOUTS[request_type]
+    if len(reply) >= layout.size:
+        counts = [field for field in layout.unpack_from(reply) if isinstance(field, int)]
+        offset = layout.size
+        for (name, size), count in zip(OUTPUT_RECORD_SIZES.items(), counts, strict=False):
+            for index, record in enumerate(split_records(reply[offset : offset + count * size], size)):
+                fields[f"{name} {index}"] = record
+            offset += count * size
     return fields | {
-        "receipt_count and change_count": reply[96:receipts_offset],
+        "the part between the execution result and the receipts": reply[96 : layout.size],
         "receipts_root": reply[32:64],
         "write_set_digest": reply[64:96],
         "state_root": reply[:32],
     }
+
+
+def format_field(name: str, field: bytes) -> str:
+    text = field[:MAX_PRINTED_BYTES].hex()
+    if name.startswith("receipt ") and len(field) == RECEIPT_LAYOUT.size:
+        _, _, kind, status, sender, recipient, amount, *_ = RECEIPT_LAYOUT.unpack(field)
+        text += f" (kind {kind}, status {status}, from {sender}, to {recipient}, amount {amount})"
+    return text
 
 
 def describe_difference(request_type: int, expected: bytes, actual: bytes) -> str:
@@ -114,8 +129,8 @@ def describe_difference(request_type: int, expected: bytes, actual: bytes) -> st
     for name, expected_field in split_reply_fields(request_type, expected).items():
         actual_field = actual_fields.get(name, b"")
         if actual_field != expected_field:
-            actual_hex = actual_field[:MAX_PRINTED_BYTES].hex()
-            return f"{name} differs\n  expected {expected_field.hex()}\n  actual   {actual_hex}"
+            expected_text, actual_text = format_field(name, expected_field), format_field(name, actual_field)
+            return f"{name} differs\n  expected {expected_text}\n  actual   {actual_text}"
     return f"reply has {len(actual)} bytes, expected {len(expected)}"
 
 
@@ -134,7 +149,7 @@ def check_reply(step: Step, frame: tuple[int, bytes] | None) -> None:
         if not is_utf8 or not 1 <= len(payload) <= protocol.MAX_MESSAGE_SIZE:
             raise MismatchError(f"failure message of {len(payload)} bytes violates X2: {payload[:MAX_PRINTED_BYTES]!r}")
     elif request_type == protocol.HELLO:
-        if not HELLO_REPLY_PATTERN.fullmatch(payload):
+        if payload[:4] != step.expected_reply[:4] or not NAME_PATTERN.fullmatch(payload[4:]):
             raise MismatchError(f"hello reply violates X4: {payload[:MAX_PRINTED_BYTES]!r}")
     elif payload != step.expected_reply:
         raise MismatchError(describe_difference(request_type, step.expected_reply, payload))

@@ -1,12 +1,13 @@
 """Turns a seed into conversations, with the model's replies as the expected ones."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 from .. import protocol
-from ..checkpoint import HEADER_LAYOUT, encode_checkpoint
-from ..execution import execute_block, merge_write_sets
+from ..checkpoint import HEADER_LAYOUT
+from ..execution import BlockOutputs, execute_block, merge_write_sets
 from ..executor import PHASE_TRANSITIONS, Executor
 from ..records import (
     BODY_LAYOUT,
@@ -19,6 +20,10 @@ from ..records import (
     InvalidInputError,
     encode_transaction_id,
 )
+from ..state import State
+from ..version2 import protocol as protocol2
+from ..version2.checkpoint import encode_checkpoint
+from ..version2.state import AnyState, UnspecifiedInputError
 from .replay import Step
 from .workload import BlockGenerator, choose_size, flip_random_bit, generate_account, generate_state
 
@@ -34,16 +39,17 @@ class ConversationEndedError(Exception):
 
 
 class Scenario:
+    """Conversations under rule version 1."""
+
+    hello_version = 1
+    first_unknown_type = protocol.APPLY_2
+
     def __init__(self, seed: int, checkpoint_directory: Path, max_account_count: int) -> None:
         self._seed = seed
-        self._random = random = Random(seed)
+        self._random = Random(seed)
         self._checkpoint_path = checkpoint_directory / "checkpoint"
-        self._chain_id = random.randbytes(32)
-        if seed % LARGE_STATE_SEED_INTERVAL == LARGE_STATE_SEED_INTERVAL - 1:
-            account_count = random.randint(max_account_count // 4 + 1, max_account_count)
-        else:
-            account_count = choose_size(random, random.choice((min(70, max_account_count), max_account_count)))
-        self._state = generate_state(random, account_count)
+        self._max_account_count = max_account_count
+        self._chain_id = self._random.randbytes(32)
         self._replay_candidates: list[bytes] = []
         self._executor = Executor()
         self._steps: list[Step] = []
@@ -51,40 +57,49 @@ class Scenario:
 
     def generate_conversations(self) -> Iterator[list[Step]]:
         """Yield one conversation per executor process. Each overwrites the previous one's checkpoint file."""
-        for index in range(2):
-            yield self._record_conversation(is_first=index == 0)
-            self._state = self._executor.get_version1_state()
+        random, max_account_count = self._random, self._max_account_count
+        if self._seed % LARGE_STATE_SEED_INTERVAL == LARGE_STATE_SEED_INTERVAL - 1:
+            account_count = random.randint(max_account_count // 4 + 1, max_account_count)
+        else:
+            account_count = choose_size(random, random.choice((min(70, max_account_count), max_account_count)))
+        yield self._record_conversation(self._generate_state(account_count), self._record_first_requests)
+        yield self._record_conversation(self._executor.state, self._record_random_requests)
         # Invalid input ends a process early, so these conversations use small states.
         self._mutation_probability = 0.1
         for _ in range(3):
-            self._state = generate_state(self._random, choose_size(self._random, 70))
-            yield self._record_conversation(is_first=False)
+            yield self._record_conversation(self._generate_state(choose_size(random, 70)), self._record_random_requests)
 
-    def _record_conversation(self, is_first: bool) -> list[Step]:
-        random = self._random
+    def _generate_state(self, account_count: int) -> AnyState:
+        return generate_state(self._random, account_count)
+
+    def _record_conversation(self, initial_state: AnyState, record_requests: Callable[[], None]) -> list[Step]:
         self._executor, self._steps = Executor(), []
-        try:
-            thread_count = random.choice(THREAD_COUNTS)
-            hello = protocol.encode_hello(self._chain_id, thread_count)
+        with suppress(ConversationEndedError):
+            thread_count = self._random.choice(THREAD_COUNTS)
+            hello = protocol.encode_hello(self._chain_id, thread_count, self.hello_version)
             self._record_request(f"hello, thread_count {thread_count}", protocol.HELLO, hello)
-            self._record_import()
-            if is_first and self._seed % LARGE_BLOCK_SEED_INTERVAL == LARGE_BLOCK_SEED_INTERVAL - 1:
-                self._record_block(choose_size(random, 300))
-                self._record_block(random.randint(10_000, 50_000))
-                self._record_block(random.randint(4_000, 20_000))
-            for _ in range(random.randint(3, 16)):
-                action = random.random()
-                if action < 0.8:
-                    self._record_block(self._choose_body_count())
-                elif action < 0.9:
-                    self._record_merged_apply()
-                else:
-                    self._record_synthetic_apply()
-            if is_first and self._seed % BLOCK_LIMIT_SEED_INTERVAL == BLOCK_LIMIT_SEED_INTERVAL - 1:
-                self._record_block_limit()
-        except ConversationEndedError:
-            pass
+            self._record_import(initial_state)
+            record_requests()
         return self._steps
+
+    def _record_first_requests(self) -> None:
+        if self._seed % LARGE_BLOCK_SEED_INTERVAL == LARGE_BLOCK_SEED_INTERVAL - 1:
+            self._record_block(choose_size(self._random, 300))
+            self._record_block(self._random.randint(10_000, 50_000))
+            self._record_block(self._random.randint(4_000, 20_000))
+        self._record_random_requests()
+        if self._seed % BLOCK_LIMIT_SEED_INTERVAL == BLOCK_LIMIT_SEED_INTERVAL - 1:
+            self._record_block_limit()
+
+    def _record_random_requests(self) -> None:
+        for _ in range(self._random.randint(3, 16)):
+            action = self._random.random()
+            if action < 0.8:
+                self._record_block(self._choose_body_count())
+            elif action < 0.9:
+                self._record_merged_apply()
+            else:
+                self._record_synthetic_apply()
 
     def _choose_body_count(self) -> int:
         maximum = 30 if self._mutation_probability else self._random.choice((30, 300, 300, 4100))
@@ -98,6 +113,10 @@ class Scenario:
         self._steps.append(step)
         try:
             step.expected_reply = self._executor.handle_request(request_type, payload)
+        except UnspecifiedInputError as error:  # V25 allows any reply, so the conversation ends without this request.
+            assert self._mutation_probability, f"{note}: only a mutation may cause this: {error}"
+            self._steps.pop()
+            raise ConversationEndedError from error
         except InvalidInputError as error:
             step.note += f"; the model fails with: {error}"
             raise ConversationEndedError from error
@@ -114,12 +133,16 @@ class Scenario:
             case 1:
                 disallowed = [other for other, (phase, _) in PHASE_TRANSITIONS.items() if phase != self._executor.phase]
                 oversized = (request_type, random.choice((protocol.MAX_PAYLOAD_SIZE + 1, 2**32, MAX_U64)))
-                fields = random.choice((oversized, (random.choice(disallowed), 40), (random.choice((0, 7, 255)), 40)))
+                fields = random.choice(
+                    (oversized, (random.choice(disallowed), 40), (random.choice((0, self.first_unknown_type, 255)), 40))
+                )
                 header = protocol.FRAME_HEADER_LAYOUT.pack(*fields)
                 self._steps.append(Step(f"{note}: header {fields} without its payload", header, None))
                 raise ConversationEndedError
             case 2:
-                return random.choice([other for other in range(8) if other != protocol.IMPORT]), payload
+                return random.choice(
+                    [other for other in range(self.first_unknown_type + 1) if other != protocol.IMPORT]
+                ), payload
             case _ if request_type == protocol.IMPORT:  # Only suffixes, so that no path names an unrelated file.
                 suffixes = (b".missing", b"\x00", b"\xff", b"x" * 3000, "é".encode() * protocol.MAX_PATH_SIZE)
                 return request_type, random.choice((b"", *(payload + suffix for suffix in suffixes)))
@@ -128,21 +151,23 @@ class Scenario:
             case 5 if request_type == protocol.HELLO:
                 return request_type, protocol.encode_hello(self._chain_id, random.choice((0, 1025, 2**32 - 1)))
             case 5 | 6 | 7 if payload:
-                end = random.choice((min(len(payload), protocol.EXECUTE_HEADER_LAYOUT.size), len(payload)))
+                layout = protocol.EXECUTE_HEADER_LAYOUT if self.hello_version == 1 else protocol2.EXECUTE_HEADER_LAYOUT
+                end = random.choice((min(len(payload), layout.size), len(payload)))
                 return request_type, flip_random_bit(random, payload, 0, end)
             case _:
                 return request_type, payload + bytes(random.choice((1, 32, 52, 112)))
 
-    def _record_import(self) -> None:
+    def _record_import(self, state: AnyState) -> None:
         random = self._random
-        checkpoint = encode_checkpoint(self._state)
-        note = f"import, {len(self._state.accounts)} accounts, {len(self._state.window)} buckets"
+        checkpoint = encode_checkpoint(state)
+        note = f"import, {len(state.accounts)} accounts, {len(state.window)} buckets"
         if random.random() < 2 * self._mutation_probability:
             note += ", mutated checkpoint"
+            padding_offset = 32 if self.hello_version == 1 else 56
             checkpoint = random.choice(
                 (
-                    flip_random_bit(random, checkpoint, 0, 32),
-                    flip_random_bit(random, checkpoint, 32, HEADER_LAYOUT.size),
+                    flip_random_bit(random, checkpoint, 0, padding_offset),
+                    flip_random_bit(random, checkpoint, padding_offset, HEADER_LAYOUT.size),
                     flip_random_bit(random, checkpoint, HEADER_LAYOUT.size, len(checkpoint)),
                     checkpoint[: random.randrange(len(checkpoint))],
                     checkpoint + bytes(random.choice((1, 16, 24, 48))),
@@ -152,22 +177,37 @@ class Scenario:
         self._record_request(note, protocol.IMPORT, bytes(self._checkpoint_path))
 
     def _record_block(self, body_count: int) -> None:
-        """Execute a block and commit it, or discard it and then drop, reorder or apply it."""
-        random = self._random
-        generator = BlockGenerator(random, self._executor.get_version1_state(), self._replay_candidates)
-        bodies = generator.generate_bodies(body_count)
-        while True:
-            with_outputs = int(random.random() < 0.75)
+        generator = BlockGenerator(self._random, self._executor.get_version1_state(), self._replay_candidates)
+
+        def record_execute(bodies: list[bytes]) -> None:
+            with_outputs = int(self._random.random() < 0.75)
             payload = protocol.encode_execute(generator.height, generator.time_ms, with_outputs, bodies)
             self._record_request(f"execute, height {generator.height}, {len(bodies)} bodies", protocol.EXECUTE, payload)
-            if random.random() < 0.7:
+
+        def record_apply() -> None:
+            payload = protocol.encode_apply(generator.height, *merge_write_sets([self._executor.outputs]))
+            self._record_request("apply the discarded block", protocol.APPLY, payload)
+
+        self._record_block_attempts(generator.generate_bodies(body_count), record_execute, record_apply)
+
+    def _record_block_attempts(
+        self,
+        bodies: list[bytes],
+        record_execute: Callable[[list[bytes]], None],
+        record_apply: Callable[[], None],
+        commit_probability: float = 0.7,
+    ) -> None:
+        """Execute a block and commit it, or discard it and then drop, repeat, reorder or apply it."""
+        random = self._random
+        while True:
+            record_execute(bodies)
+            if random.random() < commit_probability:
                 self._record_request("commit", protocol.COMMIT)
                 return
             self._record_request("discard", protocol.DISCARD)
             action = random.choice(("drop", "drop", "repeat", "reorder", "apply"))
             if action == "apply":
-                payload = protocol.encode_apply(generator.height, *merge_write_sets([self._executor.outputs]))
-                self._record_request("apply the discarded block", protocol.APPLY, payload)
+                record_apply()
             if action in ("drop", "apply"):
                 return
             if action == "reorder":
@@ -183,13 +223,17 @@ class Scenario:
             self._record_request(f"execute, {body_count} bodies", protocol.EXECUTE, payload)
             self._record_request("discard", protocol.DISCARD)
 
-    def _record_merged_apply(self) -> None:
-        state = self._executor.get_version1_state().copy()
+    def _execute_random_blocks(self, state: State, block_count: int) -> list[BlockOutputs]:
         blocks = []
-        for _ in range(min(self._random.randint(1, 5), MAX_HEIGHT - state.height)):
+        for _ in range(block_count):
             generator = BlockGenerator(self._random, state, self._replay_candidates)
             bodies = generator.generate_bodies(self._choose_body_count())
             blocks.append(execute_block(state, self._chain_id, generator.height, generator.time_ms, bodies))
+        return blocks
+
+    def _record_merged_apply(self) -> None:
+        state = self._executor.get_version1_state().copy()
+        blocks = self._execute_random_blocks(state, min(self._random.randint(1, 5), MAX_HEIGHT - state.height))
         payload = protocol.encode_apply(state.height, *merge_write_sets(blocks))
         self._record_request(f"apply, {len(blocks)} merged write sets", protocol.APPLY, payload)
 

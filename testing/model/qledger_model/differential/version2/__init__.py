@@ -1,0 +1,1 @@
+"""Random conversations whose hello has version 2."""
