@@ -64,15 +64,18 @@ class Transaction:
         return self.recipient if self.body.kind == Kind.DEFUND else self.sender
 
 
+def can_act_for_member(tx: Transaction, member_id: int) -> bool:
+    return tx.settings.is_member_account(member_id, tx.body.sender) and tx.sender.member in (0, member_id)
+
+
 def is_unauthorized(tx: Transaction) -> bool:
     body, settings = tx.body, tx.settings
-    if body.kind == Kind.OPEN_MEMBER_ACCOUNT:
-        return body.sender != settings.get_member(body.value).account
     if body.kind in (Kind.FUND, Kind.DEFUND):
-        return body.sender != settings.issuer
+        return body.sender != settings.issuer or tx.sender.member != 0
+    if body.kind == Kind.OPEN_MEMBER_ACCOUNT:
+        return not can_act_for_member(tx, body.value)
     return (
-        not settings.has_member(tx.recipient.member)
-        or body.sender != settings.get_member(tx.recipient.member).account
+        not can_act_for_member(tx, tx.recipient.member)
         or body.recipient == settings.issuer
         or any(body.recipient == member.account for member in settings.members)
     )
@@ -87,7 +90,9 @@ def is_hold_expired(tx: Transaction) -> bool:
 
 
 def is_hold_quota_reached(tx: Transaction) -> bool:
-    return tx.state.hold_counts[tx.sender.member] >= tx.settings.hold_quota or len(tx.state.slot_indexes) == MAX_HOLDS
+    return (
+        tx.state.hold_counts[tx.sender.hold_pool] >= tx.settings.hold_quota or len(tx.state.slot_indexes) == MAX_HOLDS
+    )
 
 
 # V14's second table.

@@ -16,6 +16,7 @@ from ..records import (
 )
 from .checks import check_sender, check_transaction
 from .records import (
+    ADMITTED,
     CREDITS_FROZEN,
     DEBITS_FROZEN,
     FREE_SLOT,
@@ -219,12 +220,14 @@ class BlockExecution:
                 pass
             case Kind.OPEN_MEMBER_ACCOUNT:
                 recipient_id = len(state.accounts)
-                state.write_account(recipient_id, Account(body.target, 0, attributes=body.value + OPENED_BY_MEMBER))
+                attributes = body.value | OPENED_BY_MEMBER | ADMITTED
+                state.write_account(recipient_id, Account(body.target, 0, attributes=attributes))
             case Kind.JOIN_MEMBER:
-                self.update_attributes(sender_id, cleared_bits=OPENED_BY_MEMBER, set_bits=body.value)
+                set_bits = body.value | (ADMITTED if self.settings.is_member_account(body.value, sender_id) else 0)
+                self.update_attributes(sender_id, cleared_bits=OPENED_BY_MEMBER | ADMITTED, set_bits=set_bits)
             case Kind.FREEZE:
                 frozen_bits = DEBITS_FROZEN | CREDITS_FROZEN
-                self.update_attributes(recipient_id, cleared_bits=frozen_bits, set_bits=body.value << 12)
+                self.update_attributes(recipient_id, cleared_bits=frozen_bits, set_bits=body.value << 12 | ADMITTED)
             case Kind.REPLACE_KEY:
                 state.write_account(recipient_id, state.accounts[recipient_id]._replace(key=body.target))
             case Kind.FUND:
@@ -244,8 +247,8 @@ class BlockExecution:
 
     def create_hold(self, body: Body) -> None:
         """V15."""
-        member_id = self.state.accounts[body.sender].member
-        hold = Slot(body.sender, body.recipient, body.reference, body.amount, body.expires_ms, member_id)
+        hold_pool = self.state.accounts[body.sender].hold_pool
+        hold = Slot(body.sender, body.recipient, body.reference, body.amount, body.expires_ms, hold_pool)
         self.add_to_balance(body.sender, -body.amount)
         self.write_slot(self.state.find_free_slot(), hold)
 

@@ -23,6 +23,7 @@ MEMBER_MASK = 2**12 - 1
 DEBITS_FROZEN = 1 << 12
 CREDITS_FROZEN = 1 << 13
 OPENED_BY_MEMBER = 1 << 14
+ADMITTED = 1 << 15
 
 SLOT_LAYOUT = struct.Struct("<II16sQQH6s")
 HOLD_CHANGE_SIZE = 52
@@ -111,6 +112,10 @@ class Account(NamedTuple):
     @property
     def member(self) -> int:
         return self.attributes & MEMBER_MASK
+
+    @property
+    def hold_pool(self) -> int:
+        return self.member if self.attributes & ADMITTED else 0
 
 
 class Slot(NamedTuple):
@@ -247,6 +252,9 @@ class Settings(NamedTuple):
     def get_member(self, member_id: int) -> Member:
         assert self.has_member(member_id)
         return self.members[member_id - 1]
+
+    def is_member_account(self, member_id: int, account_id: int) -> bool:
+        return self.has_member(member_id) and self.get_member(member_id).account == account_id
 
 
 class Receipt(NamedTuple):

@@ -27,7 +27,7 @@ from ...version2.write_set import WriteSet, merge_write_sets
 from ..replay import Step
 from ..scenario import Scenario as Version1Scenario
 from ..workload import choose_size
-from .states import StateGenerator, generate_settings
+from .states import StateGenerator, generate_account, generate_settings
 from .workload import BlockGenerator
 
 # Each seed has at most one expensive conversation, which its remainder modulo one of these selects.
@@ -62,7 +62,7 @@ class Scenario(Version1Scenario):
                 hold_count = MAX_BLOCK_EXPIRIES + self._random.choice((1, 300, 3000))
                 yield self._record_conversation(self._build_limit_state(hold_count), self._record_expiry_limit)
             case 2 | 6:
-                state = State(0, [LIMIT_ACCOUNT] * self._random.randint(2, 100))
+                state = State(0, [generate_account(self._random, 0.05) for _ in range(self._random.randint(2, 300))])
                 yield self._record_conversation(state, self._record_long_conversation)
             case 4:
                 yield self._record_conversation(self._build_limit_state(0), self._record_block_limit)

@@ -6,6 +6,7 @@ from ... import records as records1
 from ... import state as state1
 from ...records import MAX_HEIGHT, MAX_LIFETIME, MAX_U64, NO_ACCOUNT, TRANSACTION_HASH_SIZE, encode_transaction_id
 from ...version2.records import (
+    ADMITTED,
     FREE_SLOT,
     LIFETIME_LIMIT,
     MAX_ENTRY_COUNT,
@@ -45,7 +46,7 @@ def choose_reference(random: Random) -> bytes:
 def generate_account(random: Random, extreme_probability: float) -> Account:
     key, attributes = random.randbytes(32), random.choice(COMMON_MEMBER_IDS)
     if random.random() >= extreme_probability:
-        attributes |= random.choice((0, OPENED_BY_MEMBER))
+        attributes |= random.choice((0, ADMITTED, ADMITTED | OPENED_BY_MEMBER))
         return Account(key, random.randrange(10**9, 10**10), random.randrange(1000), attributes)
     entry_count = random.choice((0, 2**32 - 1, MAX_ENTRY_COUNT - 1, MAX_ENTRY_COUNT))
     return Account(key, random.choice((0, 1, 100, 2**32)), entry_count, attributes | random.randrange(16) << 12)
@@ -54,10 +55,12 @@ def generate_account(random: Random, extreme_probability: float) -> Account:
 def generate_settings(random: Random, state: State) -> Settings:
     account_count = len(state.accounts)
 
-    def choose_authority() -> int:
+    def choose_authority(member_id: int) -> int:
         if random.random() < 0.1:
             return random.choice((account_count, NO_ACCOUNT))
-        return random.randrange(random.choice((min(account_count, 3), account_count)))
+        candidates = [random.randrange(random.choice((min(account_count, 3), account_count))) for _ in range(8)]
+        # V14: an authority that belongs to another member cannot act.
+        return max(candidates, key=lambda account_id: state.accounts[account_id].member in (0, member_id))
 
     def choose_quota(count: int) -> int:
         return random.choice((0, count, count + 1, count + choose_size(random, 300), 2**31, MAX_U32, MAX_U32))
@@ -66,8 +69,11 @@ def generate_settings(random: Random, state: State) -> Settings:
     return Settings(
         random.choice((1, 2, 3, 5, 20, 20, MAX_LIFETIME, 10_000, LIFETIME_LIMIT, LIFETIME_LIMIT)),
         choose_quota(state.hold_counts[random.choice(COMMON_MEMBER_IDS)]),
-        choose_authority(),
-        tuple(Member(choose_authority(), choose_quota(state.opened_counts[member_id])) for member_id in member_ids),
+        choose_authority(0),
+        tuple(
+            Member(choose_authority(member_id), choose_quota(state.opened_counts[member_id]))
+            for member_id in member_ids
+        ),
     )
 
 

@@ -84,6 +84,8 @@ class BlockGenerator:
                 bodies = random.choice((candidates[-1], random.choice(candidates)))
             else:
                 (kind,) = random.choices(KINDS, self._kind_weights)
+                if kind in (Kind.POST, Kind.VOID) and not self._state.slot_indexes and random.random() < 0.9:
+                    kind = Kind.HOLD
                 bodies = self._generate_group() if kind == Kind.LEG else [self._generate_single_body(kind)]
                 candidates.append(bodies)
             self._execution.process_bodies(bodies)
@@ -147,9 +149,11 @@ class BlockGenerator:
         return self._state.accounts[account_id].key if account_id < len(self._state.accounts) else bytes(32)
 
     def _choose_hold(self) -> Slot:
-        """Return a hold, or a free slot or released hold if a few attempts find none."""
-        slots = self._random.choices(self._state.slots, k=8) if self._state.slots else []
-        self._previous_hold = next((slot for slot in slots if slot != FREE_SLOT), self._previous_hold)
+        """Return the newest hold, a random one, or the previous result, which may have been released."""
+        random, state = self._random, self._state
+        if state.slot_indexes and random.random() < 0.9:
+            newest_hold, slot = state.slots[next(reversed(state.slot_indexes.values()))], random.choice(state.slots)
+            self._previous_hold = newest_hold if slot == FREE_SLOT or random.random() < 0.2 else slot
         return self._previous_hold
 
     def _choose_used_payment_id(self) -> PaymentId:
@@ -165,6 +169,8 @@ class BlockGenerator:
         # Spending a whole balance that was just received makes the outcome depend on the previous body.
         drains = random.random() < self._drain_probability
         sender = self._previous_recipient if drains and random.random() < 0.7 else self._choose_account()
+        if self._get_balance(sender) == 0 and random.random() < 0.8:
+            sender = random.randrange(len(self._state.accounts))
         reference = random.randbytes(16)
         if random.random() < collision_probability:
             sender, reference = self._choose_used_payment_id()

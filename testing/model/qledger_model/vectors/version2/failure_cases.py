@@ -12,7 +12,6 @@ from ...version2.protocol import encode_apply, encode_execute
 from ...version2.records import (
     FREE_SLOT,
     LIFETIME_LIMIT,
-    MAX_HOLDS,
     Account,
     Change,
     HoldChange,
@@ -110,7 +109,6 @@ def generate_invalid_write_sets() -> Iterator[Vector]:
         "ignored-payments-descending": WriteSet(9, 8, payments=build_payments(7, 6)),
         "slot-index-repeated": WriteSet(9, 2, hold_changes=build_hold_changes(1, 1)),
         "slot-index-gap": WriteSet(9, 2, hold_changes=build_hold_changes(1, 3)),
-        "slot-index-limit": WriteSet(9, 2, hold_changes=build_hold_changes(MAX_HOLDS)),
         "supply-in-balances": WriteSet(9, 2, build_changes(2, balance=2**64 - 2010)),
         "supply-in-holds": WriteSet(9, 2, hold_changes=[large_hold]),
     }

@@ -13,6 +13,7 @@ from .recorder import (
     FROZEN,
     FROZEN_CREDITS,
     ISSUER,
+    MEMBER_2,
     PAYEE,
     PAYER,
     SETTINGS,
@@ -127,7 +128,7 @@ def record_expiry() -> Vector:
 def record_hold_quota() -> Vector:
     # A hold counts against its own `member`, and not against its account's.
     slots = [build_slot(0, PAYER, member=1, expires_ms=TIME_MS), build_slot(1, CUSTOMER_1)]
-    vector = Vector("hold-quota", "V5, V14: hold counts", build_state(slots=slots))
+    vector = Vector("hold-quota", "V2, V5, V14: hold pools and their counts", build_state(slots=slots))
     vector.settings = SETTINGS._replace(hold_quota=2)
     before_join = vector.build_hold()
     cases = [
@@ -135,15 +136,19 @@ def record_hold_quota() -> Vector:
         (vector.build_hold(PAYEE, PAYER), Status.HOLD_QUOTA),
         (vector.build_hold(CUSTOMER_1), Status.SETTLED),
         (vector.build_hold(FROZEN_CREDITS), Status.HOLD_QUOTA),
-        (vector.build_hold(CUSTOMER_2), Status.SETTLED),
+        (vector.build_hold(CUSTOMER_2), Status.HOLD_QUOTA),
+        (vector.build_body(Kind.JOIN_MEMBER, MEMBER_2, 2), Status.SETTLED),
+        (vector.build_hold(MEMBER_2), Status.SETTLED),
         (vector.build_body(Kind.JOIN_MEMBER, PAYER, 2), Status.SETTLED),
+        (vector.build_hold(), Status.HOLD_QUOTA),
+        (vector.build_body(Kind.FREEZE, MEMBER_2, 0, PAYER), Status.SETTLED),
         (vector.build_hold(), Status.SETTLED),
         (vector.build_hold(PAYEE, PAYER), Status.HOLD_QUOTA),
         (vector.build_void(before_join), Status.SETTLED),
         (vector.build_hold(), Status.HOLD_QUOTA),
         (vector.build_hold(PAYEE, PAYER), Status.SETTLED),
     ]
-    vector.record_block("one count for each member, and one for the accounts without a member", cases, discard=True)
+    vector.record_block("an account uses pool 0 until its member admits it", cases, discard=True)
     vector.record_block("the discard restored the counts", cases, with_outputs=0)
     cases = [(vector.build_hold(CUSTOMER_1), status) for status in (Status.SETTLED, Status.HOLD_QUOTA)]
     vector.record_block("an expiry lowers the count", cases, time_ms=TIME_MS + 1)

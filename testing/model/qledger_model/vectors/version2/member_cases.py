@@ -98,6 +98,15 @@ def record_authorities() -> Vector:
     vector.settings = SETTINGS
     cases = [case for account_id in authorities for case in list_member_actions(account_id, Status.NOT_AUTHORIZED)]
     vector.record_block("a member has no power over an authority that belongs to it", cases)
+    cases = [
+        (vector.build_body(Kind.FUND, ISSUER, 1, CUSTOMER_1), Status.NOT_AUTHORIZED),
+        (vector.build_body(Kind.DEFUND, ISSUER, 1, CUSTOMER_1), Status.NOT_AUTHORIZED),
+        (vector.build_body(Kind.OPEN_MEMBER_ACCOUNT, MEMBER_2, 2, NEW_KEY), Status.NOT_AUTHORIZED),
+        (vector.build_body(Kind.FREEZE, MEMBER_2, 0, CUSTOMER_2), Status.NOT_AUTHORIZED),
+        (vector.build_body(Kind.REPLACE_KEY, MEMBER_2, CUSTOMER_2, NEW_KEY), Status.NOT_AUTHORIZED),
+        (vector.build_body(Kind.OPEN_MEMBER_ACCOUNT, MEMBER_1, 1, NEW_KEY), Status.SETTLED),
+    ]
+    vector.record_block("an authority that belongs to another member cannot act", cases, discard=True)
     vector.settings = SETTINGS._replace(issuer=ACCOUNT_COUNT, members=SETTINGS.members[:1])
     cases = [
         *list_member_actions(ISSUER, Status.SETTLED),

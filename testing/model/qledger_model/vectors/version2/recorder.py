@@ -8,6 +8,7 @@ from ...version2.builders import build_group, derive_key, encode_hold_target
 from ...version2.execution import BlockOutputs
 from ...version2.protocol import encode_apply, encode_execute
 from ...version2.records import (
+    ADMITTED,
     CREDITS_FROZEN,
     DEBITS_FROZEN,
     OPENED_BY_MEMBER,
@@ -43,13 +44,13 @@ ACCOUNT_COUNT = 12
 UNKNOWN_ACCOUNT = 1000
 
 ATTRIBUTES_BY_ACCOUNT = {
-    CUSTOMER_1: 1 | OPENED_BY_MEMBER,
+    CUSTOMER_1: 1 | OPENED_BY_MEMBER | ADMITTED,
     CUSTOMER_2: 2,
     FROZEN_DEBITS: 1 | DEBITS_FROZEN,
-    FROZEN_CREDITS: 1 | CREDITS_FROZEN,
+    FROZEN_CREDITS: 1 | CREDITS_FROZEN | ADMITTED,
     FROZEN: 1 | DEBITS_FROZEN | CREDITS_FROZEN,
     FROZEN_WITHOUT_MEMBER: 0xF000,
-    CUSTOMER_OF_UNKNOWN_MEMBER: 3,
+    CUSTOMER_OF_UNKNOWN_MEMBER: 3 | ADMITTED,
 }
 BALANCE = 1000
 SETTINGS = Settings(max_lifetime=100, hold_quota=100, issuer=ISSUER, members=(Member(MEMBER_1, 3), Member(MEMBER_2, 0)))
