@@ -9,6 +9,8 @@
 mod round_machine;
 mod round_votes;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod vote_keeper;
 
 use qledger_types::{Membership, ValidatorId};

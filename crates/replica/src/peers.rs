@@ -160,3 +160,37 @@ impl Peers {
         claim.map_or(0, |(height, _)| height)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::testing::DEFAULT_STAKES;
+
+    use super::*;
+    use crate::test_context::build_context;
+
+    #[test]
+    fn exhausted_budget_blocks_costly_messages_until_the_next_period() {
+        let mut peer = Peer::default();
+        assert_eq!([WORK_BUDGET, 1, 0].map(|cost| peer.charge_cost(cost, 0)), [true, false, true]);
+        (0..MAX_INVALID_COUNT).for_each(|_| peer.record_invalid());
+        assert!(!peer.charge_cost(0, BUDGET_PERIOD_MS - 1));
+        assert!(peer.charge_cost(WORK_BUDGET, BUDGET_PERIOD_MS));
+    }
+
+    #[test]
+    fn only_the_latest_distinct_messages_are_deferred() {
+        let mut peer = Peer::default();
+        (0..20).chain([19]).for_each(|height| peer.defer_message(Message::CertificateRequest { height }));
+        assert!(peer.deferred.into_iter().eq((12..20).map(|height| Message::CertificateRequest { height })));
+    }
+
+    #[test]
+    fn network_height_needs_the_claims_of_one_third() {
+        let mut context = build_context(&DEFAULT_STAKES, 0);
+        for (validator, height, expected_height) in [(1, 900, 0), (2, 800, 0), (3, 700, 700)] {
+            let key = context.get_key(validator);
+            context.peers.get_mut(&key).unwrap().record_position(height, 0, None);
+            assert_eq!(context.peers.compute_network_height(context.get_membership()), expected_height);
+        }
+    }
+}

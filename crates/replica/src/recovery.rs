@@ -268,3 +268,6 @@ impl Recovery {
         Some(Request::Recover(Box::new(proof)))
     }
 }
+
+#[cfg(test)]
+mod tests;

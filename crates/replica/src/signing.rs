@@ -150,3 +150,45 @@ impl SignerClient {
         self.send_request(outbox, Purpose::Position, request);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qledger_signer::{Refusal, State};
+    use qledger_types::testing::DEFAULT_STAKES;
+
+    use super::*;
+    use crate::test_context::{build_context, build_signer_status};
+
+    fn build_response(result: Result<Output, Refusal>) -> Response {
+        Response { status: build_signer_status(State::Active), result }
+    }
+
+    fn start_client() -> (Context, Outbox, SignerClient) {
+        let (context, mut outbox) = (build_context(&DEFAULT_STAKES, 0), Outbox::new(0, 0));
+        let mut client = SignerClient::new(&context, &mut outbox, None);
+        client.receive_response(&context, &mut outbox, build_response(Ok(Output::Done)));
+        (context, outbox, client)
+    }
+
+    #[test]
+    fn refusal_delays_only_requests_with_its_purpose() {
+        let (context, mut outbox, mut client) = start_client();
+        client.send_request(&mut outbox, Purpose::Consensus, Request::SignTimeout { height: 1, round: 0 });
+        assert_eq!(client.poll_idle_status(&mut outbox, Purpose::Consensus), None);
+        assert_eq!(client.receive_response(&context, &mut outbox, build_response(Err(Refusal::NotAValidator))), None);
+        assert_eq!(client.poll_idle_status(&mut outbox, Purpose::Consensus), None);
+        assert_eq!(outbox.timers.get_earliest(), (RETRY_DELAY_MS, Timer::SignerRetry));
+        assert!(client.poll_idle_status(&mut outbox, Purpose::Recovery).is_some());
+        assert!(client.poll_idle_status(&mut Outbox::new(RETRY_DELAY_MS, 0), Purpose::Consensus).is_some());
+    }
+
+    #[test]
+    fn restart_discards_the_status_and_the_requests_in_flight() {
+        let (context, mut outbox, mut client) = start_client();
+        client.send_request(&mut outbox, Purpose::Consensus, Request::SignTimeout { height: 1, round: 0 });
+        client.start_signer(&context, &mut outbox);
+        assert_eq!((client.get_status(), client.is_pending(Purpose::Consensus)), (None, false));
+        let output = client.receive_response(&context, &mut outbox, build_response(Ok(Output::Done)));
+        assert_eq!(output, Some((Purpose::Position, Output::Done)));
+    }
+}

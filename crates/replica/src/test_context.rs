@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qledger_signer::{State, Status};
 use qledger_types::testing::{build_genesis, derive_validator_key};
 use qledger_types::{ChainVerifier, Hash, ImplementationId, ValidatorId};
 
@@ -37,4 +38,19 @@ pub fn collect_effects(context: &Context, run_step: impl FnOnce(&mut Outbox)) ->
     let mut outbox = Outbox::new(context.now.monotonic_ms, 0);
     run_step(&mut outbox);
     outbox.take_effects()
+}
+
+/// A signer with a complete record in round 0 of height 1.
+pub fn build_signer_status(state: State) -> Status {
+    Status {
+        state,
+        has_complete_record: true,
+        height: 1,
+        round: 0,
+        first_open_round: 0,
+        lock: None,
+        nonce: Hash::ZERO,
+        precommit_height: None,
+        foreign_vote_height: None,
+    }
 }

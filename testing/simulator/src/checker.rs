@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::clients::FLOOD_AMOUNT;
 use crate::node::NodeIndex;
 use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
-use crate::world::World;
+use crate::world::{START_UNIX_MS, World};
 use crate::{Checked, Counter, require};
 
 pub struct Checker {
@@ -25,6 +25,8 @@ pub struct Checker {
     /// repeated disk losses could remove every copy of an older one.
     recent_batches: BTreeMap<Hash, Height>,
     receipt_heights: FxHashMap<TransactionId, Height>,
+    pub max_time_lead_ms: u64,
+    pub max_time_lag_ms: u64,
 }
 
 impl Checker {
@@ -35,6 +37,8 @@ impl Checker {
             finalized_batches: FxHashSet::default(),
             recent_batches: BTreeMap::new(),
             receipt_heights: FxHashMap::default(),
+            max_time_lead_ms: 0,
+            max_time_lag_ms: 0,
         }
     }
 
@@ -134,7 +138,10 @@ impl World {
         let transaction_count: usize = batches.iter().map(|batch| batch.get_transactions().len()).sum();
         self.coverage.add_count(Counter::DuplicateSkipped, (transaction_count - receipts.len()) as u64);
         self.count_block(finalized, supporters)?;
-        self.checker.tips.push(Arc::clone(tip));
+        let (checker, unix_ms) = (&mut self.checker, START_UNIX_MS + self.now_ms);
+        checker.max_time_lead_ms = checker.max_time_lead_ms.max(tip.time_ms.saturating_sub(unix_ms));
+        checker.max_time_lag_ms = checker.max_time_lag_ms.max(unix_ms.saturating_sub(tip.time_ms));
+        checker.tips.push(Arc::clone(tip));
         Ok(())
     }
 

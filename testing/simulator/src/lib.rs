@@ -48,6 +48,9 @@ pub struct Outcome {
     /// A hash of the time, node and kind of every event, and of every vote and finalized block.
     pub event_digest: u64,
     pub coverage: Coverage,
+    /// The most by which a block's time was ahead of the true time when it was finalized, and the most behind.
+    pub max_time_lead_ms: u64,
+    pub max_time_lag_ms: u64,
     pub violation: Option<String>,
 }
 
@@ -56,7 +59,13 @@ pub fn run_scenario(scenario: &Scenario, is_traced: bool) -> Outcome {
     let mut world = world::World::new(scenario.clone(), is_traced);
     let result = catch_unwind(AssertUnwindSafe(|| world.run_to_completion())).unwrap_or_else(|_| Err("panic".into()));
     let violation = result.err().map(|violation| format!("at {} ms: {violation}", world.now_ms));
-    Outcome { event_digest: world.get_digest(), coverage: world.coverage, violation }
+    Outcome {
+        event_digest: world.get_digest(),
+        coverage: world.coverage,
+        max_time_lead_ms: world.checker.max_time_lead_ms,
+        max_time_lag_ms: world.checker.max_time_lag_ms,
+        violation,
+    }
 }
 
 #[derive(Debug, Default)]

@@ -264,3 +264,41 @@ impl EvidencePool {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::Signable;
+    use qledger_types::testing::{DEFAULT_STAKES, derive_validator_key};
+
+    use super::*;
+    use crate::test_context::{CHAIN_ID, build_context, collect_effects};
+
+    /// Delivers a proposal for round 0 from every validator.
+    fn receive_proposals() -> (Context, EvidencePool) {
+        let context = build_context(&DEFAULT_STAKES, 2);
+        let mut pool = EvidencePool::new(&context, Vec::new());
+        for proposer in (0..4).rev() {
+            let proposal = Proposal { height: 1, round: 0, proposer, block_hash: Hash::ZERO }
+                .sign(&CHAIN_ID, &derive_validator_key(proposer));
+            pool.inspect_proposal(&context, &mut Outbox::new(0, 0), 0, &proposal).unwrap();
+        }
+        (context, pool)
+    }
+
+    #[test]
+    fn scheduled_proposal_without_a_prevote_is_sent_once_after_its_round() {
+        let (context, mut pool) = receive_proposals();
+        assert_eq!(pool.get_proposal(1, 0).unwrap().proposer, select_proposer(&context.tip.registry, 1, 0));
+        let message_counts = [0, 1, 2].map(|round| {
+            collect_effects(&context, |outbox| pool.send_unattached_proposals(&context, outbox, round)).len()
+        });
+        assert_eq!(message_counts, [0, 1, 0]);
+    }
+
+    #[test]
+    fn proposal_in_a_prevote_is_not_sent_again() {
+        let (context, mut pool) = receive_proposals();
+        assert!(pool.attach_proposal(1, 0).is_some());
+        assert!(collect_effects(&context, |outbox| pool.send_unattached_proposals(&context, outbox, 1)).is_empty());
+    }
+}

@@ -1,0 +1,274 @@
+//! Step tables for the round machine and the vote keeper. Neither verifies signatures.
+
+use std::sync::Arc;
+
+use qledger_types::testing::{DEFAULT_STAKES, build_genesis};
+use qledger_types::*;
+
+use crate::*;
+
+const OWN_ID: ValidatorId = 1;
+const PROPOSER: ValidatorId = 0;
+const TIMEOUTS: Timeouts = Timeouts { base_ms: 500, max_ms: 1000, max_block_age_ms: 10_000 };
+const ALL_IMPLEMENTATIONS: ImplementationSet = ImplementationSet(0b1111);
+const BLOCK_HASH: Hash = Hash([1; 32]);
+
+fn build_value(root_byte: u8) -> Value {
+    let result =
+        ExecutionResult { state_root: Hash([root_byte; 32]), receipts_root: Hash::ZERO, write_set_digest: Hash::ZERO };
+    Value { block_hash: BLOCK_HASH, result }
+}
+
+fn attach_signature<T>(content: T) -> Signed<T> {
+    Signed { content, signature: Signature::ZERO }
+}
+
+struct TestEnvironment {
+    now_ms: u64,
+    block_status: Verdict,
+    unavailable_ids: Vec<ValidatorId>,
+}
+
+impl Environment for TestEnvironment {
+    fn get_monotonic_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn get_block_status(&self, _: &Hash) -> Verdict {
+        self.block_status
+    }
+
+    fn estimate_work_ms(&self, _: &Hash) -> u64 {
+        0
+    }
+
+    fn is_available(&self, validator: ValidatorId) -> bool {
+        !self.unavailable_ids.contains(&validator)
+    }
+}
+
+struct Fixture {
+    machine: RoundMachine,
+    votes: VoteKeeper,
+    environment: TestEnvironment,
+    role: Role,
+}
+
+impl Fixture {
+    /// The own executor computes `build_value(0)`.
+    fn new() -> Self {
+        let membership = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_tip().registry.membership;
+        let block_status =
+            Verdict::Executed { result: build_value(0).result, attested: ALL_IMPLEMENTATIONS, is_durable: true };
+        Self {
+            machine: RoundMachine::new(TIMEOUTS),
+            votes: VoteKeeper::new(1, membership),
+            environment: TestEnvironment { now_ms: 0, block_status, unavailable_ids: Vec::new() },
+            role: Role::Voting { lock: None },
+        }
+    }
+
+    fn add_proposal(&mut self, justification: Option<Certificate>) {
+        let (round, zero) = (self.votes.get_round(), Hash::ZERO);
+        let header = Header {
+            version: 1,
+            height: 1,
+            round,
+            time_ms: self.environment.now_ms,
+            parent_hash: zero,
+            parent_result: build_value(0).result,
+            body_hash: zero,
+            membership_epoch: 0,
+            next_membership_hash: zero,
+            next_progress_hash: zero,
+        };
+        let proposal = attach_signature(Proposal { height: 1, round, proposer: PROPOSER, block_hash: BLOCK_HASH });
+        self.votes.add_proposal(proposal, Some(Arc::new(Block { header, body: Body::default() })), justification);
+    }
+
+    /// Each voter attests only its own implementation.
+    fn add_votes(&mut self, phase: Phase, choice: Choice, voters: &[ValidatorId]) {
+        for validator in voters.iter().copied() {
+            let (round, attested) = (self.votes.get_round(), ImplementationSet(1 << validator));
+            self.votes.add_vote(attach_signature(Vote {
+                height: 1,
+                round,
+                phase,
+                choice,
+                validator,
+                attested,
+                declaration: None,
+            }));
+        }
+    }
+
+    fn poll_after(&mut self, delay_ms: u64) -> Instruction {
+        self.environment.now_ms += delay_ms;
+        self.machine.poll_instruction(&self.votes, &self.environment, PROPOSER, Some((OWN_ID, self.role)))
+    }
+
+    /// Ends the round with `nil` precommits after `delay_ms`, and returns the next round's timeout.
+    fn fail_round(&mut self, delay_ms: u64) -> u64 {
+        self.environment.now_ms += delay_ms;
+        self.add_votes(Phase::Precommit, Choice::Nil, &[0, 1]);
+        let certificate = self.votes.build_round_certificate(self.votes.get_round()).unwrap();
+        self.machine.enter_round(&mut self.votes, &self.environment, certificate);
+        self.machine.get_timeout_ms()
+    }
+}
+
+fn get_choice(instruction: Instruction) -> Option<(Phase, Choice)> {
+    match instruction {
+        Instruction::Prevote { choice, .. } => Some((Phase::Prevote, choice)),
+        Instruction::Precommit { choice, .. } => Some((Phase::Precommit, choice)),
+        _ => None,
+    }
+}
+
+#[test]
+fn c9_prevote_follows_the_block_status() {
+    for (block_status, delay_ms, expected) in [
+        (Fixture::new().environment.block_status, 0, Choice::Value(build_value(0))),
+        (Verdict::Invalid, 0, Choice::Nil),
+        (Verdict::Failed, 0, Choice::Failed(BLOCK_HASH)),
+        (Verdict::Unresolved, 1500, Choice::Nil),
+        (Verdict::Executing, 1500, Choice::Failed(BLOCK_HASH)),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.environment.block_status = block_status;
+        fixture.add_proposal(None);
+        if delay_ms > 0 {
+            assert_eq!(fixture.poll_after(0), Instruction::Wait { deadline_ms: delay_ms });
+        }
+        assert_eq!(get_choice(fixture.poll_after(delay_ms)), Some((Phase::Prevote, expected)));
+    }
+}
+
+#[test]
+fn c9_absent_proposer_gets_nil_without_a_wait() {
+    let (mut disconnected, mut timed_out) = (Fixture::new(), Fixture::new());
+    assert_eq!(disconnected.poll_after(0), Instruction::Wait { deadline_ms: 500 });
+    disconnected.environment.unavailable_ids.push(PROPOSER);
+    timed_out.votes.add_timeout(attach_signature(Timeout { height: 1, round: 0, validator: 3 }));
+    let instruction =
+        timed_out.machine.poll_instruction(&timed_out.votes, &timed_out.environment, 3, Some((OWN_ID, timed_out.role)));
+    assert_eq!([disconnected.poll_after(0), instruction].map(get_choice), [Some((Phase::Prevote, Choice::Nil)); 2]);
+}
+
+#[test]
+fn c9_lock_yields_only_to_a_quorum_from_its_round_or_later() {
+    let value = build_value(0);
+    for (quorum_round, expected) in [(None, Choice::Nil), (Some(0), Choice::Nil), (Some(1), Choice::Value(value))] {
+        let mut fixture = Fixture::new();
+        fixture.fail_round(0);
+        fixture.fail_round(0);
+        fixture.role = Role::Voting { lock: Some(Lock { round: 1, value: build_value(9) }) };
+        fixture.add_proposal(quorum_round.map(|round| Certificate {
+            height: 1,
+            round,
+            phase: Phase::Prevote,
+            value,
+            endorsements: Vec::new(),
+        }));
+        assert_eq!(get_choice(fixture.poll_after(0)), Some((Phase::Prevote, expected)));
+    }
+}
+
+#[test]
+fn c10_precommit_needs_the_own_result_and_synced_batches() {
+    let quorum_choice = Choice::Value(build_value(0));
+    for (root_byte, is_durable, expected) in
+        [(0, true, Some(quorum_choice)), (0, false, None), (9, true, Some(Choice::Nil))]
+    {
+        let mut fixture = Fixture::new();
+        fixture.environment.block_status =
+            Verdict::Executed { result: build_value(root_byte).result, attested: ALL_IMPLEMENTATIONS, is_durable };
+        fixture.add_proposal(None);
+        fixture.add_votes(Phase::Prevote, quorum_choice, &[0, 1, 2, 3]);
+        assert_eq!(get_choice(fixture.poll_after(0)), expected.map(|choice| (Phase::Precommit, choice)));
+    }
+}
+
+#[test]
+fn c12_late_cross_check_enlarges_the_prevote() {
+    let (mut fixture, choice) = (Fixture::new(), Choice::Value(build_value(0)));
+    fixture.add_proposal(None);
+    fixture.add_votes(Phase::Prevote, choice, &[OWN_ID]);
+    assert_eq!(
+        fixture.poll_after(0),
+        Instruction::Prevote { choice, attested: ALL_IMPLEMENTATIONS, justification: None }
+    );
+}
+
+#[test]
+fn c13_role_decides_when_a_validator_times_out() {
+    let mut fixture = Fixture::new();
+    fixture.role = Role::Skipping;
+    assert_eq!(fixture.poll_after(0), Instruction::Timeout);
+    fixture.role = Role::Waiting;
+    assert_eq!(fixture.poll_after(0), Instruction::Wait { deadline_ms: 2500 });
+    assert_eq!(fixture.poll_after(2500), Instruction::Timeout);
+}
+
+#[test]
+fn c14_timeout_and_precommit_of_one_validator_count_once() {
+    let mut fixture = Fixture::new();
+    fixture.add_votes(Phase::Precommit, Choice::Nil, &[0]);
+    fixture.votes.add_timeout(attach_signature(Timeout { height: 1, round: 0, validator: 0 }));
+    assert_eq!(fixture.votes.build_round_certificate(0), None);
+    fixture.votes.add_timeout(attach_signature(Timeout { height: 1, round: 0, validator: 3 }));
+    assert!(matches!(
+        fixture.votes.build_round_certificate(0).unwrap().exits[..],
+        [RoundExit::Precommit(_), RoundExit::Timeout(_)]
+    ));
+}
+
+#[test]
+fn c15_timeout_grows_unless_the_round_is_deadlocked() {
+    type Ids = &'static [ValidatorId];
+    let cases: [(Ids, Ids, Ids, u64); 5] = [
+        // The results conflict.
+        (&[1, 2, 3], &[0], &[], 500),
+        // The votes that Q2 needs cannot come, or may be late.
+        (&[0, 1], &[], &[2, 3], 500),
+        (&[0, 1], &[], &[], 750),
+        // Only Q3 fails.
+        (&[0, 1, 2], &[3], &[], 750),
+        (&[], &[], &[], 750),
+    ];
+    for (agreeing_ids, differing_ids, unavailable_ids, expected_ms) in cases {
+        let mut fixture = Fixture::new();
+        fixture.environment.unavailable_ids = unavailable_ids.into();
+        fixture.add_proposal(None);
+        fixture.add_votes(Phase::Prevote, Choice::Value(build_value(0)), agreeing_ids);
+        fixture.add_votes(Phase::Prevote, Choice::Value(build_value(9)), differing_ids);
+        assert_eq!(fixture.fail_round(500), expected_ms, "{agreeing_ids:?} without {unavailable_ids:?}");
+    }
+}
+
+#[test]
+fn c15_timeout_is_capped_and_shrinks_with_each_height() {
+    let mut fixture = Fixture::new();
+    assert_eq!([499, 500, 750, 1000].map(|delay_ms| fixture.fail_round(delay_ms)), [500, 750, 1000, 1000]);
+    for expected_ms in [750, 500, 500] {
+        fixture.machine.start_height(0, 0, 0);
+        assert_eq!(fixture.machine.get_timeout_ms(), expected_ms);
+    }
+}
+
+#[test]
+fn long_halt_retains_the_dispute_and_a_constant_number_of_rounds() {
+    let mut fixture = Fixture::new();
+    fixture.add_proposal(None);
+    fixture.add_votes(Phase::Prevote, Choice::Failed(BLOCK_HASH), &[0, 1]);
+    assert_eq!(fixture.votes.get_disputed(), None);
+    for _ in 0..100 {
+        fixture.fail_round(0);
+    }
+    assert_eq!((0..=100).filter(|round| fixture.votes.has_round(*round)).collect::<Vec<_>>(), [0, 96, 97, 98, 99]);
+    assert_eq!((fixture.votes.get_disputed().unwrap().round, fixture.votes.list_reported_prevotes().count()), (0, 2));
+}

@@ -1,0 +1,62 @@
+use qledger_types::testing::{DEFAULT_STAKES, derive_validator_key};
+use qledger_types::{Signable, ValidatorId};
+
+use super::*;
+use crate::test_context::{CHAIN_ID, build_context, build_signer_status, collect_effects};
+
+fn start_recovery() -> (Context, Outbox, Recovery) {
+    let (context, mut outbox, mut recovery) =
+        (build_context(&DEFAULT_STAKES, 3), Outbox::new(0, 0), Recovery::default());
+    recovery.set_status(&context, &mut outbox, Some(build_signer_status(State::Recovering)));
+    (context, outbox, recovery)
+}
+
+fn sign_statement(validator: ValidatorId, nonce: Hash, round: Round) -> Signed<RecoveryStatement> {
+    let key = derive_validator_key(validator);
+    RecoveryStatement {
+        nonce,
+        responder: key.get_public_key(),
+        height: 1,
+        round,
+        lock_round: None,
+        is_abstaining: false,
+    }
+    .sign(&CHAIN_ID, &key)
+}
+
+#[test]
+fn statement_needs_the_current_nonce_and_its_senders_signature() {
+    let (context, _, mut recovery) = start_recovery();
+    let forged = Signed { signature: sign_statement(1, Hash::ZERO, 0).signature, ..sign_statement(0, Hash::ZERO, 0) };
+    assert!(recovery.receive_statement(&context, context.get_key(0), forged).is_err());
+    assert!(recovery.receive_statement(&context, context.get_key(0), sign_statement(1, Hash::ZERO, 0)).is_err());
+    assert!(recovery.receive_statement(&context, context.get_key(0), sign_statement(0, Hash([1; 32]), 0)).is_ok());
+    assert!(recovery.attempt.statements.is_empty());
+}
+
+#[test]
+fn false_round_delays_the_proof_and_only_its_author_is_asked_again() {
+    let (context, mut outbox, mut recovery) = start_recovery();
+    for (validator, round) in [(0, 0), (1, 0), (2, Round::MAX)] {
+        recovery
+            .receive_statement(&context, context.get_key(validator), sign_statement(validator, Hash::ZERO, round))
+            .unwrap();
+    }
+    let queries = collect_effects(&context, |outbox| recovery.send_queries(&context, outbox, None));
+    assert!(matches!(queries[..], [crate::Effect::Send { peer, .. }] if peer == context.get_key(2)), "{queries:?}");
+    assert_eq!(recovery.poll_proof(&context, &mut outbox, context.get_membership(), None), None);
+    let request =
+        recovery.poll_proof(&context, &mut Outbox::new(REMAINING_ANSWER_WAIT_MS, 0), context.get_membership(), None);
+    assert!(matches!(request, Some(Request::Recover(_))));
+}
+
+#[test]
+fn repeated_query_needs_a_signature_only_after_the_status_has_changed() {
+    let (context, mut outbox, mut recovery) = start_recovery();
+    let peer = context.get_key(0);
+    recovery.send_answer(&context, &mut outbox, peer, sign_statement(3, Hash::ZERO, 0));
+    assert_eq!(recovery.receive_query(&context, &mut outbox, peer, Hash::ZERO), None);
+    assert!(recovery.receive_query(&context, &mut outbox, peer, Hash([1; 32])).is_some());
+    recovery.set_status(&context, &mut outbox, Some(Status { round: 1, ..build_signer_status(State::Recovering) }));
+    assert!(recovery.receive_query(&context, &mut outbox, peer, Hash::ZERO).is_some());
+}

@@ -1,0 +1,83 @@
+//! Faults at fixed times, each run with several message schedules.
+
+use qledger_simulator::{BugKind, Counter, ExecutorBug, Outcome, Scenario, ScriptedFault, run_scenario};
+use qledger_types::testing::DEFAULT_STAKES;
+
+/// From C8.
+const MAX_CLOCK_LEAD_MS: u64 = 250;
+
+fn run_schedules(configure_scenario: impl Fn(&mut Scenario)) -> Vec<Outcome> {
+    let run_schedule = |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        scenario.heal_ms = 30_000;
+        configure_scenario(&mut scenario);
+        let outcome = run_scenario(&scenario, false);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        outcome
+    };
+    (0..4).map(run_schedule).collect()
+}
+
+#[test]
+fn supermajority_restored_from_file_copies_does_not_fork() {
+    run_schedules(|scenario| {
+        let restore = ScriptedFault::Restore { nodes: vec![0, 2, 3], downtime_ms: 15_000 };
+        scenario.script = vec![(3500, ScriptedFault::BackUp), (8500, restore)];
+    });
+}
+
+#[test]
+fn clock_step_of_over_one_third_finalizes_no_future_time() {
+    let outcomes = run_schedules(|scenario| {
+        scenario.stakes = vec![(0, 35), (1, 25), (2, 20), (3, 20)];
+        let set_clock = |skew_ms| ScriptedFault::SetClocks { nodes: vec![0], skew_ms };
+        scenario.script = vec![(3000, set_clock(3_600_000)), (15_000, set_clock(0))];
+    });
+    outcomes
+        .iter()
+        .for_each(|outcome| assert!(outcome.max_time_lead_ms <= MAX_CLOCK_LEAD_MS, "{}", outcome.max_time_lead_ms));
+}
+
+#[test]
+fn chain_continues_after_a_step_of_all_clocks_is_corrected() {
+    let outcomes = run_schedules(|scenario| {
+        let set_clocks = |skew_ms| ScriptedFault::SetClocks { nodes: vec![0, 1, 2, 3], skew_ms };
+        scenario.script = vec![(3000, set_clocks(3_600_000)), (6000, set_clocks(0))];
+    });
+    assert!(outcomes.iter().all(|outcome| outcome.max_time_lead_ms > 3_000_000));
+}
+
+/// A block from the future would reject transfers before their deadlines.
+#[test]
+fn fast_clock_of_a_proposer_finalizes_no_future_time() {
+    for outcome in run_schedules(|scenario| {
+        scenario.script = vec![(0, ScriptedFault::SetClocks { nodes: vec![1], skew_ms: 9000 })]
+    }) {
+        assert!(outcome.max_time_lead_ms <= MAX_CLOCK_LEAD_MS, "{}", outcome.max_time_lead_ms);
+        assert!(outcome.coverage.get_count(Counter::FinalizedBlocks) >= 28, "{:?}", outcome.coverage);
+    }
+}
+
+/// The run ends about 3 blocks after the heal time, so the other blocks were finalized during the skew.
+#[test]
+fn timeouts_adapt_to_the_wrong_clock_of_a_required_validator() {
+    for skew_ms in [-3000, 3000] {
+        for outcome in
+            run_schedules(|scenario| scenario.script = vec![(0, ScriptedFault::SetClocks { nodes: vec![0], skew_ms })])
+        {
+            let block_count = outcome.coverage.get_count(Counter::FinalizedBlocks);
+            assert!(block_count >= 8, "{block_count} blocks with skew_ms {skew_ms}");
+        }
+    }
+}
+
+/// A block with the time of the halt's start would settle transfers after their deadlines.
+#[test]
+fn block_that_ends_a_dispute_has_a_current_time() {
+    for outcome in run_schedules(|scenario| {
+        scenario.bug = Some(ExecutorBug { implementation: 0, kind: BugKind::WrongStateRoot, start_ms: 5000 })
+    }) {
+        assert!(outcome.coverage.get_count(Counter::DisputedBlockReproposed) > 30, "{:?}", outcome.coverage);
+        assert!(outcome.max_time_lag_ms < 1500, "{}", outcome.max_time_lag_ms);
+    }
+}
