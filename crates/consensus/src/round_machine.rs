@@ -17,7 +17,7 @@ pub const MAX_CLOCK_LEAD_MS: u64 = 250;
 
 /// What this node knows about a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
+pub enum BlockStatus {
     Invalid,
     /// Batches are missing.
     Unresolved,
@@ -36,7 +36,7 @@ pub enum Verdict {
 pub trait Environment {
     fn get_monotonic_ms(&self) -> u64;
     fn get_unix_ms(&self) -> u64;
-    fn get_block_status(&self, block_hash: &Hash) -> Verdict;
+    fn get_block_status(&self, block_hash: &Hash) -> BlockStatus;
     /// The time that the block's size adds to each deadline.
     fn estimate_work_ms(&self, block_hash: &Hash) -> u64;
     /// Whether `validator` is connected and has not reported `diverged`.
@@ -128,9 +128,13 @@ impl RoundMachine {
         Self { timeouts, timeout_ms: timeouts.base_ms, due_ms: 0, parent_time_ms: 0, round: RoundState::default() }
     }
 
-    /// The timeout shrinks by one step per height, so that a slow network does not relearn it for every block.
+    /// C15: the timeout shrinks by one step if the last round took less than that, so that a slow network does not
+    /// spend a round at every height to let it grow again.
     pub fn start_height(&mut self, now_ms: u64, due_ms: u64, parent_time_ms: u64) {
-        self.timeout_ms = self.timeout_ms.saturating_sub(self.get_step_ms()).max(self.timeouts.base_ms);
+        let shorter_ms = self.timeout_ms.saturating_sub(self.get_step_ms()).max(self.timeouts.base_ms);
+        if now_ms < self.compute_deadline_ms(0, shorter_ms) {
+            self.timeout_ms = shorter_ms;
+        }
         self.due_ms = due_ms;
         self.parent_time_ms = parent_time_ms;
         self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
@@ -247,7 +251,8 @@ impl<E: Environment> Step<'_, E> {
             self.votes.get_tally(self.votes.get_round(), phase).filter(|tally| tally.get_certificate().is_none())?;
         let own_vote = tally.get_vote(validator)?;
         let Choice::Value(value) = own_vote.choice else { return None };
-        let Verdict::Executed { result, attested, .. } = self.environment.get_block_status(&value.block_hash) else {
+        let BlockStatus::Executed { result, attested, .. } = self.environment.get_block_status(&value.block_hash)
+        else {
             return None;
         };
         (result == value.result && attested.is_strict_superset_of(own_vote.attested)).then_some((value, attested))
@@ -268,13 +273,17 @@ impl<E: Environment> Step<'_, E> {
             Instruction::Prevote { choice: Choice::Failed(block_hash), attested: UNATTESTED, justification: None };
         let deadline_ms = self.machine.compute_deadline_ms(PREVOTE_TIMEOUT_COUNT, self.work_ms);
         match self.environment.get_block_status(&block_hash) {
-            Verdict::Invalid => Some(NIL_PREVOTE),
-            Verdict::Failed => Some(failed),
-            Verdict::Executing => self.prevote_at_deadline(deadline_ms, failed),
-            Verdict::Executed { result, attested, .. } if self.poll_block_time(&block_hash, block.header.time_ms) => {
+            BlockStatus::Invalid => Some(NIL_PREVOTE),
+            BlockStatus::Failed => Some(failed),
+            BlockStatus::Executing => self.prevote_at_deadline(deadline_ms, failed),
+            BlockStatus::Executed { result, attested, .. }
+                if self.poll_block_time(&block_hash, block.header.time_ms) =>
+            {
                 Some(self.build_prevote(lock, Value { block_hash, result }, attested))
             }
-            Verdict::Executed { .. } | Verdict::Unresolved => self.prevote_at_deadline(deadline_ms, NIL_PREVOTE),
+            BlockStatus::Executed { .. } | BlockStatus::Unresolved => {
+                self.prevote_at_deadline(deadline_ms, NIL_PREVOTE)
+            }
         }
     }
 
@@ -317,7 +326,7 @@ impl<E: Environment> Step<'_, E> {
         let round = self.votes.get_round();
         let quorum = self.votes.get_valid().map(|valid| &valid.certificate).filter(|quorum| quorum.round == round);
         if let Some(quorum) = quorum
-            && let Verdict::Executed { result, attested, is_durable } =
+            && let BlockStatus::Executed { result, attested, is_durable } =
                 self.environment.get_block_status(&quorum.value.block_hash)
         {
             if result != quorum.value.result {

@@ -25,7 +25,7 @@ fn attach_signature<T>(content: T) -> Signed<T> {
 
 struct TestEnvironment {
     now_ms: u64,
-    block_status: Verdict,
+    block_status: BlockStatus,
     unavailable_ids: Vec<ValidatorId>,
 }
 
@@ -38,7 +38,7 @@ impl Environment for TestEnvironment {
         self.now_ms
     }
 
-    fn get_block_status(&self, _: &Hash) -> Verdict {
+    fn get_block_status(&self, _: &Hash) -> BlockStatus {
         self.block_status
     }
 
@@ -63,7 +63,7 @@ impl Fixture {
     fn new() -> Self {
         let membership = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_tip().registry.membership;
         let block_status =
-            Verdict::Executed { result: build_value(0).result, attested: ALL_IMPLEMENTATIONS, is_durable: true };
+            BlockStatus::Executed { result: build_value(0).result, attested: ALL_IMPLEMENTATIONS, is_durable: true };
         Self {
             machine: RoundMachine::new(TIMEOUTS),
             votes: VoteKeeper::new(1, membership),
@@ -133,10 +133,10 @@ fn get_choice(instruction: Instruction) -> Option<(Phase, Choice)> {
 fn c9_prevote_follows_the_block_status() {
     for (block_status, delay_ms, expected) in [
         (Fixture::new().environment.block_status, 0, Choice::Value(build_value(0))),
-        (Verdict::Invalid, 0, Choice::Nil),
-        (Verdict::Failed, 0, Choice::Failed(BLOCK_HASH)),
-        (Verdict::Unresolved, 1500, Choice::Nil),
-        (Verdict::Executing, 1500, Choice::Failed(BLOCK_HASH)),
+        (BlockStatus::Invalid, 0, Choice::Nil),
+        (BlockStatus::Failed, 0, Choice::Failed(BLOCK_HASH)),
+        (BlockStatus::Unresolved, 1500, Choice::Nil),
+        (BlockStatus::Executing, 1500, Choice::Failed(BLOCK_HASH)),
     ] {
         let mut fixture = Fixture::new();
         fixture.environment.block_status = block_status;
@@ -186,7 +186,7 @@ fn c10_precommit_needs_the_own_result_and_synced_batches() {
     {
         let mut fixture = Fixture::new();
         fixture.environment.block_status =
-            Verdict::Executed { result: build_value(root_byte).result, attested: ALL_IMPLEMENTATIONS, is_durable };
+            BlockStatus::Executed { result: build_value(root_byte).result, attested: ALL_IMPLEMENTATIONS, is_durable };
         fixture.add_proposal(None);
         fixture.add_votes(Phase::Prevote, quorum_choice, &[0, 1, 2, 3]);
         assert_eq!(get_choice(fixture.poll_after(0)), expected.map(|choice| (Phase::Precommit, choice)));
@@ -251,11 +251,12 @@ fn c15_timeout_grows_unless_the_round_is_deadlocked() {
 }
 
 #[test]
-fn c15_timeout_is_capped_and_shrinks_with_each_height() {
+fn c15_timeout_is_capped_and_shrinks_after_a_fast_round() {
     let mut fixture = Fixture::new();
     assert_eq!([499, 500, 750, 1000].map(|delay_ms| fixture.fail_round(delay_ms)), [500, 750, 1000, 1000]);
-    for expected_ms in [750, 500, 500] {
-        fixture.machine.start_height(0, 0, 0);
+    for (duration_ms, expected_ms) in [(750, 1000), (749, 750), (0, 500), (0, 500)] {
+        fixture.environment.now_ms += duration_ms;
+        fixture.machine.start_height(fixture.environment.now_ms, 0, 0);
         assert_eq!(fixture.machine.get_timeout_ms(), expected_ms);
     }
 }

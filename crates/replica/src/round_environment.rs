@@ -1,6 +1,6 @@
 //! The read-only view of clocks, peers and execution results that the round machine decides on.
 
-use qledger_consensus::{Environment, Verdict};
+use qledger_consensus::{BlockStatus, Environment};
 use qledger_types::{Hash, ValidatorId};
 
 use crate::context::Context;
@@ -20,7 +20,7 @@ impl Environment for RoundEnvironment<'_> {
         self.context.now.unix_ms
     }
 
-    fn get_block_status(&self, block_hash: &Hash) -> Verdict {
+    fn get_block_status(&self, block_hash: &Hash) -> BlockStatus {
         self.execution.evaluate_block(self.context, block_hash)
     }
 

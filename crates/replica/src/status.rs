@@ -18,7 +18,7 @@ pub struct ExecutorStatus {
     pub last_failure: Option<String>,
 }
 
-/// The validators whose latest prevote names one block and result.
+/// The validators whose prevote in the reported round names one block and result.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ResultSupport {
     pub block_hash: Hash,
@@ -76,7 +76,7 @@ pub struct ReplicaStatus {
     pub previous_votes: Option<VoteSummary>,
     /// The latest finalized heights (at most 16) at which validators disagreed about a block's result.
     pub disputes: Vec<VoteSummary>,
-    /// The block that the next proposer would propose again, if its batches are held.
+    /// The first block of `current_votes`, if the height has a valid or disputed block and its batches are held.
     pub disputed_block: Option<Arc<crate::ExecutionRequest>>,
     /// Evidence, rotations and changes that wait for a block.
     pub pending_operations: Vec<Operation>,

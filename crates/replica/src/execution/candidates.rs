@@ -1,9 +1,9 @@
-//! Takes a block from its proposal to a verdict: fetch its batches, sync them and execute it.
+//! Takes a block from its proposal to a result: fetch its batches, sync them and execute it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_consensus::Verdict;
+use qledger_consensus::BlockStatus;
 use qledger_mempool::{CutError, ResolvedCut};
 use qledger_types::{Hash, Header, Value};
 
@@ -107,23 +107,23 @@ impl Execution {
         self.candidates.resolved.insert(block_hash, resolved);
     }
 
-    pub fn evaluate_block(&self, context: &Context, block_hash: &Hash) -> Verdict {
+    pub fn evaluate_block(&self, context: &Context, block_hash: &Hash) -> BlockStatus {
         let resolved = match self.candidates.resolved.get(block_hash) {
-            None => return Verdict::Unresolved,
-            Some(None) => return Verdict::Invalid,
+            None => return BlockStatus::Unresolved,
+            Some(None) => return BlockStatus::Invalid,
             Some(Some(resolved)) => resolved,
         };
         let Some(execution) = self.executors.find_primary_execution(block_hash) else {
             let is_ready = self.executors.get_primary_state() == Some(ExecutorState::Ready);
-            return if is_ready { Verdict::Executing } else { Verdict::Failed };
+            return if is_ready { BlockStatus::Executing } else { BlockStatus::Failed };
         };
         let result = execution.result;
         let (attested, is_awaited) = self.executors.list_attested(&Value { block_hash: *block_hash, result });
         if is_awaited
             && context.now.monotonic_ms < execution.finished_at_ms.saturating_add(self.compute_grace_ms(block_hash))
         {
-            return Verdict::Executing;
+            return BlockStatus::Executing;
         }
-        Verdict::Executed { result, attested, is_durable: resolved.last_ordinal <= self.candidates.synced_ordinal }
+        BlockStatus::Executed { result, attested, is_durable: resolved.last_ordinal <= self.candidates.synced_ordinal }
     }
 }
