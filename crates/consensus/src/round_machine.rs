@@ -225,14 +225,22 @@ impl<E: Environment> Step<'_, E> {
         if self.votes.get_vote(Phase::Prevote, validator).is_none() {
             return self.choose_prevote(lock);
         }
-        if let Some((value, attested)) = self.find_enlarged_vote(Phase::Prevote, validator) {
-            return Some(self.build_prevote(lock, value, attested));
+        if let Some((value, attested)) = self.find_enlarged_vote(Phase::Prevote, validator)
+            && let prevote @ Instruction::Prevote { choice: Choice::Value(_), .. } =
+                self.build_prevote(lock, value, attested)
+        {
+            return Some(prevote);
         }
         if self.votes.get_vote(Phase::Precommit, validator).is_none() {
             return self.choose_precommit();
         }
         let (value, attested) = self.find_enlarged_vote(Phase::Precommit, validator)?;
-        Some(Instruction::Precommit { choice: Choice::Value(value), attested })
+        self.find_round_quorum().map(|_| Instruction::Precommit { choice: Choice::Value(value), attested })
+    }
+
+    /// The current round's prevote quorum, unless a later one has replaced it.
+    fn find_round_quorum(&self) -> Option<&Certificate> {
+        self.votes.get_valid().map(|valid| &valid.certificate).filter(|quorum| quorum.round == self.votes.get_round())
     }
 
     /// C13: a validator without a precommit times out at the round's deadline, or once no precommit quorum can form.
@@ -323,9 +331,7 @@ impl<E: Environment> Step<'_, E> {
 
     /// C10: the value of the round's prevote quorum if this node computed it, and otherwise `nil`.
     fn choose_precommit(&mut self) -> Option<Instruction> {
-        let round = self.votes.get_round();
-        let quorum = self.votes.get_valid().map(|valid| &valid.certificate).filter(|quorum| quorum.round == round);
-        if let Some(quorum) = quorum
+        if let Some(quorum) = self.find_round_quorum()
             && let BlockStatus::Executed { result, attested, is_durable } =
                 self.environment.get_block_status(&quorum.value.block_hash)
         {

@@ -273,3 +273,16 @@ fn long_halt_retains_the_dispute_and_a_constant_number_of_rounds() {
     assert_eq!((0..=100).filter(|round| fixture.votes.has_round(*round)).collect::<Vec<_>>(), [0, 96, 97, 98, 99]);
     assert_eq!((fixture.votes.get_disputed().unwrap().round, fixture.votes.list_reported_prevotes().count()), (0, 2));
 }
+
+/// The signer would refuse the precommit without its own round's quorum, and the prevote as a double vote.
+#[test]
+fn c12_vote_is_not_repeated_after_a_quorum_for_another_value() {
+    let (mut fixture, choice) = (Fixture::new(), Choice::Value(build_value(0)));
+    let quorum =
+        Certificate { height: 1, round: 1, phase: Phase::Prevote, value: build_value(9), endorsements: Vec::new() };
+    fixture.role = Role::Voting { lock: Some(Lock::from(&quorum)) };
+    fixture.add_proposal(Some(quorum));
+    fixture.add_votes(Phase::Prevote, choice, &[OWN_ID]);
+    fixture.add_votes(Phase::Precommit, choice, &[OWN_ID]);
+    assert_eq!(get_choice(fixture.poll_after(0)), None);
+}

@@ -46,20 +46,19 @@ pub fn build_header(
     if body.operations.len() > MAX_BLOCK_OPERATIONS || encode(&body.operations).len() > MAX_OPERATION_BYTES {
         return Err(BlockError::OperationLimit);
     }
-    let (height, registry) = (parent.height + 1, &parent.registry);
+    let (height, registry) = (parent.height.saturating_add(1), &parent.registry);
     let mut lane_tips = registry.progress.lane_tips.clone();
     for cut in &body.cut {
-        let index = usize::from(cut.lane);
-        if registry.membership.get_active(cut.lane).is_none() || cut.tip.sequence <= lane_tips[index].sequence {
-            return Err(BlockError::Cut(cut.lane));
-        }
-        lane_tips[index] = cut.tip;
+        let tip = lane_tips.get_mut(usize::from(cut.lane));
+        let tip =
+            tip.filter(|tip| registry.membership.get_active(cut.lane).is_some() && tip.sequence < cut.tip.sequence);
+        *tip.ok_or(BlockError::Cut(cut.lane))? = cut.tip;
     }
 
     let mut membership = Arc::clone(&registry.membership);
     if !body.operations.is_empty() {
         let next = Arc::make_mut(&mut membership);
-        next.epoch += 1;
+        next.epoch = next.epoch.saturating_add(1);
         for (index, operation) in body.operations.iter().enumerate() {
             apply_operation(next, verifier, height, operation)
                 .map_err(|error| BlockError::Operation { index, error })?;

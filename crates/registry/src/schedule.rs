@@ -23,35 +23,42 @@ pub fn select_proposer(registry: &Registry, height: Height, round: Round) -> Val
     let unjailed =
         prefer_candidates(registry.membership.list_active().collect(), |(_, validator)| !validator.is_jailed());
     if round >= WEIGHTED_ROUND_COUNT {
-        return unjailed[((height + u64::from(round)) % unjailed.len() as u64) as usize].0;
+        let index = height.saturating_add(round.into()).checked_rem(unjailed.len() as u64);
+        return index.and_then(|index| unjailed.get(index as usize)).map_or(0, |(id, _)| *id);
     }
     let penalties = &registry.progress.penalties;
     let mut chosen = Vec::new();
     for draw in 0..=u64::from(round) {
         let fresh = prefer_candidates(unjailed.clone(), |(id, _)| !chosen.contains(id));
-        let candidates = prefer_candidates(fresh, |(id, _)| penalties[usize::from(*id)].until_height < height);
+        let candidates = prefer_candidates(fresh, |(id, _)| {
+            penalties.get(usize::from(*id)).is_none_or(|penalty| penalty.until_height < height)
+        });
         let total_stake: u64 = candidates.iter().map(|(_, validator)| validator.stake).sum();
-        let point = (height + draw).wrapping_mul(GOLDEN_STEP);
-        let mut offset = ((u128::from(point) * u128::from(total_stake)) >> 64) as u64;
+        let point = height.saturating_add(draw).wrapping_mul(GOLDEN_STEP);
+        let mut offset = (u128::from(point).saturating_mul(total_stake.into()) >> 64) as u64;
         for (id, validator) in candidates {
-            if offset < validator.stake {
+            let Some(remainder) = offset.checked_sub(validator.stake) else {
                 chosen.push(id);
                 break;
-            }
-            offset -= validator.stake;
+            };
+            offset = remainder;
         }
     }
-    chosen[round as usize]
+    chosen.pop().unwrap_or(0)
 }
 
 /// The penalties after a block that was built for `round`: the proposers of the rounds before it missed theirs.
 pub(crate) fn update_penalties(registry: &Registry, height: Height, round: Round) -> Vec<Penalty> {
     let mut penalties = registry.progress.penalties.clone();
     for missed_round in 0..round.min(WEIGHTED_ROUND_COUNT) {
-        let penalty = &mut penalties[usize::from(select_proposer(registry, height, missed_round))];
-        penalty.until_height = height + (BASE_PENALTY_HEIGHTS << penalty.miss_count);
-        penalty.miss_count = (penalty.miss_count + 1).min(MAX_MISS_COUNT);
+        let Some(penalty) = penalties.get_mut(usize::from(select_proposer(registry, height, missed_round))) else {
+            continue;
+        };
+        penalty.until_height = height.saturating_add(BASE_PENALTY_HEIGHTS << penalty.miss_count);
+        penalty.miss_count = penalty.miss_count.saturating_add(1).min(MAX_MISS_COUNT);
     }
-    penalties[usize::from(select_proposer(registry, height, round))] = Penalty::default();
+    if let Some(penalty) = penalties.get_mut(usize::from(select_proposer(registry, height, round))) {
+        *penalty = Penalty::default();
+    }
     penalties
 }
