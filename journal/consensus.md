@@ -16,6 +16,8 @@ return with an old or empty disk. Everything here was decided by argument and th
 
 ## Decisions that differ from the first draft
 
+[round-certificates.md](round-certificates.md) later replaced announced rounds.
+
 - **Voters do not pin a disputed block.** Two groups of 7% can pin different blocks, and then neither meets Q2. Only
   proposers prefer it.
 - **Lock and valid block stay separate.** Locking on every prevote certificate seen is simpler and safe, but a Byzantine

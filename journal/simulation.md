@@ -279,3 +279,13 @@ Seeds 16,000,000 to 16,299,999 pass. That does not show that no defect is left: 
 On the same commit (measured): all 42 scenario cases at full length, both 30-minute halts, and 15 minutes of `random-faults` at 15,000/s with 100 faults pass,
 and all 16 deliberate defects are caught. Sixteen machines in two regions took 14 minutes of 15,000/s through 27 power losses, 10 of them of every machine, 25
 partitions and 6 pauses, and the history of 12.6 million transactions passes. A network of eight was upgraded from 0.1.0 one node at a time, under 2,000/s.
+
+## The rebuild around the signer
+
+The scenarios changed, so the seeds above no longer select the same faults. All figures are simulated.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 9 of 0..2,000 | A node "signed" before its executor was ready, or above its record | Model error: a restarted node repeats its own old precommit, which it found in a round certificate | An exact repeat counts as no new signature. Such a vote is also shown to the signer (C19) |
+| 3,476 of 15,001..25,000 | A node's vote was not in its record | Model error: the check took a vote returned to its signer on a new connection for the sender's own | Only own votes are checked |
+| 21,539 | The signer refused a precommit without its round's quorum | A late cross-check repeated a precommit (C12) after a later round's quorum had replaced the valid block. The refusal cost nothing else | `c12_vote_is_not_repeated_after_a_quorum_for_another_value` |
