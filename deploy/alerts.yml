@@ -42,6 +42,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A validator signed conflicting messages. See `qledger evidence list`.
+      - alert: QledgerDuplicateValidator
+        expr: increase(qledger_foreign_votes_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Another process has voted with this validator's key. Stop it, or rotate the key.
       - alert: QledgerDamagedStorage
         expr: increase(qledger_damaged_records_total[1h]) > 0
         labels: { severity: warning }

@@ -13,6 +13,8 @@ pub struct Intake {
     /// Forwarded by peers, and never forwarded again.
     forwarded: Vec<Transaction>,
     last_seal_ms: u64,
+    /// The earliest time of the next seal after a failed one.
+    retry_ms: u64,
     /// Charged for the local transactions that the own lane keeps.
     kept_bucket: TokenBucket,
 }
@@ -31,17 +33,20 @@ impl Intake {
         self.forwarded.extend_from_slice(transactions);
     }
 
+    /// Takes back drained `transactions` that could not be sealed, and seals nothing before `retry_ms`.
+    pub fn defer_transactions(&mut self, transactions: &[Transaction], retry_ms: u64) {
+        self.add_forwarded(transactions);
+        self.retry_ms = retry_ms;
+    }
+
     pub fn get_count(&self) -> u64 {
         self.local.len().saturating_add(self.forwarded.len()) as u64
     }
 
     /// When to seal: at most once per `interval_ms`, unless a batch is full. An idle lane seals at once.
     pub fn get_seal_time_ms(&self, interval_ms: u64) -> u64 {
-        if self.get_count() >= MAX_BATCH_TRANSACTIONS as u64 {
-            0
-        } else {
-            self.last_seal_ms.saturating_add(interval_ms)
-        }
+        let is_full = self.get_count() >= MAX_BATCH_TRANSACTIONS as u64;
+        self.retry_ms.max(if is_full { 0 } else { self.last_seal_ms.saturating_add(interval_ms) })
     }
 
     /// Empties the intake. Local transactions beyond `kept_rate` per second are to be forwarded.

@@ -86,7 +86,7 @@ fn run_node(arguments: &Arguments, index: u16) -> Result<(), Box<dyn Error>> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (network, listener) = Network::bind(Config {
         chain_id: Hash::ZERO,
-        key: derive_key(index),
+        key: Arc::new(derive_key(index)),
         listen_address: ([127, 0, 0, 1], 0).into(),
         seeds: Vec::new(),
         limits: Limits::default(),

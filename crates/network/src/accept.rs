@@ -104,7 +104,7 @@ async fn accept_connection(
         Purpose::Control => {
             let admission = match role {
                 Role::Unknown if !hello.is_dialer_known => shared.peers.read().check_access(&peer),
-                _ => shared.peers.read().check_admission(&peer, remote_address).map(drop),
+                _ => shared.peers.read().check_admission(&peer, hello.incarnation, remote_address).map(drop),
             };
             send_reply(context, &mut connection, admission).await?;
             negotiate_session(context, connection).await

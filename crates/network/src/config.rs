@@ -1,8 +1,9 @@
 //! Local settings. Peers need not agree on any of them except the chain id.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use qledger_types::{Hash, MAX_MESSAGE_BYTES, SecretKey};
+use qledger_types::{Hash, MAX_MESSAGE_BYTES, SigningKey};
 
 use crate::StartError;
 
@@ -13,7 +14,7 @@ const MAX_SERVED_REQUESTS: usize = 65_536;
 #[derive(Debug, Clone)]
 pub struct Config {
     pub chain_id: Hash,
-    pub key: SecretKey,
+    pub key: Arc<dyn SigningKey>,
     pub listen_address: SocketAddr,
     /// `host:port` of nodes to stay connected to, whichever key they have. Being a seed grants no access.
     pub seeds: Vec<String>,

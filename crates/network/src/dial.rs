@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_PERSISTENT_BACKOFF: Duration = Duration::from_secs(3);
 /// Raises the cap when many validators are missing. A returning validator dials too, so it does not wait for this.
 const BACKOFF_PER_MISSING_VALIDATOR: Duration = Duration::from_millis(10);
-/// A shorter session counts as a failure, so two processes with one key cannot cause a busy loop.
+/// A shorter session counts as a failure, so a peer that closes each session cannot cause a busy loop.
 const MIN_STABLE_SESSION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -89,7 +89,8 @@ async fn maintain_session(context: Context, target: Target) {
             if error.is_persistent() {
                 cap = MAX_PERSISTENT_BACKOFF;
             }
-            if error.is_persistent() && last_warning != error.to_string() {
+            let is_key_in_use = matches!(error, ConnectionError::RefusedByPeer(Refusal::KeyInUse));
+            if (error.is_persistent() || is_key_in_use) && last_warning != error.to_string() {
                 last_warning = error.to_string();
                 tracing::warn!(address = target.address, "cannot connect: {error}");
             } else {

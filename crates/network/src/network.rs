@@ -137,7 +137,7 @@ impl Network {
             own_key,
             incarnation: rand::random(),
             local_address,
-            tls: Tls::new(&config.key)?,
+            tls: Tls::new(config.key.clone())?,
             peers: RwLock::new(PeerTable::new(own_key, config.limits.max_unknown_peers)),
             validators_changed: Notify::new(),
             request_pool: RequestPool::default(),

@@ -71,8 +71,17 @@ impl PeerTable {
     }
 
     /// Checks whether `key` may have a session from `address`. Returns the session that it would replace (N15).
-    pub(crate) fn check_admission(&self, key: &PublicKey, address: SocketAddr) -> Result<Option<&Session>, Refusal> {
+    pub(crate) fn check_admission(
+        &self,
+        key: &PublicKey,
+        incarnation: u64,
+        address: SocketAddr,
+    ) -> Result<Option<&Session>, Refusal> {
         self.check_key(key)?;
+        // N3: two processes that took turns would both complete a recovery, and then both vote.
+        if self.get_open_session(key).is_some_and(|session| session.hello.incarnation != incarnation) {
+            return Err(Refusal::KeyInUse);
+        }
         if self.get_role(key) != Role::Unknown {
             return Ok(None);
         }

@@ -78,7 +78,7 @@ pub(crate) fn start_session(
     let shared = &context.shared;
     let Connection { stream, peer, hello, is_dialer, remote_address } = connection;
     let mut peers = shared.peers.write();
-    let evicted = match peers.check_admission(&peer, remote_address) {
+    let evicted = match peers.check_admission(&peer, hello.incarnation, remote_address) {
         Ok(evicted) => evicted,
         Err(refusal) => return Err((refusal, stream)),
     };

@@ -1,16 +1,21 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) on both sides.
 
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use qledger_types::{PublicKey, SecretKey};
+use qledger_types::{PublicKey, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
-use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use rustls::{
+    CertificateError, ClientConnection, CommonState, ConnectionCommon, DigitallySignedStruct, DistinguishedName, Error,
+    ServerConnection, SignatureScheme, StreamOwned,
+};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -22,27 +27,28 @@ pub(crate) type Stream = Box<TlsStream<Socket>>;
 
 /// The DER that precedes the 32 key bytes in an Ed25519 SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// The DER that precedes the 32 seed bytes in an Ed25519 PKCS #8 document (RFC 8410, section 7).
-const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(crate) struct Tls {
+pub type BlockingClientStream = StreamOwned<ClientConnection, std::net::TcpStream>;
+pub type BlockingServerStream = StreamOwned<ServerConnection, std::net::TcpStream>;
+
+/// Each connection proves the own key, and yields the peer's.
+pub struct Tls {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
 
 impl Tls {
-    pub(crate) fn new(key: &SecretKey) -> Result<Self, Error> {
+    pub fn new(key: Arc<dyn SigningKey>) -> Result<Self, Error> {
         Self::from_parts(&key.get_public_key(), key)
     }
 
-    pub(crate) fn from_parts(public_key: &PublicKey, secret_key: &SecretKey) -> Result<Self, Error> {
+    pub(crate) fn from_parts(public_key: &PublicKey, key: Arc<dyn SigningKey>) -> Result<Self, Error> {
         use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
         let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
         let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
-        let document = PrivateKeyDer::Pkcs8([SECRET_KEY_PREFIX, &secret_key.to_seed()].concat().into());
         let identity = Arc::new(CertifiedKey::new(
             vec![[PUBLIC_KEY_PREFIX, &public_key.0].concat().into()],
-            provider.key_provider.load_private_key(document)?,
+            Arc::new(HandshakeKey(key)),
         ));
         let verifier = Arc::new(KeyVerifier(provider.signature_verification_algorithms));
 
@@ -70,12 +76,76 @@ impl Tls {
         let name = ServerName::from(socket.peer_addr()?.ip());
         identify_peer(Box::pin(self.connector.connect(name, Socket::new(socket)?)).await?.into())
     }
+
+    /// `timeout` applies to each read and write, also after the handshake.
+    pub fn accept_blocking_connection(
+        &self,
+        mut socket: std::net::TcpStream,
+        timeout: Duration,
+    ) -> io::Result<(BlockingServerStream, PublicKey)> {
+        let mut connection = ServerConnection::new(self.acceptor.config().clone()).map_err(io::Error::other)?;
+        let key = complete_handshake(&mut connection, &mut socket, timeout)?;
+        Ok((StreamOwned::new(connection, socket), key))
+    }
+
+    /// `timeout` applies to each read and write, also after the handshake.
+    pub fn open_blocking_connection(
+        &self,
+        mut socket: std::net::TcpStream,
+        timeout: Duration,
+    ) -> io::Result<(BlockingClientStream, PublicKey)> {
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let mut connection = ClientConnection::new(self.connector.config().clone(), name).map_err(io::Error::other)?;
+        let key = complete_handshake(&mut connection, &mut socket, timeout)?;
+        Ok((StreamOwned::new(connection, socket), key))
+    }
+}
+
+fn complete_handshake<T>(
+    connection: &mut ConnectionCommon<T>,
+    socket: &mut std::net::TcpStream,
+    timeout: Duration,
+) -> io::Result<PublicKey> {
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))?;
+    while connection.is_handshaking() {
+        connection.complete_io(socket)?;
+    }
+    get_peer_key(connection).ok_or_else(|| io::Error::other("the peer presented no Ed25519 key"))
 }
 
 fn identify_peer(stream: TlsStream<Socket>) -> Result<(Stream, PublicKey), ConnectionError> {
-    let identity = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let key = identity.and_then(|identity| parse_key(identity).ok()).ok_or(ConnectionError::Protocol)?;
+    let key = get_peer_key(stream.get_ref().1).ok_or(ConnectionError::Protocol)?;
     Ok((Box::new(stream), key))
+}
+
+fn get_peer_key(connection: &CommonState) -> Option<PublicKey> {
+    parse_key(connection.peer_certificates()?.first()?).ok()
+}
+
+/// Lets rustls sign with a key that may be in a token or at a remote signer.
+#[derive(Debug, Clone)]
+struct HandshakeKey(Arc<dyn SigningKey>);
+
+impl rustls::sign::SigningKey for HandshakeKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn rustls::sign::Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> rustls::SignatureAlgorithm {
+        rustls::SignatureAlgorithm::ED25519
+    }
+}
+
+impl rustls::sign::Signer for HandshakeKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        self.0.sign_message(message).map(|signature| signature.0.into()).map_err(|error| Error::General(error.0))
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
 }
 
 fn parse_key(identity: &CertificateDer<'_>) -> Result<PublicKey, Error> {

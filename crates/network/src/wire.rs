@@ -41,6 +41,8 @@ pub(crate) enum Refusal {
     UnknownSession,
     #[error("the limit on request connections is reached")]
     RequestLimit,
+    #[error("another process with this key is connected")]
+    KeyInUse,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -13,6 +13,9 @@ pub use qledger_sync::SyncSettings;
 use qledger_types::{Genesis, SignatureLibrary};
 use serde::{Deserialize, Serialize};
 
+use crate::key_file::{is_pkcs11_uri, locate_secret, open_key};
+use crate::signer::RemoteSignerConfig;
+
 pub const CONFIG_VERSION: u32 = 1;
 pub const MAX_THREAD_COUNT: usize = 1024;
 
@@ -33,6 +36,8 @@ pub struct Config {
     pub archive: bool,
     #[serde(default)]
     pub signature_library: SignatureLibrary,
+    /// Instead of `key_path`.
+    pub signer: Option<RemoteSignerConfig>,
     #[serde(default)]
     pub network: NetworkConfig,
     #[serde(default)]
@@ -70,13 +75,16 @@ impl NetworkConfig {
         // An override with port 0 keeps the node from reaching a validator, which can still dial it.
         let overrides = self.address_overrides.values().map(|address| (address, 0));
         for (address, min_port) in self.seeds.iter().map(|address| (address, 1)).chain(overrides) {
-            let port =
-                address.rsplit_once(':').filter(|(host, _)| !host.is_empty()).map(|(_, port)| port.parse::<u16>());
-            let is_valid = matches!(port, Some(Ok(port)) if port >= min_port);
-            ensure!(is_valid, "peer address {address:?} is not of the form host:port");
+            check_address("peer address", address, min_port)?;
         }
         Ok(self.limits.validate_values()?)
     }
+}
+
+fn check_address(name: &str, address: &str, min_port: u16) -> Result<()> {
+    let port = address.rsplit_once(':').filter(|(host, _)| !host.is_empty()).map(|(_, port)| port.parse::<u16>());
+    ensure!(matches!(port, Some(Ok(port)) if port >= min_port), "{name} {address:?} is not of the form host:port");
+    Ok(())
 }
 
 impl Default for NetworkConfig {
@@ -150,6 +158,7 @@ impl Config {
             genesis_path,
             genesis_checkpoint_path: None,
             key_path: None,
+            signer: None,
             data_dir,
             archive: false,
             signature_library: SignatureLibrary::default(),
@@ -182,7 +191,7 @@ impl Config {
     fn resolve_paths(&mut self, directory: &Path) {
         let required = [&mut self.genesis_path, &mut self.data_dir];
         let ApiConfig { tls_certificate, tls_key, tokens_file, .. } = &mut self.api;
-        let optional = [&mut self.genesis_checkpoint_path, &mut self.key_path, tls_certificate, tls_key, tokens_file];
+        let optional = [&mut self.genesis_checkpoint_path, tls_certificate, tls_key, tokens_file];
         let programs = self.executors.values_mut().map(|program| &mut program.path);
         for path in required
             .into_iter()
@@ -192,6 +201,15 @@ impl Config {
         {
             *path = directory.join(&*path);
         }
+        let client_key_path = self.signer.as_mut().map(|signer| &mut signer.client_key_path);
+        for path in self.key_path.iter_mut().chain(client_key_path).filter(|path| !is_pkcs11_uri(path)) {
+            *path = directory.join(&*path);
+        }
+    }
+
+    /// The key that the node itself opens.
+    fn get_key_location(&self) -> Option<&Path> {
+        self.key_path.as_deref().or(self.signer.as_ref().map(|signer| signer.client_key_path.as_path()))
     }
 
     pub fn validate_settings(&self) -> Result<()> {
@@ -224,6 +242,10 @@ impl Config {
             !self.archive || self.storage.retain_heights.is_none(),
             "archive is true, but storage.retain_heights is set"
         );
+        if let Some(signer) = &self.signer {
+            ensure!(self.key_path.is_none(), "key_path and [signer] are both set, expected only one");
+            check_address("signer.address", &signer.address, 1)?;
+        }
         self.storage.validate_values()?;
         self.network.validate_values()?;
         tracing_subscriber::EnvFilter::try_new(&self.log.filter)
@@ -244,7 +266,7 @@ impl Config {
     pub fn check_files(&self) -> Result<()> {
         self.load_genesis()?;
         self.api.validate_settings()?;
-        self.key_path.as_deref().map(crate::key_file::read_key).transpose()?;
+        self.get_key_location().map(open_key).transpose()?;
         self.network.observers_file.as_deref().map(crate::access::read_observers).transpose()?;
         if let Some(path) = &self.genesis_checkpoint_path {
             ensure!(path.is_file(), "genesis_checkpoint_path {} is not a file", path.display());
@@ -258,7 +280,8 @@ impl Config {
     /// Checks that executors can be confined, and that no private file is in a directory that they can read.
     pub(crate) fn check_sandbox(&self) -> Result<()> {
         qledger_execution::check_sandbox_support()?;
-        let secret_paths = [&self.key_path, &self.api.tls_key, &self.api.tokens_file];
+        let key_secret_path = self.get_key_location().map(locate_secret).transpose()?.flatten();
+        let secret_paths = [&key_secret_path, &self.api.tls_key, &self.api.tokens_file];
         let private_paths: Vec<_> = secret_paths.into_iter().flatten().chain([&self.data_dir]).collect();
         let built_in = Program { path: std::env::current_exe()?, arguments: Vec::new() };
         let mut programs = self.executors.values().chain([&built_in]);

@@ -3,7 +3,7 @@
 use std::fs::{File, OpenOptions};
 use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,15 @@ pub fn open_key(location: &Path) -> Result<Arc<dyn SigningKey>> {
         return Ok(Arc::new(TokenKey::open(&location.to_string_lossy())?));
     }
     Ok(Arc::new(read_key(location)?))
+}
+
+/// The file that must stay private for the key at `location`: the key file, or a token's PIN file.
+pub(crate) fn locate_secret(location: &Path) -> Result<Option<PathBuf>> {
+    if is_pkcs11_uri(location) {
+        qledger_pkcs11::parse_pin_path(&location.to_string_lossy())
+    } else {
+        Ok(Some(location.into()))
+    }
 }
 
 /// Creates a key for [`open_key`]. An existing key is an error.

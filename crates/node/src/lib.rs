@@ -34,4 +34,5 @@ mod waiting_reads;
 
 pub use config::Config;
 pub use interceptor::Interceptor;
+pub use logging::install_subscriber;
 pub use run::{run, run_with};

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub verified_signatures: Counter,
     pub invalid_inputs: Counter,
     pub evidence_found: Counter,
+    pub foreign_votes: Counter,
     pub failed_rounds: Family<Label, Counter>,
 }
 
@@ -59,6 +60,11 @@ impl Metrics {
             verified_signatures: register_metric(registry, "verified_signatures", "Transaction signatures checked"),
             invalid_inputs: register_metric(registry, "invalid_peer_inputs", "Invalid messages from peers"),
             evidence_found: register_metric(registry, "evidence_found", "Double proposals and double votes seen"),
+            foreign_votes: register_metric(
+                registry,
+                "foreign_votes",
+                "Votes that another process signed with this key",
+            ),
             failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),
             registry: root,
         }

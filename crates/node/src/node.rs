@@ -8,13 +8,14 @@ use parking_lot::{Mutex, RwLock};
 use qledger_network::Network;
 use qledger_replica::ReplicaStatus;
 use qledger_storage::{DataDirectory, Ledger};
-use qledger_types::{Genesis, Hash, Membership, SecretKey};
+use qledger_types::{Genesis, Hash, Membership, SigningKey};
 use tokio::sync::watch;
 
 use crate::inbox::Inbox;
 use crate::logging::PeerLog;
 use crate::metrics::Metrics;
 use crate::programs::Programs;
+use crate::signer::RemoteSigner;
 use crate::verification::VerificationPool;
 use crate::{Config, Interceptor};
 
@@ -22,7 +23,9 @@ pub struct Node {
     pub config: Config,
     pub genesis: Arc<Genesis>,
     pub chain_id: Hash,
-    pub key: SecretKey,
+    pub key: Arc<dyn SigningKey>,
+    /// The same object as `key`, if the key is on another host.
+    pub remote_signer: Option<Arc<RemoteSigner>>,
     pub directory: Arc<DataDirectory>,
     pub network: Network,
     /// The epoch of the membership that `network` admits.

@@ -18,11 +18,12 @@ use crate::driver::run_driver;
 use crate::inbox::Inbox;
 use crate::ingress::Ingress;
 use crate::interceptor::Identity;
-use crate::key_file::read_key;
+use crate::key_file::open_key;
 use crate::logging::{PeerLog, install_subscriber};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::programs::Programs;
+use crate::signer::RemoteSigner;
 use crate::state_sync::{close_ledger, supervise_ledger};
 use crate::sync_server::SyncServer;
 use crate::verification::VerificationPool;
@@ -96,7 +97,12 @@ async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result
 pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<Arc<Node>> {
     let genesis = Arc::new(config.load_genesis()?);
     let chain_id = genesis.compute_chain_id();
-    let key = config.key_path.as_deref().map_or_else(|| Ok(SecretKey::generate()), read_key)?;
+    let remote_signer = config.signer.as_ref().map(|signer| RemoteSigner::start(signer, chain_id)).transpose()?;
+    let key = match (&config.key_path, &remote_signer) {
+        (Some(key_path), _) => open_key(key_path)?,
+        (None, Some(remote_signer)) => remote_signer.clone(),
+        (None, None) => Arc::new(SecretKey::generate()),
+    };
     let directory = DataDirectory::open(&config.data_dir, chain_id)?;
     restrict_data_dir(&config.data_dir)?;
     let (network, listener) = Network::bind(qledger_network::Config {
@@ -117,6 +123,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         genesis,
         chain_id,
         key,
+        remote_signer,
         directory,
         network,
         inbox,

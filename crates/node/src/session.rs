@@ -300,6 +300,7 @@ impl Session {
                 let cause = if is_deadlocked { "dispute" } else { "other" };
                 self.node.metrics.failed_rounds.get_or_create(&[("cause", cause)]).inc();
             }
+            Report::ForeignVote { .. } => _ = self.node.metrics.foreign_votes.inc(),
             Report::EvidenceFound(_) => _ = self.node.metrics.evidence_found.inc(),
             _ => {}
         }

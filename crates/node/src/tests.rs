@@ -56,7 +56,8 @@ struct Fixture {
 
 fn start_peer(chain_id: Hash, key: SecretKey, seeds: Vec<String>) -> Network {
     let (public_key, listen_address) = (key.get_public_key(), ([127, 0, 0, 1], 0).into());
-    let config = qledger_network::Config { chain_id, key, listen_address, seeds, limits: Limits::default() };
+    let config =
+        qledger_network::Config { chain_id, key: Arc::new(key), listen_address, seeds, limits: Limits::default() };
     let (network, listener) = Network::bind(config).unwrap();
     network.set_validators([(public_key, String::new())]);
     network.start_tasks(listener, Arc::new(PeerHandler), &tokio::runtime::Handle::current());

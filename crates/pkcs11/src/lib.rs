@@ -32,6 +32,11 @@ pub fn is_uri(location: &Path) -> bool {
     location.to_str().is_some_and(|text| text.starts_with(uri::SCHEME))
 }
 
+/// The file that the `pin-source` of `uri` names.
+pub fn parse_pin_path(uri: &str) -> Result<Option<PathBuf>> {
+    Ok(uri.parse::<KeyUri>().context("invalid PKCS#11 URI")?.pin_path)
+}
+
 pub struct TokenKey {
     public_key: PublicKey,
     token: Mutex<Token>,

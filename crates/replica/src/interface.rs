@@ -6,7 +6,7 @@ use qledger_signer::{Refusal, Request, Response};
 use qledger_types::{
     Batch, BatchHeader, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
     FinalizedBlock, Hash, Height, ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey,
-    Records, Rejoin, Round, SecretKey, SignatureVerifier, Signed, Transaction,
+    Records, Rejoin, Round, SignatureVerifier, Signed, SigningKey, Transaction,
 };
 
 /// Local settings. None of them affects safety.
@@ -55,7 +55,7 @@ impl Default for Settings {
 pub struct Boot {
     pub chain_id: Hash,
     /// The node's identity. The replica is a validator whenever the registry holds this key, and else an observer.
-    pub key: SecretKey,
+    pub key: Arc<dyn SigningKey>,
     pub settings: Settings,
     pub verifier: Arc<dyn SignatureVerifier>,
     /// The last durable height.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use qledger_mempool::{CutError, ForwardBuckets, Intake, Lane, Lanes, ResolvedCut, TipReports};
 use qledger_types::{
-    Batch, BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_VALIDATORS, Message, PublicKey, SecretKey, Transaction,
+    Batch, BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_VALIDATORS, Message, PublicKey, SigningKey, Transaction,
     ValidatorId,
 };
 
@@ -28,7 +28,7 @@ const WALK_STEPS_PER_UNIT: usize = 64;
 
 pub(crate) struct Mempool {
     /// Signs the own lane's batches.
-    key: SecretKey,
+    key: Arc<dyn SigningKey>,
     lanes: Lanes,
     intake: Intake,
     tip_reports: TipReports,
@@ -49,7 +49,7 @@ fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
 
 impl Mempool {
     /// `batches` are the stored ones beyond the tip.
-    pub fn new(context: &Context, key: SecretKey, batches: &[BatchHeader]) -> Self {
+    pub fn new(context: &Context, key: Arc<dyn SigningKey>, batches: &[BatchHeader]) -> Self {
         Self {
             key,
             lanes: Lanes::new(&context.tip.registry, context.settings.backlog_limit, batches),

@@ -30,7 +30,7 @@ impl Fixture {
         let (lane, now) = (select_proposer(&tip.registry, 1, 0), Now { monotonic_ms: 0, unix_ms: 5000 });
         let boot = Boot {
             chain_id,
-            key: derive_validator_key((lane + 1) % 4),
+            key: Arc::new(derive_validator_key((lane + 1) % 4)),
             settings,
             verifier: Arc::new(ChainVerifier(chain_id)),
             tip: tip.clone(),

@@ -46,6 +46,16 @@ impl FileIdentity {
     }
 }
 
+fn is_original_file(identity: Option<FileIdentity>, metadata: &Metadata) -> bool {
+    match identity {
+        Some(identity) => identity.matches_file(metadata),
+        // A copy of a version 1 record is recognized only if it preserved the modification time, as backup tools do.
+        None => {
+            metadata.modified().is_ok_and(|time| get_change_time_ns(metadata) <= convert_to_unix_ns(time + WRITE_DELAY))
+        }
+    }
+}
+
 fn convert_to_unix_ns(time: SystemTime) -> u128 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos()
 }
@@ -68,7 +78,7 @@ impl SignerFile {
         let (file, bytes) = RecordFile::read_for_replacement(path.clone())?;
         let stored = bytes.map(|bytes| decode_record(directory, &bytes)).transpose()?.flatten();
         let record = match (stored, metadata) {
-            (Some((Some(identity), record)), Some(metadata)) if !identity.matches_file(&metadata) => {
+            (Some((identity, record)), Some(metadata)) if !is_original_file(identity, &metadata) => {
                 tracing::warn!(path = %path.display(), "the signing record was copied or changed, and may be outdated");
                 SignerRecord { is_complete: false, ..record }
             }

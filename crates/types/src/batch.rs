@@ -75,6 +75,16 @@ impl Batch {
         parent: LaneTip,
         transactions: Records<Transaction>,
     ) -> Self {
+        Self::try_seal(chain_id, key, lane, parent, transactions).expect("a key in memory always signs")
+    }
+
+    pub fn try_seal(
+        chain_id: &Hash,
+        key: &dyn crate::SigningKey,
+        lane: ValidatorId,
+        parent: LaneTip,
+        transactions: Records<Transaction>,
+    ) -> Result<Self, crate::KeyError> {
         assert!((1..=MAX_BATCH_TRANSACTIONS).contains(&transactions.len()), "batch of {transactions:?}");
         let header = BatchHeader {
             lane,
@@ -84,7 +94,7 @@ impl Batch {
             transaction_count: transactions.len() as u32,
             payload_hash: hash_payload(&transactions),
         };
-        Self { header: header.sign(chain_id, key), transactions }
+        Ok(Self { header: header.try_sign(chain_id, key)?, transactions })
     }
 
     pub fn get_header(&self) -> &Signed<BatchHeader> {

@@ -77,7 +77,7 @@ impl Network {
         for index in 0..VALIDATOR_COUNT {
             let boot = Boot {
                 chain_id: *CHAIN_ID,
-                key: KEYS[index].clone(),
+                key: Arc::new(KEYS[index].clone()),
                 settings: Settings::default(),
                 verifier: Arc::new(CachingVerifier),
                 tip: GENESIS.build_tip(),

@@ -158,7 +158,7 @@ impl World {
         self.coverage.add_count(Counter::TwinStarted, machine.is_twin);
         let boot = Boot {
             chain_id: self.chain_id,
-            key: machine.key.clone(),
+            key: Arc::new(machine.key.clone()),
             settings: self.scenario.settings.clone(),
             verifier: self.verifier.clone(),
             tip_header: disk.blocks.last().map(|(finalized, _)| finalized.build_certified_header()),

@@ -16,6 +16,7 @@ mod node;
 mod pay;
 mod quorum;
 mod receipt;
+mod signer;
 mod statement;
 mod status;
 mod swap;
@@ -75,6 +76,8 @@ pub enum Command {
     /// Run a validator or an observer
     #[command(subcommand)]
     Node(node::Command),
+    /// Hold a validator's key on another host than its node
+    Signer(signer::Arguments),
     /// Run or check an executor
     #[command(subcommand)]
     Executor(executor::Command),
@@ -102,6 +105,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Verify(arguments) => verify::run_command(arguments),
         Command::Audit(arguments) => audit::run_command(arguments),
         Command::Node(command) => node::run_command(command),
+        Command::Signer(arguments) => signer::run_command(arguments),
         Command::Executor(command) => executor::run_command(command),
     }
 }

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
-use qledger_node::key_file::read_key;
-use qledger_types::{Genesis, Rejoin, SecretKey, Signable};
+use qledger_node::key_file::open_key;
+use qledger_types::{Genesis, Rejoin, Signable, SigningKey};
 
 use super::genesis::accounts::open_genesis_checkpoint;
 use crate::output::print_line;
@@ -39,7 +39,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run { config } => qledger_node::run(Config::load(&config)?)?,
         Command::Check { config } => check_config(&config)?,
-        Command::Rejoin { config, operator_key } => permit_rejoin(&Config::load(&config)?, &read_key(&operator_key)?)?,
+        Command::Rejoin { config, operator_key } => permit_rejoin(&Config::load(&config)?, &open_key(&operator_key)?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -61,27 +61,28 @@ fn check_config(path: &Path) -> Result<()> {
 
 /// Reads only the genesis, because a running node locks its data directory.
 fn describe_role(config: &Config, genesis: &Genesis) -> Result<String> {
-    let Some(key_path) = &config.key_path else {
-        return Ok("observer, because key_path is not set. No peer admits a node without a key".into());
+    let (key, source) = match (&config.key_path, &config.signer) {
+        (Some(key_path), _) => (open_key(key_path)?.get_public_key(), format!("key_path {}", key_path.display())),
+        (None, Some(signer)) => (signer.validator_key, "signer.validator_key".into()),
+        (None, None) => return Ok("observer, because key_path is not set. No peer admits a node without a key".into()),
     };
-    let key = read_key(key_path)?.get_public_key();
     if let Some((id, validator)) = genesis.validators.iter().enumerate().find(|(_, validator)| validator.key == key) {
         return Ok(format!("validator {id} ({}) in genesis, whose address is {}", validator.name, validator.address));
     }
     let is_operator_key = genesis.validators.iter().any(|validator| validator.operator_key == key);
-    ensure!(!is_operator_key, "key_path {} holds an operator key, expected a validator key", key_path.display());
+    ensure!(!is_operator_key, "{source} holds an operator key, expected a validator key");
     Ok(format!(
         "key {key} is not in genesis: the node votes only if a membership change registers it. Until then, only peers \
          that list it in network.observers_file admit it"
     ))
 }
 
-fn permit_rejoin(config: &Config, operator_key: &SecretKey) -> Result<()> {
+fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
     let status = admin.get_status()?;
     let (validator, height) = (status.validator.context("the node is no validator")?, status.height + 1);
     ensure!(status.is_abstaining, "validator {validator} is not abstaining, so it needs no rejoin");
-    admin.submit_rejoin(Rejoin { validator, height }.sign(&status.chain_id, operator_key))?;
+    admin.submit_rejoin(Rejoin { validator, height }.try_sign(&status.chain_id, operator_key)?)?;
     print_line!("Validator {validator} may vote at height {height}, once over 2/3 of the stake has answered it");
     Ok(())
 }

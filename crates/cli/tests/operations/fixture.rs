@@ -43,6 +43,7 @@ impl Workspace {
         command.current_dir(&self.0).args(command_line.split_whitespace());
         command.env("QLEDGER_DEVNET", "devnet").env("QLEDGER_GENESIS", "devnet/genesis.json");
         command.env("TMPDIR", self.0.path()).env("XDG_STATE_HOME", self.get_path("state"));
+        command.env("SOFTHSM2_CONF", self.get_path("softhsm.conf"));
         command
     }
 

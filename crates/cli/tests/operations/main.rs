@@ -9,5 +9,6 @@ mod membership;
 mod mistakes;
 mod output_files;
 mod pay;
+mod signer;
 mod swap;
 mod unusable_keys;

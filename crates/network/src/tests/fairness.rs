@@ -9,7 +9,7 @@ const OTHER_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 77, 3);
 const BODY: ResponseHeader = ResponseHeader::Body(RESPONSE_BYTES as u32);
 
 fn build_tls(key_index: usize) -> Tls {
-    Tls::new(&derive_key(key_index)).unwrap()
+    Tls::new(Arc::new(derive_key(key_index))).unwrap()
 }
 
 /// The node cannot dial them, because their addresses are empty.

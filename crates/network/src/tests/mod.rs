@@ -51,7 +51,7 @@ fn derive_key(index: usize) -> SecretKey {
 fn start_node(limits: Limits) -> Network {
     let limits = Limits { silence_timeout_ms: 3_600_000, stall_timeout_ms: 3_600_000, ..limits };
     let listen_address = (LOCALHOST, 0).into();
-    let config = Config { chain_id: CHAIN_ID, key: derive_key(0), listen_address, seeds: vec![], limits };
+    let config = Config { chain_id: CHAIN_ID, key: Arc::new(derive_key(0)), listen_address, seeds: vec![], limits };
     let (network, listener) = Network::bind(config).unwrap();
     network.set_observers((1..=6).map(|index| derive_key(index).get_public_key()));
     let handler = ConstantHandler(vec![0; RESPONSE_BYTES].into());

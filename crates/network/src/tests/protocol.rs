@@ -24,7 +24,7 @@ fn the_hello_encoding_is_frozen() {
 #[tokio::test]
 async fn a_public_key_without_its_secret_key_is_rejected_in_both_directions() {
     let (network, key) = start_arbiter(5000);
-    let tls = Tls::from_parts(&key.get_public_key(), &SecretKey::from_seed(&[3; 32])).unwrap();
+    let tls = Tls::from_parts(&key.get_public_key(), Arc::new(SecretKey::from_seed(&[3; 32]))).unwrap();
     assert!(send_hello(&network, LOCALHOST, &tls, &encode_hello(Purpose::Control)).await.is_err());
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -45,14 +45,15 @@ async fn another_wire_version_gets_a_reply_and_no_session() {
     let hello = b"QLNW\x01\0";
     let error = wire::read_hello(&mut hello.as_slice(), CHAIN_ID).await.unwrap_err();
     assert_eq!(error.to_string(), "peer uses wire version 1, expected 2");
-    assert_closed(send_hello(&network, LOCALHOST, &Tls::new(&key).unwrap(), hello).await.unwrap().0).await;
+    assert_closed(send_hello(&network, LOCALHOST, &Tls::new(Arc::new(key.clone())).unwrap(), hello).await.unwrap().0)
+        .await;
     assert_eq!(network.get_statistics().established_connections, 0);
 }
 
 #[tokio::test]
 async fn an_oversized_length_closes_the_connection_before_its_payload() {
     let (network, key) = start_arbiter(5000);
-    let tls = Tls::new(&key).unwrap();
+    let tls = Tls::new(Arc::new(key.clone())).unwrap();
     for (purpose, limit) in [(Purpose::Control, MAX_MESSAGE_BYTES), (Purpose::Request, MAX_REQUEST_BYTES)] {
         let (mut stream, _) = send_hello(&network, LOCALHOST, &tls, &encode_hello(purpose)).await.unwrap();
         wire::write_and_flush(&mut stream, &(limit as u32 + 1).to_le_bytes()).await.unwrap();
@@ -63,7 +64,7 @@ async fn an_oversized_length_closes_the_connection_before_its_payload() {
 #[tokio::test]
 async fn an_oversized_response_is_rejected_at_its_header() {
     let (network, key) = start_arbiter(5000);
-    let (tls, listener) = (Tls::new(&key).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (tls, listener) = (Tls::new(Arc::new(key.clone())).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     network.set_validators([(key.get_public_key(), listener.local_addr().unwrap().to_string())]);
     tokio::spawn(async move {
         let reply = [encode_hello(Purpose::Request), wire::encode_record(&ResponseHeader::Body(u32::MAX))].concat();
@@ -81,7 +82,7 @@ async fn an_oversized_response_is_rejected_at_its_header() {
 #[tokio::test]
 async fn a_duplicate_is_refused_and_a_session_takes_one_bulk_connection() {
     let (network, key) = start_arbiter(60_000);
-    let tls = Tls::new(&key).unwrap();
+    let tls = Tls::new(Arc::new(key.clone())).unwrap();
     let (_control, decision) = open_session(&network, LOCALHOST, &tls).await;
     assert_eq!(decision, Ok(1));
     assert_eq!(open_session(&network, LOCALHOST, &tls).await.1, Err(Refusal::Duplicate));
@@ -97,7 +98,7 @@ async fn a_duplicate_is_refused_and_a_session_takes_one_bulk_connection() {
 #[tokio::test]
 async fn a_later_dial_by_the_same_process_replaces_the_session() {
     let (network, key) = start_arbiter(500);
-    let tls = Tls::new(&key).unwrap();
+    let tls = Tls::new(Arc::new(key.clone())).unwrap();
     let (old_stream, _) = open_session(&network, LOCALHOST, &tls).await;
     tokio::time::sleep(network.0.get_handshake_timeout() * 2).await;
     assert_eq!(open_session(&network, LOCALHOST, &tls).await.1, Ok(2));

@@ -73,7 +73,7 @@ pub fn build_config(index: usize) -> Config {
     keys.sort_by_cached_key(SecretKey::get_public_key);
     Config {
         chain_id: Hash([1; 32]),
-        key: keys.swap_remove(index),
+        key: Arc::new(keys.swap_remove(index)),
         listen_address: ([127, 0, 0, 1], 0).into(),
         seeds: Vec::new(),
         limits: Limits::default(),

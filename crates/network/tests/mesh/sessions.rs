@@ -94,41 +94,35 @@ async fn a_seed_with_the_own_key_is_dialed_once() {
 }
 
 #[tokio::test]
-async fn a_restarted_peer_replaces_its_half_open_session_and_old_messages_are_dropped() {
+async fn a_restarted_peer_connects_once_its_half_open_session_has_timed_out() {
     for (stable_index, restarted_index) in [(0, 1), (1, 0)] {
         let mut config = build_config(stable_index);
-        config.limits.silence_timeout_ms = 3_600_000;
-        config.limits.handshake_timeout_ms = 3_600_000;
+        config.limits.silence_timeout_ms = 1000;
         let (stable, old) = (Node::spawn(config), Node::spawn(build_config(restarted_index)));
         let proxy = Proxy::connect_nodes(&old, &stable).await;
-        let guard = stable.recorder.control_lock.write().await;
-        (0..10).for_each(|_| assert!(old.network.send_message(&stable.key, Control, "old".into())));
-        wait_until("a blocked delivery", || stable.network.get_statistics().received_messages == 1).await;
         (0..proxy.get_connection_count()).for_each(|index| proxy.freeze_connection(index));
         drop(old);
 
         let new = Node::spawn(build_config(restarted_index));
         new.connect_to(&stable).await;
         new.network.send_message(&stable.key, Control, "new".into());
-        drop(guard);
         wait_until("the new message", || stable.get_events(&new).len() >= 4).await;
         assert_eq!(stable.get_events(&new), [Connected, Disconnected, Connected, Message(Control, "new".into())]);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn events_stay_ordered_while_two_processes_share_a_key() {
-    let node = Node::spawn(build_config(1));
-    let twins = [0, 0].map(|index| Node::spawn(build_config(index)));
-    twins.iter().for_each(|twin| twin.network.set_validators([node.get_entry()]));
-    wait_until("six sessions", || {
-        twins.iter().zip(["a", "b"]).for_each(|(twin, name)| twin.network.broadcast_message(Control, name.into()));
-        node.network.get_statistics().established_connections >= 6
-    })
-    .await;
-    for session in node.get_events(&twins[0]).split_inclusive(|event| *event == Disconnected) {
-        assert_eq!(session[0], Connected);
-        let messages = session[1..].strip_suffix(&[Disconnected]).unwrap_or(&session[1..]);
-        assert!(messages.iter().all(|event| matches!(event, Message(..)) && *event == messages[0]), "{session:?}");
+async fn a_second_process_with_a_key_connects_only_after_the_first_has_stopped() {
+    for (stable_index, shared_index) in [(0, 1), (1, 0)] {
+        let stable = Node::spawn(build_config(stable_index));
+        let [first, second] = [shared_index; 2].map(|index| Node::spawn(build_config(index)));
+        first.connect_to(&stable).await;
+        second.network.set_validators([stable.get_entry()]);
+        wait_until("three refusals", || second.network.get_statistics().failed_handshakes >= 3).await;
+        assert_eq!((stable.get_events(&first), second.get_events(&stable)), (vec![Connected], vec![]));
+
+        drop(first);
+        wait_until("the second session", || stable.get_events(&second).len() >= 3).await;
+        assert_eq!(stable.get_events(&second), [Connected, Disconnected, Connected]);
     }
 }

@@ -1,6 +1,13 @@
-//! Runs a validator's [`qledger_signer::Signer`] (`spec/signer.md`).
+//! Runs a validator's [`qledger_signer::Signer`], inside the node or as `qledger signer` (`spec/signer.md`).
 
+mod client;
 mod local;
+mod server;
+#[cfg(test)]
+mod tests;
 mod thread;
+mod wire;
 
+pub use client::{RemoteSigner, RemoteSignerConfig};
+pub use server::{ServerOptions, SignerServer};
 pub use thread::{SignerEvent, SignerThread};

@@ -10,6 +10,7 @@ use qledger_signer::{Request, Response, call_with_memberships};
 use qledger_storage::Ledger;
 use qledger_types::{MembershipTransition, SignatureVerifier};
 
+use super::client::HEARTBEAT_INTERVAL;
 use super::local::LocalSigner;
 use crate::node::Node;
 
@@ -125,7 +126,19 @@ type SignerCall = Box<dyn FnMut(Request) -> Result<Response> + Send>;
 
 /// The returned function reports its own errors.
 fn open_signer(node: Arc<Node>, verifier: Arc<dyn SignatureVerifier>) -> Result<SignerCall> {
-    let mut signer = LocalSigner::open(&node.genesis, Arc::new(node.key.clone()), verifier, node.directory.clone())?;
+    if let Some(signer) = node.remote_signer.clone() {
+        let mut was_connected = false;
+        return Ok(Box::new(move |request| {
+            let result = signer.send_request(&request);
+            match (&result, std::mem::replace(&mut was_connected, result.is_ok())) {
+                (Ok(_), _) => {}
+                (Err(error), true) => tracing::warn!(%error, "a request to the signer failed; starting a recovery"),
+                (Err(_), false) => std::thread::sleep(HEARTBEAT_INTERVAL),
+            }
+            result
+        }));
+    }
+    let mut signer = LocalSigner::open(&node.genesis, node.key.clone(), verifier, node.directory.clone())?;
     Ok(Box::new(move |request| {
         let result = signer.handle_request(request, |elapsed| node.metrics.record_step("signing_record", elapsed));
         result.inspect_err(|error| node.report_failure(error))

@@ -88,7 +88,13 @@ impl Mempool {
 
     fn seal_batch(&mut self, context: &Context, outbox: &mut Outbox, lane: ValidatorId, transactions: &[Transaction]) {
         let head = self.lanes.get_lane(lane).expect("every validator has a lane").get_head();
-        let batch = Arc::new(Batch::seal(&context.chain_id, &self.key, lane, head, transactions.into()));
+        let Ok(batch) = Batch::try_seal(&context.chain_id, &self.key, lane, head, transactions.into()).map(Arc::new)
+        else {
+            // The remote signer or the token is unavailable.
+            return self
+                .intake
+                .defer_transactions(transactions, context.now.monotonic_ms.saturating_add(RELAXED_SEAL_INTERVAL_MS));
+        };
         // `None` means that this very batch is already held from before a restart.
         if let Some(ordinal) = self.lanes.admit_batch(batch.get_header(), true) {
             outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });

@@ -155,7 +155,7 @@ impl Fixture {
         let (now, verifier) = (Now { monotonic_ms: 0, unix_ms }, Arc::new(CountingVerifier::default()));
         let boot = Boot {
             chain_id: CHAIN_ID,
-            key: derive_validator_key(validator),
+            key: Arc::new(derive_validator_key(validator)),
             settings,
             verifier: verifier.clone(),
             tip: tip.clone(),

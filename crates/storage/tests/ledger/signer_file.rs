@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use qledger_storage::{DataDirectory, SignerFile};
 use qledger_types::{Hash, SignerRecord};
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1/signing");
 
 fn build_record(height: u64) -> SignerRecord {
     SignerRecord { used_slot: (height, 2), is_complete: true, ..SignerRecord::default() }
@@ -18,13 +20,21 @@ fn open_record(path: &Path) -> (SignerFile, SignerRecord) {
 #[test]
 fn the_version_1_fixture_is_adopted_and_then_has_an_identity() {
     let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let fixture_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1/signing");
-    fs::copy(fixture_path, original.path().join("signing")).unwrap();
+    fs::copy(FIXTURE_PATH, original.path().join("signing")).unwrap();
     for _ in 0..2 {
         assert_eq!(open_record(original.path()).1, build_record(19));
     }
     fs::copy(original.path().join("signing"), copy.path().join("signing")).unwrap();
     assert!(!open_record(copy.path()).1.is_complete);
+}
+
+#[test]
+fn a_version_1_record_that_was_restored_with_its_modification_time_is_incomplete() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("signing");
+    fs::copy(FIXTURE_PATH, &path).unwrap();
+    fs::File::open(&path).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    assert_eq!(open_record(root.path()).1, SignerRecord { is_complete: false, ..build_record(19) });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use qledger_node::key_file::read_key;
+use qledger_node::key_file::open_key;
 use qledger_registry::{check_entry, check_entry_keys};
 use qledger_types::{ChainVerifier, Hash, HashTag, PublicKey, Signable, Signed, ValidatorEntry};
 use serde::{Deserialize, Serialize};
@@ -60,12 +60,12 @@ fn compute_signing_context(network_name: &str, implementation: &str) -> Hash {
 
 pub fn write_entry(arguments: Arguments) -> Result<()> {
     let Arguments { network_name, name, operator, validator_key: key, address, stake, implementation, .. } = arguments;
-    let secret_key = read_key(&arguments.operator_key)?;
-    let operator_key = secret_key.get_public_key();
+    let signing_key = open_key(&arguments.operator_key)?;
+    let operator_key = signing_key.get_public_key();
     ensure!(key != operator_key, "--validator-key equals --operator-key, but the node must not hold the operator key");
     let entry = ValidatorEntry { name, operator, operator_key, key, address, stake, implementation: 0 };
     check_entry(&entry)?;
-    let entry = entry.sign(&compute_signing_context(&network_name, &implementation), &secret_key);
+    let entry = entry.try_sign(&compute_signing_context(&network_name, &implementation), &signing_key)?;
     let is_own_entry = move |existing: EntryFile| existing.entry.operator_key == operator_key;
     OutputFile::prepare_json(&arguments.output, is_own_entry)?.write_json(&EntryFile {
         version: ENTRY_FILE_VERSION,

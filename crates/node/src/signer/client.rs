@@ -1,0 +1,135 @@
+//! A node's connections to `qledger signer`.
+
+use std::net::{TcpStream, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use qledger_network::{BlockingClientStream, Tls};
+use qledger_signer::{Request, Response};
+use qledger_types::{Hash, KeyError, PublicKey, Signature, SigningKey};
+use serde::{Deserialize, Serialize};
+
+use super::wire::{Hello, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
+use crate::key_file::open_key;
+
+/// Also the delay between two attempts to connect.
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// The replica can wait this long for a batch signature, once per outage.
+const KEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Includes a sync of the signing record.
+const CONSENSUS_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoteSignerConfig {
+    /// `host:port` of `qledger signer`.
+    pub address: String,
+    /// The key that the signer must prove.
+    pub validator_key: PublicKey,
+    /// The key with which the node authenticates to the signer.
+    pub client_key_path: PathBuf,
+}
+
+/// As a [`SigningKey`] it signs only batch headers and TLS handshakes, and fails at once while it is disconnected.
+pub struct RemoteSigner {
+    config: RemoteSignerConfig,
+    chain_id: Hash,
+    incarnation: u64,
+    tls: Tls,
+    consensus_stream: Mutex<Option<BlockingClientStream>>,
+    key_stream: Mutex<Option<BlockingClientStream>>,
+}
+
+impl RemoteSigner {
+    /// Connects in the background, and again after every failure.
+    pub fn start(config: &RemoteSignerConfig, chain_id: Hash) -> Result<Arc<Self>> {
+        let signer = Arc::new(Self {
+            config: config.clone(),
+            chain_id,
+            incarnation: rand::random(),
+            tls: Tls::new(open_key(&config.client_key_path)?)?,
+            consensus_stream: Mutex::default(),
+            key_stream: Mutex::default(),
+        });
+        let weak_signer = Arc::downgrade(&signer);
+        std::thread::Builder::new().name("signer-key".into()).spawn(move || maintain_key_stream(&weak_signer))?;
+        Ok(signer)
+    }
+
+    /// After an error, the signer may or may not have applied `request`.
+    pub fn send_request(&self, request: &Request) -> Result<Response> {
+        let mut stream = self.consensus_stream.lock();
+        if stream.is_none() {
+            *stream = Some(self.open_stream(Purpose::Consensus, CONSENSUS_TIMEOUT)?);
+        }
+        exchange_frames(&mut stream, request)
+    }
+
+    fn open_stream(&self, purpose: Purpose, timeout: Duration) -> Result<BlockingClientStream> {
+        let mut socket = Err(std::io::Error::other("the host name has no address"));
+        for address in self.config.address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, KEY_TIMEOUT));
+        }
+        let (mut stream, key) = self.tls.open_blocking_connection(socket?, timeout)?;
+        let expected_key = self.config.validator_key;
+        ensure!(key == expected_key, "the signer has key {key}, expected signer.validator_key {expected_key}");
+        let hello = Hello { version: WIRE_VERSION, chain_id: self.chain_id, incarnation: self.incarnation, purpose };
+        write_frame(&mut stream, &hello)?;
+        read_frame::<Result<(), String>>(&mut stream)?.map_err(|reason| anyhow!("the signer refused: {reason}"))?;
+        Ok(stream)
+    }
+
+    fn send_heartbeat(&self) -> Result<()> {
+        if exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &None::<Vec<u8>>).is_err() {
+            let stream = self.open_stream(Purpose::Key, KEY_TIMEOUT)?;
+            *self.key_stream.lock() = Some(stream);
+            tracing::info!(address = self.config.address, "connected to the signer");
+        }
+        Ok(())
+    }
+}
+
+impl SigningKey for RemoteSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.config.validator_key
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError> {
+        let reply = exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &Some(message));
+        let signature = reply.and_then(|reply| reply.context("the reply is empty")?.map_err(anyhow::Error::msg));
+        signature.map_err(|error| KeyError(format!("the signer at {} did not sign: {error:#}", self.config.address)))
+    }
+}
+
+impl std::fmt::Debug for RemoteSigner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "RemoteSigner(at {})", self.config.address)
+    }
+}
+
+/// Closes `stream` after an error, because a late reply would answer the wrong request.
+fn exchange_frames<T: BorshDeserialize>(
+    stream: &mut Option<BlockingClientStream>,
+    request: &impl BorshSerialize,
+) -> Result<T> {
+    let open_stream = stream.as_mut().context("there is no connection")?;
+    let reply = write_frame(open_stream, request).and_then(|()| read_frame(open_stream));
+    reply.inspect_err(|_| *stream = None)
+}
+
+fn maintain_key_stream(signer: &Weak<RemoteSigner>) {
+    let mut last_reason = None;
+    while let Some(signer) = signer.upgrade() {
+        let reason = signer.send_heartbeat().err().map(|error| format!("{error:#}"));
+        if reason.is_some() && reason != last_reason {
+            tracing::warn!(address = signer.config.address, reason, "cannot connect to the signer");
+        }
+        last_reason = reason;
+        drop(signer);
+        std::thread::sleep(HEARTBEAT_INTERVAL);
+    }
+}
