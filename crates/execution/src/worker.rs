@@ -188,6 +188,9 @@ impl<'a> Follower<'a> {
         (options.record_duration)("import", start.elapsed());
         let elapsed_ms = start.elapsed().as_millis();
         tracing::info!(implementation = name, height, elapsed_ms, "executor reproduced the certified root");
+        if process.get_rule_version() < qledger_types::RULE_VERSION {
+            (options.send_event)(Event::ExecutorOutdated(options.executor));
+        }
         (options.send_event)(Event::ExecutorReady(options.executor));
         Ok(Self { options, shared, process, height, pending: None })
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{HeldTip, LaneCut, LaneTip, MAX_BLOCK_TRANSACTIONS, Membership, ValidatorId};
+use qledger_types::{HeldTip, LaneCut, LaneTip, Membership, ValidatorId};
 
 use crate::{BatchEntry, Lane, Lanes};
 
@@ -59,7 +59,7 @@ impl TipReports {
         let mut open_lanes = self.list_open_lanes(membership, lanes);
         // With more lanes than full batches in a block, a fixed order would starve the last ones.
         open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
-        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), MAX_BLOCK_TRANSACTIONS as u64, false);
+        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), membership.get_block_limit(), false);
         while !open_lanes.is_empty() {
             open_lanes.retain_mut(|open| {
                 let Some((batch, entry)) = open.get_next_batch() else { return false };

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME,
-    Membership, Registry, ValidatorId,
+    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, Registry, ValidatorId,
 };
 
 use crate::token_bucket::Quota;
@@ -119,7 +118,7 @@ impl Lanes {
     /// Whether the held transactions that are within their lanes' rate quotas exceed one block.
     pub fn may_fill_block(&self) -> bool {
         let count_eligible = |lane: &Lane| lane.get_transaction_count().min(self.compute_credit(lane));
-        let limit = MAX_BLOCK_TRANSACTIONS as u64;
+        let limit = self.membership.get_block_limit();
         self.backlog_count > limit && self.lanes.iter().map(count_eligible).sum::<u64>() > limit
     }
 
@@ -237,7 +236,7 @@ impl Lanes {
                 }
             }
         }
-        if fetched_count > MAX_BLOCK_TRANSACTIONS as u64 {
+        if fetched_count > self.membership.get_block_limit() {
             return Err(CutError::Invalid);
         }
         if !missing.is_empty() {
@@ -254,7 +253,11 @@ impl Lanes {
             }
             resolved.batches.split_at_mut(start).1.reverse();
         }
-        if resolved.transaction_count > MAX_BLOCK_TRANSACTIONS as u64 { Err(CutError::Invalid) } else { Ok(resolved) }
+        if resolved.transaction_count > self.membership.get_block_limit() {
+            Err(CutError::Invalid)
+        } else {
+            Ok(resolved)
+        }
     }
 
     /// The heads of the lanes that have unfinalized batches.
@@ -268,12 +271,12 @@ impl Lanes {
     }
 
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
-    /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted `MAX_LIFETIME`
+    /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted the window's
     /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
     pub fn finalize_tips(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
         self.finalized_count = self.finalized_count.saturating_add(1);
-        let stale_ordinal = (self.finalized_count.is_multiple_of(MAX_LIFETIME))
+        let stale_ordinal = (self.finalized_count.is_multiple_of(self.membership.get_window_heights()))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
         let (quota, share, mut orphans_by_lane) = (self.get_quota(), self.compute_share(), Vec::new());
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {

@@ -4,6 +4,7 @@ mod block;
 mod keys;
 mod membership;
 mod operation;
+mod rules;
 mod schedule;
 
 pub use block::*;

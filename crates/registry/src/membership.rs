@@ -4,30 +4,33 @@ use std::collections::BTreeSet;
 
 use qledger_quorum::can_form_quorum;
 use qledger_types::{
-    Genesis, MAX_IMPLEMENTATIONS, MAX_TOTAL_STAKE, MAX_VALIDATORS, Membership, PROTOCOL_VERSION, ValidatorEntry,
+    GENESIS_VERSION, Genesis, MAX_IMPLEMENTATIONS, MAX_TOTAL_STAKE, MAX_VALIDATORS, Membership, PROTOCOL_VERSION,
+    ValidatorEntry,
 };
 
-const MAX_NAME_BYTES: usize = 64;
+pub(crate) const MAX_NAME_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 255;
 const MAX_IMPLEMENTATION_NAME_BYTES: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct MembershipError(String);
+pub struct MembershipError(pub(crate) String);
 
-fn require_condition(holds: bool, describe: impl FnOnce() -> String) -> Result<(), MembershipError> {
+pub(crate) fn require_condition(holds: bool, describe: impl FnOnce() -> String) -> Result<(), MembershipError> {
     if holds { Ok(()) } else { Err(MembershipError(describe())) }
 }
 
-fn check_text(field: &str, text: &str, max_bytes: usize) -> Result<(), MembershipError> {
+pub(crate) fn check_text(field: &str, text: &str, max_bytes: usize) -> Result<(), MembershipError> {
     require_condition((1..=max_bytes).contains(&text.len()) && !text.contains(char::is_control), || {
         format!("{field} {text:.80?} must have 1 to {max_bytes} bytes and no control characters")
     })
 }
 
 pub fn check_genesis(genesis: &Genesis) -> Result<(), MembershipError> {
-    require_condition(genesis.version == PROTOCOL_VERSION, || {
-        format!("genesis version is {}, expected {PROTOCOL_VERSION}", genesis.version)
+    let (expected, form) =
+        if genesis.rules.is_some() { (GENESIS_VERSION, "with") } else { (PROTOCOL_VERSION, "without") };
+    require_condition(genesis.version == expected, || {
+        format!("genesis version is {}, expected {expected} {form} `rules`", genesis.version)
     })?;
     check_text("network_name", &genesis.network_name, MAX_NAME_BYTES)?;
     check_membership(&genesis.build_membership())
@@ -44,6 +47,7 @@ pub fn check_entry(entry: &ValidatorEntry) -> Result<(), MembershipError> {
 
 pub fn check_membership(membership: &Membership) -> Result<(), MembershipError> {
     check_parameters(membership)?;
+    crate::rules::check_rules(membership)?;
     check_implementations(&membership.implementations)?;
     require_condition(membership.validators.len() <= MAX_VALIDATORS, || {
         format!("there are {} validators, expected at most {MAX_VALIDATORS}", membership.validators.len())

@@ -6,6 +6,7 @@ use qledger_types::{
     Validator, ValidatorId, encode,
 };
 
+use crate::rules::{get_rules_mut, set_member, set_rules};
 use crate::{MembershipError, check_membership};
 
 /// Bounds what one operator can add to the membership by itself.
@@ -47,6 +48,10 @@ pub enum OperationError {
     InsufficientApproval { stake: u64, total_stake: u64 },
     #[error("stake must be above 0; remove the validator instead")]
     ZeroStake,
+    #[error(transparent)]
+    UnusableKey(#[from] qledger_types::UnusableKey),
+    #[error("the old key must be an active operator's, and the new one must be no operator's or validator's")]
+    OperatorKey,
 }
 
 /// Checks that `evidence` proves an offence, whether or not it is recorded already.
@@ -86,6 +91,10 @@ pub fn apply_operation(
     height: Height,
     operation: &Operation,
 ) -> Result<(), OperationError> {
+    // Blocks under rule version 1 may hold such keys, and must still replay.
+    if membership.rules.is_some() {
+        crate::check_operation_keys(operation)?;
+    }
     match operation {
         Operation::Evidence(evidence) => record_evidence(membership, verifier, height, evidence)?,
         Operation::Declaration(declaration) => {
@@ -224,6 +233,20 @@ pub fn preview_change(
         }
         ChangeAction::SetParameters(parameters) => next.parameters = *parameters,
         ChangeAction::AddImplementation(name) => next.implementations.push(name.clone()),
+        ChangeAction::SetRules(settings) => set_rules(&mut next, *settings)?,
+        ChangeAction::SetMember { id, member } => set_member(get_rules_mut(&mut next)?, *id, member.clone())?,
+        ChangeAction::SetIssuer(account) => get_rules_mut(&mut next)?.issuer = *account,
+        ChangeAction::ReplaceOperatorKey { old_key, new_key } => {
+            new_key.check_usable()?;
+            let is_known = |entry: &Validator| [entry.operator_key, entry.key].contains(new_key);
+            if next.validators.iter().any(is_known)
+                || next.list_active().all(|(_, entry)| entry.operator_key != *old_key)
+            {
+                return Err(OperationError::OperatorKey);
+            }
+            let operated = next.validators.iter_mut().filter(|validator| validator.operator_key == *old_key);
+            operated.for_each(|validator| validator.entry.operator_key = *new_key);
+        }
     }
     check_membership(&next)?;
     Ok(next)

@@ -27,11 +27,18 @@ pub(crate) struct Execution {
     plan: Plan,
     /// The operator's latest swap, which a block may have recorded since.
     declaration: Option<Signed<Declaration>>,
+    is_declaration_revoked: bool,
 }
 
 impl Execution {
     pub fn new(declaration: Option<Signed<Declaration>>) -> Self {
-        Self { executors: Executors::default(), candidates: Candidates::default(), plan: Plan::default(), declaration }
+        Self {
+            executors: Executors::default(),
+            candidates: Candidates::default(),
+            plan: Plan::default(),
+            declaration,
+            is_declaration_revoked: false,
+        }
     }
 
     pub fn get_primary(&self) -> Option<ImplementationId> {
@@ -77,6 +84,14 @@ impl Execution {
 
     pub fn record_synced(&mut self, ordinal: u64) {
         self.candidates.record_synced(ordinal);
+    }
+
+    pub fn record_outdated(&mut self, executor: ExecutorId) {
+        self.executors.record_outdated(executor);
+    }
+
+    pub fn get_rule_support(&self) -> qledger_types::RuleSupport {
+        self.executors.get_rule_support()
     }
 
     pub fn record_ready(&mut self, executor: ExecutorId) {

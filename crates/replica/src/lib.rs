@@ -26,6 +26,7 @@ mod status;
 #[cfg(test)]
 mod test_context;
 mod timers;
+mod upgrades;
 
 pub use interface::*;
 use invalid_input::InvalidInput;

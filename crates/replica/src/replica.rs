@@ -27,6 +27,7 @@ use crate::recovery::Recovery;
 use crate::round_environment::RoundEnvironment;
 use crate::signing::{Purpose, SignerClient};
 use crate::timers::Timers;
+use crate::upgrades::Upgrades;
 use crate::{Boot, Effect, Event, InvalidInput, Now, ReplicaStatus, Report, Stage, Timer};
 
 /// Finalized blocks that may wait for the disk. Block sync pauses beyond this.
@@ -45,6 +46,7 @@ pub struct Replica {
     pub(crate) block_sync: BlockSync,
     pub(crate) evidence: EvidencePool,
     read_barrier: ReadBarrier,
+    upgrades: Upgrades,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
     /// The value of `PeerStatus::is_diverged` that the peers were last sent.
@@ -77,6 +79,7 @@ impl Replica {
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, boot.operations),
             read_barrier: ReadBarrier::new(boot.nonce),
+            upgrades: Upgrades::default(),
             has_new_round: false,
             was_diverged: false,
             context,
@@ -116,7 +119,8 @@ impl Replica {
 
     /// Checks that a block at the current height could record `operation`.
     pub fn check_operation(&self, operation: &Operation) -> Result<(), String> {
-        self.evidence.check_operation(&self.context, operation)
+        self.evidence.check_operation(&self.context, operation)?;
+        self.upgrades.check_operation(self.context.get_membership(), operation)
     }
 
     /// Checks that `rejoin` is this validator's operator's permission for the current height.
@@ -131,6 +135,7 @@ impl Replica {
             Event::PeerConnected(peer) => self.connect_peer(peer),
             Event::PeerDisconnected(peer) => {
                 context.peers.disconnect_peer(&peer);
+                self.upgrades.forget_peer(&peer);
                 self.block_sync.reset_peer(&peer);
             }
             Event::Message { peer, message } => self.receive_message(peer, message),
@@ -149,6 +154,7 @@ impl Replica {
             }
             Event::BatchesSynced { ordinal } => self.execution.record_synced(ordinal),
             Event::Committed { height } => context.durable_height = context.durable_height.max(height),
+            Event::ExecutorOutdated(executor) => self.execution.record_outdated(executor),
             Event::ExecutorReady(executor) => self.execution.record_ready(executor),
             Event::Executed { executor, block_hash, result, outputs } => {
                 self.execution.record_result(context, executor, block_hash, result, outputs);
@@ -186,6 +192,7 @@ impl Replica {
         self.context.peers.connect_peer(peer);
         self.block_sync.reset_peer(&peer);
         let mut messages = vec![self.build_status_message()];
+        messages.extend(self.upgrades.build_message(&self.context));
         if self.context.peers.get_validator_id(&peer).is_some() {
             messages.extend(self.consensus.list_round_messages(&self.context));
             messages.extend(self.evidence.list_gossiped().cloned().map(Message::Operation));
@@ -238,7 +245,10 @@ impl Replica {
             (Some(own), stored) if stored.as_ref().is_none_or(|stored| stored.sequence < own.sequence) => {
                 self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(own));
             }
-            (_, Some(stored)) => self.execution.swap_primary(stored),
+            (_, Some(stored)) => {
+                self.execution.swap_primary(stored);
+                self.execution.verify_own_declaration(&self.context);
+            }
             _ => {}
         }
         record
@@ -310,6 +320,7 @@ impl Replica {
         let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round());
         match (message, sender) {
             (Message::Read(message), _) => self.read_barrier.receive_message(context, outbox, peer, message),
+            (Message::RuleSupport(support), _) => self.upgrades.record_support(peer, support),
             (Message::Status(status), _) => self.route_status(peer, status),
             // One request per peer bounds the signer's queue. The peer repeats an unanswered query.
             (Message::RecoveryQuery { .. }, _) if self.signer.is_pending(Purpose::Answer(peer)) => {}
@@ -441,6 +452,7 @@ impl Replica {
         let next_prevote_round = self.consensus.get_round().saturating_add(self.consensus.has_prevoted(context).into());
         self.evidence.send_unattached_proposals(context, outbox, next_prevote_round);
         let has_idle_lane = self.mempool.advance_lanes(context, outbox, &round, self.recovery.is_caught_up());
+        self.upgrades.announce_support(context, outbox, self.execution.get_rule_support());
         let is_stalled = self.consensus.repeat_messages(context, outbox);
         let is_diverged = self.execution.is_diverged();
         if std::mem::replace(&mut self.was_diverged, is_diverged) != is_diverged || has_idle_lane || is_stalled {
@@ -540,11 +552,12 @@ impl Replica {
             return Consensus::build_block(context, block.header.round.min(votes.get_round()), block.body.clone());
         }
         let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
-        Consensus::build_block(
-            context,
-            votes.get_round(),
-            Body { cut, operations: self.evidence.select_operations(context) },
-        )
+        let mut operations = self.evidence.select_operations(context);
+        // Later operations may depend on a refused one.
+        let is_refused = |operation| self.upgrades.check_operation(context.get_membership(), operation).is_err();
+        let accepted_count = operations.iter().position(is_refused);
+        operations.truncate(accepted_count.unwrap_or(usize::MAX));
+        Consensus::build_block(context, votes.get_round(), Body { cut, operations })
     }
 
     fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
@@ -626,6 +639,7 @@ impl Replica {
         let membership = Arc::clone(self.context.get_membership());
         self.context.validator = membership.find_by_key(&self.context.public_key);
         self.context.peers.set_membership(&membership);
+        self.execution.verify_own_declaration(&self.context);
         self.execution.request_plan();
         self.evidence.prune_operations(&self.context, &mut self.outbox);
         self.outbox.push_effect(Effect::SetMembership(membership));

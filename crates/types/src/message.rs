@@ -107,6 +107,7 @@ pub enum Message {
     },
     RoundCertificate(Arc<RoundCertificate>),
     Disputed(Arc<DisputedBlock>),
+    RuleSupport(crate::RuleSupport),
 }
 
 impl Message {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Domain, Height, ImplementationId, Parameters, Proposal, PublicKey, Round, Signable, Signature, Signed,
-    ValidatorEntry, ValidatorId, Vote,
+    AccountId, Domain, Height, ImplementationId, Member, MemberId, Parameters, Proposal, PublicKey, Round,
+    RuleSettings, Signable, Signature, Signed, ValidatorEntry, ValidatorId, Vote,
 };
 
 /// An operator's statement that a validator now runs another implementation.
@@ -54,10 +54,26 @@ impl Signable for Rotation {
 pub enum ChangeAction {
     AddValidator(ValidatorEntry),
     RemoveValidator(ValidatorId),
-    SetStake { validator: ValidatorId, stake: u64 },
+    SetStake {
+        validator: ValidatorId,
+        stake: u64,
+    },
     Unjail(ValidatorId),
     SetParameters(Parameters),
     AddImplementation(String),
+    /// Also activates a higher rule version, from the next block on.
+    SetRules(RuleSettings),
+    /// Changes a member, or registers one under the next id.
+    SetMember {
+        id: MemberId,
+        member: Member,
+    },
+    SetIssuer(Option<AccountId>),
+    /// For every validator of that operator. It needs the usual approval, because the old key may be lost or stolen.
+    ReplaceOperatorKey {
+        old_key: PublicKey,
+        new_key: PublicKey,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, NO_ACCOUNT};
+use crate::{AccountId, ImplementationSet, NO_ACCOUNT};
 
 /// The newest version of the execution rules that this build implements.
 pub const RULE_VERSION: u16 = 2;
@@ -55,7 +55,32 @@ impl Default for Rules {
     }
 }
 
+/// The part of [`Rules`] that one change sets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RuleSettings {
+    pub version: u16,
+    pub max_lifetime_ms: u32,
+    pub window_limit: u64,
+    pub hold_quota: u32,
+}
+
+/// A node's announcement that it implements `rule_version`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RuleSupport {
+    pub rule_version: u16,
+    /// Its primary and cross-check executors.
+    pub running: ImplementationSet,
+    /// Those of them that are ready and implement that version.
+    pub supporting: ImplementationSet,
+}
+
 impl Rules {
+    pub fn get_settings(&self) -> RuleSettings {
+        let Self { version, max_lifetime_ms, window_limit, hold_quota, .. } = *self;
+        RuleSettings { version, max_lifetime_ms, window_limit, hold_quota }
+    }
+
     pub fn get_member(&self, id: MemberId) -> Option<&Member> {
         self.members.get(usize::from(id).checked_sub(1)?)
     }

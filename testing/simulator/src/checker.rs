@@ -174,7 +174,7 @@ impl World {
                     ChangeAction::RemoveValidator(_) => Counter::ValidatorRemoved,
                     ChangeAction::SetStake { .. } => Counter::StakeChanged,
                     ChangeAction::Unjail(_) => Counter::ValidatorUnjailed,
-                    ChangeAction::SetParameters(_) | ChangeAction::AddImplementation(_) => Counter::ParametersChanged,
+                    _ => Counter::ParametersChanged,
                 },
             };
             self.coverage.increment_count(counter);

@@ -55,6 +55,8 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Replace the executor of running validators
     Swap(swap::Arguments),
+    /// Activate the newest execution rules on a running network
+    Upgrade(membership::upgrade::Arguments),
     /// Save a disputed block, and find where the executors differ
     Dispute(dispute::Arguments),
     /// Build and check a network's genesis
@@ -96,6 +98,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Key(command) => key::run_command(command),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Bench(arguments) => bench::run_command(arguments),
+        Command::Upgrade(arguments) => membership::upgrade::run_command(arguments),
         Command::Swap(arguments) => swap::run_command(arguments),
         Command::Dispute(arguments) => dispute::run_command(arguments),
         Command::Genesis(command) => genesis::run_command(command),

@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qledger_types::{ExecutionResult, Hash, Height, ImplementationId, ImplementationSet, Membership, Outputs, Value};
+use qledger_types::{
+    ExecutionResult, Hash, Height, ImplementationId, ImplementationSet, Membership, Outputs, RULE_VERSION, RuleSupport,
+    Value,
+};
 
 use crate::outbox::Outbox;
 use crate::{Effect, ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus, Timer};
@@ -40,6 +43,7 @@ pub(super) struct Executor {
     /// Set in the step in which the executor is contradicted.
     contradicted_at_ms: Option<u64>,
     may_retry: bool,
+    is_outdated: bool,
 }
 
 impl Executor {
@@ -116,6 +120,16 @@ impl Executors {
     /// The cross-checks that have crashed since their last result, or disagree with `value`.
     pub fn count_suspects(&self, value: &Value) -> usize {
         self.list_cross_checks().filter(|process| process.failure_count > 0 || process.has_other_result(value)).count()
+    }
+
+    pub fn record_outdated(&mut self, id: ExecutorId) {
+        self.find_running(id).into_iter().for_each(|process| process.is_outdated = true);
+    }
+
+    pub fn get_rule_support(&self) -> RuleSupport {
+        let ready = self.processes.iter().filter(|(_, process)| process.state == ExecutorState::Ready);
+        let supporting = ready.filter(|(_, process)| !process.is_outdated).map(|(id, _)| *id).collect();
+        RuleSupport { rule_version: RULE_VERSION, running: self.processes.keys().copied().collect(), supporting }
     }
 
     pub fn record_ready(&mut self, id: ExecutorId) {
@@ -202,6 +216,7 @@ impl Executors {
             contradiction_count: previous.as_ref().map_or(0, |process| process.contradiction_count),
             contradicted_at_ms: None,
             may_retry: false,
+            is_outdated: false,
             last_failure: previous.and_then(|process| process.last_failure),
         };
         self.processes.insert(implementation, process);

@@ -13,7 +13,8 @@ impl Execution {
         let (membership, validator) = (context.get_membership(), context.validator?);
         let recorded_sequence = membership.get_active(validator)?.declaration_sequence;
         self.declaration.as_ref().filter(|declaration| {
-            declaration.validator == validator
+            !self.is_declaration_revoked
+                && declaration.validator == validator
                 && declaration.sequence > recorded_sequence
                 && usize::from(declaration.implementation) < membership.implementations.len()
         })
@@ -44,7 +45,15 @@ impl Execution {
     /// `declaration` must have passed [`Self::check_declaration`].
     pub fn swap_primary(&mut self, declaration: Signed<Declaration>) {
         self.declaration = Some(declaration);
+        self.is_declaration_revoked = false;
         self.request_plan();
+    }
+
+    /// A declaration by a replaced operator key would make every vote that carries it invalid.
+    pub fn verify_own_declaration(&mut self, context: &Context) {
+        self.is_declaration_revoked = self.declaration.as_ref().is_some_and(|declaration| {
+            verify_declaration(context.get_membership(), &*context.verifier, declaration).is_err()
+        });
     }
 
     pub fn replace_program(&mut self, outbox: &mut Outbox, implementation: ImplementationId) {

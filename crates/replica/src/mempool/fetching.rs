@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use qledger_mempool::{Ancestry, Lane};
-use qledger_types::{
-    BatchHeader, BatchRequest, Hash, LaneCut, LaneTip, MAX_BLOCK_TRANSACTIONS, Message, PublicKey, ValidatorId,
-};
+use qledger_types::{BatchHeader, BatchRequest, Hash, LaneCut, LaneTip, Message, PublicKey, ValidatorId};
 
 use super::Mempool;
 use crate::context::{Context, RoundView};
@@ -249,7 +247,7 @@ impl Mempool {
         if missing.hash == Hash::ZERO {
             return false;
         }
-        if purpose == Purpose::Block && transaction_count > MAX_BLOCK_TRANSACTIONS as u64 {
+        if purpose == Purpose::Block && transaction_count > context.get_membership().get_block_limit() {
             return false;
         }
         let (head_sequence, finalized_sequence) = (lane.get_head().sequence, lane.get_finalized().sequence);

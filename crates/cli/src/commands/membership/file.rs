@@ -7,6 +7,7 @@ use qledger_registry::check_operation_keys;
 use qledger_types::{ChangeAction, Hash, Operation, ValidatorEntry};
 use serde::{Deserialize, Serialize};
 
+use super::rules::{describe_authority, describe_member, describe_settings};
 use crate::commands::quorum::format_policy;
 use crate::files::{check_chain_id, check_version, read_json};
 use crate::output_file::OutputFile;
@@ -77,5 +78,11 @@ pub fn describe_action(action: &ChangeAction, implementations: &[String]) -> Str
             )
         }
         ChangeAction::AddImplementation(name) => format!("add implementation {name:?}"),
+        ChangeAction::SetRules(settings) => format!("run {}", describe_settings(settings)),
+        ChangeAction::SetMember { id, member } => format!("set member {id} to {}", describe_member(member)),
+        ChangeAction::SetIssuer(account) => format!("let {} act for the issuer", describe_authority(*account)),
+        ChangeAction::ReplaceOperatorKey { old_key, new_key } => {
+            format!("replace operator key {old_key} with {new_key}")
+        }
     }
 }

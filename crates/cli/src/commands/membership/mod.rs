@@ -1,7 +1,9 @@
 //! `qledger membership`.
 
 mod file;
+pub mod rules;
 mod submit;
+pub mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -12,11 +14,12 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_node::key_file::open_key;
 use qledger_registry::{apply_operation, preview_change};
 use qledger_types::{
-    Approval, ApprovedChange, ChainVerifier, Change, ChangeAction, Genesis, Membership, Operation, PublicKey, Rotation,
-    Signable, ValidatorId,
+    AccountId, Approval, ApprovedChange, ChainVerifier, Change, ChangeAction, Genesis, Hash, Membership, Operation,
+    PublicKey, Rotation, Signable, ValidatorId,
 };
 
 use self::file::{describe_action, read_operation, write_operation};
+use self::rules::{MemberArguments, RuleArguments, print_rules};
 use super::genesis::check_distinct;
 use super::genesis::entry::read_entry;
 use super::key::parse_public_key;
@@ -55,9 +58,9 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Destination {
-    /// The file to write
+    /// The file to write. Without it, a devnet's operators approve a change at once
     #[arg(long, value_name = "FILE")]
-    output: PathBuf,
+    output: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -104,6 +107,40 @@ pub enum Proposal {
         #[command(flatten)]
         destination: Destination,
     },
+    /// Set the limits of the execution rules. Omitted options keep their values
+    Rules {
+        #[command(flatten)]
+        rules: RuleArguments,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Register, change or suspend a member
+    Member {
+        #[command(flatten)]
+        member: MemberArguments,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Name the account that funds and defunds members' accounts
+    Issuer {
+        /// It must belong to no member
+        #[arg(required_unless_present = "suspend")]
+        account: Option<AccountId>,
+        /// Let no account act for the issuer
+        #[arg(long, conflicts_with = "account")]
+        suspend: bool,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Replace the operator key of a validator, and of all others that share it
+    OperatorKey {
+        validator: ValidatorId,
+        /// The new public key in hexadecimal, or its key file
+        #[arg(value_parser = parse_public_key)]
+        new_key: PublicKey,
+        #[command(flatten)]
+        destination: Destination,
+    },
 }
 
 #[derive(clap::Args)]
@@ -126,7 +163,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::List { json: true, network } => print_json(&fetch_membership(&network)?.1)?,
         Command::List { json: false, network } => print_membership(&fetch_membership(&network)?.1),
-        Command::Propose(proposal) => propose_change(&proposal)?,
+        Command::Propose(proposal) => return propose_change(&proposal),
         Command::Approve { file, operator_key, genesis } => approve_change(&file, &operator_key, &genesis)?,
         Command::Rotate(arguments) => sign_rotation(arguments)?,
         Command::Submit(arguments) => return submit::submit_operation(&arguments),
@@ -156,14 +193,19 @@ fn print_membership(membership: &Membership) {
             if validator.is_jailed() { "  JAILED" } else { "" }
         );
     }
+    print_rules(membership);
 }
 
-fn propose_change(proposal: &Proposal) -> Result<()> {
+fn propose_change(proposal: &Proposal) -> Result<ExitCode> {
     let (Proposal::Add { destination, .. }
     | Proposal::Remove { destination, .. }
     | Proposal::Stake { destination, .. }
     | Proposal::Unjail { destination, .. }
     | Proposal::Parameters { destination, .. }
+    | Proposal::Rules { destination, .. }
+    | Proposal::Member { destination, .. }
+    | Proposal::Issuer { destination, .. }
+    | Proposal::OperatorKey { destination, .. }
     | Proposal::Implementation { destination, .. }) = proposal;
     let (genesis, membership) = fetch_membership(&destination.network)?;
     let action = match proposal {
@@ -179,8 +221,27 @@ fn propose_change(proposal: &Proposal) -> Result<()> {
             ChangeAction::SetParameters(policy.override_parameters(membership.parameters, *block_interval_ms))
         }
         Proposal::Implementation { name, .. } => ChangeAction::AddImplementation(name.clone()),
+        Proposal::Rules { rules, .. } => rules.build_action(&membership),
+        Proposal::Member { member, .. } => member.build_action(&membership)?,
+        Proposal::Issuer { account, .. } => ChangeAction::SetIssuer(*account),
+        Proposal::OperatorKey { validator, new_key, .. } => {
+            let current =
+                membership.get_active(*validator).with_context(|| format!("validator {validator} is not active"))?;
+            ChangeAction::ReplaceOperatorKey { old_key: current.operator_key, new_key: *new_key }
+        }
     };
-    let changed = preview_change(&membership, 0, &action)?;
+    deliver_change(&genesis, &membership, action, destination.output.as_deref(), &destination.network)
+}
+
+/// Writes the change to `output`, or else records it on the devnet.
+fn deliver_change(
+    genesis: &Genesis,
+    membership: &Membership,
+    action: ChangeAction,
+    output: Option<&Path>,
+    network: &NetworkArguments,
+) -> Result<ExitCode> {
+    let changed = preview_change(membership, 0, &action)?;
     let change = Change { sequence: membership.change_count + 1, action };
     print_line!(
         "Change {}: {}\n\nAfter it:",
@@ -188,23 +249,31 @@ fn propose_change(proposal: &Proposal) -> Result<()> {
         describe_action(&change.action, &membership.implementations)
     );
     print_analysis(&changed);
+    let Some(output) = output else {
+        let directory = network.devnet.as_ref().context("--output is required, except with --devnet")?;
+        return submit::record_on_devnet(directory, &genesis.compute_chain_id(), change);
+    };
     let operation = Operation::Change(ApprovedChange { change, approvals: Vec::new() });
-    write_operation(&destination.output, genesis.compute_chain_id(), membership.change_count, operation)?;
-    print_line!("\nWrote {}. Operators with over 2/3 of the stake must approve it.", destination.output.display());
-    Ok(())
+    write_operation(output, genesis.compute_chain_id(), membership.change_count, operation)?;
+    print_line!("\nWrote {}. Operators with over 2/3 of the stake must approve it.", output.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+fn sign_approval(change: &Change, chain_id: &Hash, key_path: &Path) -> Result<Approval> {
+    let key = open_key(key_path)?;
+    Ok(Approval { operator_key: key.get_public_key(), signature: change.clone().try_sign(chain_id, &key)?.signature })
 }
 
 fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<()> {
-    let (genesis, key) = (read_genesis(genesis_path)?, open_key(key_path)?);
-    let (chain_id, operator_key) = (genesis.compute_chain_id(), key.get_public_key());
+    let genesis = read_genesis(genesis_path)?;
+    let chain_id = genesis.compute_chain_id();
     let Operation::Change(mut approved) = read_operation(path, chain_id)? else {
         bail!("{} holds no change from `membership propose`", path.display());
     };
-    check_approver(&genesis, &approved.change, operator_key, key_path)?;
-    approved.approvals.retain(|approval| approval.operator_key != operator_key);
-    approved
-        .approvals
-        .push(Approval { operator_key, signature: approved.change.clone().try_sign(&chain_id, &key)?.signature });
+    let approval = sign_approval(&approved.change, &chain_id, key_path)?;
+    check_approver(&genesis, &approved.change, approval.operator_key, key_path)?;
+    approved.approvals.retain(|other| other.operator_key != approval.operator_key);
+    approved.approvals.push(approval);
     let Change { sequence, action } = &approved.change;
     let (description, approval_count) = (describe_action(action, &genesis.implementations), approved.approvals.len());
     let message = format!("Approved change {sequence}: {description}\nApprovals in the file: {approval_count}");
@@ -231,6 +300,7 @@ fn check_approver(genesis: &Genesis, change: &Change, key: PublicKey, key_path: 
 
 fn sign_rotation(arguments: RotateArguments) -> Result<()> {
     let RotateArguments { validator, validator_key, address, operator_key, destination } = arguments;
+    let output = destination.output.context("--output is required")?;
     let (genesis, membership) = fetch_membership(&destination.network)?;
     let current = membership.get_active(validator).with_context(|| format!("validator {validator} is not active"))?;
     let (key, address) = (validator_key.unwrap_or(current.key), address.unwrap_or_else(|| current.address.clone()));
@@ -240,7 +310,7 @@ fn sign_rotation(arguments: RotateArguments) -> Result<()> {
         (genesis.compute_chain_id(), Rotation { validator, sequence: current.rotation_count + 1, key, address });
     let operation = Operation::Rotation(rotation.try_sign(&chain_id, &open_key(&operator_key)?)?);
     apply_operation(&mut Membership::clone(&membership), &ChainVerifier(chain_id), 0, &operation)?;
-    write_operation(&destination.output, chain_id, membership.change_count, operation)?;
-    print_line!("Wrote {}. Once it is submitted, {description}.", destination.output.display());
+    write_operation(&output, chain_id, membership.change_count, operation)?;
+    print_line!("Wrote {}. Once it is submitted, {description}.", output.display());
     Ok(())
 }

@@ -1,18 +1,21 @@
 //! Merges approvals, gives an operation to a node, and waits until a block records it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use qledger_devnet::{Layout, Manifest};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
 use qledger_schema::NodeState;
-use qledger_types::{ChangeAction, Hash, Membership, Operation};
+use qledger_types::{ApprovedChange, Change, ChangeAction, Hash, Membership, Operation};
 
 use super::file::read_operation;
+use super::sign_approval;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
+const DEFAULT_TIMEOUT_SECONDS: u32 = 60;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -24,15 +27,35 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// How long to wait for a block to record it, in seconds
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_SECONDS)]
     timeout: u32,
 }
 
 pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
     let admin = AdminClient::new(Config::load(&arguments.config)?.data_dir);
+    let operation = merge_files(&arguments.files, admin.get_status()?.chain_id)?;
+    record_operation(&admin, operation, arguments.timeout)
+}
+
+/// Signs `change` with every operator key of a devnet, and gives it to the first node that answers.
+pub fn record_on_devnet(directory: &Path, chain_id: &Hash, change: Change) -> Result<ExitCode> {
+    let layout = Layout::new(directory)?;
+    let nodes = Manifest::load(&layout.get_manifest_path())?.nodes;
+    let mut approvals = Vec::new();
+    for path in (0..nodes.len()).map(|index| layout.get_operator_key_path(index)).filter(|path| path.exists()) {
+        approvals.push(sign_approval(&change, chain_id, &path)?);
+    }
+    approvals.sort_by_key(|approval| approval.operator_key);
+    approvals.dedup();
+    let admin = (nodes.into_iter().map(|node| AdminClient::new(node.data_dir)))
+        .find(|admin| admin.get_status().is_ok())
+        .with_context(|| format!("no node of {} is running", directory.display()))?;
+    record_operation(&admin, Operation::Change(ApprovedChange { change, approvals }), DEFAULT_TIMEOUT_SECONDS)
+}
+
+fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_seconds: u32) -> Result<ExitCode> {
     let mut status = admin.get_status()?;
-    let mut operation = merge_files(&arguments.files, status.chain_id)?;
-    let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
+    let deadline = Instant::now() + Duration::from_secs(timeout_seconds.into());
     // A node that is catching up would check the operation against an old membership.
     while status.state == NodeState::Syncing {
         ensure!(Instant::now() < deadline, "the node is still syncing, so nothing was submitted");
@@ -116,6 +139,14 @@ fn is_in_effect(membership: &Membership, operation: &Operation) -> bool {
             ChangeAction::Unjail(id) => membership.get_active(*id).is_some_and(|member| !member.is_jailed()),
             ChangeAction::SetParameters(parameters) => membership.parameters == *parameters,
             ChangeAction::AddImplementation(name) => membership.implementations.contains(name),
+            ChangeAction::SetRules(settings) => membership.rules.iter().any(|rules| rules.get_settings() == *settings),
+            ChangeAction::SetMember { id, member } => {
+                membership.rules.iter().any(|rules| rules.get_member(*id) == Some(member))
+            }
+            ChangeAction::SetIssuer(account) => membership.rules.iter().any(|rules| rules.issuer == *account),
+            ChangeAction::ReplaceOperatorKey { new_key, .. } => {
+                membership.list_active().any(|(_, validator)| validator.operator_key == *new_key)
+            }
         },
         Operation::Rotation(rotation) => (membership.get_active(rotation.validator))
             .is_some_and(|member| member.key == rotation.key && member.address == rotation.address),

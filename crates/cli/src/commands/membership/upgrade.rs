@@ -1,0 +1,33 @@
+//! `qledger upgrade`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use qledger_types::RULE_VERSION;
+
+use super::rules::RuleArguments;
+use super::{deliver_change, fetch_membership};
+use crate::connection::NetworkArguments;
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The change to write, for `membership approve` and `submit`. Without it, a devnet's operators approve at once
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    rules: RuleArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let (genesis, membership) = fetch_membership(&arguments.network)?;
+    if membership.get_rule_version() >= RULE_VERSION {
+        print_line!("The chain already runs rule version {}", membership.get_rule_version());
+        return Ok(ExitCode::SUCCESS);
+    }
+    let action = arguments.rules.build_action(&membership);
+    deliver_change(&genesis, &membership, action, arguments.output.as_deref(), &arguments.network)
+}
