@@ -2,7 +2,16 @@
 
 from .chain import VerifiedHeader
 from .client import Client
-from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError, WrongChainError
+from .errors import (
+    ApiError,
+    ConflictError,
+    QledgerError,
+    StateError,
+    TransportError,
+    UnavailableError,
+    VerificationError,
+    WrongChainError,
+)
 from .keys import SecretKey
 from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled
 from .records import Account, Receipt, StatementEntry
@@ -16,6 +25,7 @@ __all__ = [
     "ApiError",
     "BlockEnd",
     "Client",
+    "ConflictError",
     "Cursor",
     "Expired",
     "Genesis",
@@ -29,6 +39,7 @@ __all__ = [
     "RotateKey",
     "SecretKey",
     "Settled",
+    "StateError",
     "StatementEntry",
     "Transaction",
     "Transfer",

@@ -1,14 +1,16 @@
-"""Memberships and headers, verified from genesis without I/O (spec/formats.md)."""
+"""Memberships and headers, verified from genesis without I/O (K5 and K7 of spec/client.md)."""
 
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import zip_longest
+from typing import Self
 
-from .errors import VerificationError
+from .errors import ConflictError, VerificationError
 from .quorum import verify_certificate
-from .schema import PROTOCOL_VERSION, Certificate, Genesis, Header, Membership, Transition
-from .transactions import MAX_LIFETIME
+from .schema import Certificate, CertifiedHeader, Genesis, Header, Membership, Transition
 
-MAX_CACHED_HEADERS = 4 * MAX_LIFETIME
+MAX_CACHED_HEADERS = 4096
+MAX_CACHED_CERTIFICATES = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,74 +20,179 @@ class VerifiedHeader:
     time_ms: int
     state_root: bytes
     receipts_root: bytes
+    # The block hash and the encoded result, of this block and of its parent.
+    value: bytes = field(default=b"", repr=False)
+    parent_value: bytes = field(default=b"", repr=False)
+
+    @classmethod
+    def from_certified(cls, certified: CertifiedHeader) -> Self:
+        """Verify nothing: the caller checks the certificate or the child's parent hash."""
+        header, result = certified.header, certified.certificate.value.result
+        block_hash, roots = (
+            header.compute_hash(),
+            (bytes.fromhex(result.state_root), bytes.fromhex(result.receipts_root)),
+        )
+        parent_value = bytes.fromhex(header.parent_hash) + header.parent_result.encode_borsh()
+        return cls(header.height, block_hash, header.time_ms, *roots, block_hash + result.encode_borsh(), parent_value)
+
+
+def is_retired(membership: Membership, latest: Membership) -> bool:
+    """Whether a third of the stake of `membership` has keys that `latest` no longer uses."""
+    retired_stake = sum(
+        former.entry.stake
+        for former, current in zip_longest(membership.validators, latest.validators)
+        if former and not (current and current.entry.stake and current.entry.key.lower() == former.entry.key.lower())
+    )
+    return 3 * retired_stake >= sum(validator.entry.stake for validator in membership.validators)
+
+
+def check_same_block(first: CertifiedHeader, second: CertifiedHeader) -> None:
+    """Both certificates must be valid."""
+    if VerifiedHeader.from_certified(first) != VerifiedHeader.from_certified(second):
+        raise ConflictError(first, second)
 
 
 class VerifiedChain:
-    """Thread-safe. `height` is the highest verified height, and never decreases."""
+    """Thread-safe. `head` is the highest verified header."""
 
-    def __init__(self, genesis: Genesis, min_height: int = 0) -> None:
-        if genesis.version != PROTOCOL_VERSION:
-            raise ValueError(f"genesis.version is {genesis.version}, expected {PROTOCOL_VERSION}")
+    def __init__(self, genesis: Genesis) -> None:
+        if genesis.version != (expected_version := 1 if genesis.rules is None else 2):
+            raise ValueError(f"genesis.version is {genesis.version}, expected {expected_version}")
         self.chain_id = genesis.compute_chain_id()
-        self.height = min_height
         state_root = bytes.fromhex(genesis.state_root)
-        self.genesis_header = VerifiedHeader(0, self.chain_id, genesis.time_ms, state_root, bytes(32))
-        # The first height and the membership of each epoch.
-        self._epochs: list[tuple[int, Membership]] = [(1, genesis.build_membership())]
+        self.head = self.genesis_header = VerifiedHeader(0, self.chain_id, genesis.time_ms, state_root, bytes(32))
+        # No answer relies on a header above this height, so a transition discards such a header without a conflict.
+        self.committed_height: float = 0
+        self._genesis_membership = genesis.build_membership()
+        # Entry `e` ends epoch `e`.
+        self._transitions: list[Transition] = []
+        self._first_trusted_epoch = 0
         self._headers: dict[int, VerifiedHeader] = {}
-        self._lock = threading.Lock()
+        # The verified certificates of the highest headers, as evidence in a conflict.
+        self._certificates: dict[int, CertifiedHeader] = {}
+        self._lock = threading.RLock()
 
     def get_latest_epoch(self) -> int:
-        return len(self._epochs) - 1
+        return len(self._transitions)
+
+    def get_transition(self, ended_epoch: int) -> Transition:
+        return self._transitions[ended_epoch]
 
     def get_header(self, height: int) -> VerifiedHeader | None:
         return self.genesis_header if height == 0 else self._headers.get(height)
 
-    def append_transition(self, transition: Transition) -> None:
-        """Ignore a transition into a known epoch."""
-        header, membership = transition.certified.header, transition.membership
+    def get_snapshot(self) -> tuple[CertifiedHeader | None, list[Transition]]:
+        """Return the head with its certificate, and every transition."""
         with self._lock:
-            epoch = self.get_latest_epoch()
-            if membership.epoch <= epoch:
-                return
-            self.verify_header(header, transition.certified.certificate)
-            is_successor = (header.membership_epoch, membership.epoch) == (epoch, epoch + 1)
-            if not is_successor or membership.compute_hash() != bytes.fromhex(header.next_membership_hash):
-                raise VerificationError(f"header {header.height} does not commit to this successor of epoch {epoch}")
-            self._epochs.append((header.height + 1, membership))
-            # A cached header above the epoch's end was signed by a membership that had already been replaced.
-            self._headers = {height: cached for height, cached in self._headers.items() if height <= header.height}
+            return self._certificates.get(self.head.height), list(self._transitions)
 
-    def _get_membership(self, epoch: int, height: int) -> Membership:
-        """Return the membership of `epoch`. Validators that have left must not be able to sign for later heights."""
+    def get_first_trusted_height(self) -> int:
+        """Return the lowest height whose certificate suffices. A lower header needs a hash chain to a higher one."""
+        return min(self.head.height, self._get_first_height(self._first_trusted_epoch))
+
+    def _get_first_height(self, epoch: int) -> int:
+        return self._transitions[epoch - 1].certified.header.height + 1 if epoch else 1
+
+    def _get_membership(self, epoch: int) -> Membership:
         if epoch > self.get_latest_epoch():
             raise VerificationError(f"no verified transition leads to epoch {epoch}")
-        first_height, membership = self._epochs[epoch]
-        if height < first_height or (epoch < self.get_latest_epoch() and height >= self._epochs[epoch + 1][0]):
+        return self._transitions[epoch - 1].membership if epoch else self._genesis_membership
+
+    def _check_epoch(self, header: Header) -> None:
+        """Validators that have left must not be able to sign for later heights."""
+        epoch, height = header.membership_epoch, header.height
+        is_after_end = epoch < self.get_latest_epoch() and height >= self._get_first_height(epoch + 1)
+        if epoch > self.get_latest_epoch() or height < self._get_first_height(epoch) or is_after_end:
             raise VerificationError(f"height {height} is outside membership epoch {epoch}")
-        return membership
 
     def is_epoch_end(self, header: Header) -> bool:
-        membership = self._get_membership(header.membership_epoch, header.height)
-        return membership.compute_hash() != bytes.fromhex(header.next_membership_hash)
+        return self._get_membership(header.membership_epoch).compute_hash() != bytes.fromhex(
+            header.next_membership_hash
+        )
+
+    def _verify_finality(self, header: Header, certificate: Certificate) -> None:
+        subject = (certificate.phase, certificate.height, bytes.fromhex(certificate.value.block_hash))
+        if subject != ("precommit", header.height, header.compute_hash()):
+            raise VerificationError(f"the certificate is not a precommit certificate for header {header.height}")
+        verify_certificate(self.chain_id, self._get_membership(header.membership_epoch), certificate)
 
     def verify_header(self, header: Header, certificate: Certificate) -> VerifiedHeader:
-        height, block_hash = header.height, header.compute_hash()
-        membership = self._get_membership(header.membership_epoch, height)
-        subject = (certificate.phase, certificate.height, bytes.fromhex(certificate.value.block_hash))
-        if subject != ("precommit", height, block_hash):
-            raise VerificationError(f"the certificate is not a precommit certificate for header {height}")
-        verify_certificate(self.chain_id, membership, certificate)
-        result = certificate.value.result
-        roots = bytes.fromhex(result.state_root), bytes.fromhex(result.receipts_root)
-        return VerifiedHeader(height, block_hash, header.time_ms, *roots)
+        """Check the certificate under the membership of its epoch, whether or not those keys are retired."""
+        self._check_epoch(header)
+        self._verify_finality(header, certificate)
+        return VerifiedHeader.from_certified(CertifiedHeader(header, certificate))
 
-    def insert_header(self, header: VerifiedHeader, epoch: int) -> None:
-        """Cache `header` and advance `height`, unless a transition has excluded it since its verification."""
+    def append_transition(self, transition: Transition) -> None:
+        """A transition into a known epoch is compared with the known one."""
+        epoch = transition.certified.header.membership_epoch
+        if self._transitions[epoch : epoch + 1] != [transition]:
+            self._verify_finality(transition.certified.header, transition.certified.certificate)
+            self.append_verified_transition(transition)
+
+    def append_verified_transition(self, transition: Transition) -> None:
+        """Check everything except the signatures."""
+        certified, membership = transition.certified, transition.membership
+        epoch, height = certified.header.membership_epoch, certified.header.height
+        hashes = bytes.fromhex(certified.certificate.value.block_hash + certified.header.next_membership_hash)
+        if membership.epoch != epoch + 1 or certified.header.compute_hash() + membership.compute_hash() != hashes:
+            raise VerificationError(f"header {height} does not commit to this successor of epoch {epoch}")
         with self._lock:
-            self._get_membership(epoch, header.height)
-            if len(self._headers) >= MAX_CACHED_HEADERS:
-                del self._headers[next(iter(self._headers))]
-            # First, so that no thread finds a cached header above `height`.
-            self.height = max(self.height, header.height)
-            self._headers[header.height] = header
+            if epoch < self.get_latest_epoch():
+                return check_same_block(self._transitions[epoch].certified, certified)
+            self._check_epoch(certified.header)
+            if min(self.head.height, self.committed_height) > height:
+                raise self._build_conflict(height + 1, certified)
+            self.insert_certified(certified)
+            self._retain_heights(range(height + 1))
+            self.head = self._headers[height]
+            self._transitions.append(transition)
+            for former_epoch in reversed(range(self._first_trusted_epoch, epoch + 1)):
+                if is_retired(self._get_membership(former_epoch), membership):
+                    self._first_trusted_epoch = former_epoch + 1
+                    self._retain_heights(range(height, height + 1))
+                    break
+
+    def _retain_heights(self, heights: range) -> None:
+        self._headers = {height: header for height, header in self._headers.items() if height in heights}
+        self._certificates = {height: item for height, item in self._certificates.items() if height in heights}
+
+    def insert_matching(self, certified: CertifiedHeader) -> VerifiedHeader | None:
+        """Verify and cache a header without signature checks, if it or its child is cached."""
+        header = VerifiedHeader.from_certified(certified)
+        with self._lock:
+            child = self._headers.get(header.height + 1)
+            if self._headers.get(header.height) != header and not (child and child.parent_value == header.value):
+                return None
+            self._insert_header(header)
+            return header
+
+    def insert_certified(self, certified: CertifiedHeader, has_witnesses: bool = False) -> VerifiedHeader:
+        """Cache a header whose certificate is verified, unless it contradicts a transition or a cached header."""
+        header = VerifiedHeader.from_certified(certified)
+        height = header.height
+        with self._lock:
+            self._check_epoch(certified.header)
+            for cached in filter(None, map(self._headers.get, (height - 1, height, height + 1))):
+                if cached != header and cached.value != header.parent_value and cached.parent_value != header.value:
+                    raise self._build_conflict(cached.height, certified)
+            if height < self.get_first_trusted_height() and not (has_witnesses or self.insert_matching(certified)):
+                raise VerificationError(f"the keys that certify block {height} have been replaced")
+            if self.head.height + 1 == self._get_first_height(self._first_trusted_epoch) < height:
+                # A head that only former keys certify needs a hash chain too, once a later header is known.
+                self._headers = {}
+            self._certificates.setdefault(height, certified)
+            if len(self._certificates) > MAX_CACHED_CERTIFICATES:
+                del self._certificates[min(self._certificates)]
+            # First, so that no thread finds a cached header above the head.
+            self.head = max(self.head, header, key=lambda header: header.height)
+            self._insert_header(header)
+            return header
+
+    def _insert_header(self, header: VerifiedHeader) -> None:
+        if len(self._headers) >= MAX_CACHED_HEADERS and header.height not in self._headers:
+            del self._headers[min(self._headers)]
+        self._headers[header.height] = header
+
+    def _build_conflict(self, height: int, certified: CertifiedHeader) -> ConflictError:
+        """Pair `certified` with the lowest cached certificate that vouches for the cached header at `height`."""
+        return ConflictError(self._certificates[min(key for key in self._certificates if key >= height)], certified)

@@ -1,5 +1,11 @@
 """Exceptions. Invalid arguments raise the built-in ValueError instead."""
 
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .schema import CertifiedHeader
+
 
 class QledgerError(Exception):
     """The base class of this package's exceptions."""
@@ -10,22 +16,19 @@ class VerificationError(QledgerError):
 
 
 class WrongChainError(VerificationError):
-    """The node reports another chain id than that of the client's genesis."""
+    """The node reports another chain id than that of the client's genesis, or lacks the trusted header."""
 
 
 class TransportError(QledgerError):
-    """A request got no complete response. `may_be_delivered` is false if no connection was established."""
-
-    def __init__(self, message: str, may_be_delivered: bool = True) -> None:
-        super().__init__(message)
-        self.may_be_delivered = may_be_delivered
+    """A request got no complete response. The node may have received it."""
 
 
 class ApiError(QledgerError):
-    """A node's error response, which is not proved. docs/api.md lists each `code`."""
+    """A node's error response. Only an account's `not_found` is proved. docs/api.md lists each `code`."""
 
     def __init__(self, http_status: int, code: str, message: str, retry_after_s: float = 0.0) -> None:
         super().__init__(f"{code}: {message}")
+        self.http_status = http_status
         self.code = code
         self.message = message
         self.retry_after_s = retry_after_s
@@ -34,3 +37,29 @@ class ApiError(QledgerError):
 
 class UnavailableError(QledgerError):
     """No node gave a verifiable response before the timeout. The message has each node's last error."""
+
+
+class ConflictError(QledgerError):
+    """Two valid certificates contradict each other. Every later call of the client raises this error too."""
+
+    def __init__(self, first: "CertifiedHeader", second: "CertifiedHeader") -> None:
+        super().__init__(first, second)
+        self.certified_headers = (first, second)
+        # The file that holds both, if it could be written.
+        self.path: Path | None = None
+
+    def __str__(self) -> str:
+        first, second = (certified.header.height for certified in self.certified_headers)
+        return (
+            f"CONFLICT: the valid certificates of heights {first} and {second} contradict each other; both are in "
+            f"{self.path or 'certified_headers'}. Do not rely on any listed node until the network's operators have "
+            "examined them"
+        )
+
+
+class StateError(QledgerError):
+    """The state directory is damaged, or cannot be read or written."""
+
+
+# The failures of one node, after which another node may still answer.
+NODE_ERRORS = (VerificationError, TransportError, ApiError)

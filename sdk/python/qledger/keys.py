@@ -6,10 +6,16 @@ from pathlib import Path
 from typing import Self
 
 from ed25519_zebra import ed_verify  # type: ignore[import-untyped]
+from nacl.bindings import crypto_core_ed25519_add
+from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey
+
+from .files import sync_directory
 
 KEY_FILE_PREFIX = b"qledger-secret-key-v1:"
 MAX_KEY_FILE_BYTES = 1024
+FIELD_ORDER = (1 << 255) - 19
+IDENTITY_POINT = (1).to_bytes(32, "little")
 
 
 def build_message(label: bytes, chain_id: bytes, payload: bytes) -> bytes:
@@ -19,6 +25,18 @@ def build_message(label: bytes, chain_id: bytes, payload: bytes) -> bytes:
 def verify_signature(key: bytes, message: bytes, signature: bytes) -> bool:
     """Verify under ZIP-215 rules. libsodium refuses some signatures that nodes accept, so it only signs."""
     return bool(ed_verify(signature, message, key))
+
+
+def is_usable_key(key: bytes) -> bool:
+    """Nobody can sign for a key that is no curve point, and anybody can for one of small order (V18)."""
+    if int.from_bytes(key, "little") % (1 << 255) >= FIELD_ORDER:
+        return False
+    try:
+        for _ in range(3):
+            key = crypto_core_ed25519_add(key, key)
+    except CryptoError:
+        return False
+    return key != IDENTITY_POINT
 
 
 class SecretKey:
@@ -55,6 +73,7 @@ class SecretKey:
             file.write(KEY_FILE_PREFIX + bytes(self._key).hex().encode() + b"\n")
             file.flush()
             os.fsync(file.fileno())
+        sync_directory(Path(path).parent)
 
     def sign_message(self, message: bytes) -> bytes:
         return self._key.sign(message).signature

@@ -26,10 +26,7 @@ class Expired:
 
 @dataclass(frozen=True, slots=True)
 class Refused:
-    """Nodes report that they did not admit it during this call.
-
-    That is not proved, and says nothing about an earlier copy: sign a replacement only after Expired.
-    """
+    """The client's own check shows that the signature is invalid, so no block can execute these bytes."""
 
     code: str
     message: str
@@ -37,7 +34,10 @@ class Refused:
 
 @dataclass(frozen=True, slots=True)
 class OutcomeUnknown:
-    """It may have settled, or may settle later. Send the same bytes again; do not sign a replacement."""
+    """It may have settled, or may settle later. Send the same bytes again; do not sign a replacement.
+
+    A node's refusal has no proof, so it appears only as the `reason`.
+    """
 
     reason: str
 

@@ -1,15 +1,33 @@
-"""Accounts, receipts and statement entries, decoded from proved bytes (E2 and E12 of spec/execution.md)."""
+"""Accounts, receipts and statement entries, decoded from proved bytes (E2, E12, V2 and V19 in spec/)."""
 
 import struct
 from dataclasses import dataclass
-from typing import Literal, Self
+from typing import Literal, Self, get_args
 
 ACCOUNT = struct.Struct("<32sQQ")
 RECEIPT = struct.Struct("<32s16sBB6xIIQQQQQ")
+RECEIPT_PARTIES = struct.Struct("<56xII40x")
 NO_ACCOUNT = 0xFFFFFFFF
 
-Kind = Literal["transfer", "open_account", "rotate_key"]
-KINDS: dict[int, Kind] = {1: "transfer", 2: "open_account", 3: "rotate_key"}
+Direction = Literal["debit", "credit"]
+Kind = Literal[
+    "transfer",
+    "open_account",
+    "rotate_key",
+    "cancel",
+    "open_member_account",
+    "join_member",
+    "freeze",
+    "replace_key",
+    "fund",
+    "defund",
+    "hold",
+    "post",
+    "void",
+    "leg",
+    "release",
+]
+KINDS: dict[int, Kind] = dict(enumerate(get_args(Kind), 1))
 REJECTION_REASONS = (
     None,
     "unknown_sender",
@@ -21,6 +39,22 @@ REJECTION_REASONS = (
     "insufficient_funds",
     "balance_overflow",
     "account_limit",
+    "duplicate",
+    "unusable_key",
+    "debits_frozen",
+    "credits_frozen",
+    "unknown_member",
+    "not_authorized",
+    "account_quota",
+    "has_member",
+    "no_member",
+    "supply_overflow",
+    "unknown_hold",
+    "hold_expired",
+    "hold_exists",
+    "hold_quota",
+    "exceeds_hold",
+    "group_failed",
 )
 
 
@@ -31,6 +65,16 @@ class Account:
     public_key: bytes
     balance: int
     entry_count: int
+    member: int | None = None
+    are_debits_frozen: bool = False
+    are_credits_frozen: bool = False
+
+    @classmethod
+    def decode_record(cls, account: int, height: int, record: bytes) -> Self:
+        public_key, balance, packed = ACCOUNT.unpack(record)
+        attributes, entry_count = divmod(packed, 1 << 48)
+        frozen = bool(attributes >> 12 & 1), bool(attributes >> 13 & 1)
+        return cls(account, height, public_key, balance, entry_count, attributes & 0xFFF or None, *frozen)
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,12 +95,16 @@ class Receipt:
     sender_entry_count: int
     recipient_balance: int
     recipient_entry_count: int
+    is_unique: bool = False
+    # A member id, the flags of a freeze, or the cause of a release: 1 post, 2 void, 3 expiry.
+    detail: int = 0
 
     @classmethod
     def decode_record(cls, height: int, index: int, time_ms: int, record: bytes) -> Self:
         transaction_id, reference, kind, status, sender, recipient, *values = RECEIPT.unpack(record)
         recipient = None if recipient == NO_ACCOUNT else recipient
         reason = REJECTION_REASONS[status]
+        values += record[50] == 1, record[52] | record[53] << 8
         return cls(height, index, time_ms, transaction_id, reference, KINDS[kind], reason, sender, recipient, *values)
 
     def involves_accounts(self, accounts: frozenset[int]) -> bool:
@@ -69,7 +117,7 @@ class StatementEntry:
     """A settled transaction from one account's side. `entry` counts from 1, and `balance` is the one after it."""
 
     entry: int
-    direction: Literal["debit", "credit"]
+    direction: Direction
     counterparty: int | None
     balance: int
     receipt: Receipt
@@ -77,5 +125,7 @@ class StatementEntry:
     @classmethod
     def from_receipt(cls, account: int, receipt: Receipt) -> Self:
         if receipt.sender == account:
-            return cls(receipt.sender_entry_count, "debit", receipt.recipient, receipt.sender_balance, receipt)
-        return cls(receipt.recipient_entry_count, "credit", receipt.sender, receipt.recipient_balance, receipt)
+            direction: Direction = "credit" if receipt.kind == "release" else "debit"
+            return cls(receipt.sender_entry_count, direction, receipt.recipient, receipt.sender_balance, receipt)
+        direction = "debit" if receipt.kind == "defund" else "credit"
+        return cls(receipt.recipient_entry_count, direction, receipt.sender, receipt.recipient_balance, receipt)

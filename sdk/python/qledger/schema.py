@@ -13,7 +13,8 @@ from msgspec import Meta, Struct
 from .commitments import compute_hash
 from .errors import VerificationError
 
-PROTOCOL_VERSION = 1
+# Set in the encoded epoch of a membership that has rules.
+RULES_FLAG = 1 << 63
 
 U8 = Annotated[int, Meta(ge=0, lt=1 << 8)]
 U16 = Annotated[int, Meta(ge=0, lt=1 << 16)]
@@ -21,6 +22,7 @@ U32 = Annotated[int, Meta(ge=0, lt=1 << 32)]
 U63 = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 # msgspec cannot express a bound above 2^63 - 1, so encode_integer checks it.
 U64 = Annotated[int, Meta(ge=0)]
+Hex16 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{32}\Z")]
 Hex32 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")]
 Hex64 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{128}\Z")]
 Hex = Annotated[str, Meta(pattern=r"\A(?:[0-9a-fA-F]{2})*\Z", max_length=4096)]
@@ -48,6 +50,10 @@ def encode_list(items: Iterable[bytes]) -> bytes:
 
 def encode_string(text: str) -> bytes:
     return encode_integer(len(text.encode()), 4) + text.encode()
+
+
+def encode_optional_account(account: int | None) -> bytes:
+    return b"\x00" if account is None else b"\x01" + encode_integer(account, 4)
 
 
 class Fraction(Struct):
@@ -115,23 +121,57 @@ class Validator(Struct):
         )
 
 
+class Member(Struct):
+    name: str
+    account_quota: U32
+    account: U32 | None = None
+
+    def encode_borsh(self) -> bytes:
+        return encode_string(self.name) + encode_optional_account(self.account) + encode_integer(self.account_quota, 4)
+
+
+class Rules(Struct):
+    """The chain's settings under rule version 2."""
+
+    version: U16 = 2
+    max_lifetime_ms: U32 = 1_024_000
+    window_limit: U64 = 1 << 27
+    hold_quota: U32 = 250_000
+    issuer: U32 | None = None
+    members: list[Member] = []
+
+    def encode_borsh(self) -> bytes:
+        return b"".join(
+            [
+                encode_integer(self.version, 2),
+                encode_integer(self.max_lifetime_ms, 4),
+                encode_integer(self.window_limit, 8),
+                encode_integer(self.hold_quota, 4),
+                encode_optional_account(self.issuer),
+                encode_list(member.encode_borsh() for member in self.members),
+            ]
+        )
+
+
 class Membership(Struct):
     epoch: U63
     change_count: U64
     parameters: Parameters
     implementations: list[str]
     validators: list[Validator]
+    rules: Rules | None = None
 
     def compute_hash(self) -> bytes:
         return compute_hash(
             0x13,
             b"".join(
                 [
-                    encode_integer(self.epoch, 8),
+                    encode_integer(self.epoch | (RULES_FLAG if self.rules else 0), 8),
                     encode_integer(self.change_count, 8),
                     self.parameters.encode_borsh(),
                     encode_list(map(encode_string, self.implementations)),
                     encode_list(validator.encode_borsh() for validator in self.validators),
+                    self.rules.encode_borsh() if self.rules else b"",
                 ]
             ),
         )
@@ -146,6 +186,7 @@ class Genesis(Struct):
     parameters: Parameters
     implementations: list[str]
     validators: list[ValidatorEntry]
+    rules: Rules | None = None
 
     def compute_chain_id(self) -> bytes:
         return compute_hash(
@@ -160,12 +201,14 @@ class Genesis(Struct):
                     self.parameters.encode_borsh(),
                     encode_list(map(encode_string, self.implementations)),
                     encode_list(entry.encode_borsh() for entry in self.validators),
+                    self.rules.encode_borsh() if self.rules else b"",
                 ]
             ),
         )
 
     def build_membership(self) -> Membership:
-        return Membership(0, 0, self.parameters, self.implementations, [Validator(entry) for entry in self.validators])
+        validators = [Validator(entry) for entry in self.validators]
+        return Membership(0, 0, self.parameters, self.implementations, validators, self.rules)
 
 
 def read_genesis(path: str | Path) -> Genesis:
@@ -289,6 +332,7 @@ class MerkleProof(Struct):
     record_count: U63
     group: Hex
     siblings: list[Hex32]
+    salt: Hex16 | None = None
 
 
 class AccountProof(Struct):
@@ -302,7 +346,7 @@ class AccountView(Struct):
 
 
 class ReceiptPosition(Struct):
-    """The part of a receipt, statement entry or stream event that is needed to fetch its proved bytes."""
+    """The part of a receipt or statement entry that is needed to fetch its proved bytes."""
 
     id: Hex32
     height: U63
@@ -311,6 +355,9 @@ class ReceiptPosition(Struct):
 
 class NodeStatus(Struct):
     chain_id: Hex32
+    state: str = "live"
+    height: U63 = 0
+    backlog_count: U63 = 0
 
 
 class TransactionStatus(Struct):
@@ -318,14 +365,12 @@ class TransactionStatus(Struct):
     height: U63
     receipt: ReceiptPosition | None
     proof: MerkleProof | None = None
+    unknown_reason: str | None = None
+    message: str | None = None
 
 
 class StatementPage(Struct):
     entries: list[ReceiptPosition]
-
-
-class StreamProgress(Struct):
-    height: U63
 
 
 class ErrorDetail(Struct):

@@ -1,4 +1,4 @@
-"""Takes transactions to a terminal result: resends the same bytes, fails over, and verifies what nodes report."""
+"""Takes transactions to a terminal result: resends the same bytes, and verifies what nodes report."""
 
 import struct
 import time
@@ -6,147 +6,156 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from .errors import ApiError, QledgerError, TransportError, VerificationError
+from .errors import ApiError, QledgerError, VerificationError
+from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
 from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, convert_receipt
-from .reader import Reader, check_min_height
+from .reader import Reader
 from .schema import ReceiptPosition, TransactionStatus
+from .session import Session
 from .transactions import MAX_LIFETIME, Transaction, get_expiry_height
-from .transport import Node, NodeSet, decode_records, encode_records, format_timeout
+from .transport import Node, decode_records, encode_records, sanitize_text
 
-# How long one node may keep a transaction pending before the next node gets it too.
-ATTEMPT_WAIT_S = 4.0
-REFUSAL_CONFIRMATION_COUNT = 2
+# How long one request waits at a node for the results.
+REQUEST_WAIT_S = 10.0
 RESULT = struct.Struct("<BB2xIQ")
 PENDING, SETTLED, REJECTED, EXPIRED, UNKNOWN, REFUSED = range(6)
-BACKLOG_FULL = 6
+# The HTTP status, error code and message of each refusal.
 REFUSALS = {
-    1: Refused("malformed_transaction", "the transaction is malformed"),
-    2: Refused("invalid_signature", "the signature is not valid for this transaction, key and chain"),
-    3: Refused("expiry_too_far", f"expiry_height is more than {MAX_LIFETIME} above the finalized height"),
-    4: Refused("unknown_sender", "the sender's account does not exist"),
-    5: Refused("wrong_key", "the signing key does not own the sender's account"),
+    1: (400, "malformed_transaction", "the transaction is malformed"),
+    2: (422, "invalid_signature", "the signature is not valid for this transaction, key and chain"),
+    3: (422, "expiry_too_far", f"expiry_height is more than {MAX_LIFETIME} above the finalized height"),
+    4: (422, "unknown_sender", "the sender's account does not exist"),
+    5: (422, "wrong_key", "the signing key does not own the sender's account"),
+    6: (503, "backlog_full", "the backlog is full"),
+    7: (429, "rate_limited", "the budget of rejected transactions is used up"),
+    8: (429, "rate_limited", "the budget of new accounts is used up"),
 }
 
 
 @dataclass(slots=True)
 class Tracker:
-    """The reports so far about one transaction. `transaction` is None in a look-up."""
+    """The reports so far about one transaction. The concurrent requests of one call share it."""
 
     id: bytes
-    transaction: Transaction | None
+    transaction: Transaction
     outcome: Outcome | None = None
-    may_be_admitted: bool = False
-    refusing_urls: set[str] = field(default_factory=set)
-    expiry_urls: set[str] = field(default_factory=set)
+    # One entry for each report of `expired` after the expiry height was certified.
+    expiry_urls: list[str] = field(default_factory=list)
+    # No node supplies a receipt, so the blocks of the transaction's lifetime must decide.
+    needs_scan: bool = False
 
 
 @dataclass(frozen=True)
 class Submitter:
-    nodes: NodeSet
+    session: Session
     reader: Reader
     expiry_confirmation_count: int | None
 
-    def resolve_outcomes(self, trackers: Sequence[Tracker], timeout_s: float) -> list[Outcome]:
-        deadline, unresolved = time.monotonic() + timeout_s, list(trackers)
-        errors: dict[str, QledgerError] = {}
-        for attempt_count, node in enumerate(self.nodes.iterate_nodes(deadline, errors), 1):
+    def submit_chunk(self, transactions: Sequence[Transaction]) -> list[Outcome]:
+        trackers = [Tracker(transaction.id, transaction) for transaction in transactions]
+        kind, reason = RequestKind.from_block_interval(self.session.nodes.block_interval_s, len(trackers)), ""
+        submit = partial(self.session.run_call, kind, partial(self._submit_to_node, trackers))
+        # The scan is exempt from the call's timeout: it keeps no progress, so one that exceeded it would never finish.
+        for run_step in (submit, partial(self._decide_expiries, trackers)):
             try:
-                self._query_node(node, unresolved, min(ATTEMPT_WAIT_S, timeout_s / 2, node.request_timeout_s / 2))
-                errors.pop(node.url, None)
+                run_step()
             except QledgerError as error:
-                self.nodes.record_error(errors, node, error)
-            # After each pass, because a node may still supply the receipt, and at the timeout.
-            if attempt_count % len(self.nodes.urls) == 0 or time.monotonic() >= deadline:
-                try:
-                    self._prove_expiries(unresolved, timeout_s)
-                except QledgerError as error:
-                    errors["proof of expiry"] = error
-            if not (unresolved := [tracker for tracker in unresolved if tracker.outcome is None]):
-                break
-        unknown = OutcomeUnknown(f"outcome unknown: {format_timeout(errors)}")
-        return [tracker.outcome or unknown for tracker in trackers]
-
-    def _fetch_results(self, node: Node, trackers: list[Tracker], wait_s: float) -> list[tuple[int, int, int, int]]:
-        """Return (state, reason, index, height) for each tracker, as in a QLRS record."""
-        chain_id, min_height = self.reader.chain.chain_id, self.reader.chain.height
-        query = {"wait_ms": int(1000 * wait_s), "min_height": min_height}
-        if trackers[0].transaction is None:
-            status = node.fetch_json(f"transactions/{trackers[0].id.hex()}", query, TransactionStatus)
-            check_min_height(status.height, min_height)
-            if status.receipt is not None:
-                return [(SETTLED, 0, status.receipt.index, status.receipt.height)]
-            return [(EXPIRED if status.status == "expired" else PENDING, 0, 0, 0)]
-        records = [tracker.transaction.data for tracker in trackers if tracker.transaction]
-        data = node.fetch_bytes("transactions/batch", query, encode_records(b"QLTX", chain_id, 0, records))
-        height, results = decode_records(b"QLRS", chain_id, RESULT.size, data)
-        check_min_height(height, min_height)
-        if len(results) != RESULT.size * len(trackers):
-            raise VerificationError(f"the response has {len(results) // RESULT.size} results, expected {len(trackers)}")
-        return list(RESULT.iter_unpack(results))
-
-    def _query_node(self, node: Node, trackers: list[Tracker], wait_s: float) -> None:
+                reason = str(error)
+        outcomes = [tracker.outcome or OutcomeUnknown(f"outcome unknown: {reason}") for tracker in trackers]
         try:
-            results = self._fetch_results(node, trackers, wait_s)
+            self.session.state.save_head()
         except QledgerError as error:
-            for tracker in trackers:
-                if isinstance(error, ApiError) and not error.is_retryable and tracker.transaction:
-                    self._record_refusal(tracker, node, Refused(error.code, error.message))
-                elif not isinstance(error, TransportError) or error.may_be_delivered:
-                    tracker.may_be_admitted = True
-            raise
+            return [OutcomeUnknown(f"outcome unknown: {error}")] * len(trackers)
+        return outcomes
+
+    def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
+        kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s)
+        try:
+            return self.session.run_call(kind, partial(self._wait_at_node, transaction_id))
+        except QledgerError as error:
+            return OutcomeUnknown(f"outcome unknown: no receipt has this id, which may be mistyped: {error}")
+
+    def _build_wait_query(self, node: Node) -> dict[str, int]:
+        return {"wait_ms": int(1000 * min(REQUEST_WAIT_S, self.session.timeout_s / 2, node.request_timeout_s / 2))}
+
+    def _wait_at_node(self, transaction_id: bytes, node: Node) -> Outcome:
+        while True:
+            next_request_time = time.monotonic() + RETRY_DELAY_S
+            path = f"transactions/{transaction_id.hex()}"
+            status = node.fetch_json(path, self._build_wait_query(node), TransactionStatus)
+            node.check_min_height(status.height)
+            if status.receipt is not None:
+                position = ReceiptPosition(transaction_id.hex(), status.receipt.height, status.receipt.index)
+                return convert_receipt(self.reader.fetch_receipts(node, [position])[0])
+            if status.status != "pending" and status.unknown_reason != "not_received":
+                message = status.message or f"the node reports {status.status}; send the signed bytes for a proof"
+                raise ApiError(404, "not_found", sanitize_text(message, 512))
+            time.sleep(max(0, next_request_time - time.monotonic()))
+
+    def _submit_to_node(self, trackers: list[Tracker], node: Node) -> None:
+        """Return when no tracker is open. Keep a request open while `node` reports a transaction as pending."""
+        chain_id, next_request_time, refusal = self.session.chain.chain_id, time.monotonic(), None
+        while trackers := [tracker for tracker in trackers if tracker.outcome is None and not tracker.needs_scan]:
+            if refusal:
+                raise refusal
+            time.sleep(max(0, next_request_time - time.monotonic()))
+            next_request_time = time.monotonic() + RETRY_DELAY_S
+            body = encode_records(b"QLTX", chain_id, 0, [tracker.transaction.data for tracker in trackers])
+            data = node.fetch_bytes("transactions/batch", self._build_wait_query(node), body)
+            results = list(RESULT.iter_unpack(decode_records(b"QLRS", chain_id, RESULT.size, data)[1]))
+            if len(results) != len(trackers):
+                raise VerificationError(f"the response has {len(results)} results, expected {len(trackers)}")
+            refusal = self._record_results(node, trackers, results)
+            if any(result[0] == PENDING for result in results):
+                refusal = None
+
+    def _record_results(self, node: Node, trackers: list[Tracker], results: list[tuple[int, ...]]) -> ApiError | None:
+        """Record what can be proved. Return the node's reason for a transaction that stays open and is not pending."""
         claims: list[tuple[ReceiptPosition, Tracker]] = []
-        refusal_error = None
+        errors: list[ApiError] = []
         for tracker, (state, reason, index, height) in zip(trackers, results, strict=True):
-            if state == EXPIRED:
-                tracker.expiry_urls.add(node.url)
-            elif state == REFUSED and reason == BACKLOG_FULL:
-                refusal_error = refusal_error or ApiError(503, "backlog_full", "the backlog is full", retry_after_s=1)
-            elif state == REFUSED and (refusal := REFUSALS.get(reason)):
-                self._record_refusal(tracker, node, refusal)
-                refusal_error = refusal_error or ApiError(422, refusal.code, refusal.message)
-            else:
-                tracker.may_be_admitted = True
-                if state in (SETTLED, REJECTED):
-                    claims.append((ReceiptPosition(tracker.id.hex(), height, index), tracker))
+            if state in (SETTLED, REJECTED):
+                # Former keys must not place a new transaction in a block that is too old for a hash chain.
+                if height not in tracker.transaction.list_heights():
+                    raise VerificationError(f"height {height} is outside the lifetime of {tracker.id.hex()}")
+                claims.append((ReceiptPosition(tracker.id.hex(), height, index), tracker))
+            elif state == EXPIRED:
+                self._record_expiry_report(node, tracker)
+                errors.append(ApiError(503, "expired", "the transaction has expired, which is not proved yet"))
+            elif state == REFUSED:
+                error = ApiError(*REFUSALS.get(reason, (422, "refused", f"refusal {reason}")), MAX_RETRY_DELAY_S)
+                if error.code == "invalid_signature" and not tracker.transaction.has_valid_signature():
+                    tracker.outcome = Refused(error.code, error.message)
+                else:
+                    errors.append(error)
+            elif state != PENDING:
+                errors.append(ApiError(410, "history_unavailable", "the node lacks a block; list an archive node"))
         claims.sort(key=lambda claim: claim[0].height)
         receipts = self.reader.fetch_receipts(node, [position for position, _ in claims])
         for (_, tracker), receipt in zip(claims, receipts, strict=True):
             tracker.outcome = convert_receipt(receipt)
-        self._confirm_expiries(node, trackers)
-        if refusal_error:
-            raise refusal_error
+        # A retryable reason takes precedence, because the call ends once no node gives one.
+        return max(errors, key=lambda error: error.is_retryable, default=None)
 
-    def _record_refusal(self, tracker: Tracker, node: Node, refusal: Refused) -> None:
-        tracker.refusing_urls.add(node.url)
-        is_confirmed = len(tracker.refusing_urls) >= min(REFUSAL_CONFIRMATION_COUNT, len(self.nodes.urls))
-        transaction = tracker.transaction
-        is_proved = refusal.code == "invalid_signature" and transaction and not transaction.has_valid_signature()
-        if is_proved or (is_confirmed and not tracker.may_be_admitted):
-            tracker.outcome = refusal
+    def _record_expiry_report(self, node: Node, tracker: Tracker) -> None:
+        expiry_height, confirmation_count = get_expiry_height(tracker.id), self.expiry_confirmation_count
+        is_certified = self.session.chain.head.height >= expiry_height
+        if not is_certified and self.session.headers.fetch_latest_header(node).height < expiry_height:
+            raise VerificationError(f"the node reports `expired` before expiry height {expiry_height}")
+        tracker.expiry_urls.append(node.url)
+        # Another node may have the receipt, which is far cheaper than a scan. A repeated report means that none does.
+        tracker.needs_scan = len(tracker.expiry_urls) >= min(confirmation_count or 2, len(self.session.nodes.urls))
+        if confirmation_count is not None and len(set(tracker.expiry_urls)) >= confirmation_count:
+            tracker.outcome = tracker.outcome or Expired()
 
-    def _confirm_expiries(self, node: Node, trackers: list[Tracker]) -> None:
-        required_count = self.expiry_confirmation_count
-        for tracker in trackers:
-            if tracker.outcome is None and required_count is not None and len(tracker.expiry_urls) >= required_count:
-                # At least the expiry height itself must be certified.
-                if self.reader.chain.height < (expiry_height := get_expiry_height(tracker.id)):
-                    self.reader.fetch_header(node, expiry_height)
-                tracker.outcome = Expired()
-
-    def _prove_expiries(self, trackers: list[Tracker], timeout_s: float) -> None:
-        """Decide each unconfirmed report of `expired` from every block in the lifetime, with `timeout_s` for each."""
+    def _decide_expiries(self, trackers: list[Tracker]) -> None:
+        """Decide each unconfirmed report of `expired` from every block in the lifetime, with the timeout for each."""
         reported = [tracker for tracker in trackers if tracker.outcome is None and tracker.expiry_urls]
-        if not reported:
-            return
-        deadline = time.monotonic() + timeout_s
-        latest_height = self.nodes.run_with_failover(deadline, self.reader.fetch_latest_header).height
-        reported = [tracker for tracker in reported if get_expiry_height(tracker.id) <= latest_height]
         outcomes: dict[bytes, Outcome] = {tracker.id: Expired() for tracker in reported}
-        expiries = {get_expiry_height(transaction_id) for transaction_id in outcomes}
-        heights = {height for expiry in expiries for height in range(max(1, expiry - MAX_LIFETIME + 1), expiry + 1)}
-        for height in sorted(heights):
-            deadline = time.monotonic() + timeout_s
-            block = self.nodes.run_with_failover(deadline, partial(self.reader.fetch_block_receipts, height=height))
+        lifetimes = {tracker.transaction.list_heights() for tracker in reported}
+        # In descending order each header is verified by its child's hash, without signature checks.
+        for height in sorted({height for lifetime in lifetimes for height in lifetime}, reverse=True):
+            block = self.reader.get_block_receipts(height)
             for index in range(block.receipt_count):
                 if block.get_id(index) in outcomes:
                     outcomes[block.get_id(index)] = convert_receipt(block.get_receipt(index))

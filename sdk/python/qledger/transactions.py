@@ -5,7 +5,7 @@ import struct
 from dataclasses import dataclass
 
 from .commitments import compute_hash
-from .keys import SecretKey, build_message, verify_signature
+from .keys import SecretKey, build_message, is_usable_key, verify_signature
 
 MAX_LIFETIME = 1024
 BODY = struct.Struct("<BB2xIQQQ16s32s32s")
@@ -47,6 +47,12 @@ def check_bytes(name: str, value: bytes, length: int) -> bytes:
     return value
 
 
+def check_new_key(public_key: bytes) -> bytes:
+    if not is_usable_key(check_bytes("public_key", public_key, 32)):
+        raise ValueError(f"public_key {public_key.hex()} is no canonical curve point, or has small order")
+    return public_key
+
+
 def get_expiry_height(transaction_id: bytes) -> int:
     return int.from_bytes(transaction_id[:8], "big")
 
@@ -66,6 +72,12 @@ class Transaction:
     def id(self) -> bytes:
         expiry_big_endian = self.data[16:24][::-1]
         return expiry_big_endian + compute_hash(0x08, self.chain_id + self.data[: BODY.size])[:24]
+
+    def list_heights(self) -> range:
+        """Return the heights that can execute it. A body of version 2 has its own lifetime (V7)."""
+        expiry_height = int.from_bytes(self.data[16:24], "little")
+        lifetime = int.from_bytes(self.data[2:4], "little") if self.data[0] == 2 else MAX_LIFETIME
+        return range(max(0, expiry_height - lifetime) + 1, expiry_height + 1)
 
     def has_valid_signature(self) -> bool:
         message = build_message(SIGNATURE_LABEL, self.chain_id, self.data[: BODY.size])
@@ -87,9 +99,9 @@ def sign_transaction(
         case Transfer(recipient, amount):
             kind, target = 1, check_integer("recipient", recipient, 32).to_bytes(32, "little")
         case OpenAccount(public_key, amount):
-            kind, target = 2, check_bytes("public_key", public_key, 32)
+            kind, target = 2, check_new_key(public_key)
         case RotateKey(public_key):
-            kind, amount, target = 3, 0, check_bytes("public_key", public_key, 32)
+            kind, amount, target = 3, 0, check_new_key(public_key)
         case _:
             raise ValueError(f"action is {action!r:.80}, expected Transfer, OpenAccount or RotateKey")
     body = BODY.pack(

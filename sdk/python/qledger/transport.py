@@ -1,27 +1,26 @@
-"""HTTP requests to one node, with limits on time and size, and failover between nodes."""
+"""HTTP requests to one node, with limits on time and size."""
 
 import ipaddress
 import ssl
 import struct
+import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import TypeVar
+from typing import Self, TypeVar
 
 import httpx
 
-from .errors import ApiError, QledgerError, TransportError, UnavailableError, VerificationError, WrongChainError
+from .errors import ApiError, QledgerError, TransportError, VerificationError
 from .schema import ErrorResponse, decode_json
 
 # The receipts of a full block take 52 MiB.
 MAX_RESPONSE_BYTES = 64 << 20
 MAX_ERROR_BYTES = 64 << 10
 CONNECT_TIMEOUT_S = 2.0
-RETRY_DELAY_S = 0.1
-# Caps a node's retry hint, so that one node cannot keep the client from the others.
-MAX_RETRY_DELAY_S = 1.0
+MAX_IDLE_CONNECTIONS = 64
+SALT_SIZE = 16
 LIST_HEADER = struct.Struct("<4sH2xQQ32s")
 
 Query = Mapping[str, int | str]
@@ -32,13 +31,15 @@ def encode_records(magic: bytes, chain_id: bytes, height: int, records: Sequence
     return LIST_HEADER.pack(magic, 1, len(records), height, chain_id) + b"".join(records)
 
 
-def decode_records(magic: bytes, chain_id: bytes, record_size: int, data: bytes) -> tuple[int, bytes]:
-    """Return the height in a binary list's header, and its concatenated records."""
-    record_count, remainder = divmod(len(data) - LIST_HEADER.size, record_size)
-    height = int.from_bytes(data[16:24], "little")
-    if record_count < 0 or remainder or not data.startswith(LIST_HEADER.pack(magic, 1, record_count, height, chain_id)):
-        raise VerificationError(f"the response is not a version 1 {magic.decode()} list for chain {chain_id.hex()}")
-    return height, data[LIST_HEADER.size :]
+def decode_records(magic: bytes, chain_id: bytes, record_size: int, data: bytes) -> tuple[bytes, bytes]:
+    """Return a binary list's salt, which is empty except for receipts under rule version 2, and its records."""
+    version = 2 if data.startswith(b"QLRC\x02") else 1
+    start = LIST_HEADER.size + (SALT_SIZE if version == 2 else 0)
+    record_count, remainder = divmod(len(data) - start, record_size)
+    header = LIST_HEADER.pack(magic, version, max(0, record_count), int.from_bytes(data[16:24], "little"), chain_id)
+    if record_count < 0 or remainder or not data.startswith(header):
+        raise VerificationError(f"the response is not a {magic.decode()} list for chain {chain_id.hex()}")
+    return data[LIST_HEADER.size : start], data[start:]
 
 
 def sanitize_text(text: str, max_length: int) -> str:
@@ -63,31 +64,41 @@ class Node:
     url: str
     request_timeout_s: float
     deadline: float
+    # Set when the call has ended, so that a hedged copy sends and verifies nothing more.
+    call_ended: threading.Event | None = None
+    # Sent with every request that names no other.
+    min_height: int = 0
 
-    @contextmanager
-    def open_response(
-        self, path: str, query: Query, timeout_s: float, body: bytes | None = None
-    ) -> Iterator[httpx.Response]:
-        if timeout_s <= 0:
-            raise TransportError("the timeout passed before the request", may_be_delivered=False)
+    def replace_min_height(self, min_height: int) -> Self:
+        return replace(self, min_height=min_height)
+
+    def check_min_height(self, height: int) -> None:
+        if height < self.min_height:
+            raise VerificationError(f"the response is from height {height}, below min_height {self.min_height}")
+
+    def _check_call_is_open(self) -> None:
+        if self.http.is_closed or (self.call_ended and self.call_ended.is_set()):
+            raise TransportError("the call has ended, or the client is closed")
+
+    def fetch_bytes(self, path: str, query: Query, body: bytes | None = None) -> bytes:
+        self._check_call_is_open()
+        if (timeout_s := min(self.deadline - time.monotonic(), self.request_timeout_s)) <= 0:
+            raise TransportError("the timeout passed before the request")
         method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": "application/octet-stream"})
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CONNECT_TIMEOUT_S))
         url, deadline = f"{self.url}/v1/{path}", time.monotonic() + timeout_s
+        query = {"min_height": self.min_height, **query} if self.min_height else query
         try:
             with self.http.stream(
                 method, url, params=query, content=body, headers=headers, timeout=timeout
             ) as response:
                 if response.status_code != 200:
                     raise parse_api_error(response.status_code, read_body(response, MAX_ERROR_BYTES, deadline))
-                yield response
+                data = read_body(response, MAX_RESPONSE_BYTES, deadline)
         except httpx.HTTPError as error:
-            may_be_delivered = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
-            raise TransportError(f"{type(error).__name__}: {error}", may_be_delivered) from error
-
-    def fetch_bytes(self, path: str, query: Query, body: bytes | None = None) -> bytes:
-        deadline = min(self.deadline, time.monotonic() + self.request_timeout_s)
-        with self.open_response(path, query, deadline - time.monotonic(), body) as response:
-            return read_body(response, MAX_RESPONSE_BYTES, deadline)
+            raise TransportError(f"{type(error).__name__}: {error}") from error
+        self._check_call_is_open()
+        return data
 
     def fetch_json(self, path: str, query: Query, schema: type[T]) -> T:
         return decode_json(self.fetch_bytes(path, query), schema)
@@ -123,57 +134,18 @@ def normalize_url(text: str, has_token: bool) -> str:
     return str(url).rstrip("/")
 
 
-class NodeSet:
-    def __init__(
-        self, urls: Sequence[str], token: str | None, ca_certificate: str | Path | None, request_timeout_s: float
-    ) -> None:
-        if isinstance(urls, str) or not urls:
-            raise ValueError(f"urls is {urls!r}, expected a non-empty list of node URLs")
-        if token is not None and not (token.isascii() and token.isprintable() and token.split() == [token]):
-            raise ValueError("token must be non-empty printable ASCII without whitespace")
-        # A repeated URL must not count twice towards a confirmation.
-        self.urls = list(dict.fromkeys(normalize_url(url, token is not None) for url in urls))
-        self.request_timeout_s = request_timeout_s
-        self.preferred_index = 0
-        headers = {"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {})
-        context = ssl.create_default_context(cafile=ca_certificate)
-        self.http = httpx.Client(headers=headers, verify=context, trust_env=False)
-
-    def iterate_nodes(self, deadline: float, errors: Mapping[str, QledgerError]) -> Iterator[Node]:
-        """Yield each node in turn until `deadline`, with a delay between passes that honours the hints in `errors`."""
-        first_index = self.preferred_index
-        while True:
-            for offset in range(len(self.urls)):
-                if time.monotonic() >= deadline:
-                    return
-                self.preferred_index = index = (first_index + offset) % len(self.urls)
-                yield Node(self.http, self.urls[index], self.request_timeout_s, deadline)
-            hints = [error.retry_after_s for error in errors.values() if isinstance(error, ApiError)]
-            time.sleep(max(0, min(max([RETRY_DELAY_S, *hints]), MAX_RETRY_DELAY_S, deadline - time.monotonic())))
-
-    def record_error(self, errors: dict[str, QledgerError], node: Node, error: QledgerError) -> None:
-        """Also start the next call at the next node, in case this node used up the whole timeout."""
-        self.preferred_index = (self.urls.index(node.url) + 1) % len(self.urls)
-        # A request that the call's own deadline interrupted says less than the node's earlier error.
-        if node.url not in errors or time.monotonic() < node.deadline:
-            errors[node.url] = error
-
-    def run_with_failover(self, deadline: float, attempt: Callable[[Node], T]) -> T:
-        """Return the first successful attempt. Raise a non-retryable error only if every node gives one."""
-        errors: dict[str, QledgerError] = {}
-        for node in self.iterate_nodes(deadline, errors):
-            try:
-                return attempt(node)
-            except QledgerError as error:
-                self.record_error(errors, node, error)
-                if sum(map(is_permanent_error, errors.values())) == len(self.urls):
-                    raise
-        raise UnavailableError(format_timeout(errors))
+def normalize_urls(urls: Sequence[str], has_token: bool) -> list[str]:
+    """Also remove repeated URLs, which must not count as further nodes."""
+    if isinstance(urls, str) or not urls:
+        raise ValueError(f"urls is {urls!r}, expected a non-empty list of node URLs")
+    return list(dict.fromkeys(normalize_url(url, has_token) for url in urls))
 
 
-def is_permanent_error(error: QledgerError) -> bool:
-    return isinstance(error, WrongChainError) or (isinstance(error, ApiError) and not error.is_retryable)
-
-
-def format_timeout(errors: Mapping[str, QledgerError]) -> str:
-    return "; ".join(["no verified result before the timeout", *(f"{url}: {error}" for url, error in errors.items())])
+def create_http_client(token: str | None, ca_certificate: str | Path | None) -> httpx.Client:
+    if token is not None and not (token.isascii() and token.isprintable() and token.split() == [token]):
+        raise ValueError("token must be non-empty printable ASCII without whitespace")
+    headers = {"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {})
+    # Without a limit on connections, requests to a silent node cannot block those to the others.
+    limits = httpx.Limits(max_connections=None, max_keepalive_connections=MAX_IDLE_CONNECTIONS)
+    context = ssl.create_default_context(cafile=ca_certificate)
+    return httpx.Client(headers=headers, verify=context, limits=limits, trust_env=False)

@@ -6,11 +6,12 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
 
-from qledger import SecretKey, Transaction, Transfer, schema, sign_transaction
+from qledger import Client, SecretKey, Transaction, Transfer, schema, sign_transaction
 from qledger.commitments import ACCOUNTS_TAG, RECEIPTS_TAG, compute_commitment, compute_state_root
 from qledger.keys import build_message
 from qledger.records import ACCOUNT, RECEIPT
@@ -22,6 +23,7 @@ ACCOUNT_KEY = SecretKey(bytes([99]) * 32)
 OPERATOR_KEY = SecretKey(bytes([98]) * 32)
 VALIDATOR_KEYS = [SecretKey(bytes([index]) * 32) for index in range(4)]
 INITIAL_BALANCE = 1000
+SHORT_TIMEOUT_S = 1.0
 
 
 def encode_account(entry_count: int) -> bytes:
@@ -49,6 +51,7 @@ class MockChain:
         self.receipts: dict[int, list[bytes]] = {}
         self.transitions: list[schema.Transition] = []
         self.entry_count = 0
+        self.backlog_count = 0
 
     def sign_transfer(self, number: int = 0, expiry_height: int = 100) -> Transaction:
         reference = bytes([number]) * 16
@@ -70,7 +73,10 @@ class MockChain:
         receipts_root = compute_commitment(RECEIPTS_TAG, b"".join(records), RECEIPT.size).hex()
         result = schema.Result(compute_mock_root(height, self.entry_count), receipts_root, ZERO)
         next_hash = (next_membership or self.membership).compute_hash().hex()
-        header = schema.Header(1, height, 0, height, ZERO, result, ZERO, self.membership.epoch, next_hash, ZERO)
+        parent = self.blocks[height - 1].certificate.value if height > 1 else schema.Value(self.chain_id.hex(), result)
+        header = schema.Header(
+            1, height, 0, height, parent.block_hash, parent.result, ZERO, self.membership.epoch, next_hash, ZERO
+        )
         endorsements = [schema.Endorsement(index, 1 << index, None, "") for index in range(4)]
         value = schema.Value(header.compute_hash().hex(), result)
         certificate = schema.Certificate(height, 0, "precommit", value, endorsements)
@@ -126,21 +132,9 @@ class MockChain:
                 records = self.receipts[positions[transaction_id].height]
                 proof = schema.MerkleProof(len(records), b"".join(records).hex(), [])
                 return schema.TransactionStatus("settled", height, positions[transaction_id], proof)
-            case ["stream"]:
-                cursor = tuple(map(int, request.query["cursor"].split("-")))
-                return self.encode_stream(
-                    [item for item in positions.values() if (item.height, item.index) >= cursor], cursor[0]
-                )
+            case ["status"]:
+                return {"chain_id": self.chain_id.hex(), "height": height, "backlog_count": self.backlog_count}
         return None
-
-    def encode_stream(self, positions: Sequence[schema.ReceiptPosition], first_height: int = 1) -> bytes:
-        data = b""
-        for height in range(first_height, len(self.blocks) + 1):
-            for position in positions:
-                if position.height == height:
-                    data += b"event: receipt\ndata: " + msgspec.json.encode(position) + b"\n\n"
-            data += b'event: block\ndata: {"height": %d}\n\n' % height
-        return data
 
 
 @dataclass(frozen=True)
@@ -185,3 +179,23 @@ class MockNode:
     def close(self) -> None:
         self._server.shutdown()
         self._server.server_close()
+
+
+class Network:
+    def __init__(self) -> None:
+        self.chain = MockChain()
+        self.honest_handler: Handler = self.chain.handle_request
+        self.nodes: list[MockNode] = []
+        self.clients: list[Client] = []
+
+    def create_client(self, *handlers: Handler, **options: Any) -> Client:
+        nodes = [MockNode(handler) for handler in handlers]
+        self.nodes += nodes
+        self.clients.append(Client(self.chain.genesis, [node.url for node in nodes], **options))
+        return self.clients[-1]
+
+    def override_path(self, path: str, response: object) -> Handler:
+        return lambda request: response if request.path == path else self.honest_handler(request)
+
+    def override_result(self, state: int, reason: int = 0, index: int = 0, height: int = 0) -> Handler:
+        return self.override_path("transactions/batch", self.chain.encode_results([(state, reason, index, height)]))

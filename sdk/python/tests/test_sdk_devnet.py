@@ -64,11 +64,12 @@ def test_rejections_refusals_and_missing_account(devnet: Devnet, client: Client)
     account, key = devnet.open_funded_account(5)
     overdraft = client.sign_transaction(key, account, Transfer(1, 6))
     corrupted = Transaction(client.chain_id, overdraft.data[:8] + b"\x01" + overdraft.data[9:])
-    rejected, *refused = client.submit_transactions(
+    rejected, refused, unknown = client.submit_transactions(
         [overdraft, corrupted, client.sign_transaction(key, 1, Transfer(2, 1))]
     )
     assert isinstance(rejected, Rejected) and rejected.receipt.reason == "insufficient_funds"
-    assert [outcome.code for outcome in refused if isinstance(outcome, Refused)] == ["invalid_signature", "wrong_key"]
+    assert isinstance(refused, Refused) and refused.code == "invalid_signature"
+    assert isinstance(unknown, OutcomeUnknown) and "wrong_key" in unknown.reason
     with pytest.raises(ApiError, match="not_found"):
         client.get_account(4_000_000)
 
@@ -134,6 +135,20 @@ def test_membership_transition_failover_and_halt(tmp_path: Path) -> None:
                     os.kill(process_id, signal.SIGCONT)
             assert isinstance(client.submit_transaction(transaction), Settled)
             assert client.get_account(account).balance == 1_000_000 - 3
+
+
+def test_state_is_shared_with_the_commands(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with run_devnet(tmp_path / "net", FAST_BLOCKS) as devnet:
+        run_command(devnet, "swap", "--validators=0", "--to=sharded")
+        with devnet.create_client() as client:
+            wait_until(lambda: client.get_latest_header().height > 0 and client._chain.get_latest_epoch() > 0)
+        # The command loads the SDK's files first, and then writes its own into an empty directory.
+        for state_directory in (os.environ["XDG_STATE_HOME"], str(tmp_path / "state")):
+            monkeypatch.setenv("XDG_STATE_HOME", state_directory)
+            run_command(devnet, "transfer", "--from=1", "--to=2", "--amount=1")
+            with devnet.create_client() as later_client:
+                assert later_client.verified_height > client.verified_height
+                assert later_client._chain.get_latest_epoch() == 1
 
 
 def test_installed_wheel_runs_readme_example(devnet: Devnet, tmp_path: Path) -> None:

@@ -1,60 +1,36 @@
 """The client against mock nodes that lie, stall or are stale."""
 
 import threading
-from collections.abc import Iterator
 from itertools import islice
-from typing import Any
 
 import pytest
-from mock_network import INITIAL_BALANCE, ZERO, Handler, MockChain, MockNode, Request, encode_account
+from mock_network import (
+    INITIAL_BALANCE,
+    SHORT_TIMEOUT_S,
+    ZERO,
+    Handler,
+    MockChain,
+    Network,
+    Request,
+    encode_account,
+)
 
 from qledger import (
+    ApiError,
     BlockEnd,
     Client,
+    ConflictError,
     Cursor,
     Expired,
     OutcomeUnknown,
     Receipt,
-    Refused,
     Settled,
     UnavailableError,
     WrongChainError,
     schema,
 )
 from qledger.submission import EXPIRED, REFUSED, SETTLED
-from qledger.transport import parse_api_error
-
-SHORT_TIMEOUT_S = 1.0
-
-
-class Network:
-    def __init__(self) -> None:
-        self.chain = MockChain()
-        self.honest_handler: Handler = self.chain.handle_request
-        self.nodes: list[MockNode] = []
-        self.clients: list[Client] = []
-
-    def create_client(self, *handlers: Handler, **options: Any) -> Client:
-        nodes = [MockNode(handler) for handler in handlers]
-        self.nodes += nodes
-        self.clients.append(Client(self.chain.genesis, [node.url for node in nodes], **options))
-        return self.clients[-1]
-
-    def override_path(self, path: str, response: object) -> Handler:
-        return lambda request: response if request.path == path else self.honest_handler(request)
-
-    def override_result(self, state: int, reason: int = 0, index: int = 0, height: int = 0) -> Handler:
-        return self.override_path("transactions/batch", self.chain.encode_results([(state, reason, index, height)]))
-
-
-@pytest.fixture
-def network() -> Iterator[Network]:
-    network = Network()
-    yield network
-    for client in network.clients:
-        client.close()
-    for node in network.nodes:
-        node.close()
+from qledger.transport import encode_records, parse_api_error
 
 
 @pytest.mark.parametrize(
@@ -120,10 +96,10 @@ def test_withheld_transition_causes_failover(network: Network) -> None:
 def test_timeout_is_outcome_unknown_and_resends_are_identical(network: Network) -> None:
     network.chain.append_block()
     transaction = network.chain.sign_transfer()
-    client = network.create_client(network.honest_handler, network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
+    client = network.create_client(network.honest_handler, network.honest_handler, timeout_s=4)
     assert isinstance(client.submit_transaction(transaction), OutcomeUnknown)
     for node in network.nodes:
-        assert {request.body[56:] for request in node.requests} == {transaction.data}
+        assert {request.body[56:] for request in node.requests if request.body} == {transaction.data}
 
 
 def test_stalled_node_causes_failover(network: Network) -> None:
@@ -131,21 +107,6 @@ def test_stalled_node_causes_failover(network: Network) -> None:
     network.chain.append_block([transaction])
     client = network.create_client(lambda _: release.wait(), network.honest_handler, request_timeout_s=0.5)
     assert isinstance(client.submit_transaction(transaction), Settled)
-    release.set()
-
-
-def test_call_after_a_timeout_starts_at_the_next_node(network: Network) -> None:
-    transaction, release = network.chain.sign_transfer(), threading.Event()
-    network.chain.append_block([transaction])
-    reader, sender = (
-        network.create_client(lambda _: release.wait(), network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
-        for _ in range(2)
-    )
-    with pytest.raises(UnavailableError):
-        reader.get_account(0)
-    assert reader.get_account(0).entry_count == 1
-    assert isinstance(sender.submit_transaction(transaction), OutcomeUnknown)
-    assert isinstance(sender.submit_transaction(transaction), Settled)
     release.set()
 
 
@@ -169,7 +130,7 @@ def test_last_header_of_an_epoch_ends_that_epoch(network: Network) -> None:
         client.get_latest_header()
 
 
-def test_transition_evicts_cached_blocks_of_the_former_membership(network: Network) -> None:
+def test_transition_below_a_returned_block_is_a_conflict(network: Network) -> None:
     forked_chain, transaction = MockChain(), network.chain.sign_transfer(expiry_height=2)
     forked_chain.append_block()
     forked_chain.append_block()
@@ -179,8 +140,11 @@ def test_transition_evicts_cached_blocks_of_the_former_membership(network: Netwo
     handlers: list[Handler] = [forked_chain.handle_request]
     client = network.create_client(lambda request: handlers[-1](request))
     assert next(client.stream_receipts(cursor=Cursor(2))) == BlockEnd(2)
-    handlers.append(network.override_result(EXPIRED))
-    assert isinstance(client.submit_transaction(transaction), Settled)
+    handlers.append(network.honest_handler)
+    with pytest.raises(ConflictError):
+        client.get_latest_header()
+    outcome = client.submit_transaction(transaction)
+    assert isinstance(outcome, OutcomeUnknown) and "CONFLICT" in outcome.reason
 
 
 def test_error_text_of_a_node_has_no_control_characters() -> None:
@@ -247,12 +211,31 @@ def test_expiry_requires_a_certified_expiry_height(network: Network, node_count:
     assert client.submit_transaction(network.chain.sign_transfer(expiry_height=1)) == Expired()
 
 
-def test_refusal_requires_confirmation(network: Network) -> None:
+def test_refusal_leaves_the_outcome_unknown(network: Network) -> None:
     network.chain.append_block()
     transaction, refuser = network.chain.sign_transfer(), network.override_result(REFUSED, reason=2)
     client = network.create_client(refuser, network.honest_handler, timeout_s=SHORT_TIMEOUT_S)
     assert isinstance(client.submit_transaction(transaction), OutcomeUnknown)
-    assert isinstance(network.create_client(refuser, refuser).submit_transaction(transaction), Refused)
+    network.chain.append_block([transaction])
+    for handler in (refuser, network.override_path("transactions/batch", None)):
+        assert isinstance(network.create_client(handler, handler).submit_transaction(transaction), OutcomeUnknown)
+
+
+def test_absence_of_an_account_needs_a_proof(network: Network) -> None:
+    network.chain.append_block()
+    with pytest.raises(UnavailableError, match="denies account 0"):
+        network.create_client(network.override_path("accounts/0", None), timeout_s=SHORT_TIMEOUT_S).get_account(0)
+    with pytest.raises(ApiError, match="not_found: .* has 1 accounts, verified at height 1"):
+        network.create_client(network.honest_handler).get_account(1)
+
+
+def test_mistyped_id_is_not_reported_as_expired(network: Network) -> None:
+    transaction = network.chain.sign_transfer(expiry_height=1)
+    network.chain.append_block([transaction])
+    mistyped_id = transaction.id[:-1] + bytes([transaction.id[-1] ^ 1])
+    handler = network.override_path(f"transactions/{mistyped_id.hex()}", schema.TransactionStatus("expired", 1, None))
+    outcome = network.create_client(handler).wait_for_outcome(mistyped_id)
+    assert isinstance(outcome, OutcomeUnknown) and "mistyped" in outcome.reason
 
 
 @pytest.mark.parametrize("indexes", [[], [0, 2], [1, 0, 2], [0, 0, 1]])
@@ -267,14 +250,23 @@ def test_incomplete_statement_causes_failover(network: Network, indexes: list[in
 def test_stream_loses_and_repeats_nothing(network: Network, defect: str) -> None:
     for first in (0, 2):
         network.chain.append_block([network.chain.sign_transfer(number) for number in (first, first + 1)])
-    positions = network.chain.list_positions()
-    response = {
-        "truncation": network.chain.encode_stream(positions)[:-60],
-        "repetition": network.chain.encode_stream([*positions, positions[-1]]),
-        "omission": network.chain.encode_stream(positions[1:]),
-        "skipped block": network.chain.encode_stream(positions, first_height=2),
+    receipts = network.chain.receipts
+    records = {
+        "truncation": receipts[1][:-1],
+        "repetition": [*receipts[1], receipts[1][-1]],
+        "omission": receipts[1][1:],
+        "skipped block": receipts[2],
     }[defect]
-    client = network.create_client(network.override_path("stream", response), network.honest_handler)
-    events = islice(client.stream_receipts([0], Cursor(1), verify_completeness=defect == "omission"), 6)
+    responses = {
+        "blocks/1/receipts": encode_records(b"QLRC", network.chain.chain_id, 1, records),
+        "stream": b'event: block\ndata: {"height": 1}\n\n',
+    }
+
+    def handle_request(request: Request) -> object:
+        return responses.get(request.path) or network.honest_handler(request)
+
+    client = network.create_client(handle_request, network.honest_handler)
+    assert isinstance(next(client.stream_receipts([0], Cursor(1))), Receipt)
+    events = islice(client.stream_receipts([0], Cursor(1)), 6)
     actual = [event.sender_entry_count if isinstance(event, Receipt) else event for event in events]
     assert actual == [1, 2, BlockEnd(1), 3, 4, BlockEnd(2)]

@@ -1,12 +1,13 @@
 """Certificates, transitions, proofs and input checks, without I/O."""
 
+import os
 from pathlib import Path
 from typing import Any
 
 import pytest
 from mock_network import ACCOUNT_KEY, OPERATOR_KEY, VALIDATOR_KEYS, MockChain
 
-from qledger import Client, SecretKey, Transfer, VerificationError, schema, sign_transaction
+from qledger import Client, OpenAccount, RotateKey, SecretKey, Transfer, VerificationError, schema, sign_transaction
 from qledger.chain import VerifiedChain
 from qledger.commitments import compute_commitment, compute_hash, open_proof
 from qledger.keys import build_message, verify_signature
@@ -155,3 +156,18 @@ def test_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
     path.chmod(0o644)
     with pytest.raises(ValueError, match="mode 0644"):
         SecretKey.read_file(path)
+
+
+def test_key_file_and_its_directory_are_synced(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    synced_inodes: list[int] = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))
+    ACCOUNT_KEY.write_file(tmp_path / "account.key")
+    assert synced_inodes == [(tmp_path / "account.key").stat().st_ino, tmp_path.stat().st_ino]
+
+
+@pytest.mark.parametrize("y_coordinate", [0, 1, 2, (1 << 255) - 20, (1 << 255) - 16, (1 << 255) + 1])
+def test_unusable_new_key_is_not_signed(y_coordinate: int) -> None:
+    public_key = y_coordinate.to_bytes(32, "little")
+    for action in (OpenAccount(public_key, 1), RotateKey(public_key)):
+        with pytest.raises(ValueError, match="small order"):
+            sign_transaction(bytes(32), ACCOUNT_KEY, 0, action, 10)

@@ -1,0 +1,109 @@
+"""Fetches headers and membership transitions from one node, and verifies them against the known chain."""
+
+from contextlib import suppress
+from dataclasses import dataclass
+
+from .chain import VerifiedChain, VerifiedHeader, check_same_block
+from .errors import NODE_ERRORS, VerificationError, WrongChainError
+from .hedging import MAX_FANOUT, READ, Call
+from .nodes import NodeSet
+from .schema import BlockView, CertifiedHeader, NodeStatus, TransitionPage
+from .transport import Node
+
+# The longest hash chain that is downloaded for a header of retired keys.
+MAX_LINK_LENGTH = 2048
+# How many listed nodes must serve an older header of retired keys.
+WITNESS_COUNT = 2
+
+
+def fetch_certified(node: Node, height: int) -> CertifiedHeader:
+    """Wait at the node for `height`. The result is unverified."""
+    certified = node.fetch_json(f"blocks/{height}", {"min_height": height}, CertifiedHeader)
+    if certified.header.height != height:
+        raise VerificationError(f"the response is block {certified.header.height}, expected {height}")
+    return certified
+
+
+@dataclass(frozen=True)
+class HeaderReader:
+    chain: VerifiedChain
+    nodes: NodeSet
+
+    def fetch_latest_header(self, node: Node) -> VerifiedHeader:
+        block, header = node.fetch_json("blocks/latest", {}, BlockView), self.chain.genesis_header
+        if block.header and block.certificate:
+            header = self.verify_header(node, CertifiedHeader(block.header, block.certificate))
+        node.check_min_height(header.height)
+        return header
+
+    def fetch_header(self, node: Node, height: int) -> VerifiedHeader:
+        return self.chain.get_header(height) or self.verify_header(node, fetch_certified(node, height))
+
+    def verify_header(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
+        if header := self.chain.insert_matching(certified):
+            return header
+        try:
+            self._verify_certificate(node, certified)
+        except VerificationError:
+            self._explain_rejection(node)
+            raise
+        height, trusted_height = certified.header.height, self.chain.get_first_trusted_height()
+        if needs_witnesses := trusted_height - height > MAX_LINK_LENGTH:
+            self._confirm_with_witnesses(certified)
+        else:
+            self._fetch_hash_chain(node, height, trusted_height)
+        return self.chain.insert_certified(certified, needs_witnesses)
+
+    def _verify_certificate(self, node: Node, certified: CertifiedHeader) -> None:
+        epoch, known_epoch = certified.header.membership_epoch, self.chain.get_latest_epoch()
+        self._fetch_transitions(node, known_epoch, epoch)
+        self.chain.verify_header(certified.header, certified.certificate)
+        # The transition records the end of the epoch, so that its membership certifies no later height.
+        if self.chain.is_epoch_end(certified.header):
+            self._fetch_transitions(node, max(known_epoch, epoch), epoch + 1)
+            check_same_block(self.chain.get_transition(epoch).certified, certified)
+
+    def _fetch_transitions(self, node: Node, epoch: int, last_epoch: int) -> None:
+        while epoch < last_epoch:
+            transitions = node.fetch_json("membership/transitions", {"after_epoch": epoch}, TransitionPage).transitions
+            epochs = [transition.certified.header.membership_epoch for transition in transitions]
+            if not epochs or epochs != list(range(epoch, epoch + len(epochs))):
+                raise VerificationError(f"no transition follows membership epoch {epoch}")
+            for transition in transitions:
+                self.chain.append_transition(transition)
+            epoch += len(transitions)
+
+    def _explain_rejection(self, node: Node) -> None:
+        """A certificate also fails if the node serves another chain, or a history with other transitions."""
+        actual = expected = self.chain.chain_id.hex()
+        with suppress(*NODE_ERRORS):
+            actual = node.replace_min_height(0).fetch_json("status", {}, NodeStatus).chain_id.lower()
+        if actual != expected:
+            raise WrongChainError(f"{node.url} serves chain {actual}, expected {expected}")
+        with suppress(*NODE_ERRORS):
+            self._fetch_transitions(node, 0, self.chain.get_latest_epoch())
+
+    def _fetch_hash_chain(self, node: Node, parent_height: int, trusted_height: int) -> None:
+        """Cache the headers from `trusted_height` down to the child of `parent_height`."""
+        for height in range(trusted_height, parent_height, -1):
+            if self.chain.get_header(height):
+                continue
+            certified = fetch_certified(node, height)
+            if height == trusted_height:
+                self._verify_certificate(node, certified)
+                self.chain.insert_certified(certified)
+            elif not self.chain.insert_matching(certified):
+                raise VerificationError(f"block {height} is no ancestor of block {trusted_height}")
+
+    def _confirm_with_witnesses(self, certified: CertifiedHeader) -> None:
+        height = certified.header.height
+
+        def ask_witness(witness: Node) -> None:
+            other = fetch_certified(witness, height)
+            if other.certificate.value != certified.certificate.value:
+                self._verify_certificate(witness, other)
+                check_same_block(certified, other)
+
+        count = len(Call(self.nodes, READ, MAX_FANOUT, self.nodes.request_timeout_s, ask_witness).collect_answers())
+        if count < min(WITNESS_COUNT, len(self.nodes.urls)):
+            raise VerificationError(f"{count} node serves block {height} of replaced keys, expected {WITNESS_COUNT}")

@@ -1,0 +1,177 @@
+"""Runs one request: starts it at further nodes when it fails or is late (K4 and K8 to K12 of spec/client.md)."""
+
+import math
+import queue
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Generic, Self, TypeVar
+
+from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError
+from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, NodeSet
+from .transport import Node
+
+MAX_FANOUT = 16
+MAX_BACKOFF_FACTOR = 8
+RETRY_DELAY_S = 0.25
+# The cap on a node's retry hint, and the delay after an error that is not retryable.
+MAX_RETRY_DELAY_S = 1.0
+# The resolution of the timers. An answer ends the wait at once.
+TIMER_INTERVAL_S = 0.025
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, slots=True)
+class RequestKind:
+    """A request is late after `hedge_delay_s`. Only a submission has a `transaction_count`."""
+
+    hedge_delay_s: float
+    transaction_count: int = 0
+
+    @classmethod
+    def from_block_interval(cls, block_interval_s: float, transaction_count: int = 0) -> Self:
+        """For a request that waits for the next block."""
+        return cls(1.5 * max(STALL_TIMEOUT_S, block_interval_s), transaction_count)
+
+
+READ = RequestKind(STALL_TIMEOUT_S / 2)
+DOWNLOAD = RequestKind(4 * STALL_TIMEOUT_S)
+
+
+def is_permanent_error(error: QledgerError) -> bool:
+    if isinstance(error, ApiError):
+        return not error.is_retryable or error.code == "history_unavailable"
+    return isinstance(error, WrongChainError)
+
+
+class Call(Generic[T]):
+    """Runs `attempt` at `fanout` nodes at once, each in its own thread."""
+
+    def __init__(
+        self, nodes: NodeSet, kind: RequestKind, fanout: int, timeout_s: float, attempt: Callable[[Node], T]
+    ) -> None:
+        self._nodes, self._kind, self._attempt = nodes, kind, attempt
+        self._deadline = time.monotonic() + timeout_s
+        self._untried_urls = nodes.list_urls()
+        # `_target_count` attempts should be open or answered. Each hedge adds one.
+        self._expected_count = self._target_count = min(fanout, len(nodes.urls))
+        self._backoff_factor, self._hedge_time = 1, time.monotonic() + kind.hedge_delay_s
+        self._budget = nodes.transaction_budget if kind.transaction_count else nodes.read_budget
+        self._start_times: dict[str, float] = {}
+        self._retry_times: dict[str, float] = {}
+        self._probed_urls: set[str] = set()
+        self._errors: dict[str, QledgerError] = {}
+        self._answers: dict[str, T] = {}
+        self._results: queue.SimpleQueue[tuple[str, tuple[T] | Exception]] = queue.SimpleQueue()
+        self._ended = threading.Event()
+
+    def collect_answers(self) -> dict[str, T]:
+        """Return at least one answer, by URL. Raise an error that is not retryable only if every node gives one."""
+        self._budget.add_credit(self._kind.transaction_count or 1)
+        try:
+            while len(self._answers) < self._expected_count and time.monotonic() < self._get_end_time():
+                self._start_attempts()
+                try:
+                    self._record_result(*self._results.get(timeout=TIMER_INTERVAL_S))
+                except queue.Empty:
+                    pass
+                self._probe_open_nodes()
+                self._hedge_if_late()
+        finally:
+            self._ended.set()
+        for url, start_time in self._start_times.items():
+            # A short process ends before a probe can time out, so a late read counts as a failed probe.
+            if self._kind == READ and time.monotonic() - start_time >= READ.hedge_delay_s:
+                self._nodes.set_available(url, False)
+        if not self._answers:
+            reasons = dict.fromkeys(self._start_times, "no result") | self._errors
+            details = "; ".join(f"{url}: {reason}" for url, reason in reasons.items())
+            raise UnavailableError(f"no verified result before the timeout; {details}")
+        return self._answers
+
+    def _select_node(self) -> str | None:
+        """Prefer an available node that was not asked, then an unavailable one, then the earliest retry."""
+        available = next(filter(self._nodes.is_available, self._untried_urls), None)
+        if available or self._answers:
+            return available
+        return next(iter(self._untried_urls or sorted(self._retry_times, key=self._retry_times.__getitem__)), None)
+
+    def _count_active(self) -> int:
+        return len(self._start_times) + len(self._answers)
+
+    def _start_attempts(self) -> None:
+        while self._count_active() < self._target_count and (url := self._select_node()):
+            if self._retry_times.get(url, -math.inf) > time.monotonic():
+                return
+            if self._retry_times.pop(url, None) is None:
+                self._untried_urls.remove(url)
+            self._start_times[url] = time.monotonic()
+            self._probed_urls.add(url)
+            threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
+
+    def _run_attempt(self, url: str) -> None:
+        node = Node(self._nodes.http, url, self._nodes.request_timeout_s, self._deadline, self._ended)
+        try:
+            self._results.put((url, (self._attempt(node),)))
+        except Exception as error:
+            self._results.put((url, error))
+
+    def _record_result(self, url: str, result: tuple[T] | Exception) -> None:
+        start_time = self._start_times.pop(url)
+        self._probed_urls.discard(url)
+        if isinstance(result, tuple):
+            (self._answers[url],) = result
+            self._errors.pop(url, None)
+            return
+        if not isinstance(result, QledgerError) or isinstance(result, ConflictError | StateError):
+            raise result
+        # A request that the call's own deadline interrupted says less than the node's earlier error.
+        if time.monotonic() >= self._deadline:
+            self._errors.setdefault(url, result)
+            return
+        self._errors[url] = result
+        self._nodes.record_error(url, result)
+        delay_s = (
+            math.inf if is_permanent_error(result) else result.retry_after_s if isinstance(result, ApiError) else 0
+        )
+        self._retry_times[url] = start_time + min(max(delay_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+        if len(self._retry_times) == len(self._nodes.urls) and all(map(is_permanent_error, self._errors.values())):
+            raise result
+
+    def _probe_open_nodes(self) -> None:
+        for url in list(self._probed_urls):
+            if time.monotonic() - self._start_times[url] >= PROBE_INTERVAL_S:
+                self._nodes.start_probe(url)
+            # If no node is available, they are all overloaded or the client is, and another copy helps nothing.
+            if self._nodes.health[url].failed_probe_time > self._start_times[url] and self._nodes.count_available():
+                self._probed_urls.remove(url)
+                self._target_count += 1
+
+    def _hedge_if_late(self) -> None:
+        if time.monotonic() < self._hedge_time:
+            return
+        delay_s = RETRY_DELAY_S
+        is_useful = len(self._answers) < min(2, self._expected_count) and self._count_active() >= self._target_count
+        # Behind a backlog a late transaction is queued, not lost, and a copy would only lengthen the queue.
+        is_queued = self._kind.transaction_count > 0 and self._nodes.has_backlog()
+        unit_count = self._kind.transaction_count or 1
+        if is_useful and self._select_node() and not is_queued and self._budget.reserve_tokens(unit_count):
+            self._target_count += 1
+            self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
+            delay_s = self._kind.hedge_delay_s * self._backoff_factor
+        self._hedge_time = time.monotonic() + delay_s
+
+    def _get_end_time(self) -> float:
+        """Return when the call stops waiting for more answers."""
+        if not self._answers or (len(self._answers) == 1 and self._select_node()):
+            return self._deadline
+        # The fastest nodes must not decide alone, because they may be the ones that lie.
+        is_minority = len(self._answers) < len(self._start_times)
+        end_times = (
+            start_time
+            + self._kind.hedge_delay_s * (8 if is_minority else 1 if self._nodes.is_available(url) else 1 / 4)
+            for url, start_time in self._start_times.items()
+        )
+        return min(self._deadline, max(end_times, default=-math.inf))

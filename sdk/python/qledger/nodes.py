@@ -1,0 +1,154 @@
+"""The listed nodes, their availability and the hedge budgets (K9 to K11 of spec/client.md)."""
+
+import math
+import threading
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+import msgspec
+
+from .errors import ApiError, QledgerError, VerificationError
+from .files import replace_file
+from .schema import Genesis, NodeStatus, decode_json
+from .state import STATE_VERSION, Versioned
+from .transport import Node
+
+STALL_TIMEOUT_S = 0.75
+PROBE_INTERVAL_S = 0.2
+UNAVAILABLE_DURATION_S = 60.0
+BACKLOG_REPORT_DURATION_S = 2.0
+# Two blocks of the largest size.
+BACKLOG_THRESHOLD = 1 << 20
+HEDGE_RATIO = 0.1
+BURST_DURATION_S = 8.0
+READ_HEDGES_PER_SECOND = 64
+TRANSACTION_HEDGES_PER_SECOND = 4096
+# These describe the request or the load, which other nodes share.
+SHARED_ERROR_CODES = ("height_not_reached", "backlog_full", "overloaded", "expired")
+
+
+class HedgeBudget:
+    """A token bucket that limits hedged copies to a fraction of the traffic, so that they multiply no overload."""
+
+    def __init__(self, tokens_per_second: float) -> None:
+        self._tokens_per_second, self._capacity = tokens_per_second, tokens_per_second * BURST_DURATION_S
+        self._token_count, self._update_time = self._capacity, time.monotonic()
+        self._lock = threading.Lock()
+
+    def add_credit(self, unit_count: int) -> None:
+        with self._lock:
+            self._token_count += unit_count * HEDGE_RATIO
+
+    def reserve_tokens(self, unit_count: int) -> bool:
+        with self._lock:
+            previous_time, self._update_time = self._update_time, time.monotonic()
+            earned_count = (self._update_time - previous_time) * self._tokens_per_second
+            self._token_count = min(self._token_count + earned_count, self._capacity)
+            if self._token_count < unit_count:
+                return False
+            self._token_count -= unit_count
+            return True
+
+
+class UnavailableNodes(Versioned):
+    unavailable_until_ms: dict[str, int]
+
+
+@dataclass(slots=True)
+class Health:
+    """`unavailable_until` is Unix time, because other processes read it. The other times are monotonic."""
+
+    unavailable_until: float = 0.0
+    backlog_until: float = -math.inf
+    next_probe_time: float = -math.inf
+    failed_probe_time: float = -math.inf
+
+
+class NodeSet:
+    def __init__(
+        self, genesis: Genesis, urls: Sequence[str], http: httpx.Client, request_timeout_s: float, directory: Path
+    ) -> None:
+        self.urls, self.http, self.request_timeout_s = list(urls), http, request_timeout_s
+        self.block_interval_s = genesis.parameters.block_interval_ms / 1000
+        self.preferred_url = self.urls[0]
+        # Lag is measured against a proved height, so that no node can make the others appear to lag.
+        self.verified_height = 0
+        self.read_budget = HedgeBudget(READ_HEDGES_PER_SECOND)
+        self.transaction_budget = HedgeBudget(TRANSACTION_HEDGES_PER_SECOND)
+        self._chain_id, self._path = genesis.compute_chain_id(), directory / "nodes.json"
+        expiries_ms = self._read_expiries()
+        self.health = {url: Health(expiries_ms.get(url, 0) / 1000) for url in self.urls}
+        self._probe_lock = threading.Lock()
+
+    def _read_expiries(self) -> dict[str, int]:
+        """The file only orders nodes, so errors and lost updates are ignored."""
+        with suppress(OSError, VerificationError):
+            document, now = decode_json(self._path.read_bytes(), UnavailableNodes), time.time()
+            if document.version == STATE_VERSION:
+                # The upper bound discards an entry from before the clock was set back.
+                valid_ms = range(int(1000 * now), math.ceil(1000 * (now + UNAVAILABLE_DURATION_S)))
+                return {url: value for url, value in document.unavailable_until_ms.items() if value in valid_ms}
+        return {}
+
+    def list_urls(self) -> list[str]:
+        """Return every URL, from the preferred one on and wrapping around."""
+        index = self.urls.index(self.preferred_url)
+        return self.urls[index:] + self.urls[:index]
+
+    def is_available(self, url: str) -> bool:
+        return self.health[url].unavailable_until <= time.time()
+
+    def count_available(self) -> int:
+        return sum(map(self.is_available, self.urls))
+
+    def set_available(self, url: str, is_available: bool) -> None:
+        if self.is_available(url) != is_available:
+            self.health[url].unavailable_until = expiry = 0 if is_available else time.time() + UNAVAILABLE_DURATION_S
+            document = UnavailableNodes(STATE_VERSION, self._read_expiries() | {url: int(1000 * expiry)})
+            with suppress(OSError):
+                replace_file(self._path, msgspec.json.encode(document), is_durable=False)
+
+    def record_error(self, url: str, error: QledgerError) -> None:
+        if not isinstance(error, ApiError) or (error.http_status >= 500 and error.code not in SHARED_ERROR_CODES):
+            self.set_available(url, False)
+
+    def record_heights(self, heights: Mapping[str, int]) -> None:
+        """Take the proved height of each node's answer to one request."""
+        highest = max(heights.values())
+        self.verified_height = max(self.verified_height, highest)
+        for url, height in heights.items():
+            self.set_available(url, not self._is_lagging(height, highest))
+
+    def _is_lagging(self, height: int, verified_height: int) -> bool:
+        return verified_height - height > math.ceil(STALL_TIMEOUT_S / self.block_interval_s)
+
+    def has_backlog(self) -> bool:
+        """Require two reports, so that one node cannot keep a transaction from the others."""
+        return sum(health.backlog_until > time.monotonic() for health in self.health.values()) >= 2
+
+    def start_probe(self, url: str) -> None:
+        """Ask for the node's status in the background, unless a probe is running or has just ended."""
+        with self._probe_lock:
+            if time.monotonic() < self.health[url].next_probe_time:
+                return
+            self.health[url].next_probe_time = math.inf
+        threading.Thread(target=self._probe_node, args=(url,), daemon=True).start()
+
+    def _probe_node(self, url: str) -> None:
+        health, verified_height, is_available = self.health[url], self.verified_height, False
+        # httpx raises RuntimeError if the client is closed meanwhile.
+        with suppress(QledgerError, RuntimeError):
+            node = Node(self.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
+            status = node.fetch_json("status", {}, NodeStatus)
+            is_serving = bytes.fromhex(status.chain_id) == self._chain_id and status.state != "syncing"
+            is_available = is_serving and not self._is_lagging(status.height, verified_height)
+            if is_available and status.backlog_count > BACKLOG_THRESHOLD:
+                health.backlog_until = time.monotonic() + BACKLOG_REPORT_DURATION_S
+        if not self.http.is_closed:
+            self.set_available(url, is_available)
+        health.failed_probe_time = -math.inf if is_available else time.monotonic()
+        health.next_probe_time = time.monotonic() + PROBE_INTERVAL_S

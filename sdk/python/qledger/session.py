@@ -1,0 +1,113 @@
+"""What surrounds every call: the survey of the nodes, and loading and saving the head (K2 to K6 of spec/client.md)."""
+
+import math
+import re
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from .errors import NODE_ERRORS, UnavailableError, WrongChainError
+from .headers import HeaderReader, fetch_certified
+from .hedging import MAX_FANOUT, READ, Call, RequestKind
+from .nodes import STALL_TIMEOUT_S
+from .state import ChainState
+from .transport import Node
+
+# Bounds how long one node can hide a membership change or a conflict from a long-running client.
+SURVEY_INTERVAL_S = 10.0
+
+T = TypeVar("T")
+
+
+def parse_trusted_header(text: str) -> tuple[int, bytes]:
+    if (match := re.fullmatch(r"([0-9]{1,18}):([0-9a-fA-F]{64})", text.strip())) is None:
+        raise ValueError(f"trusted_header is {text!r}, expected HEIGHT:BLOCK_HASH with 64 hexadecimal digits")
+    return int(match[1]), bytes.fromhex(match[2])
+
+
+class Session:
+    def __init__(
+        self, headers: HeaderReader, state: ChainState, timeout_s: float, min_height: int, trusted_header: str | None
+    ) -> None:
+        self.headers, self.chain, self.nodes, self.state = headers, headers.chain, headers.nodes, state
+        self.timeout_s, self._min_height = timeout_s, min_height
+        self._trusted_header = None if trusted_header is None else parse_trusted_header(trusted_header)
+        self._survey_time: float | None = None
+        self._survey_lock = threading.Lock()
+
+    def get_verified_height(self) -> int:
+        return max(self.chain.head.height, self._min_height)
+
+    def run_call(self, kind: RequestKind, attempt: Callable[[Node], T]) -> T:
+        """Return the first verified answer, once the header that proves it is durable."""
+        self.prepare_call()
+        ((self.nodes.preferred_url, answer),) = self._collect_answers(kind, 1, attempt).items()
+        self.state.save_head()
+        return answer
+
+    def read_highest(self, attempt: Callable[[Node], T], get_height: Callable[[T], int]) -> T:
+        """Like `run_call`, for a read of the current state: ask two nodes and return the higher answer."""
+        self.prepare_call()
+        answers = self._collect_answers(READ, 2 if self.nodes.count_available() > 1 else 1, attempt)
+        self.nodes.record_heights({url: get_height(answer) for url, answer in answers.items()})
+        self.state.save_head()
+        return max(answers.values(), key=get_height)
+
+    def _collect_answers(self, kind: RequestKind, fanout: int, attempt: Callable[[Node], T]) -> dict[str, T]:
+        min_height = self.get_verified_height()
+
+        def run_attempt(node: Node) -> T:
+            with self.state.guard_conflicts():
+                return attempt(node.replace_min_height(min_height))
+
+        return Call(self.nodes, kind, fanout, self.timeout_s, run_attempt).collect_answers()
+
+    def prepare_call(self) -> bool:
+        """Adopt the stored head, and survey the nodes if that is due. Return whether it did survey them."""
+        self.state.load_head()
+        # Every call waits for the first survey. A later survey delays only the call that runs it.
+        if not self._survey_lock.acquire(timeout=self.timeout_s if self._survey_time is None else 0):
+            if self._survey_time is None:
+                raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
+            return False
+        try:
+            if self._survey_time is not None and time.monotonic() - self._survey_time < SURVEY_INTERVAL_S:
+                return False
+            if self._survey_time is None and self._trusted_header:
+                self._fetch_trusted_header(*self._trusted_header)
+            self._survey_nodes()
+            self._survey_time = time.monotonic()
+            return True
+        finally:
+            self._survey_lock.release()
+
+    def _survey_nodes(self) -> None:
+        """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
+        previous_height = self.chain.head.height
+        tips = self._collect_answers(READ, MAX_FANOUT, self.headers.fetch_latest_header)
+        # A header that a later answer's transition has discarded counts as height 0.
+        heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
+        self.nodes.record_heights(heights)
+        url = max(heights, key=heights.__getitem__)
+        node = Node(self.nodes.http, url, STALL_TIMEOUT_S, time.monotonic() + self.timeout_s)
+        # Detects a fork whose tips have different heights. The node may have pruned a height, so only a conflict fails.
+        for height in {previous_height, *heights.values()}:
+            if max(1, self.chain.get_first_trusted_height()) <= height < heights[url] - 1:
+                with self.state.guard_conflicts(), suppress(*NODE_ERRORS):
+                    self.headers.verify_header(node, fetch_certified(node, height))
+        self.chain.committed_height = math.inf
+
+    def _fetch_trusted_header(self, height: int, block_hash: bytes) -> None:
+        """Learn the memberships up to the trusted header from a node that has this block."""
+
+        def fetch_block(node: Node) -> None:
+            certified = fetch_certified(node, height) if height else None
+            if (actual := certified.header.compute_hash() if certified else self.chain.chain_id) != block_hash:
+                raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
+            if certified:
+                self.headers.verify_header(node, certified)
+
+        self._collect_answers(READ, 1, fetch_block)
+        self.chain.committed_height = max(self.chain.committed_height, height)

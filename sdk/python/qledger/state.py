@@ -1,0 +1,133 @@
+"""Shares a verified chain with other processes, in the format of the Rust client (K1 and K2 of spec/client.md)."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from .chain import VerifiedChain
+from .errors import ConflictError, StateError, VerificationError
+from .files import create_directory, lock_file, replace_file, sync_directory
+from .schema import U63, CertifiedHeader, Hex32, Transition, decode_json
+
+STATE_VERSION = 1
+
+
+class Versioned(msgspec.Struct):
+    version: int
+
+
+class HeadSummary(Versioned):
+    """The first line of the head file. It shows whether the file has changed, without parsing a certificate."""
+
+    height: U63
+    block_hash: Hex32
+    transition_count: U63
+
+
+NO_HEAD = HeadSummary(STATE_VERSION, 0, "", 0)
+
+
+def get_default_directory() -> Path:
+    # The XDG specification requires that a relative path be ignored.
+    state_home = Path(os.environ.get("XDG_STATE_HOME", ""))
+    return (state_home if state_home.is_absolute() else Path.home() / ".local/state") / "qledger"
+
+
+class ChainState:
+    def __init__(self, chain: VerifiedChain, root_directory: str | Path | None) -> None:
+        self.directory = Path(root_directory or get_default_directory()).absolute() / chain.chain_id.hex()
+        self._chain, self._head_path = chain, self.directory / "head.jsonl"
+        # The head file as this process last loaded or wrote it.
+        self._stored = NO_HEAD
+        self._conflict: ConflictError | None = None
+        with self._convert_errors():
+            create_directory(self.directory)
+        self.load_head()
+
+    @contextmanager
+    def guard_conflicts(self) -> Iterator[None]:
+        """Save the certificates of the first conflict, and raise it in every later call."""
+        if self._conflict is not None:
+            raise self._conflict.with_traceback(None)
+        try:
+            yield
+        except ConflictError as error:
+            if self._conflict is None:
+                self._conflict = error
+                first, second = (item.header.compute_hash().hex()[:16] for item in error.certified_headers)
+                path = self.directory / f"conflict-{first}-{second}.json"
+                document = {"version": STATE_VERSION, "certified_headers": error.certified_headers}
+                # The error carries both certificates too.
+                with suppress(OSError):
+                    replace_file(path, msgspec.json.encode(document))
+                    error.path = path
+            raise
+
+    @contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            with self.guard_conflicts():
+                yield
+        except OSError as error:
+            raise StateError(
+                f"cannot use the client state in {self.directory}: {error}; check XDG_STATE_HOME"
+            ) from error
+        except VerificationError as error:
+            raise StateError(f"the client state in {self.directory} is damaged: {error}") from error
+
+    def load_head(self) -> None:
+        """Adopt what other processes have verified. Without a change it costs one short read."""
+        with self._convert_errors():
+            if self._read_summary() != self._stored:
+                with lock_file(self.directory / "lock"):
+                    self._import_files()
+
+    def save_head(self) -> None:
+        """Make the head durable. It writes once for each new head, however many calls rely on it."""
+        with self._convert_errors():
+            if self._chain.head.height > self._stored.height:
+                with lock_file(self.directory / "lock"):
+                    self._import_files()
+                    self._export_files()
+
+    def _read_summary(self) -> HeadSummary:
+        try:
+            with self._head_path.open("rb") as file:
+                line = file.readline()
+        except FileNotFoundError:
+            return NO_HEAD
+        if (version := decode_json(line, Versioned).version) != STATE_VERSION:
+            raise StateError(f"{self._head_path} has version {version}, expected {STATE_VERSION}")
+        return decode_json(line, HeadSummary)
+
+    def _import_files(self) -> None:
+        summary = self._read_summary()
+        if summary not in (self._stored, NO_HEAD):
+            # The writer may have been killed between its rename and its directory sync.
+            sync_directory(self.directory)
+            for epoch in range(self._stored.transition_count + 1, summary.transition_count + 1):
+                data = (self.directory / f"transition-{epoch}.json").read_bytes()
+                self._chain.append_verified_transition(decode_json(data, Transition))
+            head = decode_json(self._head_path.read_bytes().partition(b"\n")[2], CertifiedHeader)
+            header = self._chain.verify_header(head.header, head.certificate)
+            if (header.height, header.block_hash) != (summary.height, bytes.fromhex(summary.block_hash)):
+                raise VerificationError("the summary line does not describe the header")
+            if header.height >= self._chain.get_first_trusted_height():
+                self._chain.insert_certified(head)
+            self._chain.committed_height = max(self._chain.committed_height, header.height)
+        self._stored = summary
+
+    def _export_files(self) -> None:
+        head, transitions = self._chain.get_snapshot()
+        if head is None or head.header.height <= self._stored.height:
+            return
+        # The head file is the commit record, so the transitions that it counts are written first.
+        for transition in transitions[self._stored.transition_count :]:
+            path = self.directory / f"transition-{transition.membership.epoch}.json"
+            replace_file(path, msgspec.json.encode(transition))
+        summary = HeadSummary(STATE_VERSION, head.header.height, head.header.compute_hash().hex(), len(transitions))
+        replace_file(self._head_path, msgspec.json.Encoder().encode_lines([summary, head]))
+        self._stored = summary

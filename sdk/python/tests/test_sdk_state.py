@@ -1,0 +1,111 @@
+"""The stored header, conflicts, and a second network that runs on former validator keys."""
+
+import json
+import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from mock_network import SHORT_TIMEOUT_S, MockChain, Network
+
+from qledger import BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
+
+
+def append_blocks(chain: MockChain, block_count: int) -> MockChain:
+    for _ in range(block_count):
+        chain.append_block()
+    return chain
+
+
+def get_head_path(network: Network) -> Path:
+    return Path(os.environ["XDG_STATE_HOME"], "qledger", network.chain.chain_id.hex(), "head.jsonl")
+
+
+def test_later_and_concurrent_clients_do_not_move_backward(network: Network) -> None:
+    stale_handler = append_blocks(MockChain(), 1).handle_request
+    append_blocks(network.chain, 2)
+    concurrent = network.create_client(stale_handler, timeout_s=SHORT_TIMEOUT_S)
+    assert network.create_client(network.honest_handler).get_account(0).height == 2
+    for client in (concurrent, network.create_client(stale_handler, timeout_s=SHORT_TIMEOUT_S)):
+        with pytest.raises(UnavailableError, match="below min_height 2"):
+            client.get_account(0)
+
+
+def test_highest_answer_wins_over_the_first_listed_node(network: Network) -> None:
+    append_blocks(network.chain, 5)
+    handlers = [append_blocks(MockChain(), 1).handle_request, network.honest_handler, network.honest_handler]
+    assert network.create_client(*handlers).get_account(0).height == 5
+
+
+def test_racing_clients_never_lower_the_stored_header(network: Network) -> None:
+    clients = [
+        network.create_client(append_blocks(MockChain(), height).handle_request, timeout_s=3) for height in range(1, 9)
+    ]
+    with ThreadPoolExecutor(len(clients)) as pool:
+        futures = [pool.submit(client.get_latest_header) for client in clients]
+    assert futures[-1].result().height == network.create_client(network.honest_handler).verified_height == 8
+
+
+@pytest.mark.parametrize("forked_height", [2, 3, 6])
+def test_fork_fails_and_keeps_both_certificates(network: Network, forked_height: int) -> None:
+    network.chain.append_block([network.chain.sign_transfer()])
+    network.chain.append_block()
+    forked_chain = append_blocks(MockChain(), forked_height)
+    network.create_client(network.honest_handler).get_account(0)
+    with pytest.raises(ConflictError) as raised:
+        network.create_client(forked_chain.handle_request).get_account(0)
+    first, second = raised.value.certified_headers
+    assert first == network.chain.blocks[2] and second in forked_chain.blocks.values()
+    assert raised.value.path and len(json.loads(raised.value.path.read_bytes())["certified_headers"]) == 2
+
+
+@pytest.mark.parametrize(("earlier_count", "later_count"), [(0, 0), (0, 9), (9, 0)])
+def test_settlement_by_former_keys_is_not_reported(network: Network, earlier_count: int, later_count: int) -> None:
+    transaction, forged_chain = network.chain.sign_transfer(), append_blocks(MockChain(), earlier_count)
+    forged_chain.append_block([transaction])
+    append_blocks(forged_chain, later_count)
+    append_blocks(network.chain, 3).rotate_keys()
+    network.chain.append_block([transaction])
+    client = network.create_client(forged_chain.handle_request, network.honest_handler, network.honest_handler)
+    outcome = client.submit_transaction(transaction)
+    assert isinstance(outcome, Settled) and outcome.receipt.height == 5
+
+
+@pytest.mark.parametrize("earlier_count", [3, 2050])
+def test_forged_block_inside_a_retired_epoch_is_not_returned(network: Network, earlier_count: int) -> None:
+    forged_chain = MockChain()
+    forged_chain.append_block([network.chain.sign_transfer()])
+    append_blocks(network.chain, earlier_count).rotate_keys()
+    append_blocks(network.chain, 2)
+    client = network.create_client(
+        lambda request: (forged_chain if f"{request.path}/".startswith("blocks/1/") else network.chain).handle_request(
+            request
+        ),
+        network.honest_handler,
+    )
+    # A hedged request may get the real block first.
+    with suppress(ConflictError):
+        assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
+    honest_client = network.create_client(network.honest_handler, network.honest_handler)
+    assert next(honest_client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
+
+
+def test_trusted_header_protects_a_client_without_state(network: Network) -> None:
+    network.chain.rotate_keys()
+    trusted_header = f"2:{network.chain.append_block().header.compute_hash().hex()}"
+    with pytest.raises(WrongChainError):
+        network.create_client(append_blocks(MockChain(), 3).handle_request, trusted_header=trusted_header).get_account(
+            0
+        )
+    assert network.create_client(network.honest_handler, trusted_header=trusted_header).get_account(0).height == 2
+
+
+@pytest.mark.parametrize(("field", "message"), [("version", "has version 2"), ("time_ms", "is damaged")])
+def test_damaged_state_is_an_error(network: Network, field: str, message: str) -> None:
+    network.chain.append_block()
+    network.create_client(network.honest_handler).get_account(0)
+    path = get_head_path(network)
+    path.write_text(path.read_text().replace(f'"{field}":1', f'"{field}":2', 1))
+    with pytest.raises(StateError, match=message):
+        network.create_client(network.honest_handler)
