@@ -7,13 +7,13 @@ import sys
 from pathlib import Path
 
 import pytest
+from executor_process import EXECUTOR_NAMES, build_model_command
 
 from devnet_process import find_program
 from qledger_model.differential.replay import MismatchError, Step, replay_conversation
 from qledger_model.protocol import HELLO, encode_frame, encode_hello
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
-EXECUTOR_NAMES = ("flat", "sharded", "paged", "tree")
 
 # Each defect is a statement that patches the model before it serves requests.
 DEFECTS = {
@@ -22,6 +22,19 @@ DEFECTS = {
     "no-replay-check": "state.State.contains_hash = lambda *arguments: False",
     "discard-commits": "executor.Executor._handle_discard = executor.Executor._handle_commit",
     "zero-exit-status-after-failure": "sys.exit = lambda status: None",
+}
+VERSION2_DEFECTS = {
+    "expiry-limit-off-by-one": "execution.MAX_BLOCK_EXPIRIES += 1",
+    "group-limit-off-by-one": "records.MAX_GROUP_LEGS += 1",
+    "expired-hold-is-posted": "checks.CHECKS_BY_KIND[12] = (20, 6, 24, 12, 13)",
+    "any-key-is-usable": "checks.is_usable_key = lambda key: True",
+    "hold-pool-ignores-admission": "records.Account.hold_pool = records.Account.member",
+    "slots-are-not-reused": "state.State.find_free_slot = lambda self: len(self.slots)",
+}
+DEFECTS_BY_VERSION = {1: DEFECTS, 2: VERSION2_DEFECTS}
+IMPORTS_BY_VERSION = {
+    1: "from qledger_model import execution, executor, state",
+    2: "from qledger_model.version2 import checks, execution, records, state",
 }
 
 
@@ -35,16 +48,30 @@ def test_model_executor_matches_model() -> None:
     result = run_differential("--seeds", "3", shlex.join([sys.executable, "-m", "qledger_model"]))
     assert result.returncode == 0, result.stderr
     assert "no mismatch: 3 seeds" in result.stdout
+    assert "requests for version 2" in result.stdout
 
 
-@pytest.mark.parametrize("defect", DEFECTS)
-def test_defect_is_reported_with_its_seed(defect: str) -> None:
+def test_version2_is_optional_unless_it_is_requested() -> None:
+    command = shlex.join(build_model_command("from qledger_model import protocol; protocol.RULE_VERSIONS = (1,)"))
+    result = run_differential("--seeds", "1", "--max-accounts", "100", command)
+    assert result.returncode == 0, result.stderr
+    assert "refuses rule version 2" in result.stdout
+    result = run_differential("--seeds", "1", "--max-accounts", "100", "--rule-version", "2", command)
+    assert result.returncode == 1
+    assert "hello version is 2" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("version", "defect"), [(version, defect) for version, defects in DEFECTS_BY_VERSION.items() for defect in defects]
+)
+def test_defect_is_reported_with_its_seed(version: int, defect: str) -> None:
     program = (
-        "import runpy, sys; from qledger_model import execution, executor, state\n"
-        f"{DEFECTS[defect]}\n"
+        f"import runpy, sys; {IMPORTS_BY_VERSION[version]}\n"
+        f"{DEFECTS_BY_VERSION[version][defect]}\n"
         "runpy.run_module('qledger_model', run_name='__main__')"
     )
-    result = run_differential("--seeds", "20", "--max-accounts", "100", shlex.join([sys.executable, "-c", program]))
+    options = ("--seeds", "20", "--max-accounts", "100", "--rule-version", str(version))
+    result = run_differential(*options, shlex.join([sys.executable, "-c", program]))
     assert result.returncode == 1
     assert result.stderr.startswith("mismatch: seed ")
     assert "reproduce with: --first-seed" in result.stderr
