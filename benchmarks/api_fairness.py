@@ -92,6 +92,7 @@ SCENARIOS: dict[str, Callable[[Devnet, int], Load]] = {
     "invalid": partial(prepare_submissions, Transfer(1, 1), 9000, 1),
     "one-percent-invalid": partial(prepare_submissions, Transfer(1, 1), 9000, 0.01),
     "idle-connections": lambda *_: partial(hold_sockets, "", 8200),
+    "partial-requests": lambda *_: partial(hold_sockets, "GET /", 8200),
     "headers": lambda *_: partial(hold_sockets, build_batch_head(ABUSIVE_TOKEN, 2 << 20), 128),
     "rejections": partial(prepare_submissions, Transfer(1, 1 << 60), 45_000, 0),
     "openings": partial(prepare_submissions, OpenAccount(SecretKey(bytes(32)).public_key, 1), 45_000, 0),

@@ -14,6 +14,7 @@ mod extract;
 mod halt;
 mod intake_log;
 mod member;
+mod memory;
 mod metrics;
 mod middleware;
 mod node;

@@ -25,6 +25,7 @@ use crate::connections::Connection;
 use crate::context::Context;
 use crate::credentials::{FileDigests, compute_file_digests, install_credentials, watch_credentials};
 use crate::error::ApiError;
+use crate::memory::release_memory;
 use crate::{ApiConfig, ConfigError, Limits, NodeHandle};
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -80,9 +81,11 @@ impl ApiServer {
         let refusing_router = Router::new().fallback(move || async move { ([(CONNECTION, "close")], refusal) });
         let refused_connections = Budget::new("refused connections", MAX_REFUSED_CONNECTIONS);
         let (tasks, mut shutdown) = (TaskTracker::new(), pin!(shutdown));
-        tasks.spawn(context.shutdown.clone().run_until_cancelled_owned(follow_blocks(Arc::clone(&context))));
-        let watcher = watch_credentials(Arc::clone(&context), hangup, file_digests);
-        tasks.spawn(context.shutdown.clone().run_until_cancelled_owned(watcher));
+        tasks.spawn(context.shutdown.clone().run_until_cancelled_owned(futures_util::future::join3(
+            follow_blocks(Arc::clone(&context)),
+            watch_credentials(Arc::clone(&context), hangup, file_digests),
+            release_memory(Arc::clone(&context)),
+        )));
         let sockets = Arc::new(Semaphore::new(max_connections as usize + MAX_EXCESS_SOCKETS as usize));
         loop {
             let (socket, permit) = tokio::select! {
@@ -157,7 +160,7 @@ async fn serve_socket(
     let io_timeout = context.get_io_timeout();
     socket.set_nodelay(true)?;
     // The buffers and the boxed future below are allocated only for a client that sends something.
-    timeout(io_timeout, socket.readable()).await??;
+    timeout(io_timeout, socket.peek(&mut [0])).await??;
     // A client that stops reading is disconnected.
     let mut socket = TimeoutWriter::new(socket);
     socket.set_timeout(Some(io_timeout));

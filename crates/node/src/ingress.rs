@@ -54,8 +54,8 @@ impl Ingress {
         let node = &self.node;
         let role = node.network.get_role(&peer);
         let is_validator = role == Role::Validator;
-        // Only validators may use verification time.
-        if is_bulk && (!is_validator || node.verification.is_penalized(&peer)) {
+        // Only validators and listed observers may use verification time.
+        if is_bulk && (!role.is_served() || node.verification.is_penalized(&peer)) {
             return;
         }
         if !is_bulk {
@@ -72,6 +72,7 @@ impl Ingress {
             }
             // A status is enough to start fetching blocks, which prove themselves (N18).
             Ok(message) if !role.is_served() && !matches!(message, Message::Status(_)) => {}
+            Ok(Message::Batch(_)) if !is_validator => {}
             Ok(message) if is_bulk => {
                 let node = node.clone();
                 self.node.verification.verify_message(peer, message, move |verdict| match verdict {

@@ -1,6 +1,7 @@
 //! The lanes: stores batches, reports held tips to the proposers, and builds and resolves cuts (C26 to C32).
 
 mod fetching;
+mod relay;
 mod sealing;
 
 use std::sync::Arc;
@@ -206,7 +207,10 @@ impl Mempool {
         is_caught_up: bool,
     ) -> bool {
         self.set_quota_clock(context);
-        let Some(lane) = context.validator else { return false };
+        let Some(lane) = context.validator else {
+            self.relay_intake(context, outbox);
+            return false;
+        };
         if is_caught_up {
             self.seal_intake(context, outbox, round, lane);
         }

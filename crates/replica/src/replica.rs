@@ -336,6 +336,7 @@ impl Replica {
             (Message::Vote { proposal: Some(proposal), .. } | Message::LateProposal(proposal), None) => {
                 self.evidence.compare_known_proposal(context, outbox, proposal);
             }
+            (Message::Forward(transactions), None) => self.mempool.receive_relay(context, &transactions),
             // The rest needs a validator. An honest sender may be one in a membership that this node has not reached.
             (_, None) => {}
             (Message::Proposal { proposal, .. }, _) if self.consensus.is_past_slot(proposal.height, proposal.round) => {

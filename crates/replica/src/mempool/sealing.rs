@@ -21,7 +21,10 @@ const MAX_RECEIVER_LAG: u64 = 2;
 
 impl Mempool {
     pub fn compute_intake_capacity(&self, context: &Context) -> u64 {
-        let capacity = context.validator.map_or(0, |lane| self.lanes.compute_intake_capacity(lane));
+        let capacity = match context.validator {
+            Some(lane) => self.lanes.compute_intake_capacity(lane),
+            None => self.compute_relay_capacity(context),
+        };
         capacity.saturating_sub(self.intake.get_count())
     }
 
@@ -127,7 +130,7 @@ impl Mempool {
         remaining
     }
 
-    fn list_receivers(&self, context: &Context) -> Vec<PublicKey> {
+    pub(super) fn list_receivers(&self, context: &Context) -> Vec<PublicKey> {
         (context.peers.list_validators())
             .filter(|(_, _, peer)| peer.finalized_height.saturating_add(MAX_RECEIVER_LAG) >= context.tip.height)
             .filter_map(|(key, lane, _)| self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0).then_some(key))
