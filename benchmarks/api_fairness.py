@@ -5,6 +5,7 @@ Run from the repository root: PYTHONPATH=sdk/python:testing/harness python bench
 
 import argparse
 import itertools
+import json
 import statistics
 import subprocess
 import tempfile
@@ -19,15 +20,14 @@ from functools import partial
 from pathlib import Path
 
 import httpx
-from api_load import Load, run_bench
+from api_load import Load
 
 from api_node import build_batch_head, encode_batch, open_socket, raise_descriptor_limit, restart_node
-from devnet_process import run_devnet
+from devnet_process import find_program, run_devnet
 from qledger import Action, OpenAccount, SecretKey, Transfer, sign_transaction
 from qledger.devnet import Devnet
 
 HONEST_TOKEN, ABUSIVE_TOKEN = "1" * 32, "2" * 32
-REQUESTS_PER_SECOND = 10
 SENDER_THREAD_COUNT = 16
 MEMORY_RELEASE_SECONDS = 5
 RESULT_NAMES = {0: "admitted", 1: "settled", 2: "rejected", 5: "refused"}
@@ -51,22 +51,25 @@ class Signer:
         return encode_batch(self.chain_id, records)
 
 
-def prepare_submissions(action: Action, rate: int, invalid_share: float, devnet: Devnet, seconds: int) -> Load:
+def prepare_submissions(
+    action: Action, rate: int, request_size: int, invalid_share: float, devnet: Devnet, seconds: int
+) -> Load:
     account, key = devnet.open_funded_account(10_000_000)
     key_path = devnet.directory / f"{account}.key"
     key.write_file(key_path)
     status = httpx.get(f"{devnet.urls[1]}/v1/status", trust_env=False).json()
     signer = Signer(bytes.fromhex(status["chain_id"]), key_path, account, status["height"] + 1000)
-    sizes = [rate // REQUESTS_PER_SECOND] * (REQUESTS_PER_SECOND * (seconds + 3))
+    sizes = [request_size] * (rate * (seconds + 3) // request_size)
     with ProcessPoolExecutor(8) as pool:
-        return partial(send_requests, list(pool.map(partial(signer.build_request, action, invalid_share), sizes)))
+        requests = list(pool.map(partial(signer.build_request, action, invalid_share), sizes))
+    return partial(send_requests, requests, request_size / rate)
 
 
-def send_requests(requests: list[bytes], url: str, stop: threading.Event) -> str:
+def send_requests(requests: list[bytes], interval_s: float, url: str, stop: threading.Event) -> str:
     start = time.monotonic()
 
     def send_request(index: int, body: bytes) -> Counter[str]:
-        if stop.wait(start + index / REQUESTS_PER_SECOND - time.monotonic()):
+        if stop.wait(start + index * interval_s - time.monotonic()):
             return Counter()
         response = client.post("/v1/transactions/batch", content=body)
         if response.is_success:
@@ -89,13 +92,14 @@ def hold_sockets(request: str, socket_count: int, url: str, stop: threading.Even
 
 SCENARIOS: dict[str, Callable[[Devnet, int], Load]] = {
     "baseline": lambda *_: partial(hold_sockets, "", 0),
-    "invalid": partial(prepare_submissions, Transfer(1, 1), 9000, 1),
-    "one-percent-invalid": partial(prepare_submissions, Transfer(1, 1), 9000, 0.01),
+    "invalid": partial(prepare_submissions, Transfer(1, 1), 9000, 16_384, 1),
+    "invalid-small-requests": partial(prepare_submissions, Transfer(1, 1), 9000, 45, 1),
+    "one-percent-invalid": partial(prepare_submissions, Transfer(1, 1), 45_000, 16_384, 0.01),
     "idle-connections": lambda *_: partial(hold_sockets, "", 8200),
     "partial-requests": lambda *_: partial(hold_sockets, "GET /", 8200),
     "headers": lambda *_: partial(hold_sockets, build_batch_head(ABUSIVE_TOKEN, 2 << 20), 128),
-    "rejections": partial(prepare_submissions, Transfer(1, 1 << 60), 45_000, 0),
-    "openings": partial(prepare_submissions, OpenAccount(SecretKey(bytes(32)).public_key, 1), 45_000, 0),
+    "rejections": partial(prepare_submissions, Transfer(1, 1 << 60), 45_000, 4096, 0),
+    "openings": partial(prepare_submissions, OpenAccount(SecretKey(bytes(32)).public_key, 1), 45_000, 4096, 0),
 }
 
 
@@ -116,17 +120,17 @@ def measure_scenario(name: str, seconds: int) -> float:
         # The abusive client gets the first claim on every limit.
         time.sleep(1)
         try:
-            arguments = ["--rate=15000", f"--seconds={seconds}", "--shape=one-entry", f"--token={HONEST_TOKEN}"]
-            report = run_bench(devnet, *arguments)
+            arguments = ["--rate=15000", f"--seconds={seconds}", f"--token={HONEST_TOKEN}"]
+            # Only the entry node is listed, so that the benchmark cannot avoid it.
+            arguments += [f"--node={devnet.urls[0]}", f"--genesis={directory / 'genesis.json'}", "--json"]
+            output = subprocess.run([find_program("qledger"), "bench", *arguments], stdout=subprocess.PIPE)
             loaded_mib = read_memory_mib(node.pid)
         finally:
             stop.set()
         time.sleep(MEMORY_RELEASE_SECONDS)
-        # The benchmark resends to another node what the entry node refuses, so a refusal would not show in its p99.
-        p99_ms = float("inf") if report["failed_requests"] else float(report["p99_ms"])
-        latency = f"p99 {report['p99_ms']:.0f} ms, {report['failed_requests']} failed, {report['resent']} resent"
+        p99_ms = float(json.loads(output.stdout)["p99_ms"] if output.returncode == 0 else "inf")
         memory = f"{loaded_mib:.0f} MiB, then {read_memory_mib(node.pid):.0f} MiB"
-        print(f"{name}: {latency}; {memory}; {summary.result()}", flush=True)
+        print(f"{name}: p99 {p99_ms:.0f} ms; {memory}; {summary.result()}", flush=True)
         return p99_ms
 
 
