@@ -94,6 +94,8 @@ pub fn generate_network(layout: &Layout, options: &NetworkOptions, addresses: &[
     fs::create_dir_all(directory.join("operators"))?;
     let root = Path::new("../..");
     let mut config = Config::new(root.join("genesis.json"), "data".into());
+    // One directory holds every key of a devnet, so no node of it needs a trusted header.
+    config.trust_period_days = u32::MAX;
     config.genesis_checkpoint_path = Some(shared_path.unwrap_or_else(|| root.join(CHECKPOINT_NAME)));
     config.key_path = Some("validator.key".into());
     config.network.observers_file = Some(root.join(OBSERVERS_NAME));

@@ -10,7 +10,7 @@ pub use qledger_execution::Program;
 use qledger_replica::Settings;
 pub use qledger_storage::StorageSettings;
 pub use qledger_sync::SyncSettings;
-use qledger_types::{Genesis, SignatureLibrary};
+use qledger_types::{Genesis, SignatureLibrary, TrustedHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::key_file::{is_pkcs11_uri, locate_secret, open_key};
@@ -18,6 +18,10 @@ use crate::signer::RemoteSignerConfig;
 
 pub const CONFIG_VERSION: u32 = 1;
 pub const MAX_THREAD_COUNT: usize = 1024;
+
+fn get_default_trust_period_days() -> u32 {
+    14
+}
 
 /// [`Config::load`] resolves relative paths against the file's directory.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +35,11 @@ pub struct Config {
     /// Without it the node is unknown to every peer, and serves only what it has stored.
     pub key_path: Option<PathBuf>,
     pub data_dir: PathBuf,
+    /// A block of the true history. The node neither votes nor answers until its ledger contains it.
+    pub trusted_header: Option<TrustedHeader>,
+    /// The highest age of the block from which a node may join, unless it is a validator as of that block.
+    #[serde(default = "get_default_trust_period_days")]
+    pub trust_period_days: u32,
     /// Whether to fetch the blocks that a state sync skipped.
     #[serde(default)]
     pub archive: bool,
@@ -160,6 +169,8 @@ impl Config {
             key_path: None,
             signer: None,
             data_dir,
+            trusted_header: None,
+            trust_period_days: get_default_trust_period_days(),
             archive: false,
             signature_library: SignatureLibrary::default(),
             network: NetworkConfig::default(),
@@ -269,7 +280,8 @@ impl Config {
         self.get_key_location().map(open_key).transpose()?;
         self.network.observers_file.as_deref().map(crate::access::read_observers).transpose()?;
         if let Some(path) = &self.genesis_checkpoint_path {
-            ensure!(path.is_file(), "genesis_checkpoint_path {} is not a file", path.display());
+            let is_optional = qledger_storage::DataDirectory::is_initialized(&self.data_dir);
+            ensure!(path.is_file() || is_optional, "genesis_checkpoint_path {} is not a file", path.display());
         }
         for (name, program) in &self.executors {
             ensure!(program.path.is_file(), "executors.{name}.path {} is not a file", program.path.display());

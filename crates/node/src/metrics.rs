@@ -23,6 +23,7 @@ pub struct Metrics {
     pub invalid_inputs: Counter,
     pub evidence_found: Counter,
     pub foreign_votes: Counter,
+    pub history_conflicts: Counter,
     pub failed_rounds: Family<Label, Counter>,
 }
 
@@ -65,6 +66,7 @@ impl Metrics {
                 "foreign_votes",
                 "Votes that another process signed with this key",
             ),
+            history_conflicts: register_metric(registry, "history_conflicts", "Conflicting certified histories seen"),
             failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),
             registry: root,
         }

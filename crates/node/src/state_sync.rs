@@ -1,17 +1,20 @@
 //! Opens the ledger and starts the replica, and replaces both whenever state sync beats block catch-up or
 //! the state is damaged.
 
+mod trust;
+
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use qledger_replica::Event;
 use qledger_storage::{Ledger, LedgerOptions, Snapshot, StorageEvent};
-use qledger_sync::SyncOptions;
+use qledger_sync::{SyncOptions, Transport};
 use qledger_types::{ChainVerifier, Height};
 use tokio::task::spawn_blocking;
 
+use self::trust::{StartingPoint, establish_trust};
 use crate::inbox::Input;
 use crate::node::Node;
 
@@ -20,8 +23,6 @@ const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this lag peers are not even asked for checkpoints.
 const MIN_SYNC_LAG: Height = 32;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
     let weak_node = Arc::downgrade(node);
@@ -47,21 +48,26 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
 
 /// Returns only with a fatal error.
 pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
-    let mut ledger = open_ledger(node).await?;
+    // Repeats whenever the state is damaged.
     loop {
-        let snapshot = match ledger {
-            Some(ledger) => run_until_replaced(node, ledger).await?,
-            None => Some(fetch_first_snapshot(node).await?),
+        let ledger = establish_trust(node, open_ledger(node).await?).await?;
+        let starting_point = StartingPoint::new(ledger.as_deref());
+        let mut ledger = match ledger {
+            Some(ledger) => ledger,
+            None => install_snapshot(node, fetch_first_snapshot(node).await?).await?,
         };
-        let Some(snapshot) = snapshot else {
-            ledger = open_ledger(node).await?;
-            continue;
-        };
-        let (options, height) = (build_ledger_options(node), snapshot.tip.height);
-        let installed = spawn_blocking(|| Ledger::open_snapshot(options, snapshot)).await?;
-        ledger = Some(installed.with_context(|| format!("cannot install the synced state of height {height}"))?);
-        tracing::info!(height, "installed the synced state");
+        while let Some(snapshot) = run_until_replaced(node, ledger, &starting_point).await? {
+            ledger = install_snapshot(node, snapshot).await?;
+        }
     }
+}
+
+async fn install_snapshot(node: &Arc<Node>, snapshot: Snapshot) -> Result<Arc<Ledger>> {
+    let (options, height) = (build_ledger_options(node), snapshot.tip.height);
+    let installed = spawn_blocking(|| Ledger::open_snapshot(options, snapshot)).await?;
+    let ledger = installed.with_context(|| format!("cannot install the synced state of height {height}"))?;
+    tracing::info!(height, "installed the synced state");
+    Ok(ledger)
 }
 
 async fn open_ledger(node: &Arc<Node>) -> Result<Option<Arc<Ledger>>> {
@@ -80,7 +86,7 @@ async fn wait_for_state_damage(ledger: &Ledger) {
 async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
     tracing::info!("the data directory holds no usable state; fetching one from peers");
     loop {
-        if let Some(snapshot) = fetch_snapshot(node, None).await? {
+        if let Some(snapshot) = fetch_snapshot(node, node.clone(), None).await? {
             return Ok(snapshot);
         }
         tokio::time::sleep(SYNC_RETRY_INTERVAL).await;
@@ -89,27 +95,27 @@ async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
 
 /// Runs a replica on `ledger`, also during the download of a later state. Returns once both are closed, with
 /// that state, or with `None` if the ledger's own is damaged.
-async fn run_until_replaced(node: &Arc<Node>, ledger: Arc<Ledger>) -> Result<Option<Snapshot>> {
+async fn run_until_replaced(
+    node: &Arc<Node>,
+    ledger: Arc<Ledger>,
+    starting_point: &StartingPoint,
+) -> Result<Option<Snapshot>> {
     *node.ledger.write() = Some(ledger.clone());
     let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
     *node.sync_source.write() = Some(server.clone());
     node.inbox.send_control(Input::StartReplica(ledger.clone()));
     let verifier = Arc::new(ChainVerifier(node.chain_id));
     let is_archive = node.config.archive;
-    let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), node.genesis.clone(), verifier, is_archive);
+    let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), verifier, is_archive);
     let snapshot = tokio::select! {
-        snapshot = fetch_later_snapshot(node) => Some(snapshot?),
+        snapshot = fetch_later_snapshot(node, &ledger) => Some(snapshot?),
         () = wait_for_state_damage(&ledger) => None,
+        Err(error) = starting_point.watch_conflicts(node, &ledger) => return Err(error),
         _ = backfill => anyhow::bail!("backfill stopped"),
-        // Moved, because `server` holds the ledger and must be dropped before the wait below.
-        never = async move { server.run_release_timer().await } => match never {},
+        never = server.run_release_timer() => match never {},
     };
+    *node.sync_progress.lock() = None;
     close_ledger(node).await?;
-    // A cancelled backfill may still be writing on a blocking thread. Clients only read, so they may outlast this.
-    let start = Instant::now();
-    while Arc::strong_count(&ledger) > 1 && start.elapsed() < RELEASE_TIMEOUT {
-        tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
-    }
     Ok(snapshot)
 }
 
@@ -120,14 +126,14 @@ pub async fn close_ledger(node: &Node) -> Result<()> {
     Ok(spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.flush_and_stop())).await?)
 }
 
-async fn fetch_later_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
+async fn fetch_later_snapshot(node: &Arc<Node>, ledger: &Arc<Ledger>) -> Result<Snapshot> {
     loop {
         tokio::time::sleep(LAG_POLL_INTERVAL).await;
         let Some(status) = node.get_status() else { continue };
         if !status.is_history_unavailable && status.network_height < status.finalized_height + MIN_SYNC_LAG {
             continue;
         }
-        let snapshot = fetch_snapshot(node, Some(status.finalized_height)).await?;
+        let snapshot = fetch_snapshot(node, node.clone(), Some(ledger)).await?;
         let finalized_height = node.require_status()?.finalized_height;
         match snapshot {
             Some(snapshot) if snapshot.tip.height > finalized_height => return Ok(snapshot),
@@ -137,17 +143,33 @@ async fn fetch_later_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
     }
 }
 
-async fn fetch_snapshot(node: &Arc<Node>, local_height: Option<Height>) -> Result<Option<Snapshot>> {
+async fn fetch_snapshot(
+    node: &Arc<Node>,
+    transport: Arc<impl Transport>,
+    ledger: Option<&Arc<Ledger>>,
+) -> Result<Option<Snapshot>> {
+    let mut transitions = Vec::new();
+    if let Some(ledger) = ledger.cloned() {
+        let epoch = ledger.get_head().tip.registry.membership.epoch;
+        transitions = spawn_blocking(move || ledger.list_transitions(0, epoch as usize)).await??;
+    }
     let options = SyncOptions {
         genesis: node.genesis.clone(),
         verifier: Arc::new(ChainVerifier(node.chain_id)),
-        local_height,
+        transitions,
+        local_height: ledger.map(|ledger| ledger.get_height()),
         download_directory: node.directory.get_download_directory(),
         settings: node.config.sync.clone(),
     };
     let (progress, receiver) = tokio::sync::watch::channel(Default::default());
     *node.sync_progress.lock() = Some(receiver);
-    let outcome = qledger_sync::sync_state(node.clone(), options, progress).await;
+    let outcome = qledger_sync::sync_state(transport, options, progress).await;
     *node.sync_progress.lock() = None;
-    outcome.map_err(Into::into)
+    // `transitions` is incomplete while one of them is damaged.
+    let membership = ledger.map(|ledger| ledger.get_head().tip.registry.membership.clone());
+    let continues_ledger = |snapshot: &Snapshot| {
+        let mut memberships = snapshot.transitions.iter().map(|transition| &transition.membership);
+        membership.is_none_or(|own| own.epoch == 0 || memberships.any(|other| *other == *own))
+    };
+    Ok(outcome?.filter(continues_ledger))
 }

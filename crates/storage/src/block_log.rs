@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLockReadGuard};
 use qledger_files::rename_durably;
 use qledger_types::{
     Block, Certificate, FinalizedBlock, Height, Outputs, Proposal, Receipt, Records, Salt, Signed, encode,
@@ -157,9 +157,9 @@ impl BlockLog {
         Ok(log)
     }
 
-    /// A reader can outlive its stopped ledger, and must not repair files that the next ledger is writing.
-    fn can_write(&self) -> bool {
-        self.is_writable && !self.monitor.is_stopping()
+    /// `None` if a read must not repair what it finds.
+    fn begin_repair(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        self.monitor.begin_write().ok().filter(|_| self.is_writable)
     }
 
     pub fn get_coverage(&self) -> Coverage {
@@ -202,14 +202,14 @@ impl BlockLog {
     fn scan_segment(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
         let mut slots = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
         for is_sealed in [false, true] {
-            let Some(file) = LogFile::open(&self.build_path(segment, is_sealed), self.can_write())? else { continue };
+            let Some(file) = LogFile::open(&self.build_path(segment, is_sealed), self.is_writable)? else { continue };
             let scan = file.scan_records(&self.monitor)?;
             let synced_end =
                 scan.records.iter().nth_back(MAX_APPENDED_RECORDS).map_or(0, |(_, extent)| extent.get_end());
             scan.records.into_iter().for_each(|(key, extent)| segment.insert_record(&mut slots, key, extent));
             let is_durable = self.recovered_heights.lock().contains(&segment.heights.start)
                 || is_sealed && slots.iter().all(Slot::is_complete);
-            if self.can_write() && !is_durable {
+            if !is_durable && let Some(_guard) = self.begin_repair() {
                 file.recover_tail(synced_end, scan.end)?;
             }
             *tail = Tail { end: scan.end, is_sealed };
@@ -249,7 +249,9 @@ impl BlockLog {
     /// Seals or unseals the segment. To seal it, its records must be durable.
     fn update_name(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
         let is_complete = segment.slots.lock().iter().all(Slot::is_complete);
-        if self.can_write() && is_complete != tail.is_sealed {
+        if is_complete != tail.is_sealed
+            && let Some(_guard) = self.begin_repair()
+        {
             let target = self.build_path(segment, is_complete);
             rename_durably(&self.build_path(segment, tail.is_sealed), &target).map_write_error(&target)?;
             tail.is_sealed = is_complete;
@@ -266,10 +268,7 @@ impl BlockLog {
     ) -> Result<()> {
         let segment = self.load_segment(height)?;
         let mut tail = segment.tail.lock();
-        self.monitor.check_failure()?;
-        if !self.can_write() {
-            return Err(self.monitor.build_stop_error());
-        }
+        let _guard = self.monitor.begin_write()?;
         // Under the lock, so that no append follows a failed one.
         self.monitor.escalate_write_error(self.write_records(&segment, &mut tail, height, finalized, manifest))
     }
@@ -348,7 +347,9 @@ impl BlockLog {
         let record = *select(&mut segment.slots.lock()[index]);
         let (Some(file), Some((extent, metadata))) = (segment.file.get(), record) else { return Ok(None) };
         let value = self.monitor.filter_damage(read(file, extent, metadata))?;
-        if value.is_none() && self.can_write() {
+        if value.is_none()
+            && let Some(_guard) = self.begin_repair()
+        {
             let mut tail = segment.tail.lock();
             self.update_slots(&segment, |slots| _ = select(&mut slots[index]).take_if(|(other, _)| *other == extent));
             let result = self.update_name(&segment, &mut tail).and_then(|()| file.delete_record(extent));

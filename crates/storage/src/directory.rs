@@ -72,7 +72,7 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.into() }),
             Err(TryLockError::Error(error)) => return Err(error).map_write_error(path),
         }
-        let is_new = !path.join(FORMAT_FILE).exists() && !path.join(BLOCK_DIRECTORY).exists();
+        let is_new = !Self::is_initialized(path);
         let counters = Arc::<Counters>::default();
         if is_new || !check_identity(path, &chain_id)? {
             let format_path = path.join(FORMAT_FILE);
@@ -89,6 +89,11 @@ impl DataDirectory {
         }
         sync_path(path).and_then(|()| sync_parent(path)).map_write_error(path)?;
         Ok(Arc::new(Self { path: path.into(), chain_id, counters, _lock: lock }))
+    }
+
+    /// Whether a node has ever started on `path`.
+    pub fn is_initialized(path: &Path) -> bool {
+        path.join(FORMAT_FILE).exists() || path.join(BLOCK_DIRECTORY).exists()
     }
 
     pub fn get_path(&self) -> &Path {

@@ -98,6 +98,7 @@ impl MembershipLog {
 
     /// Appends and syncs the transitions that are not stored yet.
     pub fn append_transitions(&self, transitions: &[MembershipTransition]) -> Result<()> {
+        let _guard = self.monitor.begin_write()?;
         let mut contents = self.contents.lock();
         for transition in transitions {
             let epoch = transition.membership.epoch;
@@ -113,6 +114,7 @@ impl MembershipLog {
 
     /// Appends and syncs the block's evidence, if it has any that is not stored yet.
     pub fn append_evidence(&self, block: &Block) -> Result<()> {
+        let _guard = self.monitor.begin_write()?;
         let select_evidence = |operation: &Operation| match operation {
             Operation::Evidence(evidence) => Some(evidence.clone()),
             _ => None,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use qledger_types::Height;
 
 use crate::error::{Result, StorageError};
@@ -46,7 +46,9 @@ pub struct Monitor {
     pub counters: Arc<Counters>,
     /// By path without extension, and offset.
     damaged_headers: Mutex<BTreeSet<(PathBuf, u64)>>,
-    pub is_stopping: AtomicBool,
+    is_stopping: AtomicBool,
+    /// Held shared by each write on a caller's thread.
+    write_gate: RwLock<()>,
 }
 
 impl Monitor {
@@ -57,6 +59,7 @@ impl Monitor {
             counters,
             damaged_headers: Mutex::default(),
             is_stopping: false.into(),
+            write_gate: RwLock::default(),
         })
     }
 
@@ -89,6 +92,19 @@ impl Monitor {
 
     pub fn build_stop_error(&self) -> StorageError {
         StorageError::Stopped(self.failure.get().map_or("the ledger is closed".into(), ToString::to_string))
+    }
+
+    /// Fails once the ledger has stopped: a caller can outlive it, and the next ledger owns the files.
+    pub fn begin_write(&self) -> Result<RwLockReadGuard<'_, ()>> {
+        let guard = self.write_gate.read_recursive();
+        self.check_failure()?;
+        if self.is_stopping() { Err(self.build_stop_error()) } else { Ok(guard) }
+    }
+
+    /// Waits for the writes that have begun, and refuses later ones.
+    pub fn stop_writes(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        drop(self.write_gate.write());
     }
 
     pub fn is_stopping(&self) -> bool {

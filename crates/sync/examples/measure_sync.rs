@@ -86,6 +86,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     for label in ["empty directory", "complete file"] {
         let options = SyncOptions {
+            transitions: Vec::new(),
             genesis: Arc::clone(&genesis),
             verifier: Arc::new(ChainVerifier(chain_id)),
             local_height: None,

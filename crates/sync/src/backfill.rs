@@ -10,11 +10,12 @@ use parking_lot::Mutex;
 use qledger_quorum::verify_transition;
 use qledger_storage::{Ledger, MissingBatches, StorageError};
 use qledger_types::{
-    Batch, FinalizedBlock, Genesis, Hash, Height, Membership, MembershipTransition, PublicKey, SignatureVerifier,
+    Batch, FinalizedBlock, Hash, Height, Membership, MembershipTransition, PublicKey, SignatureVerifier,
 };
 use tokio::time::Instant;
 
 use crate::Transport;
+use crate::history::read_membership;
 use crate::protocol::{Failure, Request, decode_payload};
 use crate::transport::{HISTORY_TIMEOUT_MS, request_block, request_payload, run_blocking};
 use crate::trust::{check_transition_count, verify_block};
@@ -45,7 +46,6 @@ struct EvidenceScan {
 struct Backfill<T> {
     transport: Arc<T>,
     ledger: Arc<Ledger>,
-    genesis: Arc<Genesis>,
     verifier: Arc<dyn SignatureVerifier>,
     rotation: Mutex<PeerRotation>,
     evidence_scan: Mutex<EvidenceScan>,
@@ -56,12 +56,11 @@ struct Backfill<T> {
 pub async fn run_backfill<T: Transport>(
     transport: Arc<T>,
     ledger: Arc<Ledger>,
-    genesis: Arc<Genesis>,
     verifier: Arc<dyn SignatureVerifier>,
     is_archive: bool,
 ) {
     let (rotation, evidence_scan) = Default::default();
-    let backfill = Arc::new(Backfill { transport, ledger, genesis, verifier, rotation, evidence_scan });
+    let backfill = Arc::new(Backfill { transport, ledger, verifier, rotation, evidence_scan });
     let mut idle_interval = MIN_IDLE_INTERVAL;
     loop {
         let result = backfill.run_pass(is_archive).await;
@@ -215,15 +214,25 @@ impl<T: Transport> Backfill<T> {
     ) -> Result<Vec<MembershipTransition>, Failure> {
         let request = Request::Transitions { after_epoch: previous.epoch };
         let payload = request_payload(&*self.transport, peer, request, HISTORY_TIMEOUT_MS).await?;
-        let (verifier, last_epoch) = (Arc::clone(&self.verifier), self.ledger.get_head().tip.registry.membership.epoch);
+        let (verifier, ledger) = (Arc::clone(&self.verifier), Arc::clone(&self.ledger));
+        let current = Arc::clone(&ledger.get_head().tip.registry.membership);
         run_blocking(move || {
             let mut transitions: Vec<MembershipTransition> = decode_payload(&payload)?;
             check_transition_count(&transitions)?;
-            transitions.truncate((last_epoch - previous.epoch) as usize);
+            transitions.truncate((current.epoch - previous.epoch) as usize);
             transitions.iter().try_fold(&*previous, |membership, transition| {
                 verify_transition(membership, &*verifier, transition).map_err(Failure::from_invalid)?;
                 Ok(&transition.membership)
             })?;
+            // Former keys can sign other transitions, so these must lead to what the ledger holds.
+            let last = &transitions[transitions.len() - 1].membership;
+            let next =
+                ledger.list_transitions(last.epoch, 1).map_err(|error| Failure::Unavailable(error.to_string()))?;
+            if next.iter().any(|next| verify_transition(last, &*verifier, next).is_err())
+                || last.epoch == current.epoch && *last != *current
+            {
+                return Err(Failure::from_invalid("the transitions do not lead to the ledger's membership"));
+            }
             Ok(transitions)
         })
         .await
@@ -256,10 +265,7 @@ impl<T: Transport> Backfill<T> {
     }
 
     fn load_membership(&self, epoch: u64) -> Result<Option<Membership>, StorageError> {
-        let Some(previous_epoch) = epoch.checked_sub(1) else {
-            return Ok(Some(self.genesis.build_membership()));
-        };
-        Ok(self.ledger.list_transitions(previous_epoch, 1)?.pop().map(|transition| transition.membership))
+        read_membership(&self.ledger, epoch)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use qledger_state::{Manifest, PartialCheckpoint, StateError};
-use qledger_types::{Genesis, Hash, Height, PublicKey, SignatureVerifier};
+use qledger_types::{Genesis, Hash, Height, MembershipTransition, PublicKey, SignatureVerifier};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -23,6 +23,8 @@ const DOWNLOAD_FILE_NAME: &str = "checkpoint.partial";
 
 pub struct SyncOptions {
     pub genesis: Arc<Genesis>,
+    /// The ledger's transitions into the epochs from 1 on. Only a state that continues them is accepted.
+    pub transitions: Vec<MembershipTransition>,
     pub verifier: Arc<dyn SignatureVerifier>,
     /// `None` if the node has no state at all, not even the genesis checkpoint.
     pub local_height: Option<Height>,
@@ -62,7 +64,7 @@ pub async fn sync_state<T: Transport>(
         write_permits: Semaphore::new(thread_count),
         file: RwLock::new(None),
     });
-    let chain = TrustedChain::new(&options.genesis, options.verifier);
+    let chain = TrustedChain::new(&options.genesis, options.transitions, options.verifier);
     let resume_height = PartialCheckpoint::read_height(&context.path);
     let mut machine = Machine::new(chain, options.settings, options.local_height, resume_height);
     let height = run_machine(&mut machine, &context, &progress).await?;

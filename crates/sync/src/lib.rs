@@ -3,7 +3,9 @@
 //! `machine`, `peers`, `schedule` and `trust` make the decisions of a state sync without I/O. `driver` runs them.
 
 mod backfill;
+mod conflict;
 mod driver;
+mod history;
 mod machine;
 mod peers;
 pub mod protocol;
@@ -12,11 +14,15 @@ mod server;
 mod settings;
 mod transport;
 mod trust;
+mod trusted_peers;
 
 pub use backfill::run_backfill;
+pub use conflict::{Conflict, ConflictKind, watch_conflicts};
 pub use driver::{SyncError, SyncOptions, sync_state};
+pub use history::read_block_hash;
 pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 pub use qledger_storage::Snapshot as SyncedState;
 pub use server::Server;
 pub use settings::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
 pub use transport::{Transport, fetch_block};
+pub use trusted_peers::{TrustedPeers, contains_header};

@@ -91,9 +91,19 @@ struct Downloaded {
 
 enum Stage {
     Deciding(Probe),
-    FetchingManifest { attempt: Attempt, pending: BTreeSet<PublicKey> },
-    OpeningFile { attempt: Attempt },
-    FetchingChunks { attempt: Attempt, schedule: Schedule },
+    FetchingManifest {
+        attempt: Attempt,
+        pending: BTreeSet<PublicKey>,
+    },
+    /// Lasts until the file is open, even if the offer is refuted, so that two attempts never open it at once.
+    OpeningFile {
+        attempt: Attempt,
+        is_refuted: bool,
+    },
+    FetchingChunks {
+        attempt: Attempt,
+        schedule: Schedule,
+    },
 }
 
 pub(crate) struct Machine {
@@ -179,7 +189,7 @@ impl Machine {
         match self.stage {
             Stage::Deciding(_) => None,
             Stage::FetchingManifest { attempt, .. }
-            | Stage::OpeningFile { attempt }
+            | Stage::OpeningFile { attempt, .. }
             | Stage::FetchingChunks { attempt, .. } => Some(attempt),
         }
     }
@@ -236,8 +246,30 @@ impl Machine {
                     schedule.finish_request(index, key, result.is_ok());
                 }
             }
+            Event::FileOpened { .. } if matches!(self.stage, Stage::OpeningFile { is_refuted: true, .. }) => {
+                self.stage = Stage::Deciding(Probe::default());
+            }
             Event::FileOpened { attempt, chunk_count, missing } => {
                 self.stage = Stage::FetchingChunks { attempt, schedule: Schedule::new(chunk_count, missing) };
+            }
+        }
+    }
+
+    fn discard_refuted_offers(&mut self, now_ms: u64) {
+        for height in self.chain.remove_refuted_tips() {
+            for peer in self.peers.values_mut() {
+                if peer.offered_heights.remove(&height) {
+                    let reason =
+                        format!("its offer of height {height} is from a conflicting history: that epoch had ended");
+                    peer.record_fault(now_ms, &self.settings, reason);
+                }
+            }
+            let was_downloaded = self.downloaded.take_if(|downloaded| downloaded.height == height).is_some();
+            if was_downloaded || self.get_attempt().is_some_and(|attempt| attempt.height == height) {
+                match &mut self.stage {
+                    Stage::OpeningFile { is_refuted, .. } => *is_refuted = true,
+                    stage => *stage = Stage::Deciding(Probe::default()),
+                }
             }
         }
     }
@@ -261,7 +293,7 @@ impl Machine {
     fn handle_answer(&mut self, now_ms: u64, key: PublicKey, request: Request, result: Result<Bytes, Failure>) {
         let mut peer = self.peers.remove(&key).unwrap_or_default();
         let epoch = self.chain.get_latest_membership().epoch;
-        let result = result.and_then(|payload| self.verify_answer(&mut peer, request, &payload));
+        let result = result.and_then(|payload| self.verify_answer(now_ms, &mut peer, request, &payload));
         if self.chain.get_latest_membership().epoch > epoch {
             self.actions.push(Action::UpdateMembership(Arc::clone(self.chain.get_latest_membership())));
             // Honest peers are still proving their offers, and new validators are not connected yet.
@@ -286,9 +318,12 @@ impl Machine {
         self.peers.insert(key, peer);
     }
 
-    fn verify_answer(&mut self, peer: &mut Peer, request: Request, payload: &[u8]) -> Result<(), Failure> {
+    fn verify_answer(&mut self, now_ms: u64, peer: &mut Peer, request: Request, payload: &[u8]) -> Result<(), Failure> {
         let offers: Vec<Offer> = if let Request::Transitions { after_epoch } = request {
-            self.chain.extend_epochs(after_epoch, decode_payload(payload)?)?;
+            let result = self.chain.extend_epochs(after_epoch, decode_payload(payload)?);
+            self.discard_refuted_offers(now_ms);
+            peer.offered_heights.retain(|height| self.chain.tips.contains_key(height));
+            result?;
             std::mem::take(&mut peer.unverified_offers)
         } else {
             decode_payload(payload)?
@@ -439,7 +474,8 @@ impl Machine {
     }
 
     fn handle_manifest(&mut self, now_ms: u64, key: PublicKey, attempt: Attempt, result: Result<Bytes, Failure>) {
-        let state_root = self.chain.tips[&attempt.height].tip.result.state_root;
+        let Some(verified) = self.chain.tips.get(&attempt.height) else { return };
+        let state_root = verified.tip.result.state_root;
         let result = result.and_then(|payload| {
             let manifest: Manifest = decode_payload(&payload)?;
             manifest.verify_root(&state_root).map_err(Failure::from_invalid)?;
@@ -453,7 +489,7 @@ impl Machine {
         {
             pending.remove(&key);
             if let Ok(manifest) = result {
-                self.stage = Stage::OpeningFile { attempt };
+                self.stage = Stage::OpeningFile { attempt, is_refuted: false };
                 self.actions.push(Action::Start(Task::OpenFile { attempt, manifest, state_root }));
             }
         }

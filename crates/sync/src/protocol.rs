@@ -32,6 +32,21 @@ pub enum Request {
     Manifest { height: Height },
     /// The chunk's bytes, without a length.
     Chunk { height: Height, index: u32 },
+    /// A `CertifiedHeader`.
+    Header { height: Height },
+    /// A `HistoryDigest`.
+    Digest { max_height: Height, max_epoch: u64 },
+}
+
+/// Identifies a history at the requested height and epoch, or at the peer's own where those are lower.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryDigest {
+    pub height: Height,
+    /// `None` if the peer lacks that block.
+    pub block_hash: Option<Hash>,
+    pub epoch: u64,
+    /// The hash of the block that committed to the membership of `epoch`.
+    pub epoch_hash: Hash,
 }
 
 /// A checkpoint that a peer serves, with what a joiner needs to derive the chain tip at its height.

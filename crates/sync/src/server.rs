@@ -11,6 +11,7 @@ use qledger_storage::{Ledger, ServedCheckpoint, StorageError};
 use qledger_types::{Batch, Hash, Height, encode};
 use tokio::time::Instant;
 
+use crate::history::{build_digest, read_header};
 use crate::protocol::{LIST_TARGET_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_response};
 use crate::transport::run_blocking;
 
@@ -80,6 +81,10 @@ impl Server {
                     previous_count < LIST_TARGET_BYTES
                 });
                 (!transitions.is_empty()).then(|| encode(&transitions))
+            }
+            Request::Header { height } => read_header(&self.ledger, height)?.as_ref().map(encode),
+            Request::Digest { max_height, max_epoch } => {
+                build_digest(&self.ledger, max_height, max_epoch)?.as_ref().map(encode)
             }
             Request::Offers { min_height } => Some(encode(&self.list_offers(min_height))),
             Request::Manifest { height } => self.lease_checkpoint(height).map(|leased| encode(leased.get_manifest())),

@@ -1,4 +1,4 @@
-//! What a joiner has verified, starting from genesis (Y4, Y5).
+//! What a joiner has verified, starting from genesis and its ledger's transitions (Y4, Y5).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,11 +26,29 @@ pub(crate) struct TrustedChain {
 }
 
 impl TrustedChain {
-    pub fn new(genesis: &Genesis, verifier: Arc<dyn SignatureVerifier>) -> Self {
+    /// `transitions` are already verified, and lead into the epochs from 1 on.
+    pub fn new(
+        genesis: &Genesis,
+        transitions: Vec<MembershipTransition>,
+        verifier: Arc<dyn SignatureVerifier>,
+    ) -> Self {
         let tip = genesis.build_tip();
-        let memberships = vec![Arc::clone(&tip.registry.membership)];
+        let (mut memberships, mut epoch_ends) = (vec![Arc::clone(&tip.registry.membership)], Vec::new());
+        for transition in transitions {
+            memberships.push(Arc::new(transition.membership));
+            epoch_ends.push(transition.certified);
+        }
         let tips = BTreeMap::from([(0, VerifiedTip { tip, certified: None })]);
-        Self { verifier, memberships, epoch_ends: Vec::new(), tips }
+        Self { verifier, memberships, epoch_ends, tips }
+    }
+
+    /// Forgets the offers that were verified before a transition showed that their epoch had ended. Returns their heights.
+    pub fn remove_refuted_tips(&mut self) -> Vec<Height> {
+        let is_refuted = |height: &Height, verified: &mut VerifiedTip| {
+            let epoch = verified.certified.as_ref().map(|certified| certified.header.membership_epoch as usize);
+            epoch.and_then(|epoch| self.epoch_ends.get(epoch)).is_some_and(|end| end.header.height < *height)
+        };
+        self.tips.extract_if(.., is_refuted).map(|(height, _)| height).collect()
     }
 
     pub fn get_latest_membership(&self) -> &Arc<Membership> {
@@ -57,15 +75,15 @@ impl TrustedChain {
         };
         let CertifiedHeader { header, certificate } = &**certified;
         let (height, epoch) = (header.height, header.membership_epoch as usize);
+        let Some(membership) = self.memberships.get(epoch) else {
+            return Ok(None);
+        };
         if let Some(VerifiedTip { tip, .. }) = self.tips.get(&height) {
             if (tip.block_hash, tip.result) != (header.compute_hash(), certificate.value.result) {
                 return Err(Failure::Invalid(format!("the offer contradicts the certificate of height {height}")));
             }
             return Ok(Some(height));
         }
-        let Some(membership) = self.memberships.get(epoch) else {
-            return Ok(None);
-        };
         let reject = |reason: String| Failure::Invalid(format!("the offer of height {height} is false: {reason}"));
         if let Some(end) = self.epoch_ends.get(epoch).filter(|end| end.header.height < height) {
             return Err(reject(format!("epoch {epoch} ended at height {}", end.header.height)));

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
 use qledger_node::key_file::open_key;
+use qledger_storage::DataDirectory;
 use qledger_types::{Genesis, Rejoin, Signable, SigningKey};
 
 use super::genesis::accounts::open_genesis_checkpoint;
@@ -49,8 +50,15 @@ fn check_config(path: &Path) -> Result<()> {
     config.check_files()?;
     let genesis = config.load_genesis()?;
     if let Some(checkpoint_path) = &config.genesis_checkpoint_path {
-        open_genesis_checkpoint(&genesis, checkpoint_path)
-            .context("genesis_checkpoint_path does not match genesis_path")?;
+        match open_genesis_checkpoint(&genesis, checkpoint_path) {
+            // This check precedes every start of the service, and damage must not prevent one.
+            Err(error) if DataDirectory::is_initialized(&config.data_dir) => {
+                print_line!(
+                    "warning: genesis_checkpoint_path is unusable, so the node relies on other checkpoints: {error:#}"
+                );
+            }
+            result => drop(result.context("genesis_checkpoint_path does not match genesis_path")?),
+        }
     }
     let role = describe_role(&config, &genesis)?;
     print_line!("{} is valid", path.display());

@@ -179,13 +179,14 @@ impl Drop for Ledger {
 }
 
 impl Ledger {
-    /// Finishes the queued commits, syncs the batch log and joins the threads. Reads keep working.
+    /// Finishes the queued commits, syncs the batch log and joins the threads. Reads keep working, and later
+    /// writes fail.
     pub fn flush_and_stop(&self) {
         let mut threads = self.threads.lock();
         let mut handles = threads.drain(..);
         _ = self.tasks.send(Task::Stop);
         handles.next().map(JoinHandle::join);
-        self.shared.stores.monitor.is_stopping.store(true, Ordering::Relaxed);
+        self.shared.stores.monitor.stop_writes();
         self.shared.batches.stop_writer();
         _ = self.scrub_stop.try_send(());
         self.shared.trigger_maintenance();

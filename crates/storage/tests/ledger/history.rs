@@ -64,6 +64,9 @@ fn an_empty_directory_needs_a_snapshot() {
     assert_eq!((&ledger.get_head().tip, ledger.get_oldest_height()), (&chain.tip, None));
     ledger.insert_block(&chain.get_block(5).finalized).unwrap();
     assert_eq!(ledger.list_history_gaps(), [1..=4]);
+    ledger.flush_and_stop();
+    assert!(matches!(ledger.insert_block(&chain.get_block(4).finalized), Err(StorageError::Stopped(_))));
+    assert!(matches!(ledger.insert_transitions(&[]), Err(StorageError::Stopped(_))));
 }
 
 #[test]

@@ -47,9 +47,8 @@ async fn missing_batches_are_fetched_despite_byzantine_peers() {
         build_signature_forger(&server),
         build_wrong_height_responder(&chain, &server),
     ];
-    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
-    let task =
-        tokio::spawn(run_backfill(MockTransport::new(responders), Arc::clone(&ledger), genesis, verifier, false));
+    let verifier = chain.verifier.clone();
+    let task = tokio::spawn(run_backfill(MockTransport::new(responders), Arc::clone(&ledger), verifier, false));
     wait_until(|| ledger.list_missing_batches(100).unwrap().is_empty()).await;
     task.abort();
     for height in 1..=7 {
@@ -67,8 +66,8 @@ async fn archive_fetches_the_history_before_its_state_sync_despite_byzantine_pee
     assert_eq!(ledger.list_history_gaps(), [1..=8]);
     transport.connect_peer(1, build_signature_forger(&server));
     transport.connect_peer(2, build_wrong_height_responder(&chain, &server));
-    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, verifier, true));
+    let verifier = chain.verifier.clone();
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, true));
     wait_until(|| (1..=8).all(|height| ledger.read_block_batches(height).unwrap().is_some())).await;
     task.abort();
     for (height, entry) in (1..=8).zip(&chain.entries) {
@@ -95,8 +94,8 @@ async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_byzantine_
 
     // The rotation asks peer 1 first.
     let transport = MockTransport::new([build_honest_responder(&server), build_signature_forger(&server)]);
-    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, verifier, false));
+    let verifier = chain.verifier.clone();
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false));
     wait_until(|| ledger.find_missing_transition().is_none() && ledger.has_evidence(EVIDENCE_HEIGHT)).await;
     task.abort();
     assert_eq!(ledger.list_transitions(0, 9).unwrap(), source.list_transitions(0, 3).unwrap());
@@ -110,8 +109,8 @@ async fn evidence_before_a_state_sync_is_fetched() {
     let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
     let ledger = chain.install_synced(synced, 8);
     assert_eq!(ledger.list_evidence(), []);
-    let (genesis, verifier) = (Arc::clone(&chain.genesis), chain.verifier.clone());
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, verifier, false));
+    let verifier = chain.verifier.clone();
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false));
     wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
     task.abort();
     assert_eq!(ledger.list_history_gaps(), [1..=8]);
@@ -128,8 +127,8 @@ async fn damaged_oldest_block_is_fetched_again() {
     let file = std::fs::File::options().write(true).open(path).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 100_000).unwrap();
     assert_eq!(ledger.get_block(1).unwrap(), None);
-    let (transport, genesis) = (MockTransport::new([build_honest_responder(&server)]), Arc::clone(&chain.genesis));
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), genesis, chain.verifier.clone(), false));
+    let transport = MockTransport::new([build_honest_responder(&server)]);
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), false));
     wait_until(|| ledger.get_block(1).unwrap().as_ref() == Some(&chain.get_entry(1).finalized)).await;
     task.abort();
 }

@@ -25,12 +25,14 @@ use tempfile::TempDir;
 pub const CHECKPOINT_INTERVAL: Height = 4;
 /// The one block that holds evidence.
 pub const EVIDENCE_HEIGHT: Height = 3;
+/// A chain with this seed never changes its membership.
+pub const STATIC_SEED: u64 = 2000;
 /// Three account chunks.
 pub const ACCOUNT_COUNT: u64 = 66_000;
 /// Enough that a ledger writes a checkpoint in every interval.
 const RECEIPTS_PER_BLOCK: u64 = 12_500;
 /// Only reached when a test fails.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct ChainEntry {
     pub finalized: Arc<FinalizedBlock>,
@@ -116,6 +118,7 @@ impl TestChain {
     /// With short delays. The request timeout stays long, so that a busy machine does not make an honest peer stall.
     pub fn build_sync_options(&self, local_height: Option<Height>) -> SyncOptions {
         SyncOptions {
+            transitions: Vec::new(),
             genesis: Arc::clone(&self.genesis),
             verifier: self.verifier.clone(),
             local_height,
@@ -161,6 +164,9 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
         };
         let evidence = Evidence::DoubleProposal { first: sign_proposal(1), second: sign_proposal(2) };
         body.operations.push(Operation::Evidence(evidence));
+    }
+    if seed == STATIC_SEED {
+        body.operations.clear();
     }
     let build_change = |id: u32| AccountChange { id: id.into(), account: build_account(seed + height) };
     let receipts =

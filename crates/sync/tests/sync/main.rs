@@ -1,5 +1,6 @@
 //! State sync and backfill against real ledgers, behind mock peers that may lie.
 
 mod backfill;
+mod conflicts;
 mod fixture;
 mod state_sync;

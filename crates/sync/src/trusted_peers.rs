@@ -1,0 +1,137 @@
+//! Reaching a trusted header, from only the peers that hold it (Y11).
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use qledger_storage::{Ledger, StorageError};
+use qledger_types::{
+    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Membership, PublicKey, TrustedHeader,
+};
+use tokio::sync::SetOnce;
+
+use crate::Transport;
+use crate::history::{read_block_hash, read_epoch_hash, read_membership};
+use crate::protocol::{Failure, Request, decode_payload};
+use crate::transport::{HISTORY_TIMEOUT_MS, request_block, request_payload, run_blocking};
+use crate::trust::verify_block;
+
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+const QUERY_TIMEOUT_MS: u64 = 2000;
+const MAX_QUERIES: usize = 32;
+const MAX_BLOCK_REQUESTS: usize = 4;
+
+/// A [`Transport`] that lists only the peers that have supplied the trusted header. This keeps a second network from
+/// delaying a join. Safety rests on [`contains_header`], because any peer can relay a header.
+pub struct TrustedPeers<T> {
+    transport: Arc<T>,
+    trusted: TrustedHeader,
+    header: SetOnce<Header>,
+    peers: Mutex<BTreeSet<PublicKey>>,
+}
+
+impl<T: Transport> Transport for TrustedPeers<T> {
+    fn list_peers(&self) -> Vec<PublicKey> {
+        self.transport.list_peers().into_iter().filter(|peer| self.peers.lock().contains(peer)).collect()
+    }
+
+    async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
+        self.transport.request(peer, request).await
+    }
+
+    fn update_membership(&self, membership: &Membership) {
+        self.transport.update_membership(membership);
+    }
+}
+
+impl<T: Transport> TrustedPeers<T> {
+    pub fn new(transport: Arc<T>, trusted: TrustedHeader) -> Self {
+        Self { transport, trusted, header: SetOnce::new(), peers: Mutex::default() }
+    }
+
+    /// Must run beside the other methods.
+    pub async fn run_discovery(&self) -> Infallible {
+        loop {
+            let mut candidates = self.transport.list_peers();
+            candidates.retain(|peer| !self.peers.lock().contains(peer));
+            stream::iter(candidates).for_each_concurrent(MAX_QUERIES, |peer| self.query_peer(peer)).await;
+            tokio::time::sleep(QUERY_INTERVAL).await;
+        }
+    }
+
+    async fn query_peer(&self, peer: PublicKey) {
+        let request = Request::Header { height: self.trusted.height };
+        if let Ok(payload) = request_payload(&*self.transport, peer, request, QUERY_TIMEOUT_MS).await
+            && let Ok(CertifiedHeader { header, .. }) = decode_payload(&payload)
+            && (header.height, header.compute_hash()) == (self.trusted.height, self.trusted.block_hash)
+        {
+            self.peers.lock().insert(peer);
+            _ = self.header.set(header);
+        }
+    }
+
+    pub async fn wait_for_header(&self) -> &Header {
+        self.header.wait().await
+    }
+
+    /// Commits the blocks that `peer` supplies, up to the trusted height. Backfill fetches their batches.
+    pub async fn commit_blocks(&self, peer: PublicKey, ledger: &Arc<Ledger>) -> Result<(), StorageError> {
+        let (mut tip, chain_id) = (Arc::clone(&ledger.get_head().tip), ledger.get_chain_id());
+        let fetch_block = |height| request_block(self, peer, height, HISTORY_TIMEOUT_MS);
+        let heights = stream::iter(tip.height + 1..=self.trusted.height);
+        let mut responses = heights.map(fetch_block).buffered(MAX_BLOCK_REQUESTS).boxed();
+        while let Some(response) = responses.next().await {
+            let parent = Arc::clone(&tip);
+            let (finalized, child) = match run_blocking(move || {
+                verify_child(&parent, &ChainVerifier(chain_id), response?)
+            })
+            .await
+            {
+                Ok(verified) => verified,
+                Err(failure) => {
+                    tracing::info!(%peer, height = tip.height + 1, %failure, "cannot fetch a block below the trusted header");
+                    break;
+                }
+            };
+            if child.registry.membership.epoch > tip.registry.membership.epoch {
+                self.update_membership(&child.registry.membership);
+            }
+            tip = Arc::clone(&child);
+            let ledger = Arc::clone(ledger);
+            run_blocking(move || ledger.queue_commit(finalized, child)).await?;
+        }
+        _ = ledger.subscribe_height().wait_for(|height| *height >= tip.height).await;
+        Ok(())
+    }
+}
+
+fn verify_child(
+    parent: &ChainTip,
+    verifier: &ChainVerifier,
+    mut finalized: Box<FinalizedBlock>,
+) -> Result<(Arc<FinalizedBlock>, Arc<ChainTip>), Failure> {
+    // The certificate does not cover it.
+    finalized.proposal = None;
+    verify_block(Some(&parent.registry.membership), verifier, &finalized)?;
+    let registry = qledger_registry::check_block(parent, verifier, &finalized.block).map_err(Failure::from_invalid)?;
+    let tip = qledger_registry::build_tip(&finalized.block.header, finalized.certificate.value.result, registry);
+    Ok((finalized.into(), Arc::new(tip)))
+}
+
+/// Whether the ledger, which has reached `header.height`, holds that block or a later state that descends from the
+/// membership which the block names. Reads the disk.
+pub fn contains_header(ledger: &Ledger, header: &Header) -> Result<bool, StorageError> {
+    let (block_hash, epoch) = (header.compute_hash(), header.membership_epoch);
+    if let Some(stored_hash) = read_block_hash(ledger, header.height)? {
+        return Ok(stored_hash == block_hash);
+    }
+    // Former keys can sign a transition into the true membership, so that membership must have certified the head.
+    let is_certified = ledger.get_head().certified.as_ref().is_some_and(|head| head.header.membership_epoch >= epoch);
+    let membership_hash = read_membership(ledger, epoch)?.map(|membership| membership.compute_hash());
+    Ok(is_certified && membership_hash == Some(header.next_membership_hash)
+        || read_epoch_hash(ledger, epoch + 1)? == Some(block_hash))
+}
