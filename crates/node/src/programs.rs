@@ -3,22 +3,80 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use qledger_execution::Program;
+use qledger_storage::DataDirectory;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 
-const FILE_NAME: &str = "programs.json";
-const FILE_VERSION: u32 = 1;
+/// Two copies, in the order in which they are written. No peer can restore this file.
+const FILE_NAMES: [&str; 2] = ["programs.json", "programs.copy.json"];
+const FILE_VERSION: u32 = 2;
+
+type Replacements = BTreeMap<String, Replacement>;
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct ProgramFile {
     version: u32,
-    replacements: BTreeMap<String, Replacement>,
+    /// The CRC-32 of `replacements` as compact JSON. Absent in version 1.
+    checksum: Option<u32>,
+    replacements: Replacements,
+}
+
+fn compute_checksum(replacements: &Replacements) -> Result<u32> {
+    Ok(crc32fast::hash(&serde_json::to_vec(replacements)?))
+}
+
+/// Returns `None` if the file does not exist.
+fn read_copy(path: &Path) -> Result<Option<Replacements>> {
+    let file: ProgramFile = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        content => serde_json::from_slice(&content?)?,
+    };
+    ensure!((1..=FILE_VERSION).contains(&file.version), "version is {}, expected 1 to {FILE_VERSION}", file.version);
+    let expected_checksum = (file.version > 1).then_some(compute_checksum(&file.replacements)?);
+    ensure!(file.checksum == expected_checksum, "its checksum does not match");
+    Ok(Some(file.replacements))
+}
+
+/// Skips a copy that already has the content.
+fn write_copies(data_dir: &Path, replacements: &Replacements) -> Result<()> {
+    let (checksum, replacements) = (Some(compute_checksum(replacements)?), replacements.clone());
+    let content = serde_json::to_vec_pretty(&ProgramFile { version: FILE_VERSION, checksum, replacements })?;
+    for path in FILE_NAMES.map(|name| data_dir.join(name)) {
+        if !fs::read(&path).is_ok_and(|stored| stored == content) {
+            qledger_files::write_atomically(&path, &content)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the first intact copy, and repairs the other. Without one, the node must not guess: the configured program
+/// may be the faulty one that a swap replaced.
+fn recover_replacements(directory: &DataDirectory) -> Result<Replacements> {
+    let (mut intact, mut errors) = (None, Vec::new());
+    for path in FILE_NAMES.map(|name| directory.get_path().join(name)) {
+        match read_copy(&path) {
+            Ok(copy) => intact = intact.or(copy),
+            Err(error) => errors.push(format!("{} is damaged: {error}", path.display())),
+        }
+    }
+    match &intact {
+        Some(replacements) => write_copies(directory.get_path(), replacements)?,
+        None if errors.is_empty() => {}
+        None => bail!(
+            "{}; the programs of earlier swaps are unknown, so name them under [executors] and delete each damaged file",
+            errors.join("; ")
+        ),
+    }
+    errors.iter().for_each(|error| directory.report_damage(error));
+    Ok(intact.unwrap_or_default())
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,24 +91,12 @@ pub struct Programs {
     /// Resolved at start, because the kernel's answer changes once the binary is replaced on disk.
     current_binary: PathBuf,
     configured: BTreeMap<String, Program>,
-    replacements: Mutex<BTreeMap<String, Replacement>>,
+    replacements: Mutex<Replacements>,
 }
 
 impl Programs {
-    pub fn load(config: &Config) -> Result<Self> {
-        let path = config.data_dir.join(FILE_NAME);
-        let load = || match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
-            content => {
-                let file: ProgramFile = serde_json::from_slice(&content?)?;
-                ensure!(file.version == FILE_VERSION, "version is {}, expected {FILE_VERSION}", file.version);
-                Ok(file.replacements)
-            }
-        };
-        let mut replacements = load().unwrap_or_else(|error| {
-            tracing::error!(path = %path.display(), %error, "ignoring the replacement programs of earlier swaps");
-            BTreeMap::new()
-        });
+    pub fn load(config: &Config, directory: &DataDirectory) -> Result<Self> {
+        let mut replacements = recover_replacements(directory)?;
         replacements.retain(|name, replacement| replacement.configured.as_ref() == config.executors.get(name));
         Ok(Self {
             data_dir: config.data_dir.clone(),
@@ -70,15 +116,13 @@ impl Programs {
         self.list_programs().remove(name).unwrap_or_else(|| Program::from_binary(self.current_binary.clone(), name))
     }
 
-    /// Changes nothing unless the replacement is durable.
+    /// Takes effect only once the replacement is durable.
     pub fn replace_program(&self, name: &str, program: Program) -> Result<()> {
         let mut replacements = self.replacements.lock();
-        let mut file = ProgramFile { version: FILE_VERSION, replacements: replacements.clone() };
-        file.replacements.insert(name.into(), Replacement { program, configured: self.configured.get(name).cloned() });
-        let path = self.data_dir.join(FILE_NAME);
-        qledger_files::write_atomically(&path, &serde_json::to_vec_pretty(&file)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
-        *replacements = file.replacements;
+        let mut updated = replacements.clone();
+        updated.insert(name.into(), Replacement { program, configured: self.configured.get(name).cloned() });
+        write_copies(&self.data_dir, &updated)?;
+        *replacements = updated;
         Ok(())
     }
 }
@@ -87,18 +131,62 @@ impl Programs {
 mod tests {
     use super::*;
 
+    fn build_program(path: &str) -> Program {
+        Program { path: path.into(), arguments: Vec::new() }
+    }
+
+    fn load_flat_program(config: &Config, directory: &DataDirectory) -> Result<Program> {
+        Ok(Programs::load(config, directory)?.get_program("flat"))
+    }
+
+    fn replace_flat_program(path: &Path) -> (Config, std::sync::Arc<DataDirectory>) {
+        let config = Config::new("genesis.json".into(), path.into());
+        let directory = DataDirectory::open(path, qledger_types::Hash::ZERO).unwrap();
+        let programs = Programs::load(&config, &directory).unwrap();
+        assert_eq!(programs.get_program("flat").arguments, ["executor", "run", "flat"]);
+        programs.replace_program("flat", build_program("/patched")).unwrap();
+        (config, directory)
+    }
+
     #[test]
     fn replacement_survives_a_restart_until_the_configuration_changes() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut config = Config::new("genesis.json".into(), directory.path().into());
-        let build_program = |path: &str| Program { path: path.into(), arguments: Vec::new() };
-        let programs = Programs::load(&config).unwrap();
-        assert_eq!(programs.get_program("flat").arguments, ["executor", "run", "flat"]);
-
-        programs.replace_program("flat", build_program("/patched")).unwrap();
-        assert_eq!(Programs::load(&config).unwrap().get_program("flat"), build_program("/patched"));
-
+        let root = tempfile::tempdir().unwrap();
+        let (mut config, directory) = replace_flat_program(root.path());
+        assert_eq!(load_flat_program(&config, &directory).unwrap(), build_program("/patched"));
         config.executors.insert("flat".into(), build_program("/released"));
-        assert_eq!(Programs::load(&config).unwrap().get_program("flat"), build_program("/released"));
+        assert_eq!(load_flat_program(&config, &directory).unwrap(), build_program("/released"));
+    }
+
+    #[test]
+    fn a_damaged_copy_is_repaired_and_two_refuse_the_start() {
+        let root = tempfile::tempdir().unwrap();
+        let (config, directory) = replace_flat_program(root.path());
+        let [first_path, second_path] = FILE_NAMES.map(|name| root.path().join(name));
+        let original = fs::read(&first_path).unwrap();
+        for offset in 0..original.len() {
+            let mut damaged = original.clone();
+            damaged[offset] ^= 1;
+            [&first_path, &second_path].iter().for_each(|path| fs::write(path, &damaged).unwrap());
+            let error = load_flat_program(&config, &directory).unwrap_err();
+            assert!(error.to_string().contains("programs.json is damaged"), "offset {offset}: {error}");
+            let (intact, repaired) =
+                if offset % 2 == 0 { (&first_path, &second_path) } else { (&second_path, &first_path) };
+            fs::write(intact, &original).unwrap();
+            assert_eq!(load_flat_program(&config, &directory).unwrap(), build_program("/patched"), "offset {offset}");
+            assert_eq!(fs::read(repaired).unwrap(), original);
+        }
+    }
+
+    #[test]
+    fn a_version_1_file_is_migrated() {
+        let root = tempfile::tempdir().unwrap();
+        let (config, directory) = replace_flat_program(root.path());
+        let content =
+            r#"{"version":1,"replacements":{"flat":{"program":{"path":"/old","arguments":[]},"configured":null}}}"#;
+        fs::remove_file(root.path().join(FILE_NAMES[1])).unwrap();
+        for content in [content, ""] {
+            fs::write(root.path().join(FILE_NAMES[0]), content).unwrap();
+            assert_eq!(load_flat_program(&config, &directory).unwrap(), build_program("/old"));
+        }
     }
 }
