@@ -136,8 +136,8 @@ fn a_joiner_stops_at_conflicting_histories_and_follows_only_its_trusted_header()
         edit_config(&|config| config.genesis_checkpoint_path = checkpoint_path.clone());
         devnet.start_node(joiner).unwrap();
         devnet.wait_until_ready(TIMEOUT).unwrap();
-        send_transfer(&workspace, &devnet, joiner, 1);
-        assert!(read_newest_header(&devnet, joiner).unwrap().height > trusted.height);
+        let url = layout.get_api_url(joiner).unwrap();
+        assert_eq!(workspace.run_for_json(&format!("balance 1 --node {url}"))["entry_count"], 1);
         devnet.kill_node(joiner).unwrap();
     }
     assert_eq!(read_log(&devnet, joiner).matches("reached the trusted header").count(), 2);

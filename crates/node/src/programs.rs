@@ -80,6 +80,7 @@ fn recover_replacements(directory: &DataDirectory) -> Result<Replacements> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Replacement {
     program: Program,
     /// The configuration's entry at the time. Editing that entry cancels the replacement at the next start.

@@ -121,7 +121,8 @@ impl CheckpointStore {
     pub fn scrub_head(&self, head: &Head, monitor: &Monitor) -> Result<()> {
         let (height, path) = (head.tip.height, self.build_head_path(head.tip.height));
         evict_file(&path);
-        if self.list_heights().contains(&height) && self.read_head(height)?.as_ref() != Some(head) {
+        let (_, stored) = RecordFile::<Head>::read_for_replacement(path.clone())?;
+        if self.list_heights().contains(&height) && stored != Some(qledger_types::encode(head)) {
             monitor.report_damage(&StorageError::Damaged { path, offset: 0 });
             self.write_head(head)?;
         }
