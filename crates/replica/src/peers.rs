@@ -29,6 +29,9 @@ pub(crate) fn estimate_cost(membership: &Membership, sender: Option<ValidatorId>
         }
         Message::LateProposal(_) | Message::Operation(_) | Message::RecoveryAnswer(_) => 32,
         Message::Vote { proposal: Some(_), .. } if sender.is_none() => 32,
+        Message::Vote { vote, .. } if vote.declaration.is_some() && sender != Some(vote.validator) => {
+            SIGNATURE_CHECK_UNITS
+        }
         _ => 0,
     }
 }

@@ -394,8 +394,12 @@ impl Replica {
         if let Some(declaration) = vote.declaration.as_ref().filter(|_| vote.height < context.get_height())
             && self.evidence.is_new_declaration(context, declaration)
         {
-            verify_vote(context.get_membership(), &*context.verifier, &vote)?;
-            self.evidence.record_declaration(context, declaration.clone());
+            match verify_vote(context.get_membership(), &*context.verifier, &vote) {
+                Ok(()) => self.evidence.record_declaration(context, declaration.clone()),
+                // An honest relay may hold a vote of a key that has been rotated since.
+                Err(_) if vote.validator != sender => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         self.consensus.receive_vote(context, sender, vote)
     }

@@ -1,6 +1,6 @@
 //! A swap or rejoin needs the signature of this validator's operator, on this chain (C20, C24).
 
-use qledger_replica::Event;
+use qledger_replica::{Effect, Event, Report};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{Declaration, Hash, Message, Rejoin, Signable, Signed, ValidatorId, Vote};
 
@@ -79,4 +79,20 @@ fn declaration_in_a_late_vote_becomes_pending() {
     let vote = vote.sign(&CHAIN_ID, &derive_validator_key(VALIDATOR));
     fixture.deliver_message(VALIDATOR, Message::Vote { vote, proposal: None });
     assert_eq!(fixture.get_status().declarations, [declaration.content]);
+}
+
+/// The vote was valid at its height, under a key that has been rotated since.
+#[test]
+fn relayed_late_vote_of_a_former_key_is_ignored_without_a_rejection() {
+    let mut fixture = Fixture::boot_validator(OTHER_VALIDATOR, Options::default());
+    fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+    let declaration = Declaration { validator: VALIDATOR, implementation: 3, sequence: 1 };
+    let vote = Vote {
+        declaration: Some(declaration.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR))),
+        ..build_nil_prevote(VALIDATOR, 1)
+    };
+    fixture.deliver_message(0, Message::Vote { vote: vote.sign(&CHAIN_ID, &derive_validator_key(99)), proposal: None });
+    let rejections =
+        fixture.take_effects(|effect| matches!(effect, Effect::Report(Report::InvalidInput { .. })).then_some(()));
+    assert_eq!((rejections.len(), fixture.get_status().declarations), (0, vec![]));
 }
