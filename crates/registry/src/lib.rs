@@ -1,5 +1,8 @@
 //! The rules by which a block changes the registry, and the proposer schedule.
 
+#![forbid(unsafe_code)]
+#![cfg_attr(not(test), deny(clippy::indexing_slicing, clippy::arithmetic_side_effects))]
+
 mod block;
 mod keys;
 mod membership;

@@ -17,7 +17,7 @@ const HEIGHTS_PER_SEQUENCE: u64 = 16_384;
 /// The highest sequence of a declaration or rotation that a block at `height` may record. Each one starts an epoch
 /// that every client and joiner must verify for ever, so one operator must not be able to add one per block.
 pub fn compute_sequence_limit(height: Height) -> u64 {
-    INITIAL_SEQUENCE_LIMIT + height / HEIGHTS_PER_SEQUENCE
+    INITIAL_SEQUENCE_LIMIT.saturating_add(height / HEIGHTS_PER_SEQUENCE)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -119,7 +119,7 @@ fn get_active_mut(membership: &mut Membership, id: ValidatorId) -> Result<&mut V
 }
 
 fn check_sequence(actual: u64, recorded_count: u64) -> Result<(), OperationError> {
-    let expected = recorded_count + 1;
+    let expected = recorded_count.saturating_add(1);
     if actual == expected { Ok(()) } else { Err(OperationError::Sequence { actual, expected }) }
 }
 
@@ -146,7 +146,9 @@ fn record_evidence(
         return Err(OperationError::StaleEvidence(offender));
     }
     verify_evidence(membership, verifier, evidence)?;
-    *get_offence_flag(&mut membership.validators[usize::from(offender)], evidence) = true;
+    if let Some(validator) = membership.validators.get_mut(usize::from(offender)) {
+        *get_offence_flag(validator, evidence) = true;
+    }
     Ok(())
 }
 
@@ -175,7 +177,7 @@ fn build_rotated(
         validator.former_keys.push(std::mem::replace(&mut validator.entry.key, rotation.key));
     }
     validator.entry.address.clone_from(&rotation.address);
-    validator.rotation_count += 1;
+    validator.rotation_count = validator.rotation_count.saturating_add(1);
     check_membership(&next)?;
     Ok(next)
 }
@@ -194,7 +196,7 @@ pub fn sum_approved_stake(
         let is_valid = stake > 0
             && approvers.insert(approval.operator_key)
             && verifier.verify(&approval.operator_key, Domain::Change, &payload, &approval.signature);
-        if is_valid { Ok(sum + stake) } else { Err(OperationError::Approval) }
+        if is_valid { Ok(stake.saturating_add(sum)) } else { Err(OperationError::Approval) }
     })
 }
 
@@ -219,7 +221,7 @@ pub fn preview_change(
     action: &ChangeAction,
 ) -> Result<Membership, OperationError> {
     let mut next = membership.clone();
-    next.change_count += 1;
+    next.change_count = next.change_count.saturating_add(1);
     match action {
         ChangeAction::AddValidator(entry) if entry.stake == 0 => return Err(OperationError::ZeroStake),
         ChangeAction::AddValidator(entry) => next.validators.push(Validator::new(entry.clone())),

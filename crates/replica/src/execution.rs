@@ -21,6 +21,7 @@ use crate::{ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus};
 /// How long a node that is one block behind waits for its own votes and executor before it fetches.
 const OWN_PROGRESS_WAIT_MS: u64 = 250;
 
+#[derive(Default)]
 pub(crate) struct Execution {
     executors: Executors,
     candidates: Candidates,
@@ -31,16 +32,6 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    pub fn new(declaration: Option<Signed<Declaration>>) -> Self {
-        Self {
-            executors: Executors::default(),
-            candidates: Candidates::default(),
-            plan: Plan::default(),
-            declaration,
-            is_declaration_revoked: false,
-        }
-    }
-
     pub fn get_primary(&self) -> Option<ImplementationId> {
         self.executors.get_primary()
     }

@@ -75,7 +75,7 @@ impl Replica {
             consensus: Consensus::new(&context, boot.disputed),
             recovery: Recovery::default(),
             mempool: Mempool::new(&context, boot.key, &boot.batches),
-            execution: Execution::new(None),
+            execution: Execution::default(),
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, boot.operations),
             read_barrier: ReadBarrier::new(boot.nonce),

@@ -26,7 +26,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let context = build_context(&[(0, 70), (1, 20), (2, 10)], 0);
-        let mut fixture = Self { context, execution: Execution::new(None), ids: BTreeMap::new() };
+        let mut fixture = Self { context, execution: Execution::default(), ids: BTreeMap::new() };
         assert_eq!(fixture.advance_time(0), [0, 2, 1]);
         fixture
     }
