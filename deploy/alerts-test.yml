@@ -22,6 +22,7 @@ tests:
     input_series:
       - { series: 'qledger_state{instance="diverged",state="diverged"}', values: "0x4 1x15" }
       - { series: 'qledger_last_dispute_height{instance="outvoted"}', values: "0x11 7x8" }
+      - { series: 'qledger_fork_height{instance="forked"}', values: "0x4 7x15" }
       - { series: 'up{instance="down",job="qledger"}', values: "1x4 0x15" }
       - { series: 'qledger_state{instance="syncing",state="syncing"}', values: "1x20" }
       - { series: 'qledger_state{instance="abstaining",state="syncing"}', values: "0x20" }
@@ -36,6 +37,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="QledgerDiverged",instance="diverged"}', value: 1 }
           - { labels: '{alertname="QledgerDispute",instance="outvoted"}', value: 1 }
+          - { labels: '{alertname="QledgerFork",instance="forked"}', value: 1 }
           - { labels: '{alertname="QledgerNodeDown",instance="down"}', value: 1 }
           - { labels: '{alertname="QledgerNotVoting",instance="syncing"}', value: 1 }
           - { labels: '{alertname="QledgerNotVoting",instance="abstaining"}', value: 1 }

@@ -8,6 +8,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No block is being finalized. Follow docs/halt-runbook.md.
+      - alert: QledgerFork
+        expr: qledger_fork_height > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Two conflicting blocks were finalized, and this node has stopped. Follow docs/halt-runbook.md.
       - alert: QledgerDispute
         expr: qledger_disputed == 1 or delta(qledger_last_dispute_height[10m]) > 0
         labels: { severity: critical }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use qledger_replica::ReplicaStatus;
+use qledger_replica::{ReadRefusal, ReplicaStatus};
 use qledger_schema::ErrorCode;
 use qledger_storage::Ledger;
 use qledger_types::{Genesis, Hash, Height};
@@ -123,6 +123,9 @@ impl Context {
     pub async fn get_ready_ledger(&self, min_height: Height) -> ApiResult<Arc<Ledger>> {
         let build_error = ApiError::from_syncing;
         let status = self.node.get_replica_status().ok_or_else(build_error)?;
+        if let Some(height) = status.fork_height {
+            return Err(ApiError::new(ErrorCode::Unhealthy, ReadRefusal::Forked { height }.to_string()));
+        }
         let caught_up_height = self.get_caught_up_height(&status).ok_or_else(build_error)?;
         let ledger = self.node.get_ledger().ok_or_else(build_error)?;
         match self.require_height(&ledger, min_height.max(caught_up_height)).await {

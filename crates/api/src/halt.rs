@@ -17,7 +17,7 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
     let membership = &*status.membership;
     let is_stalled = status.network_height <= status.finalized_height
         && status.finality_age_ms > HALT_INTERVAL_COUNT * u64::from(membership.parameters.block_interval_ms);
-    let is_halted = state == NodeState::Halted || (state != NodeState::Live && is_stalled);
+    let is_halted = matches!(state, NodeState::Halted | NodeState::Forked) || (state != NodeState::Live && is_stalled);
     let votes = build_vote_report(membership, &status.current_votes);
     let cause = is_halted.then(|| find_cause(status));
     HaltReport {
@@ -39,7 +39,9 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
 }
 
 fn find_cause(status: &ReplicaStatus) -> HaltCause {
-    if has_contested_result(status) {
+    if status.fork_height.is_some() {
+        HaltCause::Fork
+    } else if has_contested_result(status) {
         HaltCause::Dispute
     } else if status.current_votes.results.iter().any(|support| support.evaluation.lacks_only_independence()) {
         HaltCause::MissingCrossChecks
@@ -149,6 +151,12 @@ fn list_needed_operators(membership: &Membership, present: &BTreeSet<ValidatorId
 }
 
 fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
+    if let Some(height) = status.fork_height {
+        return vec![format!(
+            "Two certificates conflict at height {height}; `fork.json` in the data directory has both. The operators \
+             must choose a branch, as the halt runbook describes."
+        )];
+    }
     let membership = &*status.membership;
     let mut remedies = Vec::new();
     let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();

@@ -10,7 +10,7 @@ const POLL_INTERVAL_MS = 700;
 const CHART_BLOCK_COUNT = 30;
 const AVERAGED_BLOCK_COUNT = 10;
 const HALT_CAUSES = { dispute: "executors disagree on", missing_cross_checks: "too few validators cross-check" };
-const STATE_CLASSES = { live: "good", halted: "bad", diverged: "warning", syncing: "warning" };
+const STATE_CLASSES = { live: "good", halted: "bad", forked: "bad", diverged: "warning", syncing: "warning" };
 
 // By height, for the latest CHART_BLOCK_COUNT blocks. A block that the node does not store is null.
 const blocks = new Map();
@@ -74,6 +74,9 @@ function renderMetrics(status, isHalted) {
 
 // Returns [class name, title, text, list items], or null if nothing needs attention.
 function describeProblem(status, halt) {
+  if (status.state === "forked") {
+    return ["bad", "The chain has forked", "This node has stopped, and answers no reads or submissions.", halt?.remedies ?? []];
+  }
   if (halt?.is_halted) {
     const cause = HALT_CAUSES[halt.cause] ?? "too few validators vote on";
     const text = `Nothing has been confirmed for ${formatDuration(halt.finality_age_ms)}. Submissions stay pending, and reads `

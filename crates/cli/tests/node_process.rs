@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::Command;
 
+use qledger_client::{ConnectionOptions, RawClient};
 use qledger_execution::Program;
+use qledger_types::{Fork, NodeState};
 
 use self::fixture::{TIMEOUT, Workspace, wait_until};
 
@@ -74,4 +76,50 @@ fn executor_that_ignores_its_input_terminates_with_its_node() {
     assert!(is_running());
     send_signal("KILL", devnet.get_pid(TARGET_VALIDATOR).unwrap());
     wait_until(|| !is_running());
+}
+
+/// The same keys finalize two histories from genesis, and one node returns with the first.
+#[test]
+fn forked_nodes_stop_when_they_connect_and_stay_stopped() {
+    let workspace = Workspace::create();
+    let mut devnet = workspace.start_devnet();
+    let (layout, node_count) = (devnet.get_layout().clone(), devnet.count_nodes());
+    let has_state =
+        |index, state| layout.build_admin_client(index).get_status().is_ok_and(|status| status.state == state);
+    let get_height = |index| layout.build_admin_client(index).get_status().map_or(0, |status| status.height);
+    let first_history = layout.get_directory().join("first-history");
+    wait_until(|| get_height(TARGET_VALIDATOR) >= 2);
+    devnet.stop_all().unwrap();
+    fs::rename(layout.get_data_dir(TARGET_VALIDATOR), &first_history).unwrap();
+    (0..TARGET_VALIDATOR).for_each(|index| fs::remove_dir_all(layout.get_data_dir(index)).unwrap());
+    devnet.start_all().unwrap();
+    wait_until(|| (0..node_count).all(|index| get_height(index) >= 3));
+
+    devnet.kill_node(TARGET_VALIDATOR).unwrap();
+    fs::remove_dir_all(layout.get_data_dir(TARGET_VALIDATOR)).unwrap();
+    fs::rename(&first_history, layout.get_data_dir(TARGET_VALIDATOR)).unwrap();
+    devnet.start_node(TARGET_VALIDATOR).unwrap();
+    wait_until(|| (0..node_count).all(|index| has_state(index, NodeState::Forked)));
+    wait_until(|| (0..node_count).all(|index| layout.get_data_dir(index).join("fork.json").exists()));
+    let abandoned_height = get_height(TARGET_VALIDATOR);
+
+    devnet.stop_all().unwrap();
+    devnet.start_node(0).unwrap();
+    wait_until(|| has_state(0, NodeState::Forked));
+    let fork: Fork = serde_json::from_slice(&fs::read(layout.get_data_dir(0).join("fork.json")).unwrap()).unwrap();
+    assert!(fork.own.height == fork.other.height && fork.own.value != fork.other.value, "{fork:?}");
+    let client = RawClient::new(&layout.get_api_url(0).unwrap(), &ConnectionOptions::default()).unwrap();
+    let read = tokio::runtime::Runtime::new().unwrap().block_on(client.with_min_height(1).get_account(1, false));
+    assert!(read.as_ref().is_err_and(|error| error.to_string().contains("conflicting certificates")), "{read:?}");
+
+    // The halt runbook's steps.
+    devnet.stop_all().unwrap();
+    fs::remove_dir_all(layout.get_data_dir(TARGET_VALIDATOR)).unwrap();
+    for index in 0..node_count {
+        layout.edit_config(index, |config| config.replica.resolved_fork_height = abandoned_height).unwrap();
+    }
+    devnet.start_all().unwrap();
+    wait_until(|| has_state(0, NodeState::Live));
+    let resumed_height = get_height(0);
+    wait_until(|| (0..node_count).all(|index| get_height(index) > resumed_height + 2));
 }

@@ -85,10 +85,10 @@ impl Driver {
                 Ok(())
             }
             (Input::Event(..) | Input::Call(_), None) => Ok(()),
-            (Input::StartReplica(ledger), _) => {
+            (Input::StartReplica(ledger, sync_commands), _) => {
                 let (sender, receiver) = crossbeam_channel::unbounded();
                 self.local_events = receiver;
-                let session = self.session.insert(Session::start(self.node.clone(), ledger, sender)?);
+                let session = self.session.insert(Session::start(self.node.clone(), ledger, sender, sync_commands)?);
                 self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))
             }
             (Input::StopReplica(acknowledgement), _) => {

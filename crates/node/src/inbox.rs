@@ -9,6 +9,7 @@ use qledger_types::{Records, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::session::Session;
+use crate::state_sync::SyncCommandSender;
 
 /// Admitted transactions that the replica has not seen yet: 88 MiB.
 const MAX_QUEUED_INTAKE: usize = 1 << 19;
@@ -21,7 +22,7 @@ pub enum Input {
     Event(Event, Option<OwnedSemaphorePermit>),
     /// Dropped if no replica runs. An error is fatal.
     Call(SessionCall),
-    StartReplica(Arc<Ledger>),
+    StartReplica(Arc<Ledger>, SyncCommandSender),
     /// Acknowledged once the replica and its executors are gone.
     StopReplica(oneshot::Sender<()>),
 }

@@ -12,6 +12,7 @@ mod batch_sender;
 mod chain_source;
 pub mod config;
 mod driver;
+mod fork_file;
 mod inbox;
 mod ingress;
 mod interceptor;

@@ -9,26 +9,24 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use qledger_execution::{Worker, WorkerOptions};
 use qledger_network::Channel;
-use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, Report, Stage};
+use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, Report, Stage, StoredCertificate};
 use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
     ChainTip, ChainVerifier, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey,
     Signed, encode,
 };
-use tokio::sync::Semaphore;
 
 use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
+use crate::fork_file::{read_fork, write_fork};
 use crate::logging::log_report;
 use crate::node::Node;
 use crate::signer::{SignerEvent, SignerThread};
+use crate::state_sync::{SyncCommand, SyncCommandSender};
 
 /// A snapshot costs O(validators), so it is taken at most this often, except after a commit.
 const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
-/// More than the ledger's commit queue, whose blocks cannot be read back yet.
-const RECENT_PROPOSAL_COUNT: usize = 32;
-const MAX_PROPOSAL_LOADS: usize = 2;
 
 pub struct Session {
     node: Arc<Node>,
@@ -41,8 +39,9 @@ pub struct Session {
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
     tip: Arc<ChainTip>,
-    recent_proposals: VecDeque<Signed<Proposal>>,
-    proposal_permits: Arc<Semaphore>,
+    sync_commands: SyncCommandSender,
+    /// The replica has asked for its replacement, so it must finalize nothing more.
+    has_ended: bool,
     /// The origin of the monotonic clock.
     start_time: Instant,
     last_status_time: Instant,
@@ -63,8 +62,24 @@ fn encode_message(message: &Message) -> (Channel, Bytes) {
     (if message.is_bulk() { Channel::Bulk } else { Channel::Control }, encode(message).into())
 }
 
+fn load_certificate(ledger: &Ledger, height: Height) -> Result<Option<StoredCertificate>> {
+    let Some(summary) = ledger.get_block_summary(height)? else { return Ok(None) };
+    let current = Arc::clone(&ledger.get_head().tip.registry.membership);
+    let membership = match summary.block.header.membership_epoch {
+        epoch if epoch == current.epoch => Some(current),
+        0 => Some(Arc::new(ledger.get_genesis().build_membership())),
+        epoch => ledger.list_transitions(epoch - 1, 1)?.pop().map(|transition| transition.membership.into()),
+    };
+    Ok(membership.map(|membership| StoredCertificate { certificate: summary.certificate, membership }))
+}
+
 impl Session {
-    pub fn start(node: Arc<Node>, ledger: Arc<Ledger>, local_events: Sender<Event>) -> Result<Self> {
+    pub fn start(
+        node: Arc<Node>,
+        ledger: Arc<Ledger>,
+        local_events: Sender<Event>,
+        sync_commands: SyncCommandSender,
+    ) -> Result<Self> {
         let (verifier, signer_events) = (Arc::new(ChainVerifier(node.chain_id)), local_events.clone());
         let signer = SignerThread::start(&node, ledger.clone(), verifier.clone(), move |event| {
             let _ = signer_events.send(match event {
@@ -85,6 +100,7 @@ impl Session {
             disputed: stored_dispute.map(Arc::new),
             batches: ledger.list_unfinalized_batches()?,
             operations: stored_operations.unwrap_or_default(),
+            fork: read_fork(&node.config.data_dir)?,
             nonce: rand::random(),
         };
         tracing::info!(height = boot.tip.height, batch_count = boot.batches.len(), "starting the replica");
@@ -102,8 +118,8 @@ impl Session {
             operations,
             workers: BTreeMap::new(),
             tip: head.tip.clone(),
-            recent_proposals: VecDeque::new(),
-            proposal_permits: Arc::new(Semaphore::new(MAX_PROPOSAL_LOADS)),
+            sync_commands,
+            has_ended: false,
             start_time,
             last_status_time: start_time,
             status_interval: Duration::ZERO,
@@ -157,6 +173,7 @@ impl Session {
 
     fn run_effect(&mut self, effect: Effect) -> Result<()> {
         match effect {
+            _ if self.has_ended => {}
             Effect::Sign(request) => self.signer.submit_request(*request),
             Effect::StoreDispute(disputed) => {
                 self.disputed_block.write_value(&disputed).context("cannot store the disputed block")?;
@@ -188,6 +205,20 @@ impl Session {
             Effect::Commit { finalized, tip } => self.commit_block(finalized, tip)?,
             Effect::FetchBlock { peer, height } => self.fetch_block(peer, height),
             Effect::LoadProposal(received) => self.load_proposal(received),
+            Effect::LoadCertificate { height, search } => self.read_in_background(
+                move |ledger| load_certificate(ledger, height),
+                |stored| Event::CertificateLoaded { search, stored },
+            ),
+            Effect::StoreFork(fork) => {
+                self.publish_status();
+                write_fork(&self.node.config.data_dir, fork)?;
+            }
+            Effect::FetchState => _ = self.sync_commands.send(SyncCommand::Fetch),
+            Effect::DiscardState => _ = self.sync_commands.send(SyncCommand::Discard),
+            Effect::InstallState => {
+                self.has_ended = true;
+                _ = self.sync_commands.send(SyncCommand::Install);
+            }
             Effect::StartReads { barrier } => self.node.waiting_reads.start_barrier(barrier),
             Effect::FinishReads { barrier, result } => self.node.waiting_reads.finish_barrier(barrier, result),
             Effect::SetMembership(membership) => self.node.connect_validators(&membership),
@@ -252,8 +283,6 @@ impl Session {
             .queue_commit(finalized.clone(), tip.clone())
             .with_context(|| format!("cannot store block {height}"))?;
         self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
-        self.recent_proposals.truncate(RECENT_PROPOSAL_COUNT - 1);
-        finalized.proposal.iter().for_each(|proposal| self.recent_proposals.push_front(proposal.clone()));
         self.node.metrics.finalized_transactions.inc_by(receipt_count as u64);
         (self.tip, self.status_interval) = (tip, Duration::ZERO);
         Ok(())
@@ -268,20 +297,22 @@ impl Session {
     }
 
     fn load_proposal(&self, received: Signed<Proposal>) {
-        let send_event = self.build_event_sender();
-        if let Some(stored) = self.recent_proposals.iter().find(|stored| stored.height == received.height) {
-            return send_event(Event::ProposalLoaded { stored: stored.clone(), received });
-        }
-        // Any peer can cause this read, so the excess is dropped. Other nodes receive the same proposal.
-        let Ok(permit) = self.proposal_permits.clone().try_acquire_owned() else { return };
-        let ledger = self.ledger.clone();
+        let height = received.height;
+        let read_proposal =
+            move |ledger: &Ledger| Ok(ledger.get_block_summary(height)?.and_then(|block| block.proposal));
+        self.read_in_background(read_proposal, |stored| Event::ProposalLoaded { stored, received });
+    }
+
+    /// The replica limits the number of outstanding reads. A failed read yields `None`.
+    fn read_in_background<T>(
+        &self,
+        read_value: impl FnOnce(&Ledger) -> Result<Option<T>> + Send + 'static,
+        build_event: impl FnOnce(Option<T>) -> Event + Send + 'static,
+    ) {
+        let (ledger, send_event) = (self.ledger.clone(), self.build_event_sender());
         self.node.runtime.spawn_blocking(move || {
-            let _permit = permit;
-            match ledger.get_block_summary(received.height).map(|summary| summary?.proposal) {
-                Ok(Some(stored)) => send_event(Event::ProposalLoaded { stored, received }),
-                Ok(None) => {}
-                Err(error) => tracing::warn!(height = received.height, %error, "cannot load a stored proposal"),
-            }
+            let value = read_value(&ledger).inspect_err(|error| tracing::warn!(%error, "cannot read a stored block"));
+            send_event(build_event(value.ok().flatten()));
         });
     }
 

@@ -11,18 +11,25 @@ use anyhow::{Context, Result, anyhow};
 use qledger_replica::Event;
 use qledger_storage::{Ledger, LedgerOptions, Snapshot, StorageEvent};
 use qledger_sync::{SyncOptions, Transport};
-use qledger_types::{ChainVerifier, Height};
+use qledger_types::ChainVerifier;
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use self::trust::{StartingPoint, establish_trust};
 use crate::inbox::Input;
 use crate::node::Node;
 
-const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Below this lag peers are not even asked for checkpoints.
-const MIN_SYNC_LAG: Height = 32;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The replica's state sync effects. At most two are queued.
+pub enum SyncCommand {
+    Fetch,
+    Install,
+    Discard,
+}
+
+pub type SyncCommandSender = mpsc::UnboundedSender<SyncCommand>;
 
 fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
     let weak_node = Arc::downgrade(node);
@@ -103,12 +110,13 @@ async fn run_until_replaced(
     *node.ledger.write() = Some(ledger.clone());
     let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
     *node.sync_source.write() = Some(server.clone());
-    node.inbox.send_control(Input::StartReplica(ledger.clone()));
+    let (command_sender, commands) = mpsc::unbounded_channel();
+    node.inbox.send_control(Input::StartReplica(ledger.clone(), command_sender));
     let verifier = Arc::new(ChainVerifier(node.chain_id));
     let is_archive = node.config.archive;
     let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), verifier, is_archive);
     let snapshot = tokio::select! {
-        snapshot = fetch_later_snapshot(node, &ledger) => Some(snapshot?),
+        snapshot = fetch_later_snapshot(node, &ledger, commands) => Some(snapshot?),
         () = wait_for_state_damage(&ledger) => None,
         Err(error) = starting_point.watch_conflicts(node, &ledger) => return Err(error),
         _ = backfill => anyhow::bail!("backfill stopped"),
@@ -126,21 +134,27 @@ pub async fn close_ledger(node: &Node) -> Result<()> {
     Ok(spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.flush_and_stop())).await?)
 }
 
-async fn fetch_later_snapshot(node: &Arc<Node>, ledger: &Arc<Ledger>) -> Result<Snapshot> {
-    loop {
-        tokio::time::sleep(LAG_POLL_INTERVAL).await;
-        let Some(status) = node.get_status() else { continue };
-        if !status.is_history_unavailable && status.network_height < status.finalized_height + MIN_SYNC_LAG {
-            continue;
-        }
-        let snapshot = fetch_snapshot(node, node.clone(), Some(ledger)).await?;
-        let finalized_height = node.require_status()?.finalized_height;
-        match snapshot {
-            Some(snapshot) if snapshot.tip.height > finalized_height => return Ok(snapshot),
-            Some(overtaken) => tokio::fs::remove_file(&overtaken.path).await?,
-            None => tokio::time::sleep(SYNC_RETRY_INTERVAL).await,
+async fn fetch_later_snapshot(
+    node: &Arc<Node>,
+    ledger: &Arc<Ledger>,
+    mut commands: mpsc::UnboundedReceiver<SyncCommand>,
+) -> Result<Snapshot> {
+    let mut fetched: Option<Snapshot> = None;
+    while let Some(command) = commands.recv().await {
+        match command {
+            SyncCommand::Fetch => {
+                fetched = fetch_snapshot(node, node.clone(), Some(ledger)).await?;
+                let height = fetched.as_ref().map(|snapshot| snapshot.tip.height);
+                node.inbox.send_control(Input::Event(Event::StateFetched { height }, None));
+            }
+            SyncCommand::Install => return fetched.context("no state was fetched"),
+            SyncCommand::Discard => {
+                tokio::fs::remove_file(fetched.take().context("no state was fetched")?.path).await?
+            }
         }
     }
+    // The replica thread has failed, and reports the cause itself.
+    std::future::pending().await
 }
 
 async fn fetch_snapshot(

@@ -49,7 +49,7 @@ pub fn render_status(node: &Node) -> String {
     let (mut scrape, status) = (Scrape(Registry::with_prefix("qledger")), node.get_status());
     let current_state = status.as_ref().map_or(NodeState::Syncing, |status| status.state);
     let set_state = scrape.add_family("state", "1 for the node's current state", ["state"]);
-    for state in [NodeState::Syncing, NodeState::Live, NodeState::Halted, NodeState::Diverged] {
+    for state in [NodeState::Syncing, NodeState::Live, NodeState::Halted, NodeState::Diverged, NodeState::Forked] {
         set_state([&format_variant(state)], (state == current_state).into());
     }
     if let Some(status) = &status {
@@ -90,6 +90,11 @@ fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
     // A block also stays without a quorum when an implementation is offline, which is no dispute between executors.
     let is_disputed = status.disputed_block.is_some() && qledger_api::has_contested_result(status);
     scrape.add_gauge("network_height", "The height that a third of the stake claims", status.network_height as f64);
+    scrape.add_gauge(
+        "fork_height",
+        "The height of two conflicting certificates, or 0",
+        status.fork_height.unwrap_or(0) as f64,
+    );
     scrape.add_gauge("round", "The round at the height being decided", status.round.into());
     scrape.add_gauge("finality_age_seconds", "Time since the last block", status.finality_age_ms as f64 / 1e3);
     scrape.add_gauge("backlog_transactions", "Unfinalized transactions in all lanes", status.backlog_count as f64);

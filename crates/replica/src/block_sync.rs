@@ -1,8 +1,12 @@
 //! Fetches finalized blocks that this node missed or could not execute. A claim only prompts a request (C25).
 
+mod state_sync;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_quorum::{is_at_least_one_third, verify_finality};
+use qledger_quorum::verify_finality;
 use qledger_registry::check_block;
 use qledger_types::{Certificate, FinalizedBlock, Height, PublicKey, Registry};
 
@@ -36,6 +40,8 @@ pub(crate) struct BlockSync {
     stalled: BTreeSet<PublicKey>,
     /// No block is requested from a connected peer before this time.
     backoff_ends_ms: BTreeMap<PublicKey, u64>,
+    /// The earliest time of the next state sync. `u64::MAX` during one.
+    next_state_sync_ms: u64,
 }
 
 impl BlockSync {
@@ -114,13 +120,6 @@ impl BlockSync {
         }
         verify_finality(context.get_membership(), &*context.verifier, &block.header, certificate)?;
         Ok(check_block(&context.tip, &*context.verifier, block)?)
-    }
-
-    pub fn is_history_unavailable(&self, context: &Context) -> bool {
-        let membership = context.get_membership();
-        let validators = self.unavailable.iter().filter_map(|peer| context.peers.get_validator_id(peer));
-        let stake = membership.sum_validator_stakes(validators);
-        is_at_least_one_third(stake, membership.sum_stake())
     }
 
     /// `decision` is the current height's precommit certificate. That height is requested only after `own_progress_ms`.

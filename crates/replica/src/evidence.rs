@@ -12,6 +12,7 @@ use qledger_types::{
 use self::proposal_history::ProposalHistory;
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::replica::MAX_UNSYNCED_BLOCKS;
 use crate::{Effect, Report};
 
 /// The pool holds one operation per key, which bounds it by the validator count. Evidence sorts first.
@@ -43,15 +44,22 @@ fn get_evidence_height(operation: &Operation) -> Option<Height> {
 
 pub(crate) struct EvidencePool {
     operations: BTreeMap<OperationKey, Operation>,
+    /// Stored rotations and changes that are invalid at the tip. They may depend on a block that a power loss dropped.
+    deferred: Vec<Operation>,
     proposal_history: ProposalHistory,
+    pending_load_count: usize,
     /// The first height that this process decides.
     first_height: Height,
 }
 
 impl EvidencePool {
     pub fn new(context: &Context, stored: Vec<Operation>) -> Self {
+        let (stored, deferred): (Vec<_>, _) =
+            stored.into_iter().partition(|operation| matches!(operation, Operation::Evidence(_)));
         Self {
             operations: stored.into_iter().map(|operation| ((&operation).into(), operation)).collect(),
+            deferred,
+            pending_load_count: 0,
             proposal_history: ProposalHistory::default(),
             first_height: context.get_height(),
         }
@@ -62,8 +70,10 @@ impl EvidencePool {
         self.operations.values().filter(|operation| !matches!(operation, Operation::Declaration(_)))
     }
 
-    pub fn has_evidence_at(&self, height: Height) -> bool {
-        self.operations.values().any(|operation| get_evidence_height(operation) == Some(height))
+    /// Whether [`Self::prune_operations`] has work at `height` although the membership is unchanged.
+    pub fn needs_recheck(&self, height: Height) -> bool {
+        !self.deferred.is_empty()
+            || self.operations.values().any(|operation| get_evidence_height(operation) == Some(height))
     }
 
     pub fn list_declarations(&self) -> impl Iterator<Item = Declaration> {
@@ -107,7 +117,7 @@ impl EvidencePool {
     }
 
     fn store_operations(&mut self, outbox: &mut Outbox) {
-        outbox.push_effect(Effect::StoreOperations(self.list_gossiped().cloned().collect()));
+        outbox.push_effect(Effect::StoreOperations(self.list_gossiped().chain(&self.deferred).cloned().collect()));
     }
 
     /// An operation that is invalid here is dropped silently: it may have been recorded while it travelled.
@@ -149,14 +159,21 @@ impl EvidencePool {
     /// Drops the operations that the current membership has recorded or no longer allows. Evidence of a later height
     /// waits for that height: it was verified there, before a power loss dropped the blocks in between.
     pub fn prune_operations(&mut self, context: &Context, outbox: &mut Outbox) {
-        let stored_count = self.list_gossiped().count();
+        let stored_count = self.list_gossiped().chain(&self.deferred).count();
         let mut operations = std::mem::take(&mut self.operations);
         operations.retain(|_, operation| {
             get_evidence_height(operation) > Some(context.get_height())
                 || self.try_operation(context, &mut Membership::clone(context.get_membership()), operation).is_ok()
         });
         self.operations = operations;
-        if self.list_gossiped().count() != stored_count {
+        for operation in std::mem::take(&mut self.deferred) {
+            if self.check_operation(context, &operation).is_ok() {
+                self.operations.insert((&operation).into(), operation);
+            } else if context.get_height() < self.first_height.saturating_add(MAX_UNSYNCED_BLOCKS) {
+                self.deferred.push(operation);
+            }
+        }
+        if self.list_gossiped().chain(&self.deferred).count() != stored_count {
             self.store_operations(outbox);
         }
     }

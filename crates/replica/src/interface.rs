@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use qledger_signer::{Refusal, Request, Response};
 use qledger_types::{
-    Batch, BatchHeader, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
-    FinalizedBlock, Hash, Height, ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey,
+    Batch, BatchHeader, Certificate, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
+    FinalizedBlock, Fork, Hash, Height, ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey,
     Records, Rejoin, Round, SignatureVerifier, Signed, SigningKey, Transaction,
 };
+
+use crate::ForkSearch;
 
 /// Local settings. None of them affects safety.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -33,6 +35,8 @@ pub struct Settings {
     /// When false, cross-check executors start only once a round stalls on Q3. That saves an executor's memory and
     /// CPU, but finality then waits for an import whenever an implementation is lost (`journal/performance.md`).
     pub warm_cross_checks: bool,
+    /// Conflicting certificates up to this height are ignored. Operators set it once they have chosen a branch.
+    pub resolved_fork_height: Height,
 }
 
 impl Default for Settings {
@@ -47,6 +51,7 @@ impl Default for Settings {
             network_transactions_per_second: 500_000,
             forward_transactions_per_second: 50_000,
             warm_cross_checks: true,
+            resolved_fork_height: 0,
         }
     }
 }
@@ -68,6 +73,8 @@ pub struct Boot {
     pub batches: Vec<BatchHeader>,
     /// The last list given to [`Effect::StoreOperations`].
     pub operations: Vec<Operation>,
+    /// The proof given to [`Effect::StoreFork`].
+    pub fork: Option<Arc<Fork>>,
     /// Random, so that nodes spread their requests over different peers.
     pub nonce: u64,
 }
@@ -97,8 +104,14 @@ pub struct ExecutionRequest {
     pub batches: Vec<Hash>,
 }
 
+/// The certificate of a finalized block, with the membership of its height.
 #[derive(Debug, Clone)]
-#[expect(clippy::large_enum_variant, reason = "most events are messages, so a box would add an allocation to each")]
+pub struct StoredCertificate {
+    pub certificate: Certificate,
+    pub membership: Arc<Membership>,
+}
+
+#[derive(Debug, Clone)]
 pub enum Event {
     /// The time from [`crate::Replica::get_deadline_ms`] has come. A spurious tick is harmless.
     Tick,
@@ -121,15 +134,24 @@ pub enum Event {
         height: Height,
         finalized: Option<Box<FinalizedBlock>>,
     },
-    /// The reply to [`Effect::LoadProposal`]; only sent if a proposal is stored for that height.
+    /// The reply to [`Effect::LoadProposal`].
     ProposalLoaded {
-        stored: Signed<Proposal>,
+        stored: Option<Signed<Proposal>>,
         received: Signed<Proposal>,
     },
     /// The reply to the oldest unanswered [`Effect::Sign`].
     Signer(Box<Response>),
     /// The connection to a remote signer is new. No request from before this event will be answered.
     SignerReset,
+    /// The reply to [`Effect::LoadCertificate`]. `None` if the block is not stored.
+    CertificateLoaded {
+        search: ForkSearch,
+        stored: Option<StoredCertificate>,
+    },
+    /// The reply to [`Effect::FetchState`]: the height of the verified state, or `None` if peers offer no useful one.
+    StateFetched {
+        height: Option<Height>,
+    },
     /// The reply to [`Effect::SyncBatches`].
     BatchesSynced {
         ordinal: u64,
@@ -186,6 +208,7 @@ pub enum Effect {
     /// Send to every connected validator.
     Broadcast(Message),
     /// Append to the batch log. The batch must be loadable by hash at once. Ordinals ascend from 1.
+    /// Blocks while the log's write queue is full.
     StoreBatch {
         batch: Arc<Batch>,
         ordinal: u64,
@@ -200,7 +223,7 @@ pub enum Effect {
         batches: Vec<Hash>,
     },
     /// Deletes these batches, which may be stored again later (C30). If `resubmit`, first feed their transactions
-    /// back as `Intake`.
+    /// back as `Intake`, which blocks to read them.
     DropBatches {
         batches: Vec<Hash>,
         resubmit: bool,
@@ -230,8 +253,22 @@ pub enum Effect {
         peer: PublicKey,
         height: Height,
     },
-    /// Look up [`FinalizedBlock::proposal`] at this proposal's height.
+    /// Look up [`FinalizedBlock::proposal`] at this proposal's height. Must be answered by exactly one
+    /// [`Event::ProposalLoaded`].
     LoadProposal(Signed<Proposal>),
+    /// Must be answered by exactly one [`Event::CertificateLoaded`].
+    LoadCertificate {
+        height: Height,
+        search: ForkSearch,
+    },
+    /// Store the proof durably before any later effect. The replica has stopped.
+    StoreFork(Arc<Fork>),
+    /// Download a state above the tip. Must be answered by exactly one [`Event::StateFetched`].
+    FetchState,
+    /// End this replica, and start another from the fetched state.
+    InstallState,
+    /// Delete the fetched state.
+    DiscardState,
     /// Assign the reads that have arrived so far to `barrier`.
     StartReads {
         barrier: u64,

@@ -11,6 +11,7 @@ mod consensus;
 mod context;
 mod evidence;
 mod execution;
+mod fork_detector;
 mod interface;
 mod invalid_input;
 mod mempool;
@@ -28,6 +29,7 @@ mod test_context;
 mod timers;
 mod upgrades;
 
+pub use fork_detector::ForkSearch;
 pub use interface::*;
 use invalid_input::InvalidInput;
 pub use read_barrier::{READ_FALLBACK_DELAY_MS, READ_TIMEOUT_MS, ReadRefusal};

@@ -18,6 +18,7 @@ const SIGNATURE_CHECK_UNITS: u32 = 2;
 pub(crate) fn estimate_cost(membership: &Membership, sender: Option<ValidatorId>, message: &Message) -> u32 {
     match message {
         Message::Valid(_)
+        | Message::Chain(_)
         | Message::Disputed(_)
         | Message::RoundCertificate(_)
         | Message::CertificateRequest { .. }

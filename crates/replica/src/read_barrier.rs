@@ -38,6 +38,8 @@ pub enum ReadRefusal {
          recovering, and the node has no certificate for it"
     )]
     Undecided { height: Height },
+    #[error("the node has stopped, because it holds two conflicting certificates for height {height}")]
+    Forked { height: Height },
 }
 
 /// What this validator's key has signed, according to a complete signing record.
@@ -80,6 +82,22 @@ impl ReadBarrier {
         self.has_waiting_reads = true;
     }
 
+    /// Refuses every waiting read.
+    pub fn refuse_reads(&mut self, outbox: &mut Outbox, refusal: ReadRefusal) {
+        let unassigned = self.has_waiting_reads.then(|| self.assign_reads(outbox));
+        for barrier in self.barriers.drain(..).map(|barrier| barrier.sequence).chain(unassigned) {
+            outbox.push_effect(Effect::FinishReads { barrier, result: Err(refusal) });
+        }
+    }
+
+    /// Returns the sequence number of the waiting reads' barrier.
+    fn assign_reads(&mut self, outbox: &mut Outbox) -> u64 {
+        self.has_waiting_reads = false;
+        self.last_sequence = self.last_sequence.saturating_add(1);
+        outbox.push_effect(Effect::StartReads { barrier: self.last_sequence });
+        self.last_sequence
+    }
+
     pub fn receive_message(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey, message: ReadMessage) {
         match (message, context.peers.get_validator_id(&peer)) {
             (ReadMessage::Query { nonce, sequence }, _) => {
@@ -114,10 +132,7 @@ impl ReadBarrier {
     }
 
     fn start_barrier(&mut self, context: &Context, outbox: &mut Outbox) {
-        self.has_waiting_reads = false;
-        self.last_sequence = self.last_sequence.saturating_add(1);
-        let (sequence, start_ms) = (self.last_sequence, context.now.monotonic_ms);
-        outbox.push_effect(Effect::StartReads { barrier: sequence });
+        let (sequence, start_ms) = (self.assign_reads(outbox), context.now.monotonic_ms);
         let own_id = context.validator.filter(|_| self.own_bound.is_some());
         let (peer_ids, round_trip_ms) = self.ranking.select_nearest(context, own_id, sequence);
         let repeat_delay_ms = round_trip_ms.saturating_add(10).saturating_mul(2).min(MAX_REPEAT_DELAY_MS);

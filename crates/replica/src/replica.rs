@@ -19,6 +19,7 @@ use crate::consensus::{Action, Consensus, Finding};
 use crate::context::Context;
 use crate::evidence::EvidencePool;
 use crate::execution::Execution;
+use crate::fork_detector::ForkDetector;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::{Peers, estimate_cost};
@@ -28,10 +29,10 @@ use crate::round_environment::RoundEnvironment;
 use crate::signing::{Purpose, SignerClient};
 use crate::timers::Timers;
 use crate::upgrades::Upgrades;
-use crate::{Boot, Effect, Event, InvalidInput, Now, ReplicaStatus, Report, Stage, Timer};
+use crate::{Boot, Effect, Event, InvalidInput, Now, ReadRefusal, ReplicaStatus, Report, Stage, Timer};
 
 /// Finalized blocks that may wait for the disk. Block sync pauses beyond this.
-const MAX_UNSYNCED_BLOCKS: u64 = 4;
+pub(crate) const MAX_UNSYNCED_BLOCKS: u64 = 4;
 /// Pending operations are sent again to the proposers after this many heights, in case a message was lost.
 const OPERATION_REPEAT_HEIGHTS: u64 = 2;
 
@@ -43,8 +44,9 @@ pub struct Replica {
     pub(crate) recovery: Recovery,
     pub(crate) mempool: Mempool,
     pub(crate) execution: Execution,
-    pub(crate) block_sync: BlockSync,
+    block_sync: BlockSync,
     pub(crate) evidence: EvidencePool,
+    pub(crate) fork_detector: ForkDetector,
     read_barrier: ReadBarrier,
     upgrades: Upgrades,
     /// A round has started since the deferred messages were last handled.
@@ -78,6 +80,7 @@ impl Replica {
             execution: Execution::default(),
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, boot.operations),
+            fork_detector: ForkDetector::new(&context, boot.fork),
             read_barrier: ReadBarrier::new(boot.nonce),
             upgrades: Upgrades::default(),
             has_new_round: false,
@@ -93,8 +96,18 @@ impl Replica {
 
     pub fn step(&mut self, now: Now, event: Event) -> Vec<Effect> {
         self.context.now = now;
-        self.route_event(event);
-        self.advance_state();
+        match self.fork_detector.get_fork_height() {
+            None => self.route_event(event),
+            Some(_) => self.route_event_after_fork(event),
+        }
+        match self.fork_detector.get_fork_height() {
+            None => self.advance_state(),
+            Some(height) => {
+                self.outbox.timers = Timers::new(now.monotonic_ms);
+                self.read_barrier.refuse_reads(&mut self.outbox, ReadRefusal::Forked { height });
+            }
+        }
+        self.fork_detector.compare_periodically(&self.context, &mut self.outbox);
         self.outbox.take_effects()
     }
 
@@ -128,6 +141,17 @@ impl Replica {
         Recovery::check_rejoin(&self.context, rejoin)
     }
 
+    /// F4: the node only passes on its proof.
+    fn route_event_after_fork(&mut self, event: Event) {
+        match event {
+            Event::PeerConnected(peer) => self.context.peers.connect_peer(peer),
+            Event::PeerDisconnected(_) | Event::ReadRequested | Event::Message { message: Message::Chain(_), .. } => {
+                self.route_event(event)
+            }
+            _ => {}
+        }
+    }
+
     fn route_event(&mut self, event: Event) {
         let (context, outbox) = (&mut self.context, &mut self.outbox);
         match event {
@@ -147,6 +171,10 @@ impl Replica {
             Event::ProposalLoaded { stored, received } => {
                 self.evidence.compare_stored_proposal(context, outbox, stored, received);
             }
+            Event::CertificateLoaded { search, stored } => {
+                self.fork_detector.continue_search(context, outbox, search, stored)
+            }
+            Event::StateFetched { height } => self.block_sync.receive_fetched_state(context, outbox, height),
             Event::Signer(response) => self.route_signer_response(*response),
             Event::SignerReset => {
                 self.signer.start_signer(context, outbox);
@@ -191,6 +219,7 @@ impl Replica {
     fn connect_peer(&mut self, peer: PublicKey) {
         self.context.peers.connect_peer(peer);
         self.block_sync.reset_peer(&peer);
+        self.fork_detector.send_chain(&self.context, &mut self.outbox, peer);
         let mut messages = vec![self.build_status_message()];
         messages.extend(self.upgrades.build_message(&self.context));
         if self.context.peers.get_validator_id(&peer).is_some() {
@@ -321,6 +350,7 @@ impl Replica {
         match (message, sender) {
             (Message::Read(message), _) => self.read_barrier.receive_message(context, outbox, peer, message),
             (Message::RuleSupport(support), _) => self.upgrades.record_support(peer, support),
+            (Message::Chain(message), _) => self.fork_detector.receive_message(context, outbox, peer, message),
             (Message::Status(status), _) => self.route_status(peer, status),
             // One request per peer bounds the signer's queue. The peer repeats an unanswered query.
             (Message::RecoveryQuery { .. }, _) if self.signer.is_pending(Purpose::Answer(peer)) => {}
@@ -511,6 +541,7 @@ impl Replica {
             && decided_hash.is_none_or(|block_hash| votes.get_block(&block_hash).is_some());
         let own_progress_ms = if can_execute { self.execution.estimate_own_progress_ms(decided_hash) } else { 0 };
         self.block_sync.request_blocks(&self.context, &mut self.outbox, votes.get_decision(), own_progress_ms);
+        self.block_sync.request_state(&self.context, &mut self.outbox);
     }
 
     /// Takes one step in the current round, and returns whether there was one.
@@ -634,7 +665,7 @@ impl Replica {
         self.mempool.finalize_lanes(context, outbox);
         if has_new_membership {
             self.adopt_membership();
-        } else if self.evidence.has_evidence_at(context.get_height()) {
+        } else if self.evidence.needs_recheck(context.get_height()) {
             self.evidence.prune_operations(context, outbox);
         }
         self.start_height();

@@ -18,11 +18,12 @@ fn compute_finality_age_ms(replica: &Replica, now: Now) -> u64 {
 }
 
 pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
-    let Replica { context, consensus, signer, recovery, mempool, execution, block_sync, evidence, .. } = replica;
+    let Replica { context, consensus, signer, recovery, mempool, execution, fork_detector, evidence, .. } = replica;
     let membership = Arc::clone(context.get_membership());
     let network_height = context.peers.compute_network_height(&membership).max(context.tip.height);
     let finality_age_ms = compute_finality_age_ms(replica, now);
     let state = match () {
+        () if fork_detector.get_fork_height().is_some() => NodeState::Forked,
         () if !recovery.is_caught_up() => NodeState::Syncing,
         () if execution.is_diverged() => NodeState::Diverged,
         () if network_height.saturating_sub(context.tip.height) >= SYNCING_LAG => NodeState::Syncing,
@@ -41,7 +42,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         is_caught_up: recovery.is_caught_up(),
         finalized_height: context.tip.height,
         network_height,
-        is_history_unavailable: block_sync.is_history_unavailable(context),
+        fork_height: fork_detector.get_fork_height(),
         round: consensus.get_round(),
         finality_age_ms,
         validator: context.validator,

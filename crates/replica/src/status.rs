@@ -49,8 +49,8 @@ pub struct ReplicaStatus {
     pub finalized_height: Height,
     /// The highest finalized height that a third of the stake claims.
     pub network_height: Height,
-    /// Peers with a third of the stake failed to serve the next block, so only state sync may help.
-    pub is_history_unavailable: bool,
+    /// The height of two conflicting certificates. Clients must get no answer about the ledger while it is `Some`.
+    pub fork_height: Option<Height>,
     pub round: Round,
     /// Milliseconds since this process last finalized a block, or started. From catching up until the next block, it
     /// is at least the age of the last block's time.

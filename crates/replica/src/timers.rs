@@ -30,6 +30,9 @@ pub enum Timer {
     OwnProgressWait,
     BlockRequestHedge,
     BlockRequestBackoff,
+    StateSyncRetry,
+    // Fork detection.
+    ChainComparison,
     // Reads.
     ReadBarrier,
 }

@@ -38,6 +38,7 @@ impl Fixture {
             disputed: None,
             batches: Vec::new(),
             operations: Vec::new(),
+            fork: None,
             nonce: 0,
         };
         let (mut replica, owner) = (Replica::new(boot, now).0, derive_validator_key(lane).get_public_key());

@@ -107,6 +107,8 @@ pub enum HaltCause {
     MissingVotes,
     /// Enough validators vote for one result, but too few have cross-checked it (Q3).
     MissingCrossChecks,
+    /// The node has stopped on two conflicting certificates.
+    Fork,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Block, Certificate, Hash, Height, LaneTip, Operation, Proposal, ReadMessage, Records, RecoveryStatement,
-    Round, RoundCertificate, Signed, Timeout, Transaction, ValidatorId, Vote,
+    Batch, Block, Certificate, ChainMessage, Hash, Height, LaneTip, Operation, Proposal, ReadMessage, Records,
+    RecoveryStatement, Round, RoundCertificate, Signed, Timeout, Transaction, ValidatorId, Vote,
 };
 
 /// The limit on an encoded [`Message`]. A full batch takes 0.7 MiB, and a proposal for 2,048 validators under 1 MiB.
@@ -100,6 +100,7 @@ pub enum Message {
     /// Intake that an overloaded entry node asks the receiver to put into its own lane.
     Forward(Records<Transaction>),
     Read(ReadMessage),
+    Chain(ChainMessage),
     Timeout(Signed<Timeout>),
     /// Asks for the highest round certificate of `height`, and for its valid or else its disputed block.
     CertificateRequest {

@@ -13,6 +13,8 @@ pub enum NodeState {
     Halted,
     /// The primary executor contradicted a certificate. The node follows certified write sets and does not vote.
     Diverged,
+    /// The node holds a certificate that conflicts with its own chain. It neither votes nor answers clients.
+    Forked,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -22,6 +24,6 @@ pub enum ExecutorState {
     Ready,
     /// Crashed or hung, and about to be restarted.
     Failed,
-    /// Contradicted a certificate. Stays stopped until a swap or a replaced program.
+    /// Contradicted a certificate. A primary stays stopped until a swap or a replaced program.
     Contradicted,
 }

@@ -85,7 +85,8 @@ impl Network {
                 disputed: None,
                 batches: Vec::new(),
                 operations: Vec::new(),
-                nonce: 0,
+                fork: None,
+nonce: 0,
             };
             let record = SignerRecord { is_complete: true, ..SignerRecord::default() };
             let key = Arc::new(KEYS[index].clone());

@@ -35,7 +35,8 @@ define_counters! {
     FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,
     FailedPrevote, EnlargedVote, LockRestored, Abstained, Rejoined, DoubleSignAfterRollback, Diverged,
     DoubleProposalExposed, DoubleProposalRecorded, DoubleVoteRecorded, LateProposalRelayed, StoredProposalCompared,
-    InvalidInputRejected, BlockFetched, BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
+    InvalidInputRejected, BlockFetched, StateInstalled,
+    BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
     DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance,
 }
 

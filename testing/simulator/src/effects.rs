@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use qledger_replica::{Effect, Event, Report};
+use qledger_replica::{Effect, Event, Report, StoredCertificate};
 use qledger_types::{Batch, Hash, Message, PublicKey};
 
 use crate::node::{Input, NodeIndex};
@@ -94,11 +94,23 @@ impl World {
             Effect::FetchBlock { peer, height } => self.fetch_block(node, peer, height),
             Effect::LoadProposal(received) => {
                 let block = self.nodes[node].disk.get_synced_block(received.height);
-                if let Some(stored) = block.and_then(|block| block.proposal.clone()) {
-                    self.coverage.increment_count(Counter::StoredProposalCompared);
-                    self.schedule_event(node, 1, Event::ProposalLoaded { stored, received });
-                }
+                let stored = block.and_then(|block| block.proposal.clone());
+                self.coverage.add_count(Counter::StoredProposalCompared, stored.is_some());
+                self.schedule_event(node, 1, Event::ProposalLoaded { stored, received });
             }
+            Effect::LoadCertificate { height, search } => {
+                let stored = self.nodes[node].disk.get_synced_block(height).map(|block| StoredCertificate {
+                    certificate: block.certificate.clone(),
+                    membership: Arc::clone(&self.checker.get_tip_at(height - 1).registry.membership),
+                });
+                self.schedule_event(node, 1, Event::CertificateLoaded { search, stored });
+            }
+            Effect::StoreFork(fork) => {
+                return Err(format!("P1: node {node} found a fork at height {}", fork.own.height));
+            }
+            Effect::FetchState => self.fetch_state(node),
+            Effect::DiscardState => self.nodes[node].get_process().fetched_state = None,
+            Effect::InstallState => self.install_state(node)?,
             // A real replica thread takes no step during a blocking write, so `finish_step` has assigned the reads.
             Effect::StartReads { .. } => {}
             Effect::FinishReads { barrier, result } => self.finish_reads(node, barrier, result)?,

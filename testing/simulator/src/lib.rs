@@ -19,6 +19,7 @@ mod quorum_oracle;
 mod reads;
 mod scenario;
 mod signer_host;
+mod state_sync;
 mod verifier;
 mod vote_checker;
 mod world;

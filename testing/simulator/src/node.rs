@@ -66,6 +66,7 @@ pub struct Process {
     pub crash_countdown: Option<u32>,
     pub paused_inputs: Option<Vec<Input>>,
     pub reads: crate::reads::Reads,
+    pub fetched_state: Option<Vec<(Arc<qledger_types::FinalizedBlock>, Arc<ChainTip>)>>,
     tick_ms: u64,
 }
 
@@ -165,6 +166,7 @@ impl World {
             disputed: disk.disputed.clone(),
             batches: disk.list_unfinalized_batches(&tip),
             operations: disk.operations.clone(),
+            fork: None,
             nonce: self.rng.u64(..),
             tip,
         };
@@ -184,6 +186,7 @@ impl World {
             crash_countdown: None,
             paused_inputs: None,
             reads: Default::default(),
+            fetched_state: None,
             tick_ms: u64::MAX,
         });
         self.finish_step(node, effects)

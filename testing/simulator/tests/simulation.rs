@@ -1,6 +1,6 @@
 //! The seeded subset of the simulation that runs with every test suite.
 
-use qledger_simulator::{Behavior, Counter, Scenario, run_scenario, run_seeds};
+use qledger_simulator::{Behavior, Counter, Fault, Scenario, run_scenario, run_seeds};
 use qledger_types::testing::DEFAULT_STAKES;
 
 #[test]
@@ -24,8 +24,12 @@ fn seed_replays_exactly() {
 fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
     let summary = run_seeds(0..600, |seed| run_scenario(&Scenario::generate(seed, None), false));
     assert_eq!(summary.violations, []);
-    let too_rare =
-        [Counter::SeedsWith32To319Validators, Counter::SeedsWith320Validators, Counter::DoubleSignAfterRollback];
+    let too_rare = [
+        Counter::StateInstalled,
+        Counter::SeedsWith32To319Validators,
+        Counter::SeedsWith320Validators,
+        Counter::DoubleSignAfterRollback,
+    ];
     for counter in Counter::ALL.iter().filter(|counter| !too_rare.contains(counter)) {
         assert!(summary.coverage.get_count(*counter) > 0, "no seed reached {counter:?}");
     }
@@ -57,4 +61,17 @@ fn checker_reports_a_fork_beyond_the_fault_budget() {
         run_scenario(&scenario, false)
     });
     assert!(summary.violations.iter().any(|(_, violation)| violation.contains("a fork")), "{:?}", summary.violations);
+}
+
+/// Generated scenarios rarely reach the lag that starts a state sync.
+#[test]
+fn lagging_nodes_install_a_later_state() {
+    let summary = run_seeds(0..20, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        scenario.block_interval_ms = 50;
+        scenario.faults = vec![Fault::Crash, Fault::DiskLoss, Fault::Partition];
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::StateInstalled) > 0, "{:?}", summary.coverage);
 }

@@ -28,7 +28,8 @@ fn take_snapshot(context: &Context) -> Snapshot {
     let replica = context.node.get_replica_status();
     let tip = context.node.get_ledger().map(|ledger| Arc::clone(&ledger.get_head().tip));
     let ready_replica = replica.as_ref().filter(|status| {
-        context.get_caught_up_height(status).zip(tip.as_ref()).is_some_and(|(height, tip)| tip.height >= height)
+        status.fork_height.is_some()
+            || context.get_caught_up_height(status).zip(tip.as_ref()).is_some_and(|(height, tip)| tip.height >= height)
     });
     let state = ready_replica.map_or(NodeState::Syncing, |status| status.state);
     Snapshot { state, tip: tip.unwrap_or_else(|| Arc::new(context.genesis.build_tip())), replica }

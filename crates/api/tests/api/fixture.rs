@@ -149,7 +149,7 @@ impl TestNode {
             is_caught_up: true,
             finalized_height: 0,
             network_height: 0,
-            is_history_unavailable: false,
+            fork_height: None,
             round: 0,
             finality_age_ms: 0,
             membership: Arc::new(genesis.build_membership()),

@@ -102,6 +102,7 @@ fn print_halt_report(report: &HaltReport) {
         let cause = match report.cause {
             Some(HaltCause::Dispute) => "executors disagree about the next block",
             Some(HaltCause::MissingCrossChecks) => "too few voters cross-check the result",
+            Some(HaltCause::Fork) => "the chain has forked",
             Some(HaltCause::MissingVotes) | None => "too few validators vote",
         };
         print_line!("\nHALTED after block {} for {age_s:.0} s: {cause}.", report.height);

@@ -13,6 +13,8 @@ use crate::{Effect, InvalidInput};
 
 /// Slots kept in memory. Older heights are compared with the proposal stored beside their block.
 const MAX_SLOT_COUNT: usize = 16_384;
+/// Any peer can cause a disk read, so the excess is dropped. Other nodes receive the same proposal.
+const MAX_PENDING_LOADS: usize = 8;
 const RELAY_INTERVAL_MS: u64 = 250;
 /// Former keys tried per second for proposals whose slot is not in memory. The limit is for all peers together,
 /// because honest peers relay such proposals too.
@@ -188,7 +190,8 @@ impl EvidencePool {
                 }
                 // If this process stored the block at `height`, the proposal beside it came from `proposals`.
                 let is_previous = height == context.tip.height && height >= self.first_height;
-                if !is_previous {
+                if !is_previous && self.pending_load_count < MAX_PENDING_LOADS {
+                    self.pending_load_count = self.pending_load_count.saturating_add(1);
                     outbox.push_effect(Effect::LoadProposal(proposal.clone()));
                 }
             }
@@ -239,10 +242,12 @@ impl EvidencePool {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        stored: Signed<Proposal>,
+        stored: Option<Signed<Proposal>>,
         received: Signed<Proposal>,
     ) {
-        if stored.conflicts_with(&received)
+        self.pending_load_count = self.pending_load_count.saturating_sub(1);
+        if let Some(stored) = stored
+            && stored.conflicts_with(&received)
             && let Ok(Some(signer)) = self.find_signer(context, &stored)
             && received.is_signed_by(&signer, &*context.verifier)
         {

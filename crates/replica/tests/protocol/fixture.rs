@@ -163,6 +163,7 @@ impl Fixture {
             disputed,
             batches: Vec::new(),
             operations,
+            fork: None,
             nonce: 0,
         };
         record.parent.get_or_insert_with(|| build_signer_parent(&tip));

@@ -68,7 +68,7 @@ fn conflict_between_two_keys_causes_a_bounded_number_of_checks() {
     let (stored, received) =
         (sign_past_proposal(offender, SIGNING_FORMER_KEY, 1), sign_past_proposal(offender, offender, 2));
     for _ in 0..MESSAGE_COUNT {
-        fixture.deliver_event(Event::ProposalLoaded { stored: stored.clone(), received: received.clone() });
+        fixture.deliver_event(Event::ProposalLoaded { stored: Some(stored.clone()), received: received.clone() });
     }
     let count = fixture.take_verification_count();
     assert!(count <= 2 * MESSAGE_COUNT + MAX_FORMER_KEY_CHECKS, "{count} checks");
@@ -92,7 +92,7 @@ fn stored_proposal_of_a_former_key_exposes_a_conflict_in_the_next_second() {
     send_past_proposals(&mut fixture, offender);
     fixture.advance_time(1000);
     let [stored, received] = [1, 2].map(|block_byte| sign_past_proposal(offender, SIGNING_FORMER_KEY, block_byte));
-    fixture.deliver_event(Event::ProposalLoaded { stored, received });
+    fixture.deliver_event(Event::ProposalLoaded { stored: Some(stored), received });
     assert_eq!(count_evidence(&mut fixture), 1);
 }
 

@@ -1,0 +1,46 @@
+//! Decides when a whole state is fetched and installed. Block requests continue meanwhile (C25).
+
+use qledger_quorum::is_at_least_one_third;
+use qledger_types::Height;
+
+use super::BlockSync;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Timer};
+
+/// Below this lag peers are not even asked for checkpoints.
+const MIN_STATE_SYNC_LAG: Height = 32;
+const RETRY_DELAY_MS: u64 = 5000;
+
+impl BlockSync {
+    pub fn request_state(&mut self, context: &Context, outbox: &mut Outbox) {
+        let min_height = context.tip.height.saturating_add(MIN_STATE_SYNC_LAG);
+        let is_far_behind = self.claim_bound >= min_height
+            && context.peers.compute_network_height(context.get_membership()) >= min_height;
+        if (is_far_behind || (!self.unavailable.is_empty() && self.is_history_unavailable(context)))
+            && outbox.timers.poll_timer(Timer::StateSyncRetry, self.next_state_sync_ms)
+        {
+            self.next_state_sync_ms = u64::MAX;
+            outbox.push_effect(Effect::FetchState);
+        }
+    }
+
+    pub fn receive_fetched_state(&mut self, context: &Context, outbox: &mut Outbox, height: Option<Height>) {
+        match height {
+            Some(height) if height > context.tip.height => outbox.push_effect(Effect::InstallState),
+            Some(_) => {
+                self.next_state_sync_ms = 0;
+                outbox.push_effect(Effect::DiscardState);
+            }
+            None => self.next_state_sync_ms = context.now.monotonic_ms.saturating_add(RETRY_DELAY_MS),
+        }
+    }
+
+    /// Whether validators with a third of the stake failed to serve the next block.
+    fn is_history_unavailable(&self, context: &Context) -> bool {
+        let membership = context.get_membership();
+        let validators = self.unavailable.iter().filter_map(|peer| context.peers.get_validator_id(peer));
+        let stake = membership.sum_validator_stakes(validators);
+        is_at_least_one_third(stake, membership.sum_stake())
+    }
+}

@@ -1,0 +1,84 @@
+use std::sync::Arc;
+
+use qledger_types::ValidatorId;
+use qledger_types::testing::DEFAULT_STAKES;
+
+use super::*;
+use crate::test_context::{build_context, collect_effects};
+
+struct Fixture {
+    context: Context,
+    block_sync: BlockSync,
+}
+
+impl Fixture {
+    /// Validator 3, to which each of `claimants` has claimed `height`.
+    fn new(claimants: &[ValidatorId], height: Height) -> Self {
+        let (mut context, mut block_sync) = (build_context(&DEFAULT_STAKES, 3), BlockSync::default());
+        for id in claimants {
+            context.peers.get_mut(&context.get_key(*id)).unwrap().record_position(height, 0, None);
+        }
+        block_sync.record_claim(height);
+        Self { context, block_sync }
+    }
+
+    fn request_blocks(&mut self, time_ms: u64) -> Vec<(Height, PublicKey)> {
+        self.context.now.monotonic_ms = time_ms;
+        let effects =
+            collect_effects(&self.context, |outbox| self.block_sync.request_blocks(&self.context, outbox, None, 250));
+        let select_request =
+            |effect| if let Effect::FetchBlock { peer, height } = effect { Some((height, peer)) } else { None };
+        effects.into_iter().filter_map(select_request).collect()
+    }
+
+    fn requests_state(&mut self, time_ms: u64) -> bool {
+        self.context.now.monotonic_ms = time_ms;
+        !collect_effects(&self.context, |outbox| self.block_sync.request_state(&self.context, outbox)).is_empty()
+    }
+
+    fn receive_state(&mut self, height: Option<Height>) -> Vec<Effect> {
+        collect_effects(&self.context, |outbox| self.block_sync.receive_fetched_state(&self.context, outbox, height))
+    }
+}
+
+#[test]
+fn next_block_is_requested_after_the_own_wait_and_then_from_another_peer() {
+    let mut fixture = Fixture::new(&[0, 1], 1);
+    assert_eq!(fixture.request_blocks(0), []);
+    let [(1, first_peer)] = fixture.request_blocks(250)[..] else { panic!("expected one request") };
+    assert_eq!(fixture.request_blocks(249 + HEDGE_DELAY_MS), []);
+    assert!(matches!(fixture.request_blocks(250 + HEDGE_DELAY_MS)[..], [(1, peer)] if peer != first_peer));
+}
+
+#[test]
+fn largest_claim_prompts_one_window_of_requests_and_no_state_sync() {
+    let mut fixture = Fixture::new(&[1], Height::MAX);
+    assert!(fixture.request_blocks(0).into_iter().map(|(height, _)| height).eq(1..=FETCH_WINDOW));
+    assert!(!fixture.requests_state(0));
+}
+
+#[test]
+fn one_state_sync_runs_at_a_time_and_is_retried_after_a_delay() {
+    assert!(!Fixture::new(&[0], 31).requests_state(0));
+    let mut fixture = Fixture::new(&[0], 32);
+    assert!(fixture.requests_state(0) && !fixture.requests_state(60_000));
+    assert!(fixture.receive_state(None).is_empty());
+    assert!(!fixture.requests_state(64_999) && fixture.requests_state(65_000));
+}
+
+#[test]
+fn pruned_history_starts_a_state_sync_at_a_small_lag() {
+    let mut fixture = Fixture::new(&[0], 20);
+    let (height, peer) = fixture.request_blocks(0)[0];
+    assert!(!fixture.requests_state(0));
+    fixture.block_sync.receive_fetched_block(&fixture.context, peer, height, None);
+    assert!(fixture.requests_state(0));
+}
+
+#[test]
+fn state_is_installed_only_above_the_tip() {
+    let mut fixture = Fixture::new(&[0], 100);
+    Arc::make_mut(&mut fixture.context.tip).height = 64;
+    assert!(matches!(fixture.receive_state(Some(64))[..], [Effect::DiscardState]));
+    assert!(matches!(fixture.receive_state(Some(65))[..], [Effect::InstallState]));
+}
