@@ -1,11 +1,16 @@
 //! Decides, for a slice of transactions, which already have a result, which are refused and which enter the lane.
 
+use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use qledger_schema::Refusal;
 use qledger_storage::{Ledger, Outcome};
-use qledger_types::{Account, Height, MAX_LIFETIME, Records, Transaction, TransactionId, UnusableKey};
+use qledger_types::{
+    Account, Height, MAX_LIFETIME, Records, Transaction, TransactionBody, TransactionId, UnusableKey, check_unit,
+    split_units,
+};
 
 use crate::context::Context;
 use crate::error::ApiResult;
@@ -74,6 +79,53 @@ pub fn check_new_key(transaction: &Transaction) -> Result<(), UnusableKey> {
     new_key.map_or(Ok(()), |key| key.check_usable())
 }
 
+/// The heights at which the chain would execute a body.
+struct Lifetimes {
+    height: Height,
+    /// `None` under rule version 1.
+    max_lifetime: Option<u16>,
+    payments_after: Height,
+    /// The blocks that the backlog fills.
+    backlog_heights: u64,
+}
+
+impl Lifetimes {
+    fn read_limits(context: &Context, ledger: &Ledger, height: Height) -> Self {
+        let membership = Arc::clone(&ledger.get_head().tip.registry.membership);
+        let backlog_count = context.node.get_replica_status().map_or(0, |status| status.backlog_count);
+        Self {
+            height,
+            max_lifetime: membership.get_max_lifetime(),
+            payments_after: ledger.get_state().get_summary().auxiliary.map_or(0, |state| state.payments_after),
+            backlog_heights: backlog_count / membership.get_block_limit(),
+        }
+    }
+
+    /// Refuses an unexpired body that a block would skip (E7, V12), or that would expire behind the backlog.
+    fn check_body(&self, body: &TransactionBody) -> Result<(), Refusal> {
+        let (first_height, expiry) = body.list_heights().into_inner();
+        let limit = if body.is_unique() { self.max_lifetime.ok_or(Refusal::RuleVersion)?.into() } else { MAX_LIFETIME };
+        let is_covered = !body.is_unique() || (u64::from(body.lifetime) <= limit && first_height > self.payments_after);
+        if expiry > self.height + limit || !is_covered {
+            return Err(Refusal::ExpiryTooFar);
+        }
+        if expiry <= self.height + self.backlog_heights { Err(Refusal::BacklogFull) } else { Ok(()) }
+    }
+}
+
+/// The indexes of each bulk, group and single transaction.
+fn list_units(transactions: &[Transaction]) -> impl Iterator<Item = Range<usize>> {
+    split_units(transactions).scan(0, |end, unit| Some(std::mem::replace(end, *end + unit.len())..*end))
+}
+
+/// A unit travels whole, so each of its transactions without a result shares a refusal.
+fn refuse_unit(verdicts: &mut [Verdict], refusal: Refusal) {
+    verdicts
+        .iter_mut()
+        .filter(|verdict| **verdict == Ok(Outcome::Unexpired))
+        .for_each(|verdict| *verdict = Err(refusal));
+}
+
 fn screen_transactions(
     context: &Context,
     ledger: &Ledger,
@@ -92,33 +144,48 @@ fn screen_transactions(
     // Decompressing keys is too slow to do under the lock.
     let has_unusable_key: Vec<_> = transactions.iter().map(|transaction| check_new_key(transaction).is_err()).collect();
 
+    for unit in list_units(transactions) {
+        let ids = &lookup.ids[unit.clone()];
+        let has_repeat = ids.len() > 1 && ids.iter().collect::<HashSet<_>>().len() < ids.len();
+        if has_repeat || check_unit(&transactions[unit.clone()]).is_err() {
+            lookup.verdicts[unit].fill(Err(Refusal::Malformed));
+        }
+    }
+
+    let lifetimes = Lifetimes::read_limits(context, ledger, lookup.height);
+    let check_transaction = |index: usize| {
+        let body = &transactions[index].body;
+        lifetimes.check_body(body)?;
+        match keys[index] {
+            _ if has_unusable_key[index] => Err(Refusal::Malformed),
+            None => Err(Refusal::UnknownSender),
+            Some(key) if key != body.key => Err(Refusal::WrongKey),
+            Some(_) => Ok(()),
+        }
+    };
     let mut indexes = Vec::with_capacity(transactions.len());
     let mut log = context.intake_log.lock();
     log.advance_height(lookup.height);
     let capacity = log.refresh_capacity(context.node.get_replica_status());
-    for (index, (Transaction { body, .. }, verdict)) in transactions.iter().zip(&mut lookup.verdicts).enumerate() {
-        *verdict = Err(if body.parse_action().is_err() {
-            Refusal::Malformed
-        } else if body.expiry_height.get() > lookup.height + MAX_LIFETIME {
-            Refusal::ExpiryTooFar
-        } else if *verdict == Ok(Outcome::Expired) {
-            log.record_expired(&lookup.ids[index]);
-            continue;
-        } else if *verdict != Ok(Outcome::Unexpired) || log.contains_id(&lookup.ids[index]) {
-            // `Unknown` means executed or past its expiry, so it is neither admitted nor checked against the key.
-            continue;
-        } else if has_unusable_key[index] {
-            Refusal::Malformed
-        } else if keys[index].is_none() {
-            Refusal::UnknownSender
-        } else if keys[index] != Some(body.key) {
-            Refusal::WrongKey
-        } else if indexes.len() as u64 >= capacity {
-            Refusal::BacklogFull
-        } else {
-            indexes.push(index);
-            continue;
-        });
+    for unit in list_units(transactions) {
+        // `Unknown` means executed or past its expiry, so it is neither admitted nor checked against the key.
+        let (mut is_new, mut outcome) = (false, Ok(()));
+        for index in unit.clone() {
+            if lookup.verdicts[index] == Ok(Outcome::Expired) {
+                log.record_expired(&lookup.ids[index]);
+            } else if lookup.verdicts[index] == Ok(Outcome::Unexpired) && !log.contains_id(&lookup.ids[index]) {
+                is_new = true;
+                outcome = outcome.and_then(|()| check_transaction(index));
+            }
+        }
+        match outcome {
+            Err(refusal) => refuse_unit(&mut lookup.verdicts[unit], refusal),
+            Ok(()) if !is_new => {}
+            Ok(()) if (indexes.len() + unit.len()) as u64 > capacity => {
+                refuse_unit(&mut lookup.verdicts[unit], Refusal::BacklogFull)
+            }
+            Ok(()) => indexes.extend(unit),
+        }
     }
     drop(log);
 
@@ -142,23 +209,34 @@ fn send_candidates(
     let submission = budgets.begin_submission(&member.name, candidates.sender_height, account_count);
     let mut log = context.intake_log.lock();
     let capacity = log.refresh_capacity(context.node.get_replica_status());
-    let mut admitted = Vec::with_capacity(candidates.indexes.len());
-    for (candidate_index, index) in candidates.indexes.iter().copied().enumerate() {
-        if lookup.verdicts[index].is_err() || log.contains_id(&lookup.ids[index]) {
-            continue;
+    let (mut admitted, mut charged) =
+        (Vec::with_capacity(candidates.indexes.len()), Vec::with_capacity(candidates.indexes.len()));
+    for unit in list_units(&candidates.transactions) {
+        let (indexes, charged_count) =
+            (candidates.indexes[unit.start]..=candidates.indexes[unit.end - 1], charged.len());
+        let outcome =
+            indexes.clone().zip(&candidates.transactions[unit.clone()]).try_for_each(|(index, transaction)| {
+                if lookup.verdicts[index] != Ok(Outcome::Unexpired) || log.contains_id(&lookup.ids[index]) {
+                    return Ok(());
+                }
+                if (admitted.len() + unit.len()) as u64 > capacity {
+                    return Err(Refusal::BacklogFull);
+                }
+                let sender = candidates.senders[index].as_ref().ok_or(Refusal::UnknownSender)?;
+                budgets.charge_transaction(&submission, &lookup.ids[index], &transaction.body, sender)?;
+                log.insert_id(&lookup.ids[index]);
+                charged.push(index);
+                Ok(())
+            });
+        if let Err(refusal) = outcome {
+            for index in charged.drain(charged_count..) {
+                log.remove_id(&lookup.ids[index]);
+                budgets.refund_deposit(&lookup.ids[index], Instant::now());
+            }
+            refuse_unit(&mut lookup.verdicts[indexes], refusal);
+        } else if charged.len() > charged_count {
+            admitted.extend(unit);
         }
-        if admitted.len() as u64 >= capacity {
-            lookup.verdicts[index] = Err(Refusal::BacklogFull);
-            continue;
-        }
-        let body = &candidates.transactions[candidate_index].body;
-        let sender = candidates.senders[index].as_ref().expect("a candidate's sender exists");
-        if let Err(refusal) = budgets.charge_transaction(&submission, &lookup.ids[index], body, sender) {
-            lookup.verdicts[index] = Err(refusal);
-            continue;
-        }
-        log.insert_id(&lookup.ids[index]);
-        admitted.push(candidate_index);
     }
     let transactions = if admitted.len() == candidates.indexes.len() {
         Arc::unwrap_or_clone(candidates.transactions)
@@ -169,12 +247,12 @@ fn send_candidates(
         context.metrics.count_admissions(admitted.len());
         return;
     }
-    for id in admitted.iter().map(|index| &lookup.ids[candidates.indexes[*index]]) {
+    for id in charged.iter().map(|index| &lookup.ids[*index]) {
         log.remove_id(id);
         budgets.refund_deposit(id, Instant::now());
     }
     for index in candidates.indexes {
-        if lookup.verdicts[index].is_ok() && !log.contains_id(&lookup.ids[index]) {
+        if lookup.verdicts[index] == Ok(Outcome::Unexpired) && !log.contains_id(&lookup.ids[index]) {
             lookup.verdicts[index] = Err(Refusal::BacklogFull);
         }
     }

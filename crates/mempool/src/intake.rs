@@ -53,7 +53,10 @@ impl Intake {
     pub fn drain_transactions(&mut self, now_ms: u64, kept_rate: u64) -> Drained {
         self.last_seal_ms = now_ms;
         let quota = Quota::from_duration(kept_rate, BURST_MS);
-        let kept_count = self.kept_bucket.compute_credit(quota, now_ms).min(self.local.len() as u64);
+        let credit = self.kept_bucket.compute_credit(quota, now_ms).min(self.local.len() as u64) as usize;
+        // A bulk or a group is kept or forwarded whole.
+        let last_index = self.local.iter().take(credit).rposition(|transaction| !transaction.is_linked());
+        let kept_count = last_index.map_or(0, |index| index.saturating_add(1)) as u64;
         self.kept_bucket.charge_count(quota, now_ms, kept_count);
         let to_forward = self.local.split_off(kept_count as usize);
         let mut to_seal = std::mem::take(&mut self.local);

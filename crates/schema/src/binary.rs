@@ -113,7 +113,7 @@ pub enum Refusal {
     Malformed = 1,
     #[error("the signature is not valid for this transaction, key and chain")]
     InvalidSignature = 2,
-    #[error("expiry_height is more than 1024 above the finalized height")]
+    #[error("expiry_height is too far above the finalized height, or the lifetime exceeds what the chain remembers")]
     ExpiryTooFar = 3,
     #[error("the sender's account does not exist")]
     UnknownSender = 4,
@@ -125,6 +125,8 @@ pub enum Refusal {
     RejectionBudget = 7,
     #[error("the sender or its member has used up the budget for account openings; send the same bytes again later")]
     OpeningBudget = 8,
+    #[error("the chain runs rule version 1, which has no unique transactions")]
+    RuleVersion = 9,
 }
 
 impl Refusal {
@@ -139,6 +141,7 @@ impl Refusal {
             BacklogFull,
             RejectionBudget,
             OpeningBudget,
+            RuleVersion,
         ]
         .into_iter()
         .find(|refusal| *refusal as u8 == code)
@@ -146,7 +149,7 @@ impl Refusal {
 
     pub fn get_error_code(self) -> ErrorCode {
         match self {
-            Self::Malformed => ErrorCode::MalformedTransaction,
+            Self::Malformed | Self::RuleVersion => ErrorCode::MalformedTransaction,
             Self::InvalidSignature => ErrorCode::InvalidSignature,
             Self::ExpiryTooFar => ErrorCode::ExpiryTooFar,
             Self::UnknownSender => ErrorCode::UnknownSender,

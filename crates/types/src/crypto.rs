@@ -75,6 +75,18 @@ define_byte_array!(
     GroupHash, 24, "^[0-9a-fA-F]{48}$"
 );
 
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("the reference is {0:?}, expected 32 hexadecimal digits or a UUID")]
+pub struct ReferenceError(String);
+
+impl Reference {
+    pub fn parse_text(text: &str) -> Result<Self, ReferenceError> {
+        let is_uuid = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+        let digits = if is_uuid { &text.replace('-', "") } else { text };
+        digits.parse().map_err(|_| ReferenceError(text.chars().take(80).collect()))
+    }
+}
+
 /// The first byte of every hash input, so that no two kinds of object share a digest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -103,6 +115,7 @@ pub enum HashTag {
     Batch = 0x15,
     BatchPayload = 0x16,
     Group = 0x20,
+    Bulk = 0x21,
     RecoveryNonce = 0x17,
 }
 
@@ -122,6 +135,7 @@ impl Hash {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Domain {
     Transaction,
+    Bulk,
     Batch,
     Proposal,
     Vote,
@@ -139,6 +153,7 @@ impl Domain {
     pub fn build_namespace(self, chain_id: &Hash) -> Vec<u8> {
         let label = match self {
             Self::Transaction => "qledger-tx",
+            Self::Bulk => "qledger-bulk",
             Self::Batch => "qledger-batch",
             Self::Proposal => "qledger-proposal",
             Self::Vote => "qledger-vote",

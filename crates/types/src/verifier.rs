@@ -7,7 +7,8 @@ use commonware_parallel::Sequential;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use crate::{Domain, Hash, Transaction};
+use crate::unit::compute_bulk_digest;
+use crate::{Domain, Hash, Signature, Transaction};
 
 /// The library that verifies transaction signatures. Both accept exactly the same signatures.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,16 +23,18 @@ pub enum SignatureLibrary {
 }
 
 impl SignatureLibrary {
-    /// Returns whether every signature is valid. The cost per signature falls until about 4,096 of them.
+    /// Returns whether valid signatures cover every transaction, alone or in a bulk.
+    /// The cost per signature falls until about 4,096 of them.
     pub fn verify_transactions<'a>(
         self,
         chain_id: &Hash,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> bool {
+        let Some(items) = list_signed_items(transactions) else { return false };
         match self {
-            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, transactions),
-            Self::Commonware => verify_with_commonware(chain_id, transactions),
-            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, transactions),
+            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, &items),
+            Self::Commonware => verify_with_commonware(chain_id, &items),
+            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, &items),
         }
     }
 }
@@ -43,31 +46,66 @@ fn has_avx512_ifma() -> bool {
     }
 }
 
-fn verify_with_commonware<'a>(chain_id: &Hash, transactions: impl IntoIterator<Item = &'a Transaction>) -> bool {
-    let decode = |transaction: &'a Transaction| {
+/// A transaction that holds a signature, and the digest of its bulk if it ends one.
+struct SignedItem<'a> {
+    transaction: &'a Transaction,
+    bulk_digest: Option<Hash>,
+}
+
+impl SignedItem<'_> {
+    fn get_content(&self) -> (Domain, &[u8]) {
+        let single = (Domain::Transaction, self.transaction.body.as_bytes());
+        self.bulk_digest.as_ref().map_or(single, |digest| (Domain::Bulk, &digest.0))
+    }
+}
+
+/// `None` if a bulk has several keys or no last row.
+fn list_signed_items<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Option<Vec<SignedItem<'a>>> {
+    let (mut items, mut continued) = (Vec::new(), Vec::new());
+    for transaction in transactions {
+        if transaction.signature == Signature::CONTINUED {
+            continued.push(&transaction.body);
+            continue;
+        }
+        if continued.iter().any(|body| body.key != transaction.body.key) {
+            return None;
+        }
+        let bulk_digest =
+            (!continued.is_empty()).then(|| compute_bulk_digest(continued.drain(..).chain([&transaction.body])));
+        items.push(SignedItem { transaction, bulk_digest });
+    }
+    continued.is_empty().then_some(items)
+}
+
+fn verify_with_commonware(chain_id: &Hash, items: &[SignedItem]) -> bool {
+    let decode = |SignedItem { transaction, .. }: &SignedItem| {
         let key = signing::VerifyingKey::decode(Copying(&transaction.body.key.0[..])).ok()?;
-        let signature = signing::Signature::decode(Copying(&transaction.signature.0[..])).ok()?;
-        Some((key, signature, transaction.body.as_bytes()))
+        Some((key, signing::Signature::decode(Copying(&transaction.signature.0[..])).ok()?))
     };
-    let Some(items) = transactions.into_iter().map(decode).collect::<Option<Vec<_>>>() else {
+    let Some(entries) = items.iter().map(|item| Some((decode(item)?, item.get_content()))).collect::<Option<Vec<_>>>()
+    else {
         return false;
     };
-    let namespace = Domain::Transaction.build_namespace(chain_id);
-    items.is_empty()
+    let [single, bulk] = [Domain::Transaction, Domain::Bulk].map(|domain| domain.build_namespace(chain_id));
+    entries.is_empty()
         || signing::VerifyingKey::verify_batch(
             &mut rand::rng(),
-            &items,
-            |_, (public_key, signature, message)| BatchEntry { namespace: &namespace, message, public_key, signature },
+            &entries,
+            |_, ((public_key, signature), (domain, message))| {
+                let namespace = if *domain == Domain::Bulk { &bulk } else { &single };
+                BatchEntry { namespace, message, public_key, signature }
+            },
             &Sequential,
         )
 }
 
-fn verify_with_zebra<'a>(chain_id: &Hash, transactions: impl IntoIterator<Item = &'a Transaction>) -> bool {
+fn verify_with_zebra(chain_id: &Hash, items: &[SignedItem]) -> bool {
     let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for transaction in transactions {
-        let message = Domain::Transaction.build_message(chain_id, transaction.body.as_bytes());
+    for item in items {
+        let (transaction, (domain, payload)) = (item.transaction, item.get_content());
         let key = ed25519_zebra::VerificationKeyBytes::from(transaction.body.key.0);
-        verifier.queue((key, ed25519_zebra::Signature::from_bytes(&transaction.signature.0), &message));
+        let signature = ed25519_zebra::Signature::from_bytes(&transaction.signature.0);
+        verifier.queue((key, signature, &domain.build_message(chain_id, payload)));
     }
     verifier.verify(rand::rng()).is_ok()
 }

@@ -3,6 +3,7 @@
 mod accounts;
 mod blocks;
 mod chain;
+mod payments;
 mod status;
 mod stream;
 mod transactions;
@@ -57,6 +58,8 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_statement))
+        .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::find_payments))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_receipts))
         .routes(routes!(blocks::get_block_transactions))

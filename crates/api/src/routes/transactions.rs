@@ -98,7 +98,7 @@ pub async fn submit_transaction(
     }
     let transaction =
         request.to_transaction().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
-    transaction.body.parse_action().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
+    qledger_types::check_unit(&[transaction]).map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     let batch_query = BatchQuery { min_height: query.min_height.unwrap_or(0), wait_ms: query.wait_ms };
     let (ledger, lookup) = run_submission(&context, &caller, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {

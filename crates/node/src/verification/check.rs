@@ -1,6 +1,8 @@
 //! Verifies one group, and bisects it if it fails.
 
-use qledger_types::{ChainVerifier, Hash, MAX_BATCH_TRANSACTIONS, Message, SignatureLibrary, Transaction};
+use qledger_types::{
+    ChainVerifier, Hash, MAX_BATCH_TRANSACTIONS, Message, SignatureLibrary, Transaction, check_unit, split_units,
+};
 
 use super::{Verdict, Work};
 
@@ -37,7 +39,12 @@ impl Checker {
     }
 
     pub fn find_invalid_transactions(&self, transactions: &[Transaction]) -> Vec<usize> {
-        find_invalid(transactions, &|part| self.library.verify_transactions(&self.chain_id, part))
+        let locate_unit = |end: &mut usize, unit: &[Transaction]| Some(std::mem::replace(end, *end + unit.len())..*end);
+        let units: Vec<_> = split_units(transactions).scan(0, locate_unit).collect();
+        let is_valid = |part: &[std::ops::Range<usize>]| {
+            self.library.verify_transactions(&self.chain_id, part.iter().flat_map(|unit| &transactions[unit.clone()]))
+        };
+        find_invalid(&units, &is_valid).into_iter().flat_map(|index| units[index].clone()).collect()
     }
 
     /// Everything except the transactions' signatures. The API checks the form of intake itself.
@@ -56,8 +63,7 @@ impl Checker {
                 transactions.len()
             ));
         }
-        let check = |transaction: &Transaction| transaction.body.parse_action().map(drop);
-        transactions.iter().try_for_each(check).map_err(|error| error.to_string())
+        split_units(transactions).try_for_each(check_unit).map_err(|error| error.to_string())
     }
 }
 

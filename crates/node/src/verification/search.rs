@@ -45,7 +45,8 @@ fn run_jobs(checker: &Checker, receiver: &Receiver<Job>) {
         if job.reply.is_closed() {
             continue;
         }
-        let (start, end) = (job.next_index, job.transactions.len().min(job.next_index + STEP_TRANSACTIONS));
+        let start = job.next_index;
+        let end = start + qledger_types::count_unit_prefix(&job.transactions[start..], STEP_TRANSACTIONS);
         let offsets = checker.find_invalid_transactions(&job.transactions[start..end]);
         job.invalid_indexes.extend(offsets.iter().map(|offset| start + offset));
         job.next_index = end;

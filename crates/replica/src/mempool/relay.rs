@@ -24,9 +24,10 @@ impl Mempool {
             return;
         }
         let Some(receiver) = outbox.select_peer(&self.list_receivers(context)) else { return };
-        for part in
-            self.intake.drain_transactions(context.now.monotonic_ms, 0).to_forward.chunks(MAX_BATCH_TRANSACTIONS)
-        {
+        for part in qledger_types::pack_units(
+            &self.intake.drain_transactions(context.now.monotonic_ms, 0).to_forward,
+            MAX_BATCH_TRANSACTIONS,
+        ) {
             outbox.send_message(receiver, Message::Forward(part.into()));
         }
     }

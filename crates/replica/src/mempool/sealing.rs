@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use qledger_mempool::ForwardRole;
-use qledger_types::{Batch, MAX_BATCH_TRANSACTIONS, Message, PublicKey, Transaction, ValidatorId};
+use qledger_types::{
+    Batch, MAX_BATCH_TRANSACTIONS, Message, PublicKey, Transaction, ValidatorId, count_unit_prefix, pack_units,
+};
 
 use super::{ANNOUNCE_INTERVAL_MS, Mempool};
 use crate::context::{Context, RoundView};
@@ -57,9 +59,7 @@ impl Mempool {
         let part_count = (lane_rate.saturating_mul(interval_ms) / 2000) as usize;
         let part_count = part_count.clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS);
         drained.to_seal.extend_from_slice(self.forward_transactions(context, outbox, &drained.to_forward, part_count));
-        drained
-            .to_seal
-            .chunks(MAX_BATCH_TRANSACTIONS)
+        pack_units(&drained.to_seal, MAX_BATCH_TRANSACTIONS)
             .for_each(|transactions| self.seal_batch(context, outbox, lane, transactions));
     }
 
@@ -118,7 +118,7 @@ impl Mempool {
         while !remaining.is_empty()
             && let Some(receiver) = outbox.select_peer(&receivers)
         {
-            let (part, rest) = remaining.split_at(part_count.min(remaining.len()));
+            let (part, rest) = remaining.split_at(count_unit_prefix(remaining, part_count));
             let id = context.peers.get_validator_id(&receiver).expect("receivers are validators");
             if self.try_charge_forward(context, ForwardRole::Sender, id, part.len()) {
                 outbox.send_message(receiver, Message::Forward(part.into()));
