@@ -29,6 +29,7 @@ tests:
       - { series: 'qledger_abstaining{instance="abstaining"}', values: "1x20" }
       - { series: 'qledger_evidence_found_total{instance="witness"}', values: "0x4 1x15" }
       - { series: 'qledger_foreign_votes_total{instance="duplicate"}', values: "0x4 1x15" }
+      - { series: 'qledger_history_conflicts_total{instance="conflict"}', values: "0x4 1x15" }
       - { series: 'qledger_damaged_records_total{instance="damaged"}', values: "0x4 1x15" }
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: [] }
@@ -43,4 +44,5 @@ tests:
           - { labels: '{alertname="QledgerNotVoting",instance="abstaining"}', value: 1 }
           - { labels: '{alertname="QledgerEquivocation",instance="witness"}', value: 1 }
           - { labels: '{alertname="QledgerDuplicateValidator",instance="duplicate"}', value: 1 }
+          - { labels: '{alertname="QledgerConflictingHistory",instance="conflict"}', value: 1 }
           - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }

@@ -52,6 +52,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Another process has voted with this validator's key. Stop it, or rotate the key.
+      - alert: QledgerConflictingHistory
+        expr: increase(qledger_history_conflicts_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A peer holds another certified history. Compare `qledger header` with the other operators.
       - alert: QledgerDamagedStorage
         expr: increase(qledger_damaged_records_total[1h]) > 0
         labels: { severity: warning }

@@ -23,7 +23,8 @@ frozen overlay, syncs every 4 MiB at up to 200 MB/s, and verifies the file throu
 
 **A bucket keeps only the roots of its complete subtrees** and its last incomplete leaf, so an append does not rehash it.
 
-**Each read rehashes its leaf.** A mapped file that is damaged after opening then gives an error, not a wrong balance.
+**Each read verifies its leaf.** A mapped file that is damaged after opening then gives an error, not a wrong balance
+([disk-faults.md](disk-faults.md)).
 
 ## Options rejected on paper
 
