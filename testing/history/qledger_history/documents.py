@@ -19,7 +19,7 @@ ERROR_CODES = {
     408: {"request_timeout"},
     410: {"history_unavailable"},
     429: {"rate_limited"},
-    503: {"syncing", "height_not_reached", "backlog_full", "overloaded", "unhealthy"},
+    503: {"syncing", "height_not_reached", "partitioned", "backlog_full", "overloaded", "unhealthy"},
 }
 
 
