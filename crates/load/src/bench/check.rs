@@ -106,7 +106,8 @@ async fn check_roots(run: &Run, report: &mut CheckReport) -> Option<Client> {
         }
     }
     report.unreachable_nodes.sort_unstable();
-    let urls: Vec<_> = blocks.iter().map(|(node_index, ..)| run.target.urls[*node_index].clone()).collect();
+    let urls: Vec<_> =
+        blocks.iter().map(|(node_index, ..)| run.get_nodes().get_node(*node_index).get_url().to_owned()).collect();
     let verify_header = async {
         anyhow::ensure!(!urls.is_empty(), "no node answered");
         let client = build_client(&run.target, &run.options, &urls, BALANCE_TIMEOUT)?;
