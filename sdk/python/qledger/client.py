@@ -66,7 +66,7 @@ class Client:
         urls = normalize_urls(urls, token is not None)
         self._chain = VerifiedChain(genesis)
         state = ChainState(self._chain, state_directory)
-        http = create_http_client(token, ca_certificate)
+        http = create_http_client(urls, token, ca_certificate)
         self._nodes = NodeSet(genesis, urls, http, request_timeout_s, state.directory)
         self._session = Session(HeaderReader(self._chain, self._nodes), state, timeout_s, min_height, trusted_header)
         self._reader = Reader(self._session)

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Generic, Self, TypeVar
 
 from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError
@@ -109,7 +110,7 @@ class Call(Generic[T]):
                 self._untried_urls.remove(url)
             self._start_times[url] = time.monotonic()
             self._probed_urls.add(url)
-            threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
+            self._nodes.workers.start_task(partial(self._run_attempt, url))
 
     def _run_attempt(self, url: str) -> None:
         node = Node(self._nodes.http, url, self._nodes.request_timeout_s, self._deadline, self._ended)

@@ -16,6 +16,7 @@ from .files import replace_file
 from .schema import Genesis, NodeStatus, decode_json
 from .state import STATE_VERSION, Versioned
 from .transport import Node
+from .workers import WorkerPool
 
 STALL_TIMEOUT_S = 0.75
 PROBE_INTERVAL_S = 0.2
@@ -75,6 +76,7 @@ class NodeSet:
         self.urls, self.http, self.request_timeout_s = list(urls), http, request_timeout_s
         self.block_interval_s = genesis.parameters.block_interval_ms / 1000
         self.preferred_url = self.urls[0]
+        self.workers = WorkerPool()
         # Lag is measured against a proved height, so that no node can make the others appear to lag.
         self.verified_height = 0
         self.read_budget = HedgeBudget(READ_HEDGES_PER_SECOND)

@@ -141,11 +141,14 @@ def normalize_urls(urls: Sequence[str], has_token: bool) -> list[str]:
     return list(dict.fromkeys(normalize_url(url, has_token) for url in urls))
 
 
-def create_http_client(token: str | None, ca_certificate: str | Path | None) -> httpx.Client:
+def create_http_client(urls: Sequence[str], token: str | None, ca_certificate: str | Path | None) -> httpx.Client:
     if token is not None and not (token.isascii() and token.isprintable() and token.split() == [token]):
         raise ValueError("token must be non-empty printable ASCII without whitespace")
     headers = {"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {})
-    # Without a limit on connections, requests to a silent node cannot block those to the others.
+    # Without a limit on connections, waiting requests cannot block a probe.
     limits = httpx.Limits(max_connections=None, max_keepalive_connections=MAX_IDLE_CONNECTIONS)
     context = ssl.create_default_context(cafile=ca_certificate)
-    return httpx.Client(headers=headers, verify=context, limits=limits, trust_env=False)
+    # One pool for each node, because every request polls all idle connections of its pool.
+    origins = {f"{url.scheme}://{url.netloc.decode()}" for url in map(httpx.URL, urls)}
+    mounts = {origin: httpx.HTTPTransport(verify=context, limits=limits, trust_env=False) for origin in origins}
+    return httpx.Client(headers=headers, verify=context, mounts=mounts, trust_env=False)
