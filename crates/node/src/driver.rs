@@ -10,7 +10,7 @@ use qledger_types::PublicKey;
 
 use crate::inbox::{InboxReceivers, Input};
 use crate::node::Node;
-use crate::session::Session;
+use crate::session::ReplicaSession;
 
 /// After this many other inputs a waiting bulk input goes first, so that a flood of votes cannot starve the lanes.
 const MAX_CONSECUTIVE_CONTROL_INPUTS: u32 = 16;
@@ -20,7 +20,7 @@ struct Driver {
     receivers: InboxReceivers,
     /// Completions addressed to the current session. Replacing it discards those of the previous one.
     local_events: Receiver<Event>,
-    session: Option<Session>,
+    session: Option<ReplicaSession>,
     connected_peers: BTreeSet<PublicKey>,
     consecutive_control_count: u32,
 }
@@ -88,7 +88,8 @@ impl Driver {
             (Input::StartReplica(ledger, sync_commands), _) => {
                 let (sender, receiver) = crossbeam_channel::unbounded();
                 self.local_events = receiver;
-                let session = self.session.insert(Session::start(self.node.clone(), ledger, sender, sync_commands)?);
+                let session =
+                    self.session.insert(ReplicaSession::start(self.node.clone(), ledger, sender, sync_commands)?);
                 self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))
             }
             (Input::StopReplica(acknowledgement), _) => {

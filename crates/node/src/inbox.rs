@@ -8,13 +8,13 @@ use qledger_storage::Ledger;
 use qledger_types::{Records, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::session::Session;
+use crate::session::ReplicaSession;
 use crate::state_sync::SyncCommandSender;
 
 /// Admitted transactions that the replica has not seen yet: 88 MiB.
 const MAX_QUEUED_INTAKE: usize = 1 << 19;
 
-pub type SessionCall = Box<dyn FnOnce(&mut Session) -> anyhow::Result<()> + Send>;
+pub type SessionCall = Box<dyn FnOnce(&mut ReplicaSession) -> anyhow::Result<()> + Send>;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
 pub enum Input {

@@ -76,7 +76,7 @@ impl Ingress {
             Ok(message) if is_bulk => {
                 let node = node.clone();
                 self.node.verification.verify_message(peer, message, move |verdict| match verdict {
-                    Ok(message) => node.inbox.send_bulk(Event::Message { peer, message }, permit),
+                    Ok(message) => node.inbox.send_bulk(Event::Bulk { peer, message }, permit),
                     Err(reason) => node.peer_log.record_invalid_input(&peer, &reason),
                 });
             }

@@ -28,7 +28,7 @@ use crate::state_sync::{SyncCommand, SyncCommandSender};
 const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
-pub struct Session {
+pub struct ReplicaSession {
     node: Arc<Node>,
     pub replica: Replica,
     ledger: Arc<Ledger>,
@@ -73,7 +73,7 @@ fn load_certificate(ledger: &Ledger, height: Height) -> Result<Option<StoredCert
     Ok(membership.map(|membership| StoredCertificate { certificate: summary.certificate, membership }))
 }
 
-impl Session {
+impl ReplicaSession {
     pub fn start(
         node: Arc<Node>,
         ledger: Arc<Ledger>,
@@ -338,7 +338,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for ReplicaSession {
     fn drop(&mut self) {
         *self.node.status.write() = None;
         self.node.waiting_reads.refuse_all();

@@ -9,7 +9,7 @@ use qledger_types::{
     Records, Rejoin, Round, SignatureVerifier, Signed, SigningKey, Transaction,
 };
 
-use crate::ForkSearch;
+use crate::{ForkSearch, VerifiedBulk};
 
 /// Local settings. None of them affects safety.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -118,8 +118,12 @@ pub enum Event {
     /// The control connection to `peer` is up, perhaps again. No message of an earlier connection may follow.
     PeerConnected(PublicKey),
     PeerDisconnected(PublicKey),
-    /// From an authenticated peer. For `Batch` and `Forward` the caller has verified every transaction's form and
-    /// signature, and the batch's signature by its `signer`.
+    /// From an authenticated peer.
+    Bulk {
+        peer: PublicKey,
+        message: VerifiedBulk,
+    },
+    /// From an authenticated peer, unverified. A bulk message is refused.
     Message {
         peer: PublicKey,
         message: Message,

@@ -28,6 +28,7 @@ mod status;
 mod test_context;
 mod timers;
 mod upgrades;
+mod verified;
 
 pub use fork_detector::ForkSearch;
 pub use interface::*;
@@ -36,3 +37,4 @@ pub use read_barrier::{READ_FALLBACK_DELAY_MS, READ_TIMEOUT_MS, ReadRefusal};
 pub use replica::Replica;
 pub use status::*;
 pub use timers::Timer;
+pub use verified::VerifiedBulk;

@@ -29,7 +29,7 @@ use crate::round_environment::RoundEnvironment;
 use crate::signing::{Purpose, SignerClient};
 use crate::timers::Timers;
 use crate::upgrades::Upgrades;
-use crate::{Boot, Effect, Event, InvalidInput, Now, ReadRefusal, ReplicaStatus, Report, Stage, Timer};
+use crate::{Boot, Effect, Event, InvalidInput, Now, ReadRefusal, ReplicaStatus, Report, Stage, Timer, VerifiedBulk};
 
 /// Finalized blocks that may wait for the disk. Block sync pauses beyond this.
 pub(crate) const MAX_UNSYNCED_BLOCKS: u64 = 4;
@@ -162,7 +162,12 @@ impl Replica {
                 self.upgrades.forget_peer(&peer);
                 self.block_sync.reset_peer(&peer);
             }
-            Event::Message { peer, message } => self.receive_message(peer, message),
+            Event::Message { peer, message } if message.is_bulk() => {
+                self.reject_input(peer, "an unverified bulk message".into())
+            }
+            Event::Message { peer, message } | Event::Bulk { peer, message: VerifiedBulk(message) } => {
+                self.receive_message(peer, message)
+            }
             Event::Intake(transactions) => self.mempool.add_intake(&transactions),
             Event::ReadRequested => self.read_barrier.request_barrier(),
             Event::BlockFetched { peer, height, finalized } => {

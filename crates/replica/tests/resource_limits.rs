@@ -47,7 +47,7 @@ impl Fixture {
     }
 
     fn send_message(&mut self, peer: PublicKey, message: Message) -> Vec<Effect> {
-        self.replica.step(self.now, Event::Message { peer, message })
+        self.replica.step(self.now, Event::from_trusted_message(peer, message))
     }
 
     fn seal_batch(&self, parent: LaneTip, fill_byte: u8, transaction_count: usize) -> Arc<Batch> {

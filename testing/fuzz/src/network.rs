@@ -137,7 +137,7 @@ nonce: 0,
         let peer = KEYS[BYZANTINE_INDEX].get_public_key();
         for index in (0..VALIDATOR_COUNT).filter(|index| recipients >> index & 1 == 1 && *index != BYZANTINE_INDEX) {
             if !is_refused {
-                self.step_replica(index, Event::Message { peer, message: message.clone() });
+                self.step_replica(index, Event::from_trusted_message(peer, message.clone()));
             }
         }
     }
@@ -154,7 +154,7 @@ nonce: 0,
         for index in (0..VALIDATOR_COUNT).filter(|index| *index != sender) {
             let is_addressed = recipient_key.is_none_or(|key| key == KEYS[index].get_public_key());
             if is_addressed && self.dropped_links >> (VALIDATOR_COUNT * sender + index) & 1 == 0 {
-                self.events.push_back((index, Event::Message { peer, message: message.clone() }));
+                self.events.push_back((index, Event::from_trusted_message(peer, message.clone())));
             }
         }
         self.history.push(message);

@@ -249,7 +249,7 @@ impl World {
                     }
                     _ => {}
                 }
-                self.step_node(node, Event::Message { peer, message })?;
+                self.step_node(node, Event::from_trusted_message(peer, message))?;
                 return exposed.map_or(Ok(()), |proposal| self.check_exposure(node, &proposal));
             }
             Input::Disconnected { peer, .. } => {

@@ -4,7 +4,7 @@ use qledger_types::{
     ChainVerifier, Hash, MAX_BATCH_TRANSACTIONS, Message, SignatureLibrary, Transaction, check_unit, split_units,
 };
 
-use super::{Verdict, Work};
+use super::{CheckResult, Work};
 
 /// Splitting eight ways instead of two bounds the cost of a job in which every signature is invalid.
 const SPLIT_FACTOR: usize = 8;
@@ -16,13 +16,13 @@ pub(super) struct Checker {
 }
 
 impl Checker {
-    pub fn check_group(&self, group: &[&Work]) -> Vec<Verdict> {
-        let mut verdicts = vec![Verdict::Valid; group.len()];
+    pub fn check_group(&self, group: &[&Work]) -> Vec<CheckResult> {
+        let mut results = vec![CheckResult::Valid; group.len()];
         let mut well_formed = Vec::with_capacity(group.len());
         for (index, work) in group.iter().enumerate() {
             match self.check_form(work) {
                 Ok(()) => well_formed.push(index),
-                Err(reason) => verdicts[index] = Verdict::InvalidMessage(reason),
+                Err(reason) => results[index] = CheckResult::InvalidMessage(reason),
             }
         }
         let is_valid = |indexes: &[usize]| {
@@ -30,12 +30,12 @@ impl Checker {
         };
         for position in find_invalid(&well_formed, &is_valid) {
             let index = well_formed[position];
-            verdicts[index] = match group[index] {
-                Work::Message { .. } => Verdict::InvalidMessage("a transaction's signature is invalid".into()),
-                Work::Intake { .. } => Verdict::InvalidIntake,
+            results[index] = match group[index] {
+                Work::Message { .. } => CheckResult::InvalidMessage("a transaction's signature is invalid".into()),
+                Work::Intake { .. } => CheckResult::InvalidIntake,
             };
         }
-        verdicts
+        results
     }
 
     pub fn find_invalid_transactions(&self, transactions: &[Transaction]) -> Vec<usize> {

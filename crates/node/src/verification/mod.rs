@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
+use qledger_replica::VerifiedBulk;
 use qledger_types::{Hash, Message, PublicKey, Records, SignatureLibrary, Transaction};
 use tokio::sync::oneshot;
 
@@ -25,7 +26,7 @@ use crate::metrics::Metrics;
 const NICE_VALUE: i32 = 5;
 
 /// Receives the verified message, or why it is invalid. It runs under the pool's lock, so it must not block.
-type MessageCallback = Box<dyn FnOnce(Result<Message, String>) + Send>;
+type MessageCallback = Box<dyn FnOnce(Result<VerifiedBulk, String>) + Send>;
 
 #[expect(clippy::large_enum_variant, reason = "a job covers many transactions")]
 enum Work {
@@ -45,7 +46,7 @@ impl Work {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-enum Verdict {
+enum CheckResult {
     Valid,
     InvalidMessage(String),
     InvalidIntake,
@@ -85,13 +86,13 @@ impl VerificationPool {
         self.shared.queue.lock().is_penalized(Some(*peer))
     }
 
-    /// Checks a `Batch` or `Forward`. One peer's callbacks run in order. `callback` is dropped uncalled if the same
-    /// batch is already queued or the peer is penalized. The caller bounds the number of queued messages.
+    /// Checks a `Batch` or `Forward`. One peer's callbacks run in order, except that a copy of a queued batch waits for
+    /// it. `callback` is dropped uncalled if the peer is penalized. The caller bounds the number of queued messages.
     pub fn verify_message(
         &self,
         peer: PublicKey,
         message: Message,
-        callback: impl FnOnce(Result<Message, String>) + Send + 'static,
+        callback: impl FnOnce(Result<VerifiedBulk, String>) + Send + 'static,
     ) {
         self.push_work(Some(peer), Work::Message { message, callback: Box::new(callback) });
     }
@@ -153,15 +154,15 @@ fn run_worker(shared: &Shared) {
         if queue.can_start_group() {
             shared.wakeup.notify_one();
         }
-        let verdicts = parking_lot::MutexGuard::unlocked(&mut queue, || {
+        let results = parking_lot::MutexGuard::unlocked(&mut queue, || {
             let start = Instant::now();
-            let verdicts = shared.checker.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
+            let results = shared.checker.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
             let oldest = group.jobs.iter().map(|job| job.arrival_time).min().unwrap_or(start);
             shared.metrics.record_step("verification_queue", start - oldest);
             shared.metrics.record_step("verification", start.elapsed());
             shared.metrics.verified_signatures.inc_by(group.transaction_count as u64);
-            verdicts
+            results
         });
-        queue.finish_group(group, verdicts);
+        queue.finish_group(group, results);
     }
 }

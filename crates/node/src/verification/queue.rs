@@ -1,11 +1,12 @@
-//! The pool's scheduling: fair between sources, in order within one, and without duplicate batches.
+//! The pool's scheduling: fair between sources, in order within one, and each batch verified once.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use qledger_replica::VerifiedBulk;
 use qledger_types::{Hash, Message, PublicKey, Signature};
 
-use super::{Verdict, Work};
+use super::{CheckResult, Work};
 
 /// The cost per signature stops falling at about this size.
 pub(super) const GROUP_TRANSACTIONS: usize = 4096;
@@ -40,8 +41,8 @@ struct SourceQueue {
     waiting: VecDeque<Job>,
     next_sequence: u64,
     next_delivery: u64,
-    /// Jobs that finished before an earlier one. A cancelled job has no verdict.
-    finished: BTreeMap<u64, (Work, Option<Verdict>)>,
+    /// Jobs that finished before an earlier one. A cancelled job has no result.
+    finished: BTreeMap<u64, (Work, Option<CheckResult>)>,
     penalty_end: Option<Instant>,
 }
 
@@ -50,7 +51,9 @@ pub(super) struct Queue {
     sources: HashMap<Source, SourceQueue>,
     /// The sources with waiting jobs, in round-robin order.
     rotation: VecDeque<Source>,
-    queued_batches: HashSet<BatchKey>,
+    /// Each with the copies that wait for it. A copy is delivered too, because only the requested peer's is exempt from
+    /// the lane's quota.
+    queued_batches: HashMap<BatchKey, Vec<(Source, Work)>>,
     /// The current generation, then the previous one.
     verified_batches: [HashSet<BatchKey>; 2],
     is_small_group_running: bool,
@@ -70,14 +73,18 @@ impl Queue {
             }
             _ => None,
         };
-        if (source.is_some() && self.is_penalized(source)) || key.is_some_and(|key| !self.queued_batches.insert(key)) {
+        if source.is_some() && self.is_penalized(source) {
             return;
         }
+        if let Some(copies) = key.and_then(|key| self.queued_batches.get_mut(&key)) {
+            return copies.push((source, work));
+        }
+        self.queued_batches.extend(key.map(|key| (key, Vec::new())));
         let queue = self.sources.entry(source).or_default();
         let job = Job { work, arrival_time: Instant::now(), source, sequence: queue.next_sequence, key };
         queue.next_sequence += 1;
         if key.is_some_and(|key| self.verified_batches.iter().any(|generation| generation.contains(&key))) {
-            return self.finish_job(job, Some(Verdict::Valid));
+            return self.finish_job(job, Some(CheckResult::Valid));
         }
         if queue.waiting.is_empty() {
             self.rotation.push_back(source);
@@ -116,10 +123,10 @@ impl Queue {
         Some(group)
     }
 
-    pub fn finish_group(&mut self, group: Group, verdicts: Vec<Verdict>) {
+    pub fn finish_group(&mut self, group: Group, results: Vec<CheckResult>) {
         self.is_small_group_running &= !group.is_small;
-        for (job, verdict) in group.jobs.into_iter().zip(verdicts) {
-            if verdict != Verdict::Valid {
+        for (job, result) in group.jobs.into_iter().zip(results) {
+            if result != CheckResult::Valid {
                 self.penalize_source(job.source);
             } else if let Some(key) = job.key {
                 if self.verified_batches[0].len() == VERIFIED_GENERATION_SIZE {
@@ -127,7 +134,7 @@ impl Queue {
                 }
                 self.verified_batches[0].insert(key);
             }
-            self.finish_job(job, Some(verdict));
+            self.finish_job(job, Some(result));
         }
     }
 
@@ -143,28 +150,29 @@ impl Queue {
         }
     }
 
-    fn finish_job(&mut self, job: Job, verdict: Option<Verdict>) {
-        if let Some(key) = &job.key {
-            self.queued_batches.remove(key);
-        }
+    fn finish_job(&mut self, job: Job, result: Option<CheckResult>) {
+        let copies = job.key.and_then(|key| self.queued_batches.remove(&key)).unwrap_or_default();
         if job.source.is_none() {
-            return deliver_verdict(job.work, verdict);
+            return deliver_result(job.work, result);
         }
         let queue = self.sources.entry(job.source).or_default();
-        queue.finished.insert(job.sequence, (job.work, verdict));
-        while let Some((work, verdict)) = queue.finished.remove(&queue.next_delivery) {
+        queue.finished.insert(job.sequence, (job.work, result));
+        while let Some((work, result)) = queue.finished.remove(&queue.next_delivery) {
             queue.next_delivery += 1;
-            deliver_verdict(work, verdict);
+            deliver_result(work, result);
         }
+        copies.into_iter().for_each(|(source, work)| self.push_work(source, work));
     }
 }
 
-fn deliver_verdict(work: Work, verdict: Option<Verdict>) {
-    match (work, verdict) {
-        (Work::Message { message, callback }, Some(Verdict::Valid)) => callback(Ok(message)),
-        (Work::Message { callback, .. }, Some(Verdict::InvalidMessage(reason))) => callback(Err(reason)),
+fn deliver_result(work: Work, result: Option<CheckResult>) {
+    match (work, result) {
+        (Work::Message { message, callback }, Some(CheckResult::Valid)) => {
+            callback(Ok(VerifiedBulk::assume_verified(message)))
+        }
+        (Work::Message { callback, .. }, Some(CheckResult::InvalidMessage(reason))) => callback(Err(reason)),
         // Sending fails only if the client has disconnected.
-        (Work::Intake { reply, .. }, Some(verdict)) => _ = reply.send(verdict == Verdict::Valid),
+        (Work::Intake { reply, .. }, Some(result)) => _ = reply.send(result == CheckResult::Valid),
         _ => {}
     }
 }

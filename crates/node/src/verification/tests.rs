@@ -37,14 +37,14 @@ impl Fixture {
 
     fn push_message(&mut self, peer: u8, label: u64, message: Message) {
         let sender = self.sender.clone();
-        let callback = Box::new(move |verdict: Result<_, _>| sender.send((peer, label, verdict.is_ok())).unwrap());
+        let callback = Box::new(move |result: Result<_, _>| sender.send((peer, label, result.is_ok())).unwrap());
         self.queue.push_work(Some(PublicKey([peer; 32])), Work::Message { message, callback });
     }
 
     fn run_group(&mut self) {
         let group = self.queue.take_group().unwrap();
-        let verdicts = CHECKER.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
-        self.queue.finish_group(group, verdicts);
+        let results = CHECKER.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
+        self.queue.finish_group(group, results);
     }
 
     fn take_deliveries(&self) -> Vec<(u8, u64, bool)> {
@@ -99,7 +99,7 @@ fn batch_is_verified_once_and_a_forged_copy_does_not_displace_it() {
     fixture.run_group();
     fixture.push_message(4, 4, batch);
     assert!(fixture.queue.take_group().is_none());
-    assert_eq!(fixture.take_deliveries(), [(1, 1, false), (2, 2, true), (4, 4, true)]);
+    assert_eq!(fixture.take_deliveries(), [(1, 1, false), (2, 2, true), (3, 3, true), (4, 4, true)]);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn sources_alternate_and_each_is_delivered_in_order() {
         fixture.push_message(peer, sequence, build_batch(sequence, &transactions));
     }
     let groups: Vec<_> = (0..3).map(|_| fixture.queue.take_group().unwrap()).collect();
-    groups.into_iter().rev().for_each(|group| fixture.queue.finish_group(group, vec![Verdict::Valid]));
+    groups.into_iter().rev().for_each(|group| fixture.queue.finish_group(group, vec![CheckResult::Valid]));
     assert_eq!(fixture.take_deliveries(), [(2, 4, true), (1, 1, true), (1, 2, true)]);
 }
 
@@ -122,6 +122,6 @@ fn small_jobs_accumulate_while_a_small_group_runs() {
     fixture.push_message(1, 2, build_batch(2, &[build_transaction(1)]));
     fixture.push_message(2, 3, build_batch(3, &[build_transaction(1)]));
     assert!(fixture.queue.take_group().is_none());
-    fixture.queue.finish_group(first, vec![Verdict::Valid]);
+    fixture.queue.finish_group(first, vec![CheckResult::Valid]);
     assert_eq!(fixture.queue.take_group().unwrap().transaction_count, 2);
 }

@@ -84,7 +84,7 @@ impl Pair {
                     self.request_count += 1;
                     for hash in self.request_hashes(request) {
                         let batch = self.owner_batches.iter().find(|batch| batch.compute_hash() == hash).unwrap();
-                        self.holder.deliver_event(Event::Message { peer, message: Message::Batch(batch.clone()) });
+                        self.holder.deliver_event(Event::from_trusted_message(peer, Message::Batch(batch.clone())));
                     }
                 }
                 _ => {}
@@ -252,4 +252,14 @@ fn request_without_a_hash_is_ignored_for_another_owners_lane() {
     let request = BatchRequest { lane: OWNER, tip: LaneTip { sequence: 2, hash: Hash::ZERO }, batch_count: 2 };
     holder.deliver_message(2, Message::BatchRequest(request));
     assert_eq!(holder.take_effects(|effect| matches!(effect, Effect::SendBatches { .. }).then_some(())), []);
+}
+
+#[test]
+fn batch_that_bypassed_verification_is_refused() {
+    let mut fixture = Fixture::boot_validator(HOLDER, Options::default());
+    let (peer, message) = (get_validator_key(OWNER), Message::Batch(seal_branch(1, 1).remove(0)));
+    fixture.deliver_event(Event::Message { peer, message: message.clone() });
+    assert_eq!(fixture.get_status().backlog_count, 0);
+    fixture.deliver_message(OWNER, message);
+    assert_eq!(fixture.get_status().backlog_count, BATCH_TRANSACTION_COUNT as u64);
 }

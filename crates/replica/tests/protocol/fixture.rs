@@ -233,7 +233,7 @@ impl Fixture {
     }
 
     pub fn deliver_message(&mut self, sender: ValidatorId, message: Message) {
-        self.deliver_event(Event::Message { peer: get_validator_key(sender), message });
+        self.deliver_event(Event::from_trusted_message(get_validator_key(sender), message));
     }
 
     pub fn deliver_answer(&mut self, sender: ValidatorId, statement: RecoveryStatement) {

@@ -1,0 +1,27 @@
+//! Marks the bulk messages whose signatures were checked outside the replica.
+
+use qledger_types::{Message, PublicKey};
+
+use crate::Event;
+
+/// A `Batch` or `Forward` with well-formed, validly signed transactions. A batch is also signed by its `signer`.
+#[derive(Debug, Clone)]
+pub struct VerifiedBulk(pub(crate) Message);
+
+impl VerifiedBulk {
+    /// Only for the code that has made these checks, and for tests.
+    pub fn assume_verified(message: Message) -> Self {
+        Self(message)
+    }
+}
+
+impl Event {
+    /// For tests and simulations, whose transactions need no valid signatures.
+    pub fn from_trusted_message(peer: PublicKey, message: Message) -> Self {
+        if message.is_bulk() {
+            Self::Bulk { peer, message: VerifiedBulk::assume_verified(message) }
+        } else {
+            Self::Message { peer, message }
+        }
+    }
+}

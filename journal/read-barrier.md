@@ -1,0 +1,34 @@
+# The read barrier
+
+A node answered reads at its own height. Reads that alternated between healthy nodes went backward 15 times in 6,838, and a partitioned node
+served old balances while it reported ready. Against 63c837c the scenario `linearizable-reads` fails within its first second (measured).
+[spec/reads.md](../spec/reads.md) has the rules.
+
+## Whose answers are enough
+
+Query counts are calculated, for 320 equal validators in four regions.
+
+| Option | Queries per barrier | Outcome |
+|---|---|---|
+| A third of each of the two smallest implementations, which Q2 needs | about 21 | Rejected. Swaps on the other side of a partition form a quorum without them, with no liar at all |
+| A third of the stake | 107 | One liar can make a lagging node answer from the past |
+| Over two thirds | 214 | Tolerates liars, but refuses every read while the 62% implementation is down |
+| Over two thirds, and a third after 0.5 s or in a halt | 222 with spares | Chosen |
+| Leases | none per read | Rejected: safety would depend on clocks |
+
+## A precommit that did not finalize
+
+An answer with only a height blocks reads for a whole halt once validators with two thirds of the stake have precommitted a value at that
+height, even in different rounds. So answers carry rounds, and each round is evaluated alone. One case remains: silent validators could have
+completed a quorum. To remove it, a node would have to wait for a supermajority to hold each certificate before it sends any receipt, which
+adds a message delay to every transfer.
+
+## Figures
+
+- Simulated, in the component's test: 320 validators at round trips of 1, 20, 60 and 80 ms, one liar, one dead peer and continuous reads. A read
+  waits at most 199 ms for its barrier: 139 ms between barriers and one round trip of 60 ms. The node sends 1,600 queries per second, whatever the read rate.
+- Extrapolated: a read that meets precommits in flight also waits for finality and the commit, about 250 ms in all. If all 320 nodes read continuously,
+  each handles 3,200 more replica events per second, about as many as consensus causes. That cost is not measured.
+- Measured once on loopback, with 4 validators and an observer, 250 ms blocks, `opt-level=1` and a loaded machine: sequential reads have p50 2 ms and p99 22 ms.
+
+A wrong guess: the far region was expected to get almost no queries from the start. The first two barriers ask it, because no round trip is measured yet.
