@@ -290,3 +290,5 @@ The scenarios changed, so the seeds above no longer select the same faults. All 
 | 3,476 of 15,001..25,000 | A node's vote was not in its record | Model error: the check took a vote returned to its signer on a new connection for the sender's own | Only own votes are checked |
 | 21,539 | The signer refused a precommit without its round's quorum | A late cross-check repeated a precommit (C12) after a later round's quorum had replaced the valid block. The refusal cost nothing else | `c12_vote_is_not_repeated_after_a_quorum_for_another_value` |
 | 31,955 | A node rejected an honest peer's message | A relayed late vote with a declaration was verified under the current membership, in which its key had been rotated | `relayed_late_vote_of_a_former_key_is_ignored_without_a_rejection` |
+
+After these changes, 20,997 new seeds between 35,001 and 55,999 passed. Seed 5,000, with 320 validators, passed before the last one.
