@@ -11,7 +11,9 @@ use qledger_load::genesis_state::prepare_checkpoint;
 use qledger_node::Config;
 use qledger_node::config::ThreadConfig;
 use qledger_node::key_file::write_key;
-use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, PublicKey, SecretKey, ValidatorEntry};
+use qledger_types::{
+    GENESIS_VERSION, Genesis, Hash, PROTOCOL_VERSION, Parameters, PublicKey, Rules, SecretKey, ValidatorEntry,
+};
 
 use crate::manifest::write_json;
 use crate::{DEFAULT_SHARES, Layout, list_default_shares, split_stake};
@@ -34,6 +36,8 @@ pub struct NetworkOptions {
     pub stakes: Option<Vec<(String, u64)>>,
     pub account_count: u32,
     pub parameters: Parameters,
+    /// `None` for rule version 1.
+    pub rules: Option<Rules>,
     /// A genesis checkpoint to share between networks. It is generated if it does not exist.
     pub checkpoint_path: Option<PathBuf>,
     /// Sizes each node's thread pools. The default is an equal share of the cores of the node's machine.
@@ -48,6 +52,7 @@ impl Default for NetworkOptions {
             stakes: None,
             account_count: 100_000,
             parameters: Parameters::default(),
+            rules: None,
             checkpoint_path: None,
             cores_per_node: None,
         }
@@ -166,13 +171,13 @@ fn build_genesis(
         });
     }
     let genesis = Genesis {
-        rules: None,
-        version: PROTOCOL_VERSION,
+        version: if options.rules.is_some() { GENESIS_VERSION } else { PROTOCOL_VERSION },
         network_name: NETWORK_NAME.into(),
         time_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
         state_root: Hash::ZERO,
         account_count: options.account_count.into(),
         parameters: options.parameters,
+        rules: options.rules.clone(),
         implementations,
         validators,
     };

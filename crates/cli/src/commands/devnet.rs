@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::TransactionOutcome;
 use qledger_devnet::{Devnet, LaunchOptions, Layout, Manifest, NetworkOptions, generate_network_for_hosts};
+use qledger_execution::ExecutorProcess;
 use qledger_load::genesis_state::prepare_checkpoint;
-use qledger_types::{Action, Genesis, Parameters};
+use qledger_types::{Action, Genesis, Hash, Parameters};
 
 use super::executor::resolve_program;
+use super::membership::rules::GenesisRuleArguments;
 use super::transfer::{print_receipt, sign_action};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{convert_to_exit_code, format_share, print_line, print_progress};
@@ -76,6 +78,8 @@ struct NetworkSettings {
     /// How many implementations must agree [default: 3]
     #[arg(long, value_name = "N")]
     min_implementations: Option<u8>,
+    #[command(flatten)]
+    rules: GenesisRuleArguments,
     /// A genesis checkpoint to share between devnets. It is generated if it does not exist
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
@@ -106,9 +110,17 @@ impl NetworkSettings {
                 min_implementations: self.min_implementations.unwrap_or(defaults.parameters.min_implementations),
                 ..defaults.parameters
             },
+            rules: self.rules.build_rules(self.find_common_rule_version()),
             checkpoint_path: self.checkpoint.clone(),
             cores_per_node: self.cores_per_node,
         }
+    }
+
+    /// The highest version that every `--executor` program implements. A node reports one that cannot start.
+    fn find_common_rule_version(&self) -> u16 {
+        let programs = self.executor.iter().filter_map(|(_, path)| resolve_program(path, Vec::new()).ok());
+        let processes = programs.filter_map(|program| ExecutorProcess::start(&program, &Hash::ZERO, 1, None).ok());
+        processes.map(|process| process.get_rule_version()).fold(1, u16::min)
     }
 
     /// Genesis cannot change, so an option that contradicts it is an error.
@@ -119,11 +131,22 @@ impl NetworkSettings {
             ("--accounts", self.accounts.map(u64::from), genesis.account_count),
             ("--block-interval-ms", self.block_interval_ms.map(u64::from), block_interval_ms.into()),
             ("--min-implementations", self.min_implementations.map(u64::from), min_implementations.into()),
+            (
+                "--rule-version",
+                self.rules.rule_version.map(u64::from),
+                genesis.build_membership().get_rule_version().into(),
+            ),
         ] {
             if let Some(requested) = requested.filter(|requested| *requested != existing) {
                 bail!("{option} is {requested}, but the existing devnet has {existing}; use another --dir");
             }
         }
+        let has_same_limits =
+            genesis.rules.iter().all(|rules| self.rules.limits.override_rules(Some(rules.clone())) == *rules);
+        ensure!(
+            has_same_limits,
+            "the existing devnet has other rule limits; use `membership propose rules` or another --dir"
+        );
         if !self.stake.is_empty() {
             let existing = genesis.validators.iter().map(|validator| {
                 (genesis.implementations[usize::from(validator.implementation)].clone(), validator.stake)

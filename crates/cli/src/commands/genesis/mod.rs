@@ -9,7 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use qledger_registry::{check_entry_keys, check_genesis};
-use qledger_types::{Genesis, Hash, PROTOCOL_VERSION, Parameters, ValidatorEntry};
+use qledger_types::{GENESIS_VERSION, Genesis, Hash, PROTOCOL_VERSION, Parameters, ValidatorEntry};
 
 use self::accounts::{convert_accounts, read_opening_balances, sum_balances};
 use self::entry::read_entry;
@@ -50,6 +50,8 @@ pub struct AssembleArguments {
     block_interval_ms: Option<u32>,
     #[command(flatten)]
     policy: PolicyArguments,
+    #[command(flatten)]
+    rules: super::membership::rules::GenesisRuleArguments,
 }
 
 #[derive(clap::Args)]
@@ -86,9 +88,10 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     validators.sort_by(|left, right| left.name.cmp(&right.name));
     check_distinct(&validators)?;
     let time = arguments.time.unwrap_or_else(jiff::Timestamp::now);
+    let rules = arguments.rules.build_rules(1);
     let mut genesis = Genesis {
-        rules: None,
-        version: PROTOCOL_VERSION,
+        version: if rules.is_some() { GENESIS_VERSION } else { PROTOCOL_VERSION },
+        rules,
         network_name,
         time_ms: time.as_millisecond().try_into().with_context(|| format!("--time {time} is before 1970"))?,
         state_root: Hash::ZERO,

@@ -40,6 +40,21 @@ impl RuleArguments {
 }
 
 #[derive(clap::Args)]
+pub struct GenesisRuleArguments {
+    /// The version of the execution rules. Version 1 is for executors that implement no later one [default: 2]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(RULE_VERSION)))]
+    pub rule_version: Option<u16>,
+    #[command(flatten)]
+    pub limits: RuleArguments,
+}
+
+impl GenesisRuleArguments {
+    pub fn build_rules(&self, default_version: u16) -> Option<Rules> {
+        (self.rule_version.unwrap_or(default_version) > 1).then(|| self.limits.override_rules(None))
+    }
+}
+
+#[derive(clap::Args)]
 pub struct MemberArguments {
     /// A new name registers a member, and a known one changes it
     name: String,
