@@ -1,128 +1,117 @@
-//! Executes a block (E6) against the committed state, which it only reads.
+//! Executes a block (E6, V11) against the committed state, which it only reads.
 
-use anyhow::Result;
-use bytemuck::{Pod, Zeroable};
-use hashbrown::hash_table::{Entry, HashTable};
+use std::cell::OnceCell;
 
-use crate::hash_set::compute_keyed_hash;
-use crate::hashing::{Tag, hash_values};
-use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
-use crate::records::{Account, Body, ChainId, Change, Receipt, TransactionId};
-use crate::rules::{Kind, execute_transaction, validate_body};
-use crate::window::Window;
+use anyhow::{Context, Result};
+use bytemuck::Zeroable;
+
+use crate::hashing::{Tag, hash_parts, truncate_digest};
+use crate::holds::HoldOverlay;
+use crate::ledger::Ledger;
+use crate::mapped::MappedArray;
+use crate::records::{Account, Block, Body, Change, Hold, Receipt, Summary, TransactionHash};
+use crate::screening::{Candidate, assign_payment_indexes, screen_bodies, skip_repeats_and_ungrouped_legs};
+use crate::state::CommittedState;
 use crate::workers::Workers;
 use crate::working_set::WorkingSet;
 
 const SCREEN_TASK_BODIES: usize = 512;
-
-pub struct Block<'a> {
-    pub chain_id: &'a ChainId,
-    pub height: u64,
-    pub time_ms: u64,
-    pub body_count: usize,
-}
-
-#[derive(Clone, Copy)]
-struct Candidate {
-    id: TransactionId,
-    /// `None` if the body is skipped (E7).
-    kind: Option<Kind>,
-}
-
-/// The hash input of E5, after its tag.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct TransactionHashInput {
-    chain_id: ChainId,
-    body: Body,
-}
 
 /// Holds the outputs of the last block. Its buffers are reused, so that they cause no page faults.
 #[derive(Default)]
 pub struct BlockExecutor {
     bodies: MappedArray<Body>,
     candidates: Vec<Candidate>,
+    id_pairs: Vec<[u32; 2]>,
     working_set: WorkingSet,
     receipts: MappedArray<Receipt>,
+    hold_changes: Vec<Change<Hold>>,
+    payment_hashes: Vec<TransactionHash>,
+    summary: Option<Summary>,
+}
+
+pub struct Outputs<'a> {
+    pub receipts: &'a [Receipt],
+    pub changes: &'a [Change<Account>],
+    pub hold_changes: &'a [Change<Hold>],
+    pub payment_hashes: &'a [TransactionHash],
+    /// `None` under rule version 1.
+    pub summary: Option<Summary>,
 }
 
 impl BlockExecutor {
     /// `read_bodies` fills its argument with the next bodies of the block. Earlier ones are hashed meanwhile.
-    pub fn execute_block(
+    pub fn read_block(
         &mut self,
         workers: &Workers,
-        accounts: &[Account],
-        window: &Window,
+        state: &CommittedState,
         block: &Block,
         mut read_bodies: impl FnMut(&mut [Body]) -> Result<()> + Send,
     ) -> Result<()> {
         self.bodies.resize(block.body_count)?;
-        self.candidates.resize(block.body_count, Candidate { id: TransactionId::zeroed(), kind: None });
+        self.candidates.resize(block.body_count, Candidate::zeroed());
+        self.id_pairs.resize(block.body_count, [0; 2]);
         let batches = self.bodies.chunks_mut(SCREEN_TASK_BODIES).map(|batch| read_bodies(batch).map(|()| batch));
-        let tasks = batches.zip(self.candidates.chunks_mut(SCREEN_TASK_BODIES));
-        workers.try_run_tasks(block.body_count, tasks, |(batch, candidates)| {
-            batch.map(|bodies| screen_bodies(window, block, bodies, candidates))
-        })?;
-        let bodies = &*self.bodies;
-        let load_accounts = || self.working_set.load_accounts(workers, accounts, bodies);
-        workers.join_tasks(bodies.len(), load_accounts, || skip_duplicates(&mut self.candidates)).0?;
+        let outputs = self.candidates.chunks_mut(SCREEN_TASK_BODIES).zip(self.id_pairs.chunks_mut(SCREEN_TASK_BODIES));
+        workers.try_run_tasks(block.body_count, batches.zip(outputs), |(batch, (candidates, id_pairs))| {
+            batch.map(|bodies| screen_bodies(state, block, bodies, candidates, id_pairs))
+        })
+    }
 
-        self.receipts.resize(bodies.len())?;
-        let receipts = &mut *self.receipts;
-        let mut receipt_count = 0;
-        for (body_index, (body, candidate)) in bodies.iter().zip(&self.candidates).enumerate() {
-            if let Some(kind) = candidate.kind {
-                prefetch_record(bodies, body_index + PREFETCH_DISTANCE);
-                prefetch_record(receipts, receipt_count + PREFETCH_DISTANCE);
-                let mut view = self.working_set.get_view(body_index);
-                receipts[receipt_count] = execute_transaction(&mut view, body, kind, candidate.id, block.time_ms);
-                receipt_count += 1;
-            }
-        }
+    /// Executes the bodies that `read_block` read.
+    pub fn execute_block(&mut self, workers: &Workers, state: &CommittedState, block: &Block) -> Result<()> {
+        let initial_supply = state.get_supply_for_version(block.version)?;
+        let (bodies, expired_holds) = (&*self.bodies, state.holds.list_expired_holds(block.time_ms));
+        let id_pairs = self.id_pairs.iter().copied().chain(expired_holds.iter().map(|stored| [stored.hold.from; 2]));
+        let load_accounts = || self.working_set.load_accounts(workers, state.accounts.get_records(), id_pairs);
+        let find_repeats = || {
+            skip_repeats_and_ungrouped_legs(bodies, &mut self.candidates);
+            assign_payment_indexes(&mut self.candidates);
+        };
+        workers.join_tasks(bodies.len(), load_accounts, find_repeats).0?;
+
+        // A post or a void has two receipts.
+        let max_receipt_count = expired_holds.len() + 2 * bodies.len();
+        self.receipts.resize(max_receipt_count)?;
+        self.payment_hashes.clear();
+        let mut ledger = Ledger {
+            block,
+            bodies,
+            candidates: &self.candidates,
+            accounts: &mut self.working_set,
+            holds: HoldOverlay::new(&state.holds),
+            supply: initial_supply.unwrap_or(0),
+            opened_counts: state.accounts.get_totals().clone(),
+            authorities: OnceCell::new(),
+            consumed_flags: vec![false; bodies.len()],
+            payment_hashes: &mut self.payment_hashes,
+            unused_receipts: self.receipts.iter_mut(),
+        };
+        ledger.execute_block(&expired_holds).context("the state violates V25: a hold names an unknown account")?;
+        ledger.holds.write_changes(&mut self.hold_changes);
+        self.summary = initial_supply.map(|_| Summary {
+            salt: truncate_digest(hash_parts(
+                Tag::Salt,
+                &[&block.height.to_le_bytes(), &state.accounts.compute_root()],
+            )),
+            supply: ledger.supply,
+            payments_after: block
+                .height
+                .saturating_sub(block.settings.max_lifetime)
+                .max(state.payments.get_payments_after()),
+        });
+        let receipt_count = max_receipt_count - ledger.unused_receipts.len();
         self.receipts.resize(receipt_count)?;
         self.working_set.retain_changes()
     }
 
-    pub fn get_receipts(&self) -> &[Receipt] {
-        &self.receipts
-    }
-
-    pub fn get_changes(&self) -> &[Change] {
-        self.working_set.get_changes()
-    }
-}
-
-/// Computes the transaction ids and applies E7, except for duplicates within the block.
-fn screen_bodies(window: &Window, block: &Block, bodies: &[Body], candidates: &mut [Candidate]) {
-    let inputs = bodies.iter().map(|&body| TransactionHashInput { chain_id: *block.chain_id, body });
-    hash_values(Tag::Transaction, inputs, |index, digest| {
-        let body = &bodies[index];
-        let id = TransactionId::new(body.expiry_height, bytemuck::pod_read_unaligned(&digest[..24]));
-        candidates[index] = Candidate { id, kind: validate_body(body, block.height) };
-        // The cache miss overlaps with the hashing of later bodies.
-        if let Some(hashes) = window.get_hash_set(body.expiry_height) {
-            hashes.prefetch_slots(&id.hash);
-        }
-    });
-    for Candidate { id, kind } in candidates {
-        if window.get_hash_set(id.get_expiry()).is_some_and(|hashes| hashes.contains_hash(&id.hash)) {
-            *kind = None;
-        }
-    }
-}
-
-/// E7.4 for hashes that an earlier body of the same block added.
-fn skip_duplicates(candidates: &mut [Candidate]) {
-    let mut executed_indexes = HashTable::<u32>::with_capacity(candidates.len());
-    for index in 0..candidates.len() {
-        let Candidate { id, kind: Some(_) } = candidates[index] else { continue };
-        let is_equal = |other: &u32| candidates[*other as usize].id == id;
-        let rehash_entry = |other: &u32| compute_keyed_hash(&candidates[*other as usize].id.hash);
-        match executed_indexes.entry(compute_keyed_hash(&id.hash), is_equal, rehash_entry) {
-            Entry::Occupied(_) => candidates[index].kind = None,
-            Entry::Vacant(entry) => {
-                entry.insert(index as u32);
-            }
+    pub fn get_outputs(&self) -> Outputs<'_> {
+        Outputs {
+            receipts: &self.receipts,
+            changes: self.working_set.get_changes(),
+            hold_changes: &self.hold_changes,
+            payment_hashes: &self.payment_hashes,
+            summary: self.summary,
         }
     }
 }

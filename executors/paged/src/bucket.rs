@@ -1,5 +1,7 @@
 //! One bucket of the replay window (E3) and its incrementally computed `bucket_root` (E16).
 
+use bytemuck::{Pod, Zeroable};
+
 use crate::hash_set::TransactionHashSet;
 use crate::hashing::{Tag, TaggedHasher, hash_commitment, hash_node};
 use crate::records::{Digest, TransactionHash};
@@ -10,6 +12,19 @@ const HASHES_PER_LEAF: usize = 256;
 pub struct Bucket {
     pub hashes: TransactionHashSet,
     pub accumulator: Accumulator,
+}
+
+/// The record of one bucket in `window_root` or `payments_root`.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct WindowRecord {
+    pub key: u64,
+    pub bucket_root: Digest,
+}
+
+/// Returns the suffix of `records` whose keys are above `bound`.
+pub fn get_records_above(records: &[WindowRecord], bound: u64) -> &[WindowRecord] {
+    &records[records.partition_point(|record| record.key <= bound)..]
 }
 
 /// The right edge of a bucket's Merkle tree, which is all that an append needs.
@@ -29,9 +44,9 @@ impl Default for Accumulator {
 }
 
 impl Accumulator {
-    /// Returns `bucket_root`. At least one hash has been appended.
-    pub fn get_root(&self) -> &Digest {
-        &self.root
+    /// At least one hash has been appended.
+    pub fn get_record(&self, key: u64) -> WindowRecord {
+        WindowRecord { key, bucket_root: self.root }
     }
 
     pub fn append_hashes(&mut self, mut hashes: &[TransactionHash]) {

@@ -1,20 +1,24 @@
-//! Validates and loads a checkpoint file (E18).
+//! Validates and loads a checkpoint file (E18, V24).
 
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, Zeroable};
 
-use crate::accounts::AccountStore;
 use crate::bucket::Bucket;
-use crate::records::{Account, HEIGHT_LIMIT, MAX_ACCOUNTS, MAX_LIFETIME, TransactionHash};
-use crate::state::State;
+use crate::holds::HoldTable;
+use crate::pages::PageStore;
+use crate::payments::PaymentWindow;
+use crate::records::{Account, HEIGHT_LIMIT, Hold, MAX_ACCOUNTS, MAX_HOLDS, RuleVersion, TransactionHash};
+use crate::state::{CommittedState, State};
+use crate::totals::PagedRecord;
 use crate::window::Window;
 use crate::workers::Workers;
 
 const MAGIC: [u8; 8] = *b"QLEDGERC";
-const FORMAT_VERSION: u32 = 1;
+const ACCOUNTS_OFFSET: u64 = size_of::<Header>() as u64;
 const READ_BATCH_HASHES: usize = 8192;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -25,37 +29,84 @@ struct Header {
     bucket_count: u32,
     height: u64,
     account_count: u64,
-    padding: [u8; 4064],
+    payment_bucket_count: u32,
+    slot_count: u32,
+    supply: u64,
+    payments_after: u64,
+    padding: [u8; 4040],
 }
 
 /// The location of one bucket's hashes in the file.
 struct BucketExtent {
-    expiry: u64,
+    key: u64,
     offset: u64,
     hash_count: usize,
 }
 
-pub fn load_checkpoint(workers: &Workers, path: &str) -> Result<State> {
+pub fn load_checkpoint(workers: &Workers, path: &str, max_version: RuleVersion) -> Result<State> {
     // Checked before `open`, which would block on a FIFO.
     let metadata = std::fs::metadata(path)?;
     ensure!(metadata.is_file(), "the path is not a regular file");
     let file = File::open(path)?;
-    let header = read_header(&file)?;
-    let extents = read_bucket_extents(&file, &header, metadata.len())?;
+    let (header, version) = read_header(&file, max_version)?;
+    let (file_size, height) = (metadata.len(), header.height);
 
-    let accounts = AccountStore::load_accounts(workers, header.account_count as usize, |first_id, accounts| {
-        read_records(&file, get_account_offset(first_id as u64), accounts)
-    })?;
+    // The layout is validated before any allocation that depends on it.
+    let mut offset = ACCOUNTS_OFFSET + header.account_count * size_of::<Account>() as u64;
+    let expiries = height + 1..=height + version.get_lifetime_limit();
+    let extents =
+        read_bucket_extents(&file, file_size, &mut offset, header.bucket_count, expiries).context("replay window")?;
+    let payment_keys = header.payments_after + 1..=height;
+    let payment_extents = read_bucket_extents(&file, file_size, &mut offset, header.payment_bucket_count, payment_keys)
+        .context("payment window")?;
+    let expected_size = offset + u64::from(header.slot_count) * size_of::<Hold>() as u64;
+    ensure!(file_size == expected_size, "file size is {file_size} bytes, expected {expected_size}");
+
+    let mut state = CommittedState {
+        accounts: load_pages(workers, &file, ACCOUNTS_OFFSET, header.account_count as usize)?,
+        window: load_window(workers, &file, height, &extents)?,
+        payments: load_payments(&file, header.payments_after, &payment_extents)?,
+        holds: HoldTable::new(load_pages(workers, &file, offset, header.slot_count as usize)?),
+        supply: None,
+    };
+    if version == RuleVersion::Two {
+        let supply = state.compute_supply()?;
+        ensure!(header.supply == supply, "supply is {}, but balances and holds add up to {supply}", header.supply);
+        state.supply = Some(supply);
+    }
+    Ok(State::new(state))
+}
+
+fn load_pages<T: PagedRecord>(
+    workers: &Workers,
+    file: &File,
+    offset: u64,
+    record_count: usize,
+) -> Result<PageStore<T>> {
+    PageStore::load_records(workers, record_count, |first_id, records| {
+        read_records(file, offset + (first_id * size_of::<T>()) as u64, records)
+    })
+}
+
+fn load_window(workers: &Workers, file: &File, height: u64, extents: &[BucketExtent]) -> Result<Window> {
     let mut buckets: Vec<Bucket> = extents.iter().map(|_| Bucket::default()).collect();
     let hash_count = extents.iter().map(|extent| extent.hash_count).sum();
     workers.try_run_tasks(hash_count, extents.iter().zip(&mut buckets), |(extent, bucket)| {
-        read_bucket(&file, extent, bucket)
+        bucket.hashes.rebuild_index(extent.hash_count);
+        read_hashes(file, extent, |hashes| {
+            bucket.accumulator.append_hashes(hashes);
+            bucket.hashes.insert_hashes(hashes)
+        })
     })?;
-    Ok(State::new(accounts, Window::new(header.height, extents.iter().map(|extent| extent.expiry).zip(buckets))))
+    Ok(Window::new(height, extents.iter().map(|extent| extent.key).zip(buckets)))
 }
 
-fn get_account_offset(id: u64) -> u64 {
-    size_of::<Header>() as u64 + id * size_of::<Account>() as u64
+fn load_payments(file: &File, payments_after: u64, extents: &[BucketExtent]) -> Result<PaymentWindow> {
+    let mut payments = PaymentWindow::new(payments_after, extents.iter().map(|extent| extent.hash_count).sum());
+    for extent in extents {
+        read_hashes(file, extent, |hashes| payments.append_hashes(extent.key, hashes))?;
+    }
+    Ok(payments)
 }
 
 fn read_records<T: Pod>(file: &File, offset: u64, records: &mut [T]) -> Result<()> {
@@ -64,56 +115,72 @@ fn read_records<T: Pod>(file: &File, offset: u64, records: &mut [T]) -> Result<(
         .with_context(|| format!("cannot read {byte_count} bytes at offset {offset}"))
 }
 
-fn read_header(file: &File) -> Result<Header> {
+fn read_header(file: &File, max_version: RuleVersion) -> Result<(Header, RuleVersion)> {
     let mut header = Header::zeroed();
     read_records(file, 0, std::slice::from_mut(&mut header))?;
-    let Header { magic, version, height, account_count, .. } = header;
+    let Header { magic, version, height, account_count, slot_count, payments_after, .. } = header;
     ensure!(magic == MAGIC, "magic is \"{}\", expected \"{}\"", magic.escape_ascii(), MAGIC.escape_ascii());
-    ensure!(version == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
-    ensure!(header.padding.iter().all(|byte| *byte == 0), "header bytes 32 to 4095 are not all zero");
+    let max_version = max_version as u32;
+    let version = RuleVersion::from_number(version)
+        .filter(|_| version <= max_version)
+        .with_context(|| format!("format version {version} is outside 1 to {max_version}"))?;
+    let padding_offset = match version {
+        RuleVersion::One => std::mem::offset_of!(Header, payment_bucket_count),
+        RuleVersion::Two => std::mem::offset_of!(Header, padding),
+    };
+    let padding = &bytemuck::bytes_of(&header)[padding_offset..];
+    ensure!(padding.iter().all(|byte| *byte == 0), "header bytes {padding_offset} to 4095 are not all zero");
+    ensure!(payments_after <= height, "payments_after {payments_after} exceeds height {height}");
+    ensure!(slot_count as usize <= MAX_HOLDS, "slot_count {slot_count} exceeds MAX_HOLDS {MAX_HOLDS}");
     ensure!(height < HEIGHT_LIMIT, "height {height} is not below 2^63");
     ensure!(
         (1..=MAX_ACCOUNTS as u64).contains(&account_count),
         "account_count {account_count} is outside 1 to {MAX_ACCOUNTS}"
     );
-    Ok(header)
+    Ok((header, version))
 }
 
-/// Validates the bucket headers and the file size, before any allocation that depends on them.
-fn read_bucket_extents(file: &File, header: &Header, file_size: u64) -> Result<Vec<BucketExtent>> {
-    let mut offset = get_account_offset(header.account_count);
-    let (mut min_expiry, max_expiry) = (header.height + 1, header.height + MAX_LIFETIME);
+/// Validates the headers of `bucket_count` buckets, and advances `offset` past the last bucket.
+fn read_bucket_extents(
+    file: &File,
+    file_size: u64,
+    offset: &mut u64,
+    bucket_count: u32,
+    keys: RangeInclusive<u64>,
+) -> Result<Vec<BucketExtent>> {
+    let (mut min_key, max_key) = keys.into_inner();
     let mut extents = Vec::new();
-    for index in 0..header.bucket_count {
+    for index in 0..bucket_count {
         let mut fields = [0u64; 2];
-        read_records(file, offset, &mut fields)?;
-        offset += size_of_val(&fields) as u64;
-        let [expiry, hash_count] = fields;
+        read_records(file, *offset, &mut fields)?;
+        *offset += size_of_val(&fields) as u64;
+        let [key, hash_count] = fields;
         ensure!(
-            (min_expiry..=max_expiry).contains(&expiry),
-            "expiry {expiry} of bucket {index} is out of order or out of range: expected {min_expiry} to {max_expiry}"
+            (min_key..=max_key).contains(&key),
+            "key {key} of bucket {index} is out of order or out of range: expected {min_key} to {max_key}"
         );
-        let max_hash_count = file_size.saturating_sub(offset) / size_of::<TransactionHash>() as u64;
+        let max_hash_count = file_size.saturating_sub(*offset) / size_of::<TransactionHash>() as u64;
         ensure!(
             (1..=max_hash_count).contains(&hash_count),
             "hash_count {hash_count} of bucket {index} is outside 1 to {max_hash_count}, the most that the file can hold"
         );
-        extents.push(BucketExtent { expiry, offset, hash_count: hash_count as usize });
-        offset += hash_count * size_of::<TransactionHash>() as u64;
-        min_expiry = expiry + 1;
+        extents.push(BucketExtent { key, offset: *offset, hash_count: hash_count as usize });
+        *offset += hash_count * size_of::<TransactionHash>() as u64;
+        min_key = key + 1;
     }
-    ensure!(file_size == offset, "file size is {file_size} bytes, expected {offset}");
     Ok(extents)
 }
 
-fn read_bucket(file: &File, extent: &BucketExtent, bucket: &mut Bucket) -> Result<()> {
-    bucket.hashes.reserve_slots(extent.hash_count)?;
+fn read_hashes(
+    file: &File,
+    extent: &BucketExtent,
+    mut process_batch: impl FnMut(&[TransactionHash]) -> Result<()>,
+) -> Result<()> {
     let mut buffer = vec![TransactionHash::default(); extent.hash_count.min(READ_BATCH_HASHES)];
     for start in (0..extent.hash_count).step_by(READ_BATCH_HASHES) {
         let batch = &mut buffer[..READ_BATCH_HASHES.min(extent.hash_count - start)];
         read_records(file, extent.offset + (start * size_of::<TransactionHash>()) as u64, batch)?;
-        bucket.accumulator.append_hashes(batch);
-        bucket.hashes.insert_hashes(batch)?;
+        process_batch(batch)?;
     }
     Ok(())
 }

@@ -1,24 +1,32 @@
-//! An append-only list of transaction hashes with an open-addressing index that is resized incrementally.
+//! A FIFO queue of hashes with a sharded open-addressing index. Shards are rebuilt one at a time, and a rebuild also
+//! drops the slots of removed hashes, so no insertion or removal does work proportional to the whole set.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use bytemuck::{Pod, Zeroable};
 
-use crate::mapped::{HUGE_PAGE_BYTES, MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::mapped::prefetch_record;
 use crate::records::TransactionHash;
 
-/// 72 GiB of hashes: the most that 32-bit fingerprints can index at the maximum load factor of 3/4.
-const MAX_BUCKET_HASHES: usize = 3 << 30;
-const SLOTS_PER_PAGE: usize = 512;
-const SLOTS_PER_HUGE_PAGE: usize = HUGE_PAGE_BYTES / size_of::<Slot>();
-/// With doubling at a load factor of 3/4, any value above 4/3 completes a migration before the next one starts.
-const MIGRATED_SLOTS_PER_INSERT: usize = 8;
-/// A window has up to 1,024 lists, so only large ones may have a partly used huge page.
-const LIST_HUGE_THRESHOLD_BYTES: usize = 16 << 20;
+/// Slots store 32 bits of a sequence number.
+const MAX_HASH_COUNT: usize = u32::MAX as usize;
+const CHUNK_HASHES: usize = 1024;
+/// Above the number of chunks that one block fills, so that the memory of removed hashes cannot accumulate.
+const MAX_FREED_CHUNKS: usize = 256;
+/// The index has one shard until it is rebuilt for at least this many hashes, and then `SHARD_COUNT`.
+const MIN_SHARDED_HASHES: usize = 1 << 17;
+const SHARD_COUNT: usize = 1024;
+const MAX_LOAD_PERCENT: usize = 80;
+/// A new shard's load factor is random in this range, so that shards of equal size are rebuilt in different blocks.
+const INITIAL_LOAD_PER_MILLE: Range<usize> = 520..680;
+const INSERT_BATCH_HASHES: usize = 32;
+const SLOTS_PER_CACHE_LINE: usize = 8;
 
-/// Randomly keyed per process, because senders choose transaction hashes by trial.
-static RANDOM_STATE: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
+/// Randomly keyed per process, because senders choose hashes by trial.
+pub static RANDOM_STATE: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
 
 #[inline]
 pub fn compute_keyed_hash(hash: &TransactionHash) -> u64 {
@@ -26,132 +34,196 @@ pub fn compute_keyed_hash(hash: &TransactionHash) -> u64 {
     RANDOM_STATE.hash_one((words[0], words[1], words[2]))
 }
 
-#[inline]
-fn compute_fingerprint(hash: &TransactionHash) -> u32 {
-    (compute_keyed_hash(hash) >> 32) as u32
+fn get_fingerprint(keyed_hash: u64) -> u32 {
+    (keyed_hash >> 32) as u32 | 1
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Slot {
+    /// 0 in an empty slot.
     fingerprint: u32,
-    /// The list index plus 1, or 0 in an empty slot.
-    ordinal: u32,
+    /// The low 32 bits of the hash's sequence number.
+    sequence: u32,
 }
 
-/// The home slot is monotonic in the fingerprint, so a migration reads and writes sequentially.
-#[inline]
-fn get_home_index(slots: &[Slot], fingerprint: u32) -> usize {
-    ((u64::from(fingerprint) * slots.len() as u64) >> 32) as usize
+impl Slot {
+    /// Returns the sequence number in `live` with this slot's low bits. A stale slot can alias a live hash after 2^32
+    /// insertions, which is harmless because a lookup compares the whole hash.
+    fn find_sequence(self, live: &Range<usize>) -> Option<usize> {
+        let sequence = live.start + self.sequence.wrapping_sub(live.start as u32) as usize;
+        (sequence < live.end).then_some(sequence)
+    }
 }
 
-/// Returns the index of the first slot in the probe sequence that is empty or matches. `slots` is not full, and
-/// its length is a power of two.
-#[inline]
-fn find_slot(slots: &[Slot], fingerprint: u32, is_match: impl Fn(usize) -> bool) -> usize {
-    let mut index = get_home_index(slots, fingerprint);
-    loop {
-        let slot = slots[index];
-        if slot.ordinal == 0 || (slot.fingerprint == fingerprint && is_match(slot.ordinal as usize - 1)) {
-            return index;
+/// A linear-probing table that is never full.
+struct Shard {
+    slots: Box<[Slot]>,
+    remaining_inserts: usize,
+}
+
+impl Shard {
+    fn new(hash_count: usize, random_value: u64) -> Self {
+        let load = INITIAL_LOAD_PER_MILLE.start + random_value as usize % INITIAL_LOAD_PER_MILLE.len();
+        let slot_count = hash_count * 1000 / load + SLOTS_PER_CACHE_LINE;
+        Self { slots: vec![Slot::zeroed(); slot_count].into(), remaining_inserts: slot_count * MAX_LOAD_PERCENT / 100 }
+    }
+
+    /// The home index is monotonic in the fingerprint, so a rebuild reads and writes sequentially.
+    #[inline]
+    fn get_home_index(&self, fingerprint: u32) -> usize {
+        ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    /// Returns the index of the first slot in the probe sequence that is empty or matches.
+    #[inline]
+    fn find_slot(&self, fingerprint: u32, is_match: impl Fn(Slot) -> bool) -> usize {
+        let mut index = self.get_home_index(fingerprint);
+        loop {
+            let slot = self.slots[index];
+            if slot.fingerprint == 0 || (slot.fingerprint == fingerprint && is_match(slot)) {
+                return index;
+            }
+            index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
         }
-        index = (index + 1) & (slots.len() - 1);
+    }
+
+    fn rebuild_slots(&mut self, live: &Range<usize>, random_value: u64) {
+        let mut slots = std::mem::take(&mut self.slots);
+        let mut live_count = 0;
+        // Branchless compaction: whether a slot is live is unpredictable.
+        for index in 0..slots.len() {
+            let slot = slots[index];
+            slots[live_count] = slot;
+            live_count += usize::from((slot.fingerprint != 0) & slot.find_sequence(live).is_some());
+        }
+        *self = Self::new(live_count, random_value);
+        self.remaining_inserts -= live_count;
+        for &slot in &slots[..live_count] {
+            self.slots[self.find_slot(slot.fingerprint, |_| false)] = slot;
+        }
     }
 }
 
 #[derive(Default)]
 pub struct TransactionHashSet {
-    hashes: MappedArray<TransactionHash, LIST_HUGE_THRESHOLD_BYTES>,
-    slots: MappedArray<Slot>,
-    /// The previous index, which lookups also search until all of its slots are migrated.
-    old_slots: MappedArray<Slot>,
-    migrated_slot_count: usize,
-    /// The next index, which is still empty. Its pages are faulted in gradually as `slots` nears its maximum load.
-    next_slots: MappedArray<Slot>,
-    prefaulted_slot_count: usize,
+    /// Chunk `n` starts at the sequence number `(freed_chunk_count + n) * CHUNK_HASHES`.
+    chunks: VecDeque<Vec<TransactionHash>>,
+    freed_chunk_count: usize,
+    /// The sequence numbers of the hashes in the set.
+    live: Range<usize>,
+    /// Empty, or a power of two in length.
+    shards: Vec<Shard>,
 }
 
 impl TransactionHashSet {
     #[inline]
+    fn get_shard_index(&self, keyed_hash: u64) -> usize {
+        keyed_hash as usize & self.shards.len().saturating_sub(1)
+    }
+
+    fn get_hash(&self, sequence: usize) -> &TransactionHash {
+        &self.chunks[sequence / CHUNK_HASHES - self.freed_chunk_count][sequence % CHUNK_HASHES]
+    }
+
+    #[inline]
+    fn find_slot(&self, shard: &Shard, keyed_hash: u64, hash: &TransactionHash) -> usize {
+        shard.find_slot(get_fingerprint(keyed_hash), |slot| {
+            slot.find_sequence(&self.live).is_some_and(|sequence| self.get_hash(sequence) == hash)
+        })
+    }
+
+    #[inline]
     pub fn prefetch_slots(&self, hash: &TransactionHash) {
-        let fingerprint = compute_fingerprint(hash);
-        for slots in [&*self.slots, &*self.old_slots] {
-            prefetch_record(slots, get_home_index(slots, fingerprint));
+        let keyed_hash = compute_keyed_hash(hash);
+        if let Some(shard) = self.shards.get(self.get_shard_index(keyed_hash)) {
+            let index = shard.get_home_index(get_fingerprint(keyed_hash));
+            prefetch_record(&shard.slots, index);
+            prefetch_record(&shard.slots, index + SLOTS_PER_CACHE_LINE);
         }
     }
 
     pub fn contains_hash(&self, hash: &TransactionHash) -> bool {
-        let fingerprint = compute_fingerprint(hash);
-        [&*self.slots, &*self.old_slots].into_iter().any(|slots| {
-            !slots.is_empty() && slots[find_slot(slots, fingerprint, |index| self.hashes[index] == *hash)].ordinal != 0
-        })
+        let keyed_hash = compute_keyed_hash(hash);
+        let shard = self.shards.get(self.get_shard_index(keyed_hash));
+        shard.is_some_and(|shard| shard.slots[self.find_slot(shard, keyed_hash, hash)].fingerprint != 0)
     }
 
-    /// Sizes the index for `additional_count` more hashes.
-    pub fn reserve_slots(&mut self, additional_count: usize) -> Result<()> {
-        let hash_count = self.hashes.len() + additional_count;
-        ensure!(
-            hash_count <= MAX_BUCKET_HASHES,
-            "bucket hash_count {hash_count} exceeds the limit {MAX_BUCKET_HASHES}"
-        );
-        let slot_count = (hash_count * 4).div_ceil(3).next_power_of_two().max(SLOTS_PER_PAGE);
-        if slot_count > self.slots.len() {
-            self.migrate_slots(self.old_slots.len());
-            self.prefault_next_slots(slot_count, slot_count)?;
-            self.old_slots = std::mem::replace(&mut self.slots, std::mem::take(&mut self.next_slots));
-            self.prefaulted_slot_count = 0;
+    /// Replaces the index with one sized for `hash_count` hashes.
+    pub fn rebuild_index(&mut self, hash_count: usize) {
+        let shard_count = if hash_count < MIN_SHARDED_HASHES { 1 } else { SHARD_COUNT };
+        let random_state = ahash::RandomState::new();
+        self.shards =
+            (0..shard_count).map(|index| Shard::new(hash_count / shard_count, random_state.hash_one(index))).collect();
+        for sequence in self.live.clone() {
+            self.index_hash(*self.get_hash(sequence), sequence);
         }
-        Ok(())
     }
 
-    /// Sizes `next_slots` to `slot_count` and writes to each page below index `end`. Without the write, probing would
-    /// fault each small page twice, since it reads first.
-    fn prefault_next_slots(&mut self, slot_count: usize, end: usize) -> Result<()> {
-        self.next_slots.resize(slot_count)?;
-        while self.prefaulted_slot_count < end.min(slot_count) {
-            self.next_slots[self.prefaulted_slot_count] = Slot::zeroed();
-            self.prefaulted_slot_count += SLOTS_PER_PAGE;
-        }
-        Ok(())
-    }
-
-    pub fn insert_hashes(&mut self, new_hashes: &[TransactionHash]) -> Result<()> {
-        self.reserve_slots(new_hashes.len())?;
-        self.migrate_slots(new_hashes.len() * MIGRATED_SLOTS_PER_INSERT);
-        let first_index = self.hashes.len();
-        self.hashes.append_records(new_hashes)?;
-        // From a load factor of 5/8 to 3/4, 16 slots per insert add up to twice the current slot count.
-        if let Some(excess_count) = self.hashes.len().checked_sub(self.slots.len() / 8 * 5) {
-            // A per-set delay keeps buckets of equal size from faulting their huge pages in the same block.
-            let slot_count = 2 * self.slots.len();
-            let max_delay = if slot_count >= SLOTS_PER_HUGE_PAGE { SLOTS_PER_HUGE_PAGE } else { 1 };
-            let delay = compute_fingerprint(&self.hashes[0]) as usize % max_delay;
-            self.prefault_next_slots(slot_count, (16 * excess_count).saturating_sub(delay))?;
-        }
-        let (slots, hashes) = (&mut *self.slots, &*self.hashes);
-        for (index, hash) in hashes.iter().enumerate().skip(first_index) {
-            if let Some(upcoming) = hashes.get(index + 2 * PREFETCH_DISTANCE) {
-                prefetch_record(slots, get_home_index(slots, compute_fingerprint(upcoming)));
+    pub fn insert_hashes(&mut self, hashes: &[TransactionHash]) -> Result<()> {
+        let hash_count = self.live.len() + hashes.len();
+        ensure!(hash_count <= MAX_HASH_COUNT, "hash_count {hash_count} exceeds the limit {MAX_HASH_COUNT}");
+        match &self.shards[..] {
+            [] => self.rebuild_index(hash_count),
+            [shard] if hash_count >= MIN_SHARDED_HASHES && shard.remaining_inserts < hashes.len() => {
+                self.rebuild_index(hash_count)
             }
-            // A repeated hash (E17, E18) reuses its slot, which keeps probe sequences short.
-            let fingerprint = compute_fingerprint(hash);
-            let slot_index = find_slot(slots, fingerprint, |other_index| hashes[other_index] == *hash);
-            slots[slot_index] = Slot { fingerprint, ordinal: index as u32 + 1 };
+            _ => {}
+        }
+        self.free_chunks(hashes.len().div_ceil(CHUNK_HASHES));
+        let mut sequence = self.live.end;
+        self.append_to_chunks(hashes);
+        for batch in hashes.chunks(INSERT_BATCH_HASHES) {
+            batch.iter().for_each(|hash| self.prefetch_slots(hash));
+            for &hash in batch {
+                self.index_hash(hash, sequence);
+                sequence += 1;
+            }
         }
         Ok(())
     }
 
-    fn migrate_slots(&mut self, max_slot_count: usize) {
-        let end = self.old_slots.len().min(self.migrated_slot_count + max_slot_count);
-        let slots = &mut *self.slots;
-        for slot in self.old_slots[self.migrated_slot_count..end].iter().filter(|slot| slot.ordinal != 0) {
-            slots[find_slot(slots, slot.fingerprint, |_| false)] = *slot;
+    fn append_to_chunks(&mut self, mut hashes: &[TransactionHash]) {
+        while !hashes.is_empty() {
+            if self.live.end.is_multiple_of(CHUNK_HASHES) {
+                self.chunks.push_back(Vec::new());
+            }
+            let chunk = &mut self.chunks[self.live.end / CHUNK_HASHES - self.freed_chunk_count];
+            let free_count = CHUNK_HASHES - chunk.len();
+            let (head, tail) = hashes.split_at(free_count.min(hashes.len()));
+            if chunk.len() + head.len() > chunk.capacity() {
+                // Unused capacity stays below 1/16 of the set, because a window can have 65,535 small sets.
+                chunk.reserve_exact((self.live.len() / 16).clamp(head.len(), free_count));
+            }
+            chunk.extend_from_slice(head);
+            self.live.end += head.len();
+            hashes = tail;
         }
-        self.migrated_slot_count = end;
-        if end == self.old_slots.len() {
-            self.old_slots = MappedArray::default();
-            self.migrated_slot_count = 0;
+    }
+
+    #[inline]
+    fn index_hash(&mut self, hash: TransactionHash, sequence: usize) {
+        let keyed_hash = compute_keyed_hash(&hash);
+        let shard_index = self.get_shard_index(keyed_hash);
+        if self.shards[shard_index].remaining_inserts == 0 {
+            self.shards[shard_index].rebuild_slots(&self.live, keyed_hash >> 32);
         }
+        // A repeated hash (E17, E18) reuses its slot, which keeps probe sequences short.
+        let slot_index = self.find_slot(&self.shards[shard_index], keyed_hash, &hash);
+        let shard = &mut self.shards[shard_index];
+        shard.slots[slot_index] = Slot { fingerprint: get_fingerprint(keyed_hash), sequence: sequence as u32 };
+        shard.remaining_inserts -= 1;
+    }
+
+    pub fn remove_oldest_hashes(&mut self, hash_count: usize) {
+        self.live.start += hash_count;
+        self.free_chunks(MAX_FREED_CHUNKS);
+    }
+
+    fn free_chunks(&mut self, max_chunk_count: usize) {
+        let chunk_count = max_chunk_count.min(self.live.start / CHUNK_HASHES - self.freed_chunk_count);
+        self.chunks.drain(..chunk_count);
+        self.freed_chunk_count += chunk_count;
     }
 }
 
@@ -160,24 +232,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn finds_exactly_the_inserted_hashes_during_migration() {
-        let hashes: Vec<TransactionHash> = (0..4000u64).map(|value| bytemuck::cast([value, 1, 2])).collect();
-        let mut set = TransactionHashSet::default();
-        let mut observed_migration = false;
-        for (batch_index, batch) in hashes.chunks(50).enumerate() {
+    fn finds_exactly_the_live_hashes_across_sharding_removal_and_sequence_wraparound() {
+        const BATCH_HASHES: usize = 50_000;
+        let hashes: Vec<TransactionHash> = (0..600_000u64).map(|value| bytemuck::cast([value, 1, 2])).collect();
+        let start = (1 << 32) - 300 * CHUNK_HASHES;
+        let mut set =
+            TransactionHashSet { live: start..start, freed_chunk_count: start / CHUNK_HASHES, ..Default::default() };
+        for (batch_index, batch) in hashes.chunks(BATCH_HASHES).enumerate() {
             set.insert_hashes(batch).unwrap();
-            observed_migration |= !set.old_slots.is_empty();
+            set.remove_oldest_hashes(if batch_index > 4 { BATCH_HASHES } else { 0 });
             for (index, hash) in hashes.iter().enumerate() {
-                assert_eq!(set.contains_hash(hash), index / 50 <= batch_index, "hash {index}, batch {batch_index}");
+                let expected = (batch_index.saturating_sub(4)..=batch_index).contains(&(index / BATCH_HASHES));
+                assert_eq!(set.contains_hash(hash), expected, "hash {index}, batch {batch_index}");
             }
         }
-        assert!(observed_migration);
+        assert_eq!(set.shards.len(), SHARD_COUNT);
+        assert!(set.chunks.len() <= set.live.len() / CHUNK_HASHES + 2);
     }
 
     #[test]
     fn stores_a_repeated_hash_in_one_slot() {
         let mut set = TransactionHashSet::default();
         set.insert_hashes(&[[7; 24]; 1000]).unwrap();
-        assert_eq!(set.slots.iter().filter(|slot| slot.ordinal != 0).count(), 1);
+        assert_eq!(set.shards[0].slots.iter().filter(|slot| slot.fingerprint != 0).count(), 1);
     }
 }

@@ -1,9 +1,9 @@
-//! The hash constructions of E5 and E14 to E16.
+//! The hash constructions of E5, E14 to E16, V21 and V22.
 
 use bitcoin_hashes::{HashEngine as _, sha256};
 use bytemuck::{Pod, Zeroable};
 
-use crate::records::Digest;
+use crate::records::{AccountEntry, Digest, Receipt};
 use crate::workers::Workers;
 
 /// Records per leaf in every commitment except `bucket_root`.
@@ -25,6 +25,14 @@ pub enum Tag {
     Receipts = 6,
     WriteSet = 7,
     Transaction = 8,
+    Salt = 9,
+    Auxiliary = 0x0A,
+    Payment = 0x0B,
+    Holds = 0x0C,
+    Balances = 0x0D,
+    SaltedReceipts = 0x0E,
+    SummarizedWriteSet = 0x0F,
+    Group = 0x20,
 }
 
 /// An incremental SHA-256 computation whose input starts with a `Tag`.
@@ -55,6 +63,10 @@ pub fn hash_parts(tag: Tag, parts: &[&[u8]]) -> Digest {
     let mut hasher = TaggedHasher::new(tag);
     parts.iter().for_each(|part| hasher.append_bytes(part));
     hasher.into_digest()
+}
+
+pub fn truncate_digest<const LENGTH: usize>(digest: Digest) -> [u8; LENGTH] {
+    bytemuck::pod_read_unaligned(&digest[..LENGTH])
 }
 
 /// Hashes inputs of one type in batches. Copying a batch before hashing it avoids store-forwarding stalls, and lets
@@ -148,13 +160,63 @@ pub fn hash_commitment(tag: Tag, record_count: usize, merkle_root: &Digest) -> D
     hash_parts(tag, &[&(record_count as u64).to_le_bytes(), merkle_root])
 }
 
-/// E15 with a `group_size` of `GROUP_SIZE`.
-pub fn commit_records<T: Pod + Sync>(workers: &Workers, tag: Tag, records: &[T]) -> Digest {
+/// Commits to `records`. `hash_leaves(first_index, subtree)` returns the leaves over the records of one subtree.
+fn commit_subtrees<T: Sync>(
+    workers: &Workers,
+    tag: Tag,
+    records: &[T],
+    hash_leaves: impl Fn(usize, &[T]) -> Vec<Digest> + Sync,
+) -> Digest {
     let mut roots = vec![Digest::default(); records.len().div_ceil(SUBTREE_RECORDS)];
-    workers.run_tasks(records.len(), records.chunks(SUBTREE_RECORDS).zip(&mut roots), |(subtree, root)| {
-        let mut leaves = vec![Digest::default(); subtree.len().div_ceil(GROUP_SIZE)];
-        hash_groups(subtree, &mut leaves);
-        *root = compute_merkle_root(leaves);
+    let tasks = records.chunks(SUBTREE_RECORDS).zip(&mut roots).enumerate();
+    workers.run_tasks(records.len(), tasks, |(task_index, (subtree, root))| {
+        *root = compute_merkle_root(hash_leaves(task_index * SUBTREE_RECORDS, subtree));
     });
     hash_commitment(tag, records.len(), &compute_merkle_root(roots))
+}
+
+/// E15 with a `group_size` of `GROUP_SIZE`.
+pub fn commit_records<T: Pod + Sync>(workers: &Workers, tag: Tag, records: &[T]) -> Digest {
+    commit_subtrees(workers, tag, records, |_, subtree| {
+        let mut leaves = vec![Digest::default(); subtree.len().div_ceil(GROUP_SIZE)];
+        hash_groups(subtree, &mut leaves);
+        leaves
+    })
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct BalancesInput {
+    salt: [u8; 16],
+    receipt_index: u32,
+    entries: [AccountEntry; 2],
+}
+
+const PUBLIC_RECEIPT_BYTES: usize = std::mem::offset_of!(Receipt, sender);
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct ReceiptLeafInput {
+    public_fields: [u8; PUBLIC_RECEIPT_BYTES],
+    balances_digest: Digest,
+}
+
+/// V22.
+pub fn commit_salted_receipts(workers: &Workers, salt: [u8; 16], receipts: &[Receipt]) -> Digest {
+    commit_subtrees(workers, Tag::SaltedReceipts, receipts, |first_index, subtree| {
+        let mut balances_digests = vec![Digest::default(); subtree.len()];
+        let inputs = subtree.iter().zip(first_index as u32..).map(|(receipt, receipt_index)| BalancesInput {
+            salt,
+            receipt_index,
+            entries: [receipt.sender, receipt.recipient],
+        });
+        hash_values(Tag::Balances, inputs, |index, digest| balances_digests[index] = digest);
+        let mut leaves = vec![Digest::default(); subtree.len()];
+        let inputs = subtree.iter().zip(balances_digests).map(|(receipt, balances_digest)| ReceiptLeafInput {
+            public_fields: bytemuck::pod_read_unaligned(&bytemuck::bytes_of(receipt)[..PUBLIC_RECEIPT_BYTES]),
+            balances_digest,
+        });
+        hash_values(Tag::Leaf, inputs, |index, digest| leaves[index] = digest);
+        leaves
+    })
 }

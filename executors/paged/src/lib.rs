@@ -1,21 +1,32 @@
 //! A qledger executor that keeps the committed state in memory-mapped pages. A block writes only to an overlay,
-//! which `commit` merges into the pages. Rule numbers (`E1`, `X1`, ...) refer to `spec/`.
+//! which `commit` merges into the pages. Rule numbers (`E1`, `V1`, `X1`, ...) refer to `spec/`.
 
-mod accounts;
 mod block;
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
+mod body;
 mod bucket;
 mod checkpoint;
 mod hash_set;
 mod hashing;
+mod holds;
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
+mod interpreter;
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
+mod ledger;
 mod mapped;
+mod pages;
+mod payments;
 mod protocol;
 mod records;
-mod rules;
+mod screening;
 mod state;
+mod table;
+mod totals;
 mod tree;
 mod window;
 mod workers;
 mod working_set;
+mod write_set;
 
 use std::fs::File;
 use std::io;

@@ -8,44 +8,37 @@ use bytemuck::Pod;
 use memmap2::MmapMut;
 
 const SMALL_PAGE_BYTES: usize = 4096;
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 /// Number of loop iterations between the prefetch of a record and its use.
 pub const PREFETCH_DISTANCE: usize = 16;
 
-/// Maps of at least `HUGE_THRESHOLD_BYTES` request huge pages, which add up to 2 MiB of unused resident memory.
-pub struct MappedArray<T, const HUGE_THRESHOLD_BYTES: usize = HUGE_PAGE_BYTES> {
+/// Maps of at least `HUGE_PAGE_BYTES` request huge pages, which add up to 2 MiB of unused resident memory.
+pub struct MappedArray<T> {
     map: Option<MmapMut>,
     length: usize,
     record_type: PhantomData<T>,
 }
 
-impl<T, const HUGE_THRESHOLD_BYTES: usize> Default for MappedArray<T, HUGE_THRESHOLD_BYTES> {
+impl<T> Default for MappedArray<T> {
     fn default() -> Self {
         Self { map: None, length: 0, record_type: PhantomData }
     }
 }
 
-impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> MappedArray<T, HUGE_THRESHOLD_BYTES> {
+impl<T: Pod> MappedArray<T> {
     /// Sets the record count. A record that was never written is zero; any other keeps its last value.
     pub fn resize(&mut self, length: usize) -> Result<()> {
         let required_bytes = length * size_of::<T>();
         let mapped_bytes = self.map.as_ref().map_or(0, |map| map.len());
         if required_bytes > mapped_bytes {
             let byte_count = required_bytes.max(mapped_bytes + mapped_bytes / 2);
-            let use_huge_pages = byte_count >= HUGE_THRESHOLD_BYTES;
+            let use_huge_pages = byte_count >= HUGE_PAGE_BYTES;
             let page_bytes = if use_huge_pages { HUGE_PAGE_BYTES } else { SMALL_PAGE_BYTES };
             grow_map(&mut self.map, byte_count.next_multiple_of(page_bytes), use_huge_pages)
                 .with_context(|| format!("cannot map {byte_count} bytes of memory"))?;
         }
         self.length = length;
-        Ok(())
-    }
-
-    pub fn append_records(&mut self, records: &[T]) -> Result<()> {
-        let start = self.length;
-        self.resize(start + records.len())?;
-        self[start..].copy_from_slice(records);
         Ok(())
     }
 }
@@ -78,7 +71,7 @@ fn grow_map(map: &mut Option<MmapMut>, byte_count: usize, _use_huge_pages: bool)
     Ok(())
 }
 
-impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> Deref for MappedArray<T, HUGE_THRESHOLD_BYTES> {
+impl<T: Pod> Deref for MappedArray<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
@@ -86,7 +79,7 @@ impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> Deref for MappedArray<T, HUGE_TH
     }
 }
 
-impl<T: Pod, const HUGE_THRESHOLD_BYTES: usize> DerefMut for MappedArray<T, HUGE_THRESHOLD_BYTES> {
+impl<T: Pod> DerefMut for MappedArray<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         self.map.as_mut().map_or(&mut [], |map| bytemuck::cast_slice_mut(&mut map[..self.length * size_of::<T>()]))
     }

@@ -1,18 +1,17 @@
-//! Framing, phases and request dispatch (X1 to X8).
+//! Framing, phases and request dispatch (X1 to X9).
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Take, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, cast_slice};
 
-use crate::block::Block;
 use crate::checkpoint::load_checkpoint;
-use crate::records::{Body, ChainId, Change, MAX_BLOCK_TRANSACTIONS, TransactionId};
-use crate::state::{State, WriteSetHeader};
+use crate::records::{Block, Body, ChainId, LIFETIME_LIMIT, MAX_MEMBERS, Member, RuleVersion, Settings};
+use crate::state::State;
 use crate::workers::Workers;
+use crate::write_set::{WriteSetHeader, apply_write_set};
 
 const NAME: &str = "paged";
-const PROTOCOL_VERSION: u32 = 1;
 const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
 const MAX_MESSAGE_BYTES: usize = 4096;
 const MAX_PATH_BYTES: usize = 4096;
@@ -24,6 +23,8 @@ const APPLY: u8 = 3;
 const EXECUTE: u8 = 4;
 const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
+const APPLY_2: u8 = 7;
+const EXECUTE_2: u8 = 8;
 const FAILURE: u8 = 255;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -54,11 +55,17 @@ struct Connection<R, W: Write> {
     /// Limited to the unread bytes of the current frame.
     input: Take<BufReader<R>>,
     output: BufWriter<W>,
+    /// The version of `hello` (X4).
+    max_version: RuleVersion,
 }
 
 /// Serves requests until `input` ends between frames (X3). Writes a failure reply (X2) before it returns an error.
 pub fn serve_requests(input: impl Read + Send, output: impl Write) -> Result<()> {
-    let mut connection = Connection { input: BufReader::new(input).take(0), output: BufWriter::new(output) };
+    let mut connection = Connection {
+        input: BufReader::new(input).take(0),
+        output: BufWriter::new(output),
+        max_version: RuleVersion::One,
+    };
     connection.run_phases().inspect_err(|error| {
         let message = format!("{error:#}");
         let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
@@ -75,12 +82,13 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
         let Some(_) = self.read_header("empty", &[IMPORT])? else { return Ok(()) };
         let mut state = self.handle_payload("import", |this| this.handle_import(&workers))?;
 
-        while let Some(request_type) = self.read_header("ready", &[APPLY, EXECUTE])? {
-            if request_type == APPLY {
-                self.handle_payload("apply", |this| this.handle_apply(&workers, &mut state))?;
+        while let Some(request_type) = self.read_header("ready", &[APPLY, EXECUTE, APPLY_2, EXECUTE_2])? {
+            let version = if request_type < APPLY_2 { RuleVersion::One } else { RuleVersion::Two };
+            if matches!(request_type, APPLY | APPLY_2) {
+                self.handle_payload("apply", |this| this.handle_apply(&workers, &mut state, version))?;
                 continue;
             }
-            self.handle_payload("execute", |this| this.handle_execute(&workers, &mut state, &chain_id))?;
+            self.handle_payload("execute", |this| this.handle_execute(&workers, &mut state, &chain_id, version))?;
 
             let Some(decision) = self.read_header("pending", &[COMMIT, DISCARD])? else { break };
             self.handle_payload("commit or discard", |this| this.check_remaining_bytes(0))?;
@@ -105,13 +113,14 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
 
     fn handle_hello(&mut self) -> Result<(Workers, ChainId)> {
         let Hello { version, thread_count, chain_id } = self.read_record()?;
-        ensure!(version == PROTOCOL_VERSION, "version is {version}, expected {PROTOCOL_VERSION}");
+        self.max_version =
+            RuleVersion::from_number(version).with_context(|| format!("version is {version}, expected 1 or 2"))?;
         ensure!(
             (1..=MAX_THREAD_COUNT).contains(&thread_count),
             "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
         );
         self.check_remaining_bytes(0)?;
-        self.write_reply(HELLO, &[&PROTOCOL_VERSION.to_le_bytes(), NAME.as_bytes()])?;
+        self.write_reply(HELLO, &[&version.to_le_bytes(), NAME.as_bytes()])?;
         Ok((Workers::new(thread_count as usize), chain_id))
     }
 
@@ -123,51 +132,82 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
         ensure!(!path.contains(&0), "path contains a NUL byte");
         let path = std::str::from_utf8(&path).context("path is not UTF-8")?;
         // The cause precedes the path, because a long message is truncated.
-        let state = load_checkpoint(workers, path).map_err(|error| anyhow!("{error:#} (checkpoint {path})"))?;
-        self.write_reply(IMPORT, &[&state.compute_root(workers)])?;
+        let state = load_checkpoint(workers, path, self.max_version)
+            .map_err(|error| anyhow!("{error:#} (checkpoint {path})"))?;
+        self.write_reply(IMPORT, &[&state.committed.compute_root(workers)])?;
         Ok(state)
     }
 
-    fn handle_apply(&mut self, workers: &Workers, state: &mut State) -> Result<()> {
-        let header: WriteSetHeader = self.read_record()?;
-        let WriteSetHeader { change_count, id_count, .. } = header;
-        self.check_remaining_bytes(
-            change_count as usize * size_of::<Change>() + id_count as usize * size_of::<TransactionId>(),
-        )
-        .with_context(|| format!("change_count {change_count}, id_count {id_count}"))?;
-        state.apply_write_set(workers, &header, &mut self.input)?;
-        self.write_reply(APPLY, &[&state.compute_root(workers)])
+    fn handle_apply(&mut self, workers: &Workers, state: &mut State, version: RuleVersion) -> Result<()> {
+        let (reply_type, header) = match version {
+            RuleVersion::One => {
+                let (new_height, [change_count, id_count]) = (self.read_record()?, self.read_record::<[u32; 2]>()?);
+                (APPLY, WriteSetHeader { new_height, change_count, id_count, ..WriteSetHeader::zeroed() })
+            }
+            RuleVersion::Two => (APPLY_2, self.read_record()?),
+        };
+        self.check_remaining_bytes(header.count_record_bytes()).with_context(|| format!("{header:?}"))?;
+        apply_write_set(workers, &mut state.committed, version, &header, &mut self.input)?;
+        self.write_reply(reply_type, &[&state.committed.compute_root(workers)])
     }
 
-    fn handle_execute(&mut self, workers: &Workers, state: &mut State, chain_id: &ChainId) -> Result<()> {
+    fn handle_execute(
+        &mut self,
+        workers: &Workers,
+        state: &mut State,
+        chain_id: &ChainId,
+        version: RuleVersion,
+    ) -> Result<()> {
         let ExecuteHeader { height, time_ms, with_outputs, body_count } = self.read_record()?;
-        let body_count = body_count as usize;
+        let (body_count, max_count) = (body_count as usize, version.get_max_block_transactions());
         ensure!(with_outputs <= 1, "with_outputs is {with_outputs}, expected 0 or 1");
-        ensure!(
-            body_count <= MAX_BLOCK_TRANSACTIONS,
-            "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS {MAX_BLOCK_TRANSACTIONS}"
-        );
+        ensure!(body_count <= max_count, "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS {max_count}");
+        let (reply_type, settings) = match version {
+            RuleVersion::One => (EXECUTE, Settings::default()),
+            RuleVersion::Two => (EXECUTE_2, self.read_settings()?),
+        };
         self.check_remaining_bytes(body_count * size_of::<Body>())
             .with_context(|| format!("body_count {body_count}"))?;
 
-        let block = Block { chain_id, height, time_ms, body_count };
+        let block = Block { version, chain_id, height, time_ms, body_count, settings };
         let result = state.execute_block(workers, &block, |bodies| {
             self.input.read_exact(bytemuck::cast_slice_mut(bodies)).context("cannot read the bodies")
         })?;
-        if with_outputs == 0 {
-            return self.write_reply(EXECUTE, &[result.as_flattened()]);
+        let (outputs, mut parts) = (state.get_outputs(), vec![result.as_flattened()]);
+        let counts =
+            [outputs.receipts.len(), outputs.changes.len(), outputs.hold_changes.len()].map(|count| count as u32);
+        if with_outputs == 1 {
+            match &outputs.summary {
+                Some(summary) => parts.extend([bytemuck::bytes_of(summary), cast_slice(&counts)]),
+                None => parts.push(cast_slice(&counts[..2])),
+            }
+            parts.extend::<[&[u8]; 3]>([
+                cast_slice(outputs.receipts),
+                cast_slice(outputs.changes),
+                cast_slice(outputs.hold_changes),
+            ]);
         }
-        let (receipts, changes) = state.get_outputs();
-        let counts = [receipts.len() as u32, changes.len() as u32];
-        self.write_reply(
-            EXECUTE,
-            &[
-                result.as_flattened(),
-                bytemuck::bytes_of(&counts),
-                bytemuck::cast_slice(receipts),
-                bytemuck::cast_slice(changes),
-            ],
-        )
+        self.write_reply(reply_type, &parts)
+    }
+
+    fn read_settings(&mut self) -> Result<Settings> {
+        let [max_lifetime, hold_quota, issuer, member_count] = self.read_record::<[u32; 4]>()?;
+        let max_lifetime = u64::from(max_lifetime);
+        ensure!(
+            (1..=LIFETIME_LIMIT).contains(&max_lifetime),
+            "max_lifetime {max_lifetime} is outside 1 to {LIFETIME_LIMIT}"
+        );
+        ensure!(
+            member_count <= u32::from(MAX_MEMBERS),
+            "member_count {member_count} exceeds MAX_MEMBERS {MAX_MEMBERS}"
+        );
+        let members = (0..member_count).map(|_| self.read_record::<Member>()).collect::<Result<_>>();
+        Ok(Settings {
+            max_lifetime,
+            hold_quota,
+            issuer,
+            members: members.with_context(|| format!("member_count {member_count}"))?,
+        })
     }
 
     /// Reads and validates a frame header. Returns the frame's type, or `None` at the end of the input.
@@ -177,7 +217,8 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
             return Ok(None);
         }
         let FrameHeader { frame_type, length } = self.read_record().context("frame header")?;
-        ensure!((HELLO..=DISCARD).contains(&frame_type), "unknown request type {frame_type}");
+        let last_type = if self.max_version == RuleVersion::One { DISCARD } else { EXECUTE_2 };
+        ensure!((HELLO..=last_type).contains(&frame_type), "unknown request type {frame_type}");
         ensure!(
             allowed_types.contains(&frame_type),
             "request type {frame_type} is not allowed in phase {phase}, expected one of {allowed_types:?}"

@@ -1,58 +1,97 @@
-//! The committed state and the overlay of the pending block.
+//! The committed state, the overlay of the pending block, and their roots (E16, V21).
 
-use std::io::Read;
+use anyhow::{Context, Result, bail, ensure};
 
-use anyhow::{Context, Result, ensure};
-use bytemuck::{Pod, Zeroable};
-
-use crate::accounts::AccountStore;
-use crate::block::{Block, BlockExecutor};
-use crate::hashing::{Tag, commit_records, hash_parts};
-use crate::mapped::MappedArray;
-use crate::records::{Body, Change, Digest, HEIGHT_LIMIT, MAX_ACCOUNTS, MAX_LIFETIME, Receipt, TransactionId};
+use crate::block::{BlockExecutor, Outputs};
+use crate::bucket::WindowRecord;
+use crate::hashing::{Tag, commit_records, commit_salted_receipts, hash_parts};
+use crate::holds::HoldTable;
+use crate::pages::PageStore;
+use crate::payments::{PaymentWindow, compute_bucket_record};
+use crate::records::{Account, Block, Body, Digest, HEIGHT_LIMIT, RuleVersion, Summary};
 use crate::tree::TreeOverlay;
 use crate::window::{Window, WindowOverlay};
 use crate::workers::Workers;
 
-/// A write set is merged in batches of this many records, which bounds the size of the overlay.
-const APPLY_BATCH_RECORDS: usize = 1 << 18;
+pub struct CommittedState {
+    pub accounts: PageStore<Account>,
+    pub window: Window,
+    pub payments: PaymentWindow,
+    pub holds: HoldTable,
+    /// `None` in a state of version 1, whose `payments` and `holds` are empty.
+    pub supply: Option<u64>,
+}
 
-/// The first 16 bytes of an `apply` request.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub struct WriteSetHeader {
-    pub new_height: u64,
-    pub change_count: u32,
-    pub id_count: u32,
+/// Under rule version 1, `auxiliary_root` is `window_root`.
+fn hash_state(height: u64, accounts_root: &Digest, auxiliary_root: &Digest) -> Digest {
+    hash_parts(Tag::State, &[&height.to_le_bytes(), accounts_root, auxiliary_root])
+}
+
+/// `roots` are `window_root`, `payments_root` and `holds_root`.
+fn hash_auxiliary(roots: [Digest; 3], supply: u64, payments_after: u64) -> Digest {
+    hash_parts(Tag::Auxiliary, &[roots.as_flattened(), &supply.to_le_bytes(), &payments_after.to_le_bytes()])
+}
+
+/// Returns `receipts_root` and `write_set_digest`.
+fn hash_outputs(workers: &Workers, outputs: &Outputs) -> [Digest; 2] {
+    let changes_digest = commit_records(workers, Tag::WriteSet, outputs.changes);
+    let Some(summary) = &outputs.summary else {
+        return [commit_records(workers, Tag::Receipts, outputs.receipts), changes_digest];
+    };
+    let hold_changes_digest = commit_records(workers, Tag::WriteSet, outputs.hold_changes);
+    [
+        commit_salted_receipts(workers, summary.salt, outputs.receipts),
+        hash_parts(Tag::SummarizedWriteSet, &[bytemuck::bytes_of(summary), &changes_digest, &hold_changes_digest]),
+    ]
+}
+
+impl CommittedState {
+    /// Returns `state_root`.
+    pub fn compute_root(&self, workers: &Workers) -> Digest {
+        let (window_root, payments_after) = (self.window.compute_root(workers), self.payments.get_payments_after());
+        let auxiliary_root = self.supply.map_or(window_root, |supply| {
+            let payments_root = self.payments.compute_root(workers, payments_after, None);
+            hash_auxiliary([window_root, payments_root, self.holds.get_slots().compute_root()], supply, payments_after)
+        });
+        hash_state(self.window.get_height(), &self.accounts.compute_root(), &auxiliary_root)
+    }
+
+    /// V5.
+    pub fn compute_supply(&self) -> Result<u64> {
+        let supply = self.accounts.get_totals().amount + self.holds.get_slots().get_totals().amount;
+        u64::try_from(supply).ok().with_context(|| format!("supply {supply} exceeds 2^64 - 1"))
+    }
+
+    /// Returns `supply` as a request of `version` sees it, after any upgrade. Fails if V6 forbids the request.
+    pub fn get_supply_for_version(&self, version: RuleVersion) -> Result<Option<u64>> {
+        match (version, self.supply) {
+            (RuleVersion::One, Some(_)) => bail!("the request has rule version 1, but the state has version 2"),
+            (RuleVersion::Two, None) => self.compute_supply().map(Some).context("cannot upgrade the state"),
+            (_, supply) => Ok(supply),
+        }
+    }
 }
 
 pub struct State {
-    accounts: AccountStore,
-    window: Window,
+    pub committed: CommittedState,
     // The overlay. `execute_block` overwrites all of it, so discarding a block requires no work.
     executor: BlockExecutor,
-    tree_overlay: TreeOverlay,
+    accounts_overlay: TreeOverlay,
+    holds_overlay: TreeOverlay,
     window_overlay: WindowOverlay,
-}
-
-fn hash_state(height: u64, accounts_root: &Digest, window_root: &Digest) -> Digest {
-    hash_parts(Tag::State, &[&height.to_le_bytes(), accounts_root, window_root])
+    payment_record: Option<WindowRecord>,
 }
 
 impl State {
-    pub fn new(accounts: AccountStore, window: Window) -> Self {
+    pub fn new(committed: CommittedState) -> Self {
         Self {
-            accounts,
-            window,
+            committed,
             executor: BlockExecutor::default(),
-            tree_overlay: TreeOverlay::default(),
+            accounts_overlay: TreeOverlay::default(),
+            holds_overlay: TreeOverlay::default(),
             window_overlay: WindowOverlay::default(),
+            payment_record: None,
         }
-    }
-
-    /// Returns `state_root` (E16) of the committed state.
-    pub fn compute_root(&self, workers: &Workers) -> Digest {
-        hash_state(self.window.get_height(), &self.accounts.compute_root(), &self.window.compute_root(workers, None))
     }
 
     /// Executes `block` into the overlay and returns the execution result (E16).
@@ -62,84 +101,56 @@ impl State {
         block: &Block,
         read_bodies: impl FnMut(&mut [Body]) -> Result<()> + Send,
     ) -> Result<[Digest; 3]> {
-        let (height, expected_height) = (block.height, self.window.get_height() + 1);
+        let state = &self.committed;
+        let (height, expected_height) = (block.height, state.window.get_height() + 1);
         ensure!(height == expected_height, "block height is {height}, expected {expected_height}");
         ensure!(height < HEIGHT_LIMIT, "block height {height} is not below 2^63");
-        self.executor.execute_block(workers, self.accounts.get_accounts(), &self.window, block, read_bodies)?;
+        self.executor.read_block(workers, state, block, read_bodies)?;
+        self.executor.execute_block(workers, state, block)?;
 
-        let (receipts, changes) = (self.executor.get_receipts(), self.executor.get_changes());
-        let hash_accounts = || self.accounts.build_overlay(workers, changes, &mut self.tree_overlay);
-        let hash_window_and_outputs = || {
-            let ids = receipts.iter().map(|receipt| &receipt.transaction_id);
-            self.window_overlay = self.window.build_overlay(workers, height, ids);
-            [
-                self.window.compute_root(workers, Some(&self.window_overlay)),
-                commit_records(workers, Tag::Receipts, receipts),
-                commit_records(workers, Tag::WriteSet, changes),
-            ]
+        let outputs = self.executor.get_outputs();
+        let hash_accounts = || state.accounts.build_overlay(workers, outputs.changes, &mut self.accounts_overlay);
+        let hash_auxiliary_and_outputs = || {
+            let ids = outputs.receipts.iter().map(|receipt| &receipt.transaction_id);
+            self.window_overlay = state.window.build_overlay(workers, height, ids);
+            let window_root = self.window_overlay.compute_root(workers);
+            let auxiliary_root = outputs.summary.map_or(window_root, |Summary { supply, payments_after, .. }| {
+                self.payment_record = compute_bucket_record(height, outputs.payment_hashes);
+                let payments_root = state.payments.compute_root(workers, payments_after, self.payment_record);
+                let holds_root =
+                    state.holds.get_slots().build_overlay(workers, outputs.hold_changes, &mut self.holds_overlay);
+                hash_auxiliary([window_root, payments_root, holds_root], supply, payments_after)
+            });
+            (auxiliary_root, hash_outputs(workers, &outputs))
         };
-        let (accounts_root, [window_root, receipts_root, write_set_digest]) =
-            workers.join_tasks(receipts.len(), hash_accounts, hash_window_and_outputs);
-        Ok([hash_state(height, &accounts_root, &window_root), receipts_root, write_set_digest])
+        let (accounts_root, (auxiliary_root, [receipts_root, write_set_digest])) =
+            workers.join_tasks(outputs.receipts.len(), hash_accounts, hash_auxiliary_and_outputs);
+        Ok([hash_state(height, &accounts_root, &auxiliary_root), receipts_root, write_set_digest])
     }
 
-    /// Returns the receipts and the changes of the pending block.
-    pub fn get_outputs(&self) -> (&[Receipt], &[Change]) {
-        (self.executor.get_receipts(), self.executor.get_changes())
+    /// Returns the outputs of the pending block.
+    pub fn get_outputs(&self) -> Outputs<'_> {
+        self.executor.get_outputs()
     }
 
     /// Merges the overlay of the pending block into the committed state (X8).
     pub fn commit_block(&mut self, workers: &Workers) -> Result<()> {
-        self.accounts.merge_overlay(workers, self.executor.get_changes(), &self.tree_overlay)?;
-        self.window.merge_overlay(workers, std::mem::take(&mut self.window_overlay))
-    }
-
-    /// Applies a write set (E17) while it is read. After an error the state is undefined, which X2 permits.
-    pub fn apply_write_set(&mut self, workers: &Workers, header: &WriteSetHeader, input: &mut impl Read) -> Result<()> {
-        let (height, new_height) = (self.window.get_height(), header.new_height);
-        ensure!(new_height > height, "new_height {new_height} is not above the state's height {height}");
-        ensure!(new_height < HEIGHT_LIMIT, "new_height {new_height} is not below 2^63");
-
-        let mut min_id = 0;
-        read_batches(input, header.change_count, |changes: &[Change]| {
-            let mut account_count = self.accounts.get_accounts().len();
-            for id in changes.iter().map(|change| change.id as usize) {
-                ensure!(id >= min_id, "change ids are not strictly ascending: {id} follows {}", min_id - 1);
-                ensure!(id < MAX_ACCOUNTS, "change id {id} is not below MAX_ACCOUNTS");
-                ensure!(id <= account_count, "change id {id} exceeds account_count {account_count}");
-                min_id = id + 1;
-                account_count = account_count.max(min_id);
+        let (state, outputs) = (&mut self.committed, self.executor.get_outputs());
+        let merge_payments_and_holds = || {
+            let Some(summary) = outputs.summary else { return Ok(()) };
+            state.supply = Some(summary.supply);
+            state.payments.remove_buckets(summary.payments_after);
+            if let Some(record) = self.payment_record {
+                state.payments.push_bucket(record, outputs.payment_hashes)?;
             }
-            self.accounts.build_overlay(workers, changes, &mut self.tree_overlay);
-            self.accounts.merge_overlay(workers, changes, &self.tree_overlay)
-        })?;
-
-        let max_expiry = new_height + MAX_LIFETIME;
-        read_batches(input, header.id_count, |ids: &[TransactionId]| {
-            for expiry in ids.iter().map(TransactionId::get_expiry) {
-                ensure!(expiry <= max_expiry, "expiry {expiry} exceeds new_height + MAX_LIFETIME = {max_expiry}");
-            }
-            let overlay = self.window.build_overlay(workers, new_height, ids.iter());
-            self.window.merge_overlay(workers, overlay)
-        })
-    }
-}
-
-/// Reads `record_count` records in batches. With no records, `process_batch` is called once with an empty batch.
-fn read_batches<T: Pod>(
-    input: &mut impl Read,
-    record_count: u32,
-    mut process_batch: impl FnMut(&[T]) -> Result<()>,
-) -> Result<()> {
-    let mut batch = MappedArray::<T>::default();
-    let mut remaining_count = record_count as usize;
-    loop {
-        batch.resize(remaining_count.min(APPLY_BATCH_RECORDS))?;
-        input.read_exact(bytemuck::cast_slice_mut(&mut batch)).context("cannot read the write set")?;
-        process_batch(&batch)?;
-        remaining_count -= batch.len();
-        if remaining_count == 0 {
-            return Ok(());
-        }
+            state.holds.merge_overlay(workers, outputs.hold_changes, &self.holds_overlay)
+        };
+        let mut merge_accounts_and_window = || {
+            state.accounts.merge_overlay(workers, outputs.changes, &self.accounts_overlay)?;
+            state.window.merge_overlay(workers, std::mem::take(&mut self.window_overlay))
+        };
+        let (result, error) = workers
+            .join_tasks(outputs.payment_hashes.len(), merge_payments_and_holds, || merge_accounts_and_window().err());
+        error.map_or(result, Err)
     }
 }

@@ -57,7 +57,6 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// Builds the tree over `leaves`, which is not empty.
     pub fn from_leaves(workers: &Workers, leaves: MappedArray<Digest>) -> Result<Self> {
         let leaf_count = leaves.len();
         let mut tree = Self { levels: vec![leaves] };
@@ -79,7 +78,7 @@ impl Tree {
     }
 
     pub fn get_root(&self) -> Digest {
-        self.levels[self.levels.len() - 1][0]
+        self.levels[self.levels.len() - 1].first().copied().unwrap_or_default()
     }
 
     /// Fills `overlay` with the dirty nodes of a tree of `leaf_count` leaves, and returns that tree's root.

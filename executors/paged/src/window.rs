@@ -3,22 +3,12 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
-use bytemuck::{Pod, Zeroable};
 
-use crate::bucket::{Accumulator, Bucket};
+use crate::bucket::{Accumulator, Bucket, WindowRecord, get_records_above};
 use crate::hash_set::TransactionHashSet;
 use crate::hashing::{Tag, commit_records};
-use crate::records::{Digest, MAX_LIFETIME, TransactionHash, TransactionId};
+use crate::records::{Digest, TransactionHash, TransactionId};
 use crate::workers::Workers;
-
-const BUCKET_SLOT_COUNT: usize = MAX_LIFETIME as usize;
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct WindowRecord {
-    expiry: u64,
-    bucket_root: Digest,
-}
 
 #[derive(Default)]
 struct Addition {
@@ -33,6 +23,14 @@ pub struct WindowOverlay {
     /// Index `n` is for the expiry `height + 1 + n`.
     additions: Vec<Option<Box<Addition>>>,
     hash_count: usize,
+    /// Every record of the window with the additions merged.
+    records: Vec<WindowRecord>,
+}
+
+impl WindowOverlay {
+    pub fn compute_root(&self, workers: &Workers) -> Digest {
+        commit_records(workers, Tag::Window, &self.records)
+    }
 }
 
 /// Returns the index of `expiry` in a window at `height`, or `None` if `expiry <= height`.
@@ -42,16 +40,19 @@ fn get_bucket_index(height: u64, expiry: u64) -> Option<usize> {
 
 pub struct Window {
     height: u64,
-    /// `BUCKET_SLOT_COUNT` entries. Index `n` is for the expiry `height + 1 + n`.
+    /// Index `n` is for the expiry `height + 1 + n`.
     buckets: VecDeque<Option<Box<Bucket>>>,
+    records: Vec<WindowRecord>,
 }
 
 impl Window {
-    /// Each expiry in `buckets` is from `height + 1` to `height + MAX_LIFETIME`.
+    /// Each expiry in `buckets` is from `height + 1` to `height + LIFETIME_LIMIT`.
     pub fn new(height: u64, buckets: impl Iterator<Item = (u64, Bucket)>) -> Self {
-        let mut window = Self { height, buckets: (0..BUCKET_SLOT_COUNT).map(|_| None).collect() };
+        let mut window = Self { height, buckets: VecDeque::new(), records: Vec::new() };
         for (expiry, bucket) in buckets {
-            window.buckets[(expiry - height - 1) as usize] = Some(Box::new(bucket));
+            window.records.push(bucket.accumulator.get_record(expiry));
+            window.buckets.resize_with((expiry - height - 1) as usize, || None);
+            window.buckets.push_back(Some(Box::new(bucket)));
         }
         window
     }
@@ -69,17 +70,20 @@ impl Window {
     }
 
     /// Builds the overlay that moves the window to `height` and appends `ids` (E8, E11, E17). No expiry in `ids`
-    /// exceeds `height + MAX_LIFETIME`.
+    /// exceeds `height + LIFETIME_LIMIT`.
     pub fn build_overlay<'a>(
         &self,
         workers: &Workers,
         height: u64,
         ids: impl Iterator<Item = &'a TransactionId>,
     ) -> WindowOverlay {
-        let mut additions: Vec<Option<Box<Addition>>> = (0..BUCKET_SLOT_COUNT).map(|_| None).collect();
+        let mut additions: Vec<Option<Box<Addition>>> = Vec::new();
         let mut hash_count = 0;
         for id in ids {
             if let Some(index) = get_bucket_index(height, id.get_expiry()) {
+                if index >= additions.len() {
+                    additions.resize_with(index + 1, || None);
+                }
                 additions[index].get_or_insert_default().hashes.push(id.hash);
                 hash_count += 1;
             }
@@ -92,27 +96,29 @@ impl Window {
             }
             addition.accumulator.append_hashes(&addition.hashes);
         });
-        WindowOverlay { height, additions, hash_count }
+        let mut records = get_records_above(&self.records, height).to_vec();
+        let retained_count = records.len();
+        for (expiry, addition) in (height + 1..).zip(&additions) {
+            let Some(addition) = addition else { continue };
+            let record = addition.accumulator.get_record(expiry);
+            match records[..retained_count].binary_search_by_key(&expiry, |record| record.key) {
+                Ok(index) => records[index] = record,
+                Err(_) => records.push(record),
+            }
+        }
+        records.sort_by_key(|record| record.key);
+        WindowOverlay { height, additions, hash_count, records }
     }
 
-    /// Returns `window_root` (E16) of the committed window, or of the window with `overlay` merged.
-    pub fn compute_root(&self, workers: &Workers, overlay: Option<&WindowOverlay>) -> Digest {
-        let height = overlay.map_or(self.height, |overlay| overlay.height);
-        let get_record = |index: usize| {
-            let expiry = height + 1 + index as u64;
-            let accumulator = match overlay.and_then(|overlay| overlay.additions[index].as_ref()) {
-                Some(addition) => &addition.accumulator,
-                None => &self.get_bucket(expiry)?.accumulator,
-            };
-            Some(WindowRecord { expiry, bucket_root: *accumulator.get_root() })
-        };
-        let records: Vec<_> = (0..BUCKET_SLOT_COUNT).filter_map(get_record).collect();
-        commit_records(workers, Tag::Window, &records)
+    /// Returns `window_root` (E16) of the committed window.
+    pub fn compute_root(&self, workers: &Workers) -> Digest {
+        commit_records(workers, Tag::Window, &self.records)
     }
 
     pub fn merge_overlay(&mut self, workers: &Workers, overlay: WindowOverlay) -> Result<()> {
-        self.buckets.drain(..(overlay.height - self.height).min(MAX_LIFETIME) as usize);
-        self.buckets.resize_with(BUCKET_SLOT_COUNT, || None);
+        self.buckets.drain(..self.buckets.len().min((overlay.height - self.height) as usize));
+        self.buckets.resize_with(self.buckets.len().max(overlay.additions.len()), || None);
+        self.records = overlay.records;
         self.height = overlay.height;
         let entries = self.buckets.iter_mut().zip(overlay.additions);
         let tasks: Vec<_> = entries.filter_map(|(bucket, addition)| Some((bucket, addition?))).collect();

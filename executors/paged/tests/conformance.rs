@@ -1,4 +1,4 @@
-//! Replays `spec/vectors/*.json` against the binary, and checks the parallel paths that small vectors do not reach.
+//! Replays `spec/vectors` against the binary, and checks the parallel paths that small vectors do not reach.
 
 use std::io::{Read, Write};
 use std::path::Path;
@@ -9,12 +9,12 @@ use serde_json::Value;
 struct Executor(Child);
 
 impl Executor {
-    fn start_process(thread_count: u32, chain_id: &[u8]) -> Self {
+    fn start_process(version: u32, thread_count: u32, chain_id: &[u8]) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_qledger-executor-paged"));
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let mut executor = Self(child);
-        let hello = [&1u32.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
-        assert_eq!(executor.send_request(1, &hello).unwrap(), b"\x01\0\0\0paged");
+        let hello = [&version.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
+        assert_eq!(executor.send_request(1, &hello).unwrap(), [&version.to_le_bytes()[..], b"paged"].concat());
         executor
     }
 
@@ -55,12 +55,19 @@ fn decode_hex(value: &Value) -> Option<Vec<u8>> {
 #[test]
 fn replays_conformance_vectors() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../spec/vectors");
-    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths = [directory.join("version-2"), directory.clone()]
+        .into_iter()
+        .flat_map(|path| path.read_dir().unwrap())
+        .map(|entry| entry.unwrap().path());
     let paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|extension| extension == "json")).collect();
     assert!(!paths.is_empty(), "no vectors in {directory:?}");
     for path in paths {
         let vector: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        let mut executor = Executor::start_process(4, &decode_hex(&vector["chain_id"]).unwrap());
+        let mut executor = Executor::start_process(
+            vector["version"].as_u64().unwrap() as u32,
+            4,
+            &decode_hex(&vector["chain_id"]).unwrap(),
+        );
         let mut reply = executor.import_checkpoint(&decode_hex(&vector["checkpoint"]).unwrap());
         assert_eq!(reply.clone().ok(), decode_hex(&vector["state_root"]), "{path:?}: import");
         for step in vector["steps"].as_array().unwrap() {
@@ -107,7 +114,7 @@ fn execute_apply_and_import_agree_on_large_blocks() {
     accounts.iter_mut().for_each(|account| account[32] = 100);
     let mut hashes = Vec::new();
     let [mut parallel, mut sequential, mut follower] = [4, 1, 4].map(|thread_count| {
-        let mut executor = Executor::start_process(thread_count, &[9; 32]);
+        let mut executor = Executor::start_process(1, thread_count, &[9; 32]);
         executor.import_checkpoint(&encode_checkpoint(0, &accounts, &[])).unwrap();
         executor
     });
@@ -137,7 +144,7 @@ fn execute_apply_and_import_agree_on_large_blocks() {
             accounts.resize(accounts.len().max(id + 1), [0; 48]);
             accounts[id].copy_from_slice(&change[4..]);
         }
-        let mut importer = Executor::start_process(4, &[9; 32]);
+        let mut importer = Executor::start_process(1, 4, &[9; 32]);
         assert_eq!(importer.import_checkpoint(&encode_checkpoint(height, &accounts, &hashes)).unwrap(), reply[..32]);
         importer.assert_exit(true);
     }

@@ -1,0 +1,159 @@
+//! The committed accounts or hold slots, in fixed-size pages. Each page is one Merkle leaf (E16, V21).
+
+use std::sync::{Mutex, PoisonError};
+
+use anyhow::Result;
+use bytemuck::Zeroable;
+
+use crate::hashing::{GROUP_SIZE, HashQueue, Tag, hash_commitment, hash_groups, hash_leaf};
+use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::records::{Change, Digest};
+use crate::totals::{PagedRecord, Totals};
+use crate::tree::{Node, Tree, TreeOverlay, get_split_level};
+use crate::workers::Workers;
+
+type Page<T> = [T; GROUP_SIZE];
+
+/// 6 MiB, a multiple of the huge page size, so that two threads never fault the same page.
+const LOAD_TASK_PAGES: usize = 16_384;
+/// 192 KiB, so that the pages are hashed while they are in the L2 cache.
+const LOAD_READ_PAGES: usize = 512;
+const MIN_TASK_CHANGES: usize = 256;
+const MAX_TASK_COUNT: usize = 64;
+const PAGE_PREFETCH_DISTANCE: usize = 4;
+
+fn get_page_index<T>(change: &Change<T>) -> usize {
+    change.id as usize / GROUP_SIZE
+}
+
+pub struct PageStore<T> {
+    pages: MappedArray<Page<T>>,
+    record_count: usize,
+    tree: Tree,
+    totals: Totals,
+}
+
+impl<T: PagedRecord> PageStore<T> {
+    /// Loads `record_count` records. `read_records(first_id, buffer)` fills `buffer`, starting at `first_id`.
+    pub fn load_records(
+        workers: &Workers,
+        record_count: usize,
+        read_records: impl Fn(usize, &mut [T]) -> Result<()> + Sync,
+    ) -> Result<Self> {
+        let (mut pages, mut leaves) = (MappedArray::<Page<T>>::default(), MappedArray::<Digest>::default());
+        pages.resize(record_count.div_ceil(GROUP_SIZE))?;
+        leaves.resize(pages.len())?;
+        let records = &mut pages.as_flattened_mut()[..record_count];
+        let tasks = records.chunks_mut(LOAD_TASK_PAGES * GROUP_SIZE).zip(leaves.chunks_mut(LOAD_TASK_PAGES));
+        let mut totals = Totals::default();
+        let shared_totals = Mutex::new(&mut totals);
+        workers.try_run_tasks(record_count, tasks.enumerate(), |(task_index, (records, leaves))| {
+            let mut task_totals = Totals::default();
+            let mut first_id = task_index * LOAD_TASK_PAGES * GROUP_SIZE;
+            for (records, leaves) in
+                records.chunks_mut(LOAD_READ_PAGES * GROUP_SIZE).zip(leaves.chunks_mut(LOAD_READ_PAGES))
+            {
+                read_records(first_id, records)?;
+                first_id += records.len();
+                hash_groups(records, leaves);
+                records.iter().for_each(|record| task_totals.add_record(record, 1));
+            }
+            shared_totals.lock().unwrap_or_else(PoisonError::into_inner).add_totals(&task_totals);
+            Ok(())
+        })?;
+        Ok(Self { pages, record_count, tree: Tree::from_leaves(workers, leaves)?, totals })
+    }
+
+    pub fn get_totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    pub fn get_records(&self) -> &[T] {
+        &self.pages.as_flattened()[..self.record_count]
+    }
+
+    pub fn compute_root(&self) -> Digest {
+        hash_commitment(T::TAG, self.record_count, &self.tree.get_root())
+    }
+
+    fn count_records_after(&self, changes: &[Change<T>]) -> usize {
+        self.record_count.max(changes.last().map_or(0, |change| change.id as usize + 1))
+    }
+
+    /// Returns the commitment with `changes` applied, and stores the dirty tree nodes in `overlay`. The ids of
+    /// `changes` are strictly ascending and leave no gap after the committed records.
+    pub fn build_overlay(&self, workers: &Workers, changes: &[Change<T>], overlay: &mut TreeOverlay) -> Digest {
+        let record_count = self.count_records_after(changes);
+        let page_count = record_count.div_ceil(GROUP_SIZE);
+        let runs = split_changes(changes, get_split_level(page_count));
+        let root = self.tree.build_overlay(workers, overlay, page_count, &runs, |run, leaves| {
+            self.hash_dirty_pages(run, record_count, leaves);
+        });
+        hash_commitment(T::TAG, record_count, &root)
+    }
+
+    fn hash_dirty_pages(&self, changes: &[Change<T>], record_count: usize, leaves: &mut Vec<Node>) {
+        let pages = &*self.pages;
+        let groups = changes.chunk_by(|left, right| get_page_index(left) == get_page_index(right));
+        let mut upcoming_groups = groups.clone().skip(PAGE_PREFETCH_DISTANCE);
+        let mut queue = HashQueue::new(Tag::Leaf);
+        for group in groups {
+            if let Some(upcoming) = upcoming_groups.next() {
+                prefetch_record(pages, get_page_index(&upcoming[0]));
+            }
+            let page_index = get_page_index(&group[0]);
+            let mut page = pages.get(page_index).copied().unwrap_or_else(Page::zeroed);
+            for change in group {
+                page[change.id as usize % GROUP_SIZE] = change.record;
+            }
+            let page_length = GROUP_SIZE.min(record_count - page_index * GROUP_SIZE);
+            let position = leaves.len();
+            leaves.push(Node { index: page_index as u32, digest: Digest::default() });
+            if page_length == GROUP_SIZE {
+                queue.push_input(position, page, |leaf, digest| leaves[leaf].digest = digest);
+            } else {
+                leaves[position].digest = hash_leaf(&page[..page_length]);
+            }
+        }
+        queue.flush_digests(|leaf, digest| leaves[leaf].digest = digest);
+    }
+
+    /// Commits `changes` and the `overlay` that `build_overlay` computed for them.
+    pub fn merge_overlay(&mut self, workers: &Workers, changes: &[Change<T>], overlay: &TreeOverlay) -> Result<()> {
+        self.record_count = self.count_records_after(changes);
+        self.pages.resize(self.record_count.div_ceil(GROUP_SIZE))?;
+        let range_length = self.record_count.div_ceil(MAX_TASK_COUNT).max(1);
+        let shared_totals = Mutex::new(&mut self.totals);
+        let ranges = self.pages.as_flattened_mut().chunks_mut(range_length).enumerate();
+        workers.run_tasks(changes.len(), ranges, |(range_index, records)| {
+            let first_id = range_index * range_length;
+            let find_change = |id| changes.partition_point(|change| (change.id as usize) < id);
+            let run = &changes[find_change(first_id)..find_change(first_id + records.len())];
+            let mut task_totals = Totals::default();
+            for (position, change) in run.iter().enumerate() {
+                if let Some(upcoming) = run.get(position + PREFETCH_DISTANCE) {
+                    prefetch_record(records, upcoming.id as usize - first_id);
+                }
+                let record = &mut records[change.id as usize - first_id];
+                task_totals.add_record(record, -1);
+                *record = change.record;
+                task_totals.add_record(record, 1);
+            }
+            shared_totals.lock().unwrap_or_else(PoisonError::into_inner).add_totals(&task_totals);
+        });
+        self.tree.merge_overlay(workers, overlay)
+    }
+}
+
+/// Splits `changes` into runs of similar length that do not share a subtree at `split_level`.
+fn split_changes<T>(mut changes: &[Change<T>], split_level: usize) -> Vec<&[Change<T>]> {
+    let run_length = changes.len().div_ceil(MAX_TASK_COUNT).max(MIN_TASK_CHANGES);
+    let mut runs = Vec::new();
+    while !changes.is_empty() {
+        let last_subtree = get_page_index(&changes[run_length.min(changes.len()) - 1]) >> split_level;
+        let end = changes.partition_point(|change| get_page_index(change) >> split_level <= last_subtree);
+        runs.push(&changes[..end]);
+        changes = &changes[end..];
+    }
+    runs
+}

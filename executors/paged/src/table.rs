@@ -1,0 +1,295 @@
+//! The transaction rules as data: one row per kind and rule version, which `interpreter.rs` evaluates.
+
+use Check::*;
+use Effect::*;
+use Role::{Recipient, Sender};
+
+#[derive(Clone, Copy)]
+pub enum Role {
+    Sender,
+    Recipient,
+}
+
+/// The meaning of a body's `value` (V7).
+#[derive(Clone, Copy, PartialEq)]
+pub enum Value {
+    Zero,
+    Amount,
+    Member,
+    Flags,
+    AccountId,
+}
+
+/// The meaning of a body's `target` (V7).
+#[derive(Clone, Copy, PartialEq)]
+pub enum Target {
+    Empty,
+    AccountId,
+    Key,
+    NewHold,
+    HoldReference,
+    Leg,
+}
+
+/// A condition that rejects a transaction (E9, V13, V14).
+#[derive(Clone, Copy)]
+pub enum Check {
+    UnknownSender,
+    WrongKey,
+    DeadlinePassed,
+    UnknownRecipient,
+    SelfTransfer,
+    ZeroAmount,
+    InsufficientFunds(Role),
+    BalanceOverflow,
+    AccountLimit,
+    Duplicate,
+    UnusableKey,
+    DebitsFrozen(Role),
+    CreditsFrozen,
+    UnknownMember,
+    NotNamedMember,
+    NotRecipientMember,
+    NotIssuer,
+    AccountQuota,
+    HasMember,
+    NoMember,
+    SupplyOverflow,
+    UnknownHold,
+    HoldExpired,
+    NewHoldExpired,
+    HoldExists,
+    HoldQuota,
+    ExceedsHold,
+}
+
+pub const SETTLED: u8 = 0;
+pub const GROUP_FAILED: u8 = 25;
+
+impl Check {
+    pub fn get_status(self) -> u8 {
+        match self {
+            UnknownSender => 1,
+            WrongKey => 2,
+            DeadlinePassed => 3,
+            UnknownRecipient => 4,
+            SelfTransfer => 5,
+            ZeroAmount => 6,
+            InsufficientFunds(_) => 7,
+            BalanceOverflow => 8,
+            AccountLimit => 9,
+            Duplicate => 10,
+            UnusableKey => 11,
+            DebitsFrozen(_) => 12,
+            CreditsFrozen => 13,
+            UnknownMember => 14,
+            NotNamedMember | NotRecipientMember | NotIssuer => 15,
+            AccountQuota => 16,
+            HasMember => 17,
+            NoMember => 18,
+            SupplyOverflow => 19,
+            UnknownHold => 20,
+            HoldExpired | NewHoldExpired => 21,
+            HoldExists => 22,
+            HoldQuota => 23,
+            ExceedsHold => 24,
+        }
+    }
+}
+
+/// The `detail` of a release receipt (V19).
+#[derive(Clone, Copy)]
+pub enum Cause {
+    Posted = 1,
+    Voided = 2,
+    Expired = 3,
+}
+
+/// One step of settlement (E10, V15). After the last, the interpreter increments the sender's entry count.
+#[derive(Clone, Copy)]
+pub enum Effect {
+    Debit(Role),
+    CreditRecipient,
+    /// Increments the recipient's entry count, and copies it and the balance to the receipt.
+    RecordRecipientEntry,
+    /// Appends an all-zero account, which becomes the recipient.
+    AppendAccount,
+    SetKey(Role),
+    AssignOpeningMember,
+    JoinMember,
+    SetFreezeFlags,
+    IncreaseSupply,
+    DecreaseSupply,
+    StoreHold,
+    ReleaseHold(Cause),
+}
+
+pub struct Rule {
+    pub value: Value,
+    pub target: Target,
+    pub checks: &'static [Check],
+    pub effects: &'static [Effect],
+}
+
+/// V13: the checks that precede those of every kind. Only a unique body can be a duplicate.
+pub const SENDER_CHECKS: &[Check] = &[UnknownSender, WrongKey, Duplicate];
+
+/// E9 and E10, indexed by `kind - 1`.
+pub static VERSION_1_RULES: [Rule; 3] = [
+    Rule {
+        checks: &[
+            DeadlinePassed,
+            UnknownRecipient,
+            SelfTransfer,
+            ZeroAmount,
+            InsufficientFunds(Sender),
+            BalanceOverflow,
+        ],
+        ..TRANSFER
+    },
+    Rule { checks: &[DeadlinePassed, ZeroAmount, InsufficientFunds(Sender), AccountLimit], ..OPEN_ACCOUNT },
+    Rule { checks: &[DeadlinePassed], ..ROTATE_KEY },
+];
+
+/// V14 and V15, indexed by `kind - 1`.
+pub static VERSION_2_RULES: [Rule; 14] = [
+    TRANSFER,
+    OPEN_ACCOUNT,
+    ROTATE_KEY,
+    CANCEL,
+    OPEN_MEMBER_ACCOUNT,
+    JOIN_MEMBER,
+    FREEZE,
+    REPLACE_KEY,
+    FUND,
+    DEFUND,
+    HOLD,
+    POST,
+    VOID,
+    LEG,
+];
+
+const TRANSFER: Rule = Rule {
+    value: Value::Amount,
+    target: Target::AccountId,
+    checks: &[
+        DeadlinePassed,
+        UnknownRecipient,
+        SelfTransfer,
+        ZeroAmount,
+        DebitsFrozen(Sender),
+        CreditsFrozen,
+        InsufficientFunds(Sender),
+    ],
+    effects: &[Debit(Sender), CreditRecipient, RecordRecipientEntry],
+};
+
+const OPEN_ACCOUNT: Rule = Rule {
+    value: Value::Amount,
+    target: Target::Key,
+    checks: &[DeadlinePassed, ZeroAmount, DebitsFrozen(Sender), InsufficientFunds(Sender), AccountLimit, UnusableKey],
+    effects: &[AppendAccount, SetKey(Recipient), Debit(Sender), CreditRecipient, RecordRecipientEntry],
+};
+
+const ROTATE_KEY: Rule = Rule {
+    value: Value::Zero,
+    target: Target::Key,
+    checks: &[DeadlinePassed, UnusableKey],
+    effects: &[SetKey(Sender)],
+};
+
+const CANCEL: Rule = Rule { value: Value::Zero, target: Target::Empty, checks: &[DeadlinePassed], effects: &[] };
+
+const OPEN_MEMBER_ACCOUNT: Rule = Rule {
+    value: Value::Member,
+    target: Target::Key,
+    checks: &[DeadlinePassed, UnknownMember, NotNamedMember, AccountQuota, AccountLimit, UnusableKey],
+    effects: &[AppendAccount, SetKey(Recipient), AssignOpeningMember, RecordRecipientEntry],
+};
+
+const JOIN_MEMBER: Rule = Rule {
+    value: Value::Member,
+    target: Target::Empty,
+    checks: &[DeadlinePassed, UnknownMember, HasMember],
+    effects: &[JoinMember],
+};
+
+const FREEZE: Rule = Rule {
+    value: Value::Flags,
+    target: Target::AccountId,
+    checks: &[DeadlinePassed, UnknownRecipient, NoMember, NotRecipientMember],
+    effects: &[SetFreezeFlags, RecordRecipientEntry],
+};
+
+const REPLACE_KEY: Rule = Rule {
+    value: Value::AccountId,
+    target: Target::Key,
+    checks: &[DeadlinePassed, UnknownRecipient, NoMember, NotRecipientMember, UnusableKey],
+    effects: &[SetKey(Recipient), RecordRecipientEntry],
+};
+
+const FUND: Rule = Rule {
+    value: Value::Amount,
+    target: Target::AccountId,
+    checks: &[
+        DeadlinePassed,
+        NotIssuer,
+        UnknownRecipient,
+        SelfTransfer,
+        ZeroAmount,
+        NoMember,
+        CreditsFrozen,
+        SupplyOverflow,
+    ],
+    effects: &[IncreaseSupply, CreditRecipient, RecordRecipientEntry],
+};
+
+const DEFUND: Rule = Rule {
+    value: Value::Amount,
+    target: Target::AccountId,
+    checks: &[
+        DeadlinePassed,
+        NotIssuer,
+        UnknownRecipient,
+        SelfTransfer,
+        ZeroAmount,
+        NoMember,
+        DebitsFrozen(Recipient),
+        InsufficientFunds(Recipient),
+    ],
+    effects: &[DecreaseSupply, Debit(Recipient), RecordRecipientEntry],
+};
+
+const HOLD: Rule = Rule {
+    value: Value::Amount,
+    target: Target::NewHold,
+    checks: &[
+        DeadlinePassed,
+        UnknownRecipient,
+        SelfTransfer,
+        ZeroAmount,
+        DebitsFrozen(Sender),
+        CreditsFrozen,
+        InsufficientFunds(Sender),
+        NewHoldExpired,
+        HoldExists,
+        HoldQuota,
+    ],
+    effects: &[Debit(Sender), StoreHold],
+};
+
+const POST: Rule = Rule {
+    value: Value::Amount,
+    target: Target::HoldReference,
+    checks: &[DeadlinePassed, UnknownHold, HoldExpired, ZeroAmount, ExceedsHold, DebitsFrozen(Sender), CreditsFrozen],
+    effects: &[ReleaseHold(Cause::Posted), Debit(Sender), CreditRecipient, RecordRecipientEntry],
+};
+
+const VOID: Rule = Rule {
+    value: Value::Zero,
+    target: Target::HoldReference,
+    checks: &[DeadlinePassed, UnknownHold],
+    effects: &[ReleaseHold(Cause::Voided)],
+};
+
+const LEG: Rule = Rule { target: Target::Leg, ..TRANSFER };
