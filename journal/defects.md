@@ -50,3 +50,6 @@ tests are new: a pruned block that is proposed again, which nothing had caught, 
 
 Measured on a loaded 32-core machine: 2 to 10 s per patch, and 21 s for the API's. The first build of the dependencies takes
 longer than all patches together. Simulator checks stop at the first failing seed of 300.
+
+All 35 patches took 4 min 42 s and 25 CPU minutes from an empty directory (measured once, with 3 copies, 10 build jobs, dependencies at
+`opt-level=3` and a load average near 50).

@@ -30,5 +30,7 @@ adds a message delay to every transfer.
 - Extrapolated: a read that meets precommits in flight also waits for finality and the commit, about 250 ms in all. If all 320 nodes read continuously,
   each handles 3,200 more replica events per second, about as many as consensus causes. That cost is not measured.
 - Measured once on loopback, with 4 validators and an observer, 250 ms blocks, `opt-level=1` and a loaded machine: sequential reads have p50 2 ms and p99 22 ms.
+- Measured with `wrk -c400` against one of 4 validators, in three alternating runs of 4 s on that build and machine: 53,000 to 59,000 reads/s with p99 13 to 16 ms.
+  With `min_height` it is 99,000 to 124,000 with p99 7 to 12 ms. The load is closed-loop, so the 4 ms between barriers lowers its rate.
 
 A wrong guess: the far region was expected to get almost no queries from the start. The first two barriers ask it, because no round trip is measured yet.
