@@ -14,7 +14,7 @@ use crate::{BucketSize, Layout};
 pub fn build_account(seed: u64) -> Account {
     let mut key = PublicKey::ZERO;
     key.0[..8].copy_from_slice(&seed.to_le_bytes());
-    Account { entry_count: (seed / 3).into(), ..Account::new(key, !seed >> 24) }
+    Account { entry_count: (seed / 3).into(), ..Account::new(key, !seed) }
 }
 
 /// A receipt that holds only an id, which is all that the state reads.

@@ -193,7 +193,7 @@ nonce: 0,
                 let Some(stored) = self.blocks.get(&received.height).and_then(|block| block.proposal.clone()) else {
                     return;
                 };
-                Event::ProposalLoaded { stored, received }
+                Event::ProposalLoaded { stored: Some(stored), received }
             }
             Effect::Report(Report::EvidenceFound(evidence)) => {
                 return assert_eq!(evidence.get_offender(), BYZANTINE_ID, "{evidence:?} accuses an honest validator");

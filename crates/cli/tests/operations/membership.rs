@@ -113,3 +113,17 @@ fn wrong_keys_are_refused_offline_or_ignored_at_submission() {
     let rotate = "membership rotate 0 --validator-key devnet/operators/0.key --operator-key devnet/operators/0.key";
     workspace.assert_failure(&format!("{rotate} --output rotation.json"), 1, "which the node must not hold");
 }
+
+#[test]
+fn replaced_operator_key_signs_no_swap() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet();
+    let (old_path, config_path) =
+        (devnet.get_layout().get_operator_key_path(1), devnet.get_layout().get_config_path(1));
+    workspace.run_command("key generate new.key");
+    workspace.run_command("membership propose operator-key 1 new.key");
+    let swap = format!("swap --config {} --to paged --operator-key", config_path.display());
+    wait_until(|| devnet.get_layout().build_admin_client(1).get_status().unwrap().membership.change_count == 1);
+    workspace.assert_failure(&format!("{swap} {}", old_path.display()), 1, "operator key");
+    workspace.run_command(&format!("{swap} new.key"));
+}
