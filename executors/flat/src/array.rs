@@ -47,7 +47,10 @@ impl Storage {
         let mapping_bytes = (byte_count + byte_count / 8).next_multiple_of(HUGE_PAGE_BYTES);
         match self {
             Self::Heap(bytes) if byte_count < HUGE_PAGE_BYTES && old_bytes < MAX_COPIED_BYTES => {
-                bytes.resize(byte_count, 0);
+                // Heap headroom is resident, and counts against the memory limit per window hash.
+                let heap_bytes = min_bytes + old_bytes / 8;
+                bytes.reserve_exact(heap_bytes - old_bytes);
+                bytes.resize(heap_bytes, 0);
             }
             #[cfg(target_os = "linux")]
             // SAFETY: the mapping is anonymous, so all of the new length is valid memory, and `&mut self` excludes

@@ -1,6 +1,6 @@
 //! One bucket of the replay window (E3): an append-only hash list, its Merkle tree and a membership table.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -22,14 +22,14 @@ const MIGRATION_RATE: usize = 3;
 const MIN_PREFAULT_SLOTS: usize = 1 << 21;
 
 /// Senders choose transaction hashes by trial, so the table hash has a per-process key from the operating system.
-static TABLE_HASHER: LazyLock<SeedableRandomState> = LazyLock::new(|| {
+pub static TABLE_HASHER: LazyLock<SeedableRandomState> = LazyLock::new(|| {
     static SEED: LazyLock<SharedSeed> = LazyLock::new(|| SharedSeed::from_u64(RandomState::new().hash_one(0)));
     SeedableRandomState::with_seed(RandomState::new().hash_one(1), &SEED)
 });
 
 #[inline]
-pub fn compute_table_key(hash: &TransactionHash) -> u64 {
-    TABLE_HASHER.hash_one(hash)
+pub fn compute_table_key(value: &impl Hash) -> u64 {
+    TABLE_HASHER.hash_one(value)
 }
 
 /// A linear-probing table of list indexes. A slot is 0 if vacant; otherwise its bits within `mask` hold the list
@@ -182,11 +182,17 @@ impl Bucket {
     }
 
     #[inline]
-    pub fn prefetch_slots(&self, key: u64) {
+    pub fn prefetch_slots(&self, hash: &TransactionHash) {
+        let key = compute_table_key(hash);
         self.table.prefetch_slot(key);
         if let Some(migration) = &self.migration {
             migration.table.prefetch_slot(key);
         }
+    }
+
+    pub fn contains_hash(&self, hash: &TransactionHash) -> bool {
+        let mut tables = self.migration.iter().map(|migration| &migration.table).chain([&self.table]);
+        tables.any(|table| table.find_vacant_slot(&self.hashes, hash, compute_table_key(hash)).is_none())
     }
 
     /// Appends `hash` unless it is present, and returns whether it was appended. Requires a reserved slot.

@@ -1,18 +1,30 @@
 //! A qledger executor that keeps the state in contiguous arrays and updates it in place under an undo log.
 //!
-//! Rule numbers refer to `spec/execution.md` (`E1`, ...) and `spec/executor-protocol.md` (`X1`, ...).
+//! Rule numbers refer to `spec/execution.md` (`E1`, ...), `spec/execution-2.md` (`V1`, ...) and
+//! `spec/executor-protocol.md` (`X1`, ...).
 
-mod accounts;
+mod admission;
 mod array;
+mod block;
 mod bucket;
 mod checkpoint;
 mod hashing;
+mod holds;
+mod keys;
 mod layout;
+mod ledger;
 mod merkle;
 mod parallel;
+mod payment_index;
+mod payments;
 mod protocol;
+mod receipts;
 mod rules;
+mod settings;
 mod state;
+mod status;
+mod table;
+mod transaction;
 mod window;
 
 use std::fs::File;

@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 use zerocopy::little_endian::U32;
 
 use crate::array::{Array, PREFETCH_DISTANCE, prefetch_element, prefetch_slice};
-use crate::hashing::{BatchHasher, LANE_COUNT, Tag, hash_parts};
+use crate::hashing::{LANE_COUNT, Tag, hash_parts, hash_payloads};
 use crate::layout::{Digest, Record, define_records};
 use crate::parallel::join_tasks;
 
@@ -56,7 +56,7 @@ impl<T: Record, const GROUP_SIZE: usize> MerkleTree<T, GROUP_SIZE> {
     /// Returns `commit(tag, records, GROUP_SIZE)` (E15) for the records of the last update.
     pub fn compute_commitment(&self) -> Digest {
         let root = self.levels.last().map_or([0; 32], |level| level[0]);
-        hash_parts(&[&[self.tag as u8], &(self.record_count as u64).to_le_bytes(), &root])
+        hash_parts(self.tag, [&(self.record_count as u64).to_le_bytes()[..], &root])
     }
 
     /// Rehashes the leaves of `records[first_index..]` and returns the commitment.
@@ -194,19 +194,28 @@ impl Subtree<'_> {
             indexes = other_indexes;
         }
 
-        let mut hasher = BatchHasher::new(&[tag as u8], stride, indexes.len());
+        let mut digests = [Digest::default(); LANE_COUNT];
         let mut next_indexes = indexes.iter().skip(LANE_COUNT);
         for batch in indexes.chunks(LANE_COUNT) {
-            let digests = hasher.hash_payloads(batch.iter().map(|&index| {
-                prefetch_element(nodes, index);
+            hash_payloads(&[tag as u8], &mut digests[..batch.len()], |lane| {
+                prefetch_element(nodes, batch[lane]);
                 if let Some(&next_index) = next_indexes.next() {
                     prefetch_slice(get_payload(next_index));
                 }
-                get_payload(index)
-            }));
-            for (&index, digest) in batch.iter().zip(digests) {
-                store_node(nodes, index, digest.0);
+                get_payload(batch[lane])
+            });
+            for (&index, digest) in batch.iter().zip(&digests) {
+                store_node(nodes, index, *digest);
             }
         }
     }
+}
+
+/// Returns the level above `level` (E14).
+pub fn compute_parent_level(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let mut parents = vec![Digest::default(); pairs.len()];
+    hash_payloads(&[Tag::Node as u8], &mut parents, |index| pairs[index].as_bytes());
+    parents.extend(unpaired);
+    parents
 }

@@ -49,6 +49,9 @@ pub fn join_tasks<A: Send, B: Send>(left: impl FnOnce() -> A + Send, right: impl
 /// Calls `consume` for each of `items` in order, while another thread produces the following items.
 /// `items` must not call this module's helpers: a producer that waits in one could steal the consumer and deadlock.
 pub fn run_pipeline<T: Send>(mut items: impl Iterator<Item = T> + Send, consume: impl FnMut(T) + Send) {
+    if !is_worker_thread() {
+        return items.for_each(consume);
+    }
     let (sender, receiver) = mpsc::channel();
     // The calling thread runs the producer first and never blocks, so a single thread suffices.
     join_tasks(move || items.try_for_each(|item| sender.send(item)).is_ok(), || receiver.into_iter().for_each(consume));

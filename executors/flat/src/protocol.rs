@@ -1,4 +1,4 @@
-//! Framing, phases and request dispatch (X1 to X8).
+//! Framing, phases and request dispatch (X1 to X9).
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
@@ -7,13 +7,13 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::array::Array;
+use crate::block::Block;
 use crate::checkpoint::import_checkpoint;
-use crate::layout::{Body, Change, Digest, MAX_BLOCK_TRANSACTIONS, Record, TransactionId, define_records};
+use crate::layout::{Account, Change, Digest, Record, RuleVersion, SettingsHeader, define_records};
 use crate::parallel::Workers;
-use crate::rules::Block;
-use crate::state::State;
+use crate::settings::Settings;
+use crate::state::{PendingBlock, State, WriteSet};
 
-const PROTOCOL_VERSION: u32 = 1;
 const IMPLEMENTATION_NAME: &[u8] = b"flat";
 const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
 const MAX_THREAD_COUNT: u32 = 1024;
@@ -28,6 +28,8 @@ const APPLY: u8 = 3;
 const EXECUTE: u8 = 4;
 const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
+const APPLY_2: u8 = 7;
+const EXECUTE_2: u8 = 8;
 const FAILURE: u8 = 255;
 
 define_records! {
@@ -42,12 +44,6 @@ define_records! {
         chain_id: Digest,
     }
 
-    struct ApplyHeader {
-        new_height: U64,
-        change_count: U32,
-        id_count: U32,
-    }
-
     struct ExecuteHeader {
         height: U64,
         time_ms: U64,
@@ -58,6 +54,7 @@ define_records! {
 
 /// The parameters of `hello`.
 struct Session {
+    max_version: RuleVersion,
     chain_id: Digest,
     workers: Workers,
 }
@@ -66,10 +63,17 @@ enum Phase {
     New,
     Empty(Session),
     Ready(Session, Box<State>),
-    Pending(Session, Box<State>),
+    Pending(Session, Box<State>, Box<PendingBlock>),
 }
 
 impl Phase {
+    fn get_max_version(&self) -> RuleVersion {
+        match self {
+            Self::New => RuleVersion::Two,
+            Self::Empty(session) | Self::Ready(session, ..) | Self::Pending(session, ..) => session.max_version,
+        }
+    }
+
     fn get_name(&self) -> &'static str {
         match self {
             Self::New => "new",
@@ -104,35 +108,45 @@ fn process_frames(input: &mut impl BufRead, output: &mut impl Write) -> Result<(
 
         // X2: the type and the phase are checked before the payload is read.
         let length = length as usize;
+        let version = if matches!(frame_type, APPLY_2 | EXECUTE_2) { RuleVersion::Two } else { RuleVersion::One };
+        ensure!(version <= phase.get_max_version(), "unknown request type {frame_type} after hello with version 1");
         phase = match (frame_type, phase) {
             (HELLO, Phase::New) => Phase::Empty(handle_hello(read_payload(input, &mut buffer, length)?, output)?),
             (IMPORT, Phase::Empty(mut session)) => {
                 let state = handle_import(&mut session, read_payload(input, &mut buffer, length)?, output)?;
                 Phase::Ready(session, Box::new(state))
             }
-            (APPLY, Phase::Ready(mut session, mut state)) => {
-                handle_apply(&mut session, &mut state, read_payload(input, &mut buffer, length)?, output)?;
+            (APPLY | APPLY_2, Phase::Ready(mut session, mut state)) => {
+                let write_set = parse_write_set(version, read_payload(input, &mut buffer, length)?)?;
+                let item_count = length / size_of::<Change<Account>>();
+                let root = session.workers.run_task(item_count, || state.apply_write_set(&write_set))?;
+                write_frame(output, frame_type, &[&root])?;
                 Phase::Ready(session, state)
             }
-            (EXECUTE, Phase::Ready(mut session, mut state)) => {
-                handle_execute(&mut session, &mut state, read_payload(input, &mut buffer, length)?, output)?;
-                Phase::Pending(session, state)
+            (EXECUTE | EXECUTE_2, Phase::Ready(mut session, mut state)) => {
+                let (block, with_outputs) = parse_block(version, read_payload(input, &mut buffer, length)?)?;
+                let execute_block = || state.execute_block(&session.chain_id, &block);
+                let pending = session.workers.run_task(block.bodies.len(), execute_block)?;
+                write_execute_reply(output, frame_type, &pending, with_outputs.then_some(&state))?;
+                Phase::Pending(session, state, Box::new(pending))
             }
-            (COMMIT | DISCARD, Phase::Pending(mut session, mut state)) => {
+            (COMMIT | DISCARD, Phase::Pending(mut session, mut state, pending)) => {
                 ensure!(length == 0, "request type {frame_type} has a payload of {length} bytes, expected 0");
                 if frame_type == COMMIT {
-                    state.commit_block();
+                    state.commit_block(&pending);
                 } else {
                     let change_count = state.get_outputs().1.len();
                     session.workers.run_task(change_count, || {
-                        state.discard_block();
+                        state.discard_block(&pending);
                         Ok(())
                     })?;
                 }
                 write_frame(output, frame_type, &[])?;
                 Phase::Ready(session, state)
             }
-            (HELLO..=DISCARD, phase) => bail!("request type {frame_type} is not allowed in phase {}", phase.get_name()),
+            (HELLO..=EXECUTE_2, phase) => {
+                bail!("request type {frame_type} is not allowed in phase {}", phase.get_name())
+            }
             _ => bail!("unknown request type {frame_type}"),
         };
         if length > MAX_RETAINED_PAYLOAD_BYTES {
@@ -176,6 +190,14 @@ fn take_records<'a, T: Record>(payload: &mut &'a [u8], record_count: usize, name
     Ok(records)
 }
 
+fn take_record<T: Record + 'static>(payload: &mut &[u8], name: &str) -> Result<T> {
+    Ok(take_records(payload, 1, name)?[0])
+}
+
+fn take_count(payload: &mut &[u8], name: &str) -> Result<usize> {
+    Ok(take_record::<U32>(payload, name)?.get() as usize)
+}
+
 fn check_payload_end(remainder: &[u8], request_name: &str) -> Result<()> {
     ensure!(remainder.is_empty(), "{request_name} payload has {} trailing bytes", remainder.len());
     Ok(())
@@ -183,15 +205,16 @@ fn check_payload_end(remainder: &[u8], request_name: &str) -> Result<()> {
 
 /// X4.
 fn handle_hello(mut payload: &[u8], output: &mut impl Write) -> Result<Session> {
-    let HelloRequest { version, thread_count, chain_id } = take_records(&mut payload, 1, "the hello request")?[0];
+    let HelloRequest { version, thread_count, chain_id } = take_record(&mut payload, "the hello request")?;
     check_payload_end(payload, "hello")?;
-    ensure!(version == PROTOCOL_VERSION, "protocol version is {version}, expected {PROTOCOL_VERSION}");
+    let max_version =
+        RuleVersion::from_number(version.get()).with_context(|| format!("version is {version}, expected 1 or 2"))?;
     ensure!(
         (1..=MAX_THREAD_COUNT).contains(&thread_count.get()),
         "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
     );
-    write_frame(output, HELLO, &[&PROTOCOL_VERSION.to_le_bytes(), IMPLEMENTATION_NAME])?;
-    Ok(Session { chain_id, workers: Workers::new(thread_count.get() as usize) })
+    write_frame(output, HELLO, &[version.as_bytes(), IMPLEMENTATION_NAME])?;
+    Ok(Session { max_version, chain_id, workers: Workers::new(thread_count.get() as usize) })
 }
 
 /// X5.
@@ -200,38 +223,61 @@ fn handle_import(session: &mut Session, payload: &[u8], output: &mut impl Write)
     ensure!((1..=MAX_PATH_BYTES).contains(&length), "path length {length} is outside 1 to {MAX_PATH_BYTES}");
     let path = str::from_utf8(payload).context("checkpoint path is not UTF-8")?;
     // The cause precedes the path, so that it survives truncation to MAX_FAILURE_BYTES.
-    let state = import_checkpoint(path, &mut session.workers)
+    let state = import_checkpoint(path, session.max_version, &mut session.workers)
         .map_err(|error| anyhow!("cannot import checkpoint: {error:#} (path {path:?})"))?;
-    write_frame(output, IMPORT, &[&state.compute_committed_root()])?;
+    write_frame(output, IMPORT, &[&state.compute_committed_root()?])?;
     Ok(state)
 }
 
-/// X6.
-fn handle_apply(session: &mut Session, state: &mut State, mut payload: &[u8], output: &mut impl Write) -> Result<()> {
-    let header: ApplyHeader = take_records(&mut payload, 1, "the apply header")?[0];
-    let changes: &[Change] = take_records(&mut payload, header.change_count.get() as usize, "changes")?;
-    let ids: &[TransactionId] = take_records(&mut payload, header.id_count.get() as usize, "transaction ids")?;
+/// X6 and X9.
+fn parse_write_set(version: RuleVersion, mut payload: &[u8]) -> Result<WriteSet<'_>> {
+    let (payload, is_version_2) = (&mut payload, version == RuleVersion::Two);
+    let new_height = take_record::<U64>(payload, "new_height")?.get();
+    let payments_after = if is_version_2 { take_record::<U64>(payload, "payments_after")?.get() } else { 0 };
+    let change_count = take_count(payload, "change_count")?;
+    let id_count = take_count(payload, "id_count")?;
+    let payment_count = if is_version_2 { take_count(payload, "payment_count")? } else { 0 };
+    let hold_change_count = if is_version_2 { take_count(payload, "hold_change_count")? } else { 0 };
+    let changes = take_records(payload, change_count, "changes")?;
+    let ids = take_records(payload, id_count, "transaction ids")?;
+    let payments = take_records(payload, payment_count, "payments")?;
+    let hold_changes = take_records(payload, hold_change_count, "hold changes")?;
     check_payload_end(payload, "apply")?;
-    let item_count = changes.len().max(ids.len());
-    let root = session.workers.run_task(item_count, || state.apply_write_set(header.new_height.get(), changes, ids))?;
-    write_frame(output, APPLY, &[&root])
+    Ok(WriteSet { version, new_height, changes, ids, payments_after, payments, hold_changes })
 }
 
-/// X7.
-fn handle_execute(session: &mut Session, state: &mut State, mut payload: &[u8], output: &mut impl Write) -> Result<()> {
-    let header: ExecuteHeader = take_records(&mut payload, 1, "the execute header")?[0];
-    let body_count = header.body_count.get() as usize;
+/// X7 and X9. Returns the block and `with_outputs`.
+fn parse_block(version: RuleVersion, mut payload: &[u8]) -> Result<(Block<'_>, bool)> {
+    let header: ExecuteHeader = take_record(&mut payload, "the execute header")?;
+    let (body_count, max_body_count) = (header.body_count.get() as usize, version.get_max_block_transactions());
     ensure!(header.with_outputs <= 1, "with_outputs is {}, expected 0 or 1", header.with_outputs);
-    ensure!(body_count <= MAX_BLOCK_TRANSACTIONS, "body_count {body_count} exceeds the limit {MAX_BLOCK_TRANSACTIONS}");
-    let bodies: &[Body] = take_records(&mut payload, body_count, "bodies")?;
+    ensure!(body_count <= max_body_count, "body_count {body_count} exceeds the limit {max_body_count}");
+    let settings = if version == RuleVersion::One {
+        Settings::default()
+    } else {
+        let settings: SettingsHeader = take_record(&mut payload, "the settings")?;
+        Settings::new(&settings, take_records(&mut payload, settings.member_count.get() as usize, "members")?)?
+    };
+    let bodies = take_records(&mut payload, body_count, "bodies")?;
     check_payload_end(payload, "execute")?;
+    let block = Block { version, height: header.height.get(), time_ms: header.time_ms.get(), settings, bodies };
+    Ok((block, header.with_outputs == 1))
+}
 
-    let block = Block { height: header.height.get(), time_ms: header.time_ms.get(), bodies };
-    let result = session.workers.run_task(body_count, || state.execute_block(&session.chain_id, &block))?;
-    if header.with_outputs == 0 {
-        return write_frame(output, EXECUTE, &[result.as_bytes()]);
-    }
-    let (receipts, changes) = state.get_outputs();
-    let counts = [receipts.len(), changes.len()].map(|count| U32::new(count as u32));
-    write_frame(output, EXECUTE, &[result.as_bytes(), counts.as_bytes(), receipts.as_bytes(), changes.as_bytes()])
+/// X7 and X9. The reply includes the outputs of `state` if it is given.
+fn write_execute_reply(
+    output: &mut impl Write,
+    frame_type: u8,
+    pending: &PendingBlock,
+    state: Option<&State>,
+) -> Result<()> {
+    let result = pending.result.as_bytes();
+    let Some((receipts, changes, hold_changes)) = state.map(State::get_outputs) else {
+        return write_frame(output, frame_type, &[result]);
+    };
+    let counts = [receipts.len(), changes.len(), hold_changes.len()].map(|count| U32::new(count as u32));
+    let (summary, counts) =
+        if frame_type == EXECUTE { (&[][..], &counts[..2]) } else { (pending.summary.as_bytes(), &counts[..]) };
+    let parts = [result, summary, counts.as_bytes(), receipts.as_bytes(), changes.as_bytes(), hold_changes.as_bytes()];
+    write_frame(output, frame_type, &parts)
 }

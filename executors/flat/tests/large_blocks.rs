@@ -5,7 +5,7 @@ mod common;
 use std::collections::{BTreeMap, HashSet};
 
 use common::{Executor, FAILURE, IMPORT};
-use commonware_cryptography::{Hasher, Sha256};
+use ring::digest::{SHA256, digest};
 
 const APPLY: u8 = 3;
 const EXECUTE: u8 = 4;
@@ -15,7 +15,7 @@ const DISCARD: u8 = 6;
 const ACCOUNT_COUNT: u64 = 65_530;
 
 fn hash_parts(parts: &[&[u8]]) -> Vec<u8> {
-    Sha256::hash(parts).to_vec()
+    digest(&SHA256, &parts.concat()).as_ref().to_vec()
 }
 
 /// E14 and E15, without incremental updates.
@@ -76,7 +76,7 @@ impl ReferenceState {
         }
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, bytes).unwrap();
-        let mut executor = Executor::spawn_process(thread_count, &[0; 32]);
+        let mut executor = Executor::spawn_process(1, thread_count, &[0; 32]);
         let reply = executor.send_request(IMPORT, file.path().to_str().unwrap().as_bytes());
         assert_eq!(reply, (IMPORT, self.compute_root()));
         executor

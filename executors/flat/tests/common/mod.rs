@@ -13,12 +13,12 @@ pub struct Executor {
 
 impl Executor {
     /// Starts the binary and completes `hello`.
-    pub fn spawn_process(thread_count: u32, chain_id: &[u8]) -> Self {
+    pub fn spawn_process(version: u32, thread_count: u32, chain_id: &[u8]) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_qledger-executor-flat"));
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let mut executor = Self { child };
-        let request = [&1u32.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
-        assert_eq!(executor.send_request(HELLO, &request), (HELLO, b"\x01\0\0\0flat".to_vec()));
+        let request = [&version.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
+        assert_eq!(executor.send_request(HELLO, &request), (HELLO, [version.to_le_bytes(), *b"flat"].concat()));
         executor
     }
 
