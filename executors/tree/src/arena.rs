@@ -1,20 +1,18 @@
 //! Fixed-size tree nodes in anonymous mappings, with copy-on-write versioning.
 
-use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
-use crate::prefetch::prefetch_value;
-use anyhow::{Context, Result};
+use crate::parallel::process_chunks;
+use anyhow::{Context, Result, ensure};
 use bytemuck::Pod;
 use memmap2::{MmapMut, MmapRaw};
 use std::marker::PhantomData;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// The index of a node in its arena.
-pub type Slot = u32;
+pub type NodeId = u32;
 /// An all-zero node that is never written. It represents an absent subtree.
-pub const NULL_SLOT: Slot = 0;
+pub const NULL_NODE: NodeId = 0;
 
-const SLOTS_PER_MAPPING: usize = 1 << 16;
-const NODES_PER_TASK: usize = 32;
-const PREFETCH_DISTANCE: usize = 4;
+const NODES_PER_MAPPING: usize = 1 << 16;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -25,63 +23,63 @@ pub enum WriteMode {
     InPlace,
 }
 
+#[derive(Default)]
+struct Allocator {
+    node_count: usize,
+    free_nodes: Vec<NodeId>,
+    /// Nodes that only the pending version references.
+    created_nodes: Vec<NodeId>,
+    /// Nodes that the pending version no longer references.
+    replaced_nodes: Vec<NodeId>,
+}
+
 pub struct Arena<T> {
     mappings: Vec<MmapRaw>,
-    slot_count: usize,
-    free_slots: Vec<Slot>,
-    /// Slots that only the pending version references.
-    created_slots: Vec<Slot>,
-    /// Slots that the pending version no longer references.
-    replaced_slots: Vec<Slot>,
-    /// One bit per slot, set only during `assert_disjoint`.
-    target_bitmap: Vec<u64>,
+    allocator: Mutex<Allocator>,
     node_type: PhantomData<T>,
 }
 
 impl<T: Pod + Send + Sync> Arena<T> {
     pub fn new() -> Result<Self> {
-        let mut arena = Self {
-            mappings: Vec::new(),
-            slot_count: 0,
-            free_slots: Vec::new(),
-            created_slots: Vec::new(),
-            replaced_slots: Vec::new(),
-            target_bitmap: Vec::new(),
-            node_type: PhantomData,
-        };
-        arena.allocate_slot(WriteMode::InPlace)?; // Reserves NULL_SLOT.
+        let allocator = Mutex::new(Allocator { node_count: 1, ..Allocator::default() }); // Reserves NULL_NODE.
+        let mut arena = Self { mappings: Vec::new(), allocator, node_type: PhantomData };
+        arena.add_mapping(WriteMode::InPlace)?;
         Ok(arena)
     }
 
+    fn lock_allocator(&self) -> MutexGuard<'_, Allocator> {
+        self.allocator.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns an aligned pointer into a live mapping. Any bytes are a valid `T`, so dereferencing it requires only
+    /// the absence of conflicting accesses.
     #[inline]
-    fn get_pointer(&self, slot: Slot) -> *mut T {
-        let mapping = &self.mappings[slot as usize / SLOTS_PER_MAPPING];
-        mapping.as_mut_ptr().cast::<T>().wrapping_add(slot as usize % SLOTS_PER_MAPPING)
+    pub fn get_pointer(&self, node_id: NodeId) -> *mut T {
+        let mapping = &self.mappings[node_id as usize / NODES_PER_MAPPING];
+        mapping.as_mut_ptr().cast::<T>().wrapping_add(node_id as usize % NODES_PER_MAPPING)
     }
 
     #[inline]
-    pub fn get_node(&self, slot: Slot) -> &T {
-        // SAFETY: the pointer is aligned and inside a live mapping, any bytes are a valid `T`, and the only writer,
-        // `rewrite_nodes`, borrows the arena mutably.
-        unsafe { &*self.get_pointer(slot) }
+    pub fn get_node(&self, node_id: NodeId) -> &T {
+        // SAFETY: see `get_pointer`. Code that writes through that pointer must exclude concurrent readers.
+        unsafe { &*self.get_pointer(node_id) }
     }
 
-    #[inline]
-    fn allocate_slot(&mut self, mode: WriteMode) -> Result<Slot> {
-        if let Some(slot) = self.free_slots.pop() {
-            return Ok(slot);
-        }
-        if self.slot_count == self.mappings.len() * SLOTS_PER_MAPPING {
+    /// Maps memory for `allocation_count` further nodes.
+    pub fn reserve_nodes(&mut self, allocation_count: usize, mode: WriteMode) -> Result<()> {
+        let allocator = self.lock_allocator();
+        let node_count = allocator.node_count + allocation_count.saturating_sub(allocator.free_nodes.len());
+        drop(allocator);
+        ensure!(node_count <= NodeId::MAX as usize, "the arena needs {node_count} nodes, more than 2^32 - 1");
+        while self.mappings.len() * NODES_PER_MAPPING < node_count {
             self.add_mapping(mode)?;
         }
-        let slot = Slot::try_from(self.slot_count).context("the arena exceeds 2^32 slots")?;
-        self.slot_count += 1;
-        Ok(slot)
+        Ok(())
     }
 
     #[cold]
     fn add_mapping(&mut self, mode: WriteMode) -> Result<()> {
-        let byte_count = SLOTS_PER_MAPPING * size_of::<T>();
+        let byte_count = NODES_PER_MAPPING * size_of::<T>();
         let mut mapping = MmapMut::map_anon(byte_count).with_context(|| format!("cannot map {byte_count} bytes"))?;
         // The first mapping uses 4 KiB pages, so that a small state has a small RSS.
         #[cfg(target_os = "linux")]
@@ -94,76 +92,40 @@ impl<T: Pod + Send + Sync> Arena<T> {
             process_chunks(&mut mapping, HUGE_PAGE_BYTES, true, |_, page| page[0] = 0);
         }
         self.mappings.push(mapping.into());
-        self.target_bitmap.resize(self.mappings.len() * SLOTS_PER_MAPPING / 64, 0);
         Ok(())
     }
 
-    /// Calls `update(index, node)` on a writable version of each node in `slots`, in parallel, and stores the
-    /// results in `outputs`. Replaces each element of `slots` with the slot that was written.
-    pub fn rewrite_nodes<Output: Send>(
-        &mut self,
-        slots: &mut Vec<Slot>,
-        mode: WriteMode,
-        outputs: &mut [Output],
-        update: impl Fn(usize, &mut T) -> Output + Sync,
-    ) -> Result<()> {
-        let sources = std::mem::replace(slots, Vec::with_capacity(slots.len()));
-        for &source in &sources {
-            let is_in_place = mode == WriteMode::InPlace && source != NULL_SLOT;
-            slots.push(if is_in_place { source } else { self.allocate_slot(mode)? });
-        }
-        let targets = slots.as_slice();
-        if mode == WriteMode::CopyOnWrite {
-            self.created_slots.extend_from_slice(targets);
-            self.replaced_slots.extend(sources.iter().filter(|&&source| source != NULL_SLOT));
-        }
-        self.assert_disjoint(&sources, targets);
-
-        let arena = &*self;
-        process_chunks(outputs, NODES_PER_TASK, targets.len() >= MIN_PARALLEL_RECORDS, |start_index, outputs| {
-            for (index, output) in (start_index..).zip(outputs) {
-                if let Some(&upcoming_target) = targets.get(index + PREFETCH_DISTANCE) {
-                    prefetch_value(arena.get_pointer(sources[index + PREFETCH_DISTANCE]));
-                    prefetch_value(arena.get_pointer(upcoming_target));
-                }
-                // SAFETY: the pointer is valid as in `get_node`. The arena is mutably borrowed, and
-                // `assert_disjoint` has checked that no other index reads or writes this slot.
-                let node = unsafe { &mut *arena.get_pointer(targets[index]) };
-                if sources[index] != targets[index] {
-                    *node = *arena.get_node(sources[index]);
-                }
-                *output = update(index, node);
+    /// Returns the node to write for each of `sources`: an unreferenced one, or in place the source itself.
+    pub fn allocate_targets(&self, sources: impl Iterator<Item = NodeId>, mode: WriteMode) -> Vec<NodeId> {
+        let allocator = &mut *self.lock_allocator();
+        let allocate_target = |source| {
+            if mode == WriteMode::InPlace && source != NULL_NODE {
+                return source;
             }
-        });
-        Ok(())
-    }
-
-    /// Checks the aliasing precondition of the parallel writes in `rewrite_nodes`.
-    fn assert_disjoint(&mut self, sources: &[Slot], targets: &[Slot]) {
-        let locate_bit = |slot: Slot| (slot as usize / 64, 1u64 << (slot % 64));
-        for &target in targets {
-            let (word, mask) = locate_bit(target);
-            assert!(self.target_bitmap[word] & mask == 0, "slot {target} is the target of two writes");
-            self.target_bitmap[word] |= mask;
-        }
-        for (&source, &target) in sources.iter().zip(targets) {
-            let (word, mask) = locate_bit(source);
-            assert!(source == target || self.target_bitmap[word] & mask == 0, "slot {source} is read and written");
-        }
-        for &target in targets {
-            self.target_bitmap[locate_bit(target).0] = 0;
-        }
+            let target = allocator.free_nodes.pop().unwrap_or_else(|| {
+                allocator.node_count += 1;
+                (allocator.node_count - 1) as NodeId
+            });
+            if mode == WriteMode::CopyOnWrite {
+                allocator.created_nodes.push(target);
+                allocator.replaced_nodes.extend((source != NULL_NODE).then_some(source));
+            }
+            target
+        };
+        sources.map(allocate_target).collect()
     }
 
     /// Frees the nodes that only the previous version references.
     pub fn commit_version(&mut self) {
-        self.free_slots.append(&mut self.replaced_slots);
-        self.created_slots.clear();
+        let allocator = &mut *self.lock_allocator();
+        allocator.free_nodes.append(&mut allocator.replaced_nodes);
+        allocator.created_nodes.clear();
     }
 
     /// Frees the nodes that only the pending version references.
     pub fn discard_version(&mut self) {
-        self.free_slots.append(&mut self.created_slots);
-        self.replaced_slots.clear();
+        let allocator = &mut *self.lock_allocator();
+        allocator.free_nodes.append(&mut allocator.created_nodes);
+        allocator.replaced_nodes.clear();
     }
 }

@@ -1,41 +1,38 @@
-//! The stages of block execution (E6), with buffers that are reused across blocks.
+//! The stages of block execution (E6, V11), with buffers that are reused across blocks.
 
+use crate::applier::Ledger;
 use crate::arena::WriteMode;
-use crate::merkle::{Digest, Tag, commit_records, hash_concatenation};
-use crate::parallel::{MIN_PARALLEL_RECORDS, join_tasks};
-use crate::records::{Body, Change, MAX_LIFETIME, Receipt, TransactionId, read_records, reserve_prefix};
-use crate::rules::{execute_transaction, is_eligible};
-use crate::state::{State, compute_state_root};
+use crate::bucket_roots::Addition;
+use crate::hashing::{Digest, Tag, hash_parts};
+use crate::ledger_view::Block;
+use crate::merkle::{commit_records, commit_salted_receipts};
+use crate::parallel::join_tasks;
+use crate::payment_window::BlockPayments;
+use crate::preparation::{PreparedBodies, TransactionCursor, fill_release_ids};
+use crate::records::{Account, Change, Hold, Receipt, RuleVersion, Summary, U64};
+use crate::sequencer::{process_transactions, release_expired_holds};
+use crate::state::{Snapshot, State};
+use crate::totals::Totals;
 use crate::working_set::WorkingSet;
 use anyhow::Result;
-use bytemuck::Zeroable;
 use std::io::Read;
-
-const BODIES_PER_TASK: usize = 1024;
-const PREFETCH_DISTANCE: usize = 8;
-
-pub struct Block {
-    pub height: u64,
-    pub time_ms: u64,
-    pub body_count: usize,
-}
 
 pub struct Outputs<'a> {
     /// `state_root`, `receipts_root` and `write_set_digest`.
     pub execution_result: [Digest; 3],
+    /// Absent under rule version 1.
+    pub summary: Option<Summary>,
     pub receipts: &'a [Receipt],
-    pub changes: &'a [Change],
+    pub changes: &'a [Change<Account>],
+    pub hold_changes: Vec<Change<Hold>>,
 }
 
 #[derive(Default)]
 pub struct BlockExecutor {
     chain_id: [u8; 32],
-    /// Overwritten with the receipts during execution.
-    bodies: Vec<Body>,
-    /// One id per body. An ineligible body has expiry 0, which is below every block height.
-    ids: Vec<TransactionId>,
-    executed_indexes: Vec<u32>,
+    prepared: PreparedBodies,
     working_set: WorkingSet,
+    receipts: Vec<Receipt>,
 }
 
 impl BlockExecutor {
@@ -45,90 +42,104 @@ impl BlockExecutor {
 
     /// Reads the bodies of `block` from `input` and executes them into a pending version of `state`.
     pub fn execute_block(&mut self, state: &mut State, block: &Block, input: &mut impl Read) -> Result<Outputs<'_>> {
-        self.read_bodies(block, input)?;
-        let Self { executed_indexes, working_set, .. } = self;
-        let (bodies, ids) = (&mut self.bodies[..block.body_count], &self.ids[..block.body_count]);
-        let State { tree, accounts, window, .. } = state;
-
-        executed_indexes.clear();
-        let ((), append_result) = join_tasks(
-            block.body_count,
-            || working_set.load_accounts(tree, *accounts, bodies),
-            || window.append_ids(ids, block.height, false, |index| executed_indexes.push(index as u32)),
-        );
-        append_result?;
-
-        let (receipts, window_root) = join_tasks(
-            block.body_count,
-            || execute_transactions(working_set, bodies, ids, executed_indexes, block.time_ms),
-            // The range omits the bucket that E11 removes; it is deallocated at commit.
-            || window.compute_root(block.height, block.height + MAX_LIFETIME - 1),
-        );
-
-        let changes = working_set.extract_changes();
-        let (new_accounts, (receipts_root, write_set_digest)) = join_tasks(
-            block.body_count,
-            || tree.write_changes(*accounts, changes, WriteMode::CopyOnWrite),
-            || (commit_records(Tag::Receipts, receipts), commit_records(Tag::WriteSet, changes)),
-        );
-        let new_accounts = *state.pending_accounts.insert(new_accounts?);
-        let state_root = compute_state_root(block.height, &new_accounts, &window_root);
-        Ok(Outputs { execution_result: [state_root, receipts_root, write_set_digest], receipts, changes })
-    }
-
-    /// Reads the bodies, while other threads compute the ids of those already read.
-    fn read_bodies(&mut self, block: &Block, input: &mut impl Read) -> Result<()> {
-        let bodies = reserve_prefix(&mut self.bodies, block.body_count);
-        let ids = reserve_prefix(&mut self.ids, block.body_count);
-        let chain_id = &self.chain_id;
-        rayon::in_place_scope(|scope| {
-            for (bodies, ids) in bodies.chunks_mut(BODIES_PER_TASK).zip(ids.chunks_mut(BODIES_PER_TASK)) {
-                read_records(input, bodies, "transaction bodies")?;
-                if bodies.len() < MIN_PARALLEL_RECORDS {
-                    compute_ids(chain_id, block.height, bodies, ids);
-                } else {
-                    scope.spawn(move |_| compute_ids(chain_id, block.height, bodies, ids));
-                }
-            }
-            Ok(())
-        })
-    }
-}
-
-/// Executes the bodies at `executed_indexes` in order. The receipts overwrite `bodies`: a receipt is smaller than a
-/// body, so it never reaches an unread one.
-fn execute_transactions<'a>(
-    working_set: &mut WorkingSet,
-    bodies: &'a mut [Body],
-    ids: &[TransactionId],
-    executed_indexes: &[u32],
-    time_ms: u64,
-) -> &'a [Receipt] {
-    for (receipt_index, &body_index) in executed_indexes.iter().enumerate() {
-        if let Some(&upcoming_index) = executed_indexes.get(receipt_index + PREFETCH_DISTANCE) {
-            working_set.prefetch_accounts(upcoming_index as usize);
+        self.prepared.read_bodies(&self.chain_id, block, state.committed.payments_after, input)?;
+        self.prepared.exclude_skipped_legs(&state.replay_window);
+        let mut pending = Snapshot { version: block.version, height: block.height, ..state.committed.clone() };
+        let (additions, payments) = self.execute_bodies(state, block, &mut pending.totals)?;
+        if block.body_count > RuleVersion::Two.get_max_body_count() {
+            // Within the memory limit, the copied tree nodes of such a block need this space.
+            self.prepared = PreparedBodies::default();
         }
-        let body_index = body_index as usize;
-        let receipt = execute_transaction(working_set, body_index, &bodies[body_index], ids[body_index], time_ms);
-        cast_to_receipts(bodies, receipt_index + 1)[receipt_index] = receipt;
-    }
-    cast_to_receipts(bodies, executed_indexes.len())
-}
+        let mut summary = None;
+        if block.version == RuleVersion::Two {
+            pending.payments_after =
+                pending.payments_after.max(block.height.saturating_sub(block.settings.max_lifetime));
+            summary = Some(build_summary(&state.committed, &pending)?);
+        }
+        let (changes, hold_changes) = (self.working_set.extract_changes(), state.holds.list_changes());
+        if !hold_changes.is_empty() {
+            fill_release_ids(&mut self.receipts);
+        }
 
-fn cast_to_receipts(bodies: &mut [Body], receipt_count: usize) -> &mut [Receipt] {
-    let bytes: &mut [u8] = bytemuck::cast_slice_mut(bodies);
-    bytemuck::cast_slice_mut(&mut bytes[..receipt_count * size_of::<Receipt>()])
-}
-
-/// E5.
-fn compute_ids(chain_id: &[u8; 32], height: u64, bodies: &[Body], ids: &mut [TransactionId]) {
-    for (body, id) in bodies.iter().zip(ids) {
-        *id = if is_eligible(body, height) {
-            let [hash @ .., _, _, _, _, _, _, _, _] =
-                hash_concatenation::<145>(Tag::Transaction, chain_id, bytemuck::bytes_of(body));
-            TransactionId::new(body.expiry_height.get(), hash)
-        } else {
-            TransactionId::zeroed()
+        let State { account_tree, slot_tree, replay_window, payment_window, .. } = state;
+        let (receipts, receipt_count) = (self.receipts.as_slice(), self.receipts.len());
+        let write_accounts = || account_tree.write_changes(pending.accounts, changes, WriteMode::CopyOnWrite);
+        let write_slots = || slot_tree.write_changes(pending.slots, &hold_changes, WriteMode::CopyOnWrite);
+        let compute_window_root = || {
+            replay_window.roots.append_hashes(&additions);
+            replay_window.roots.finish_version(block.height)
         };
+        let compute_payments_root = || {
+            payment_window.record_payments(block.height, &payments);
+            payment_window.roots.finish_version(pending.payments_after)
+        };
+        let compute_window_roots = || join_tasks(receipt_count, compute_window_root, compute_payments_root);
+        let compute_digests = || commit_outputs(summary.as_ref(), receipts, changes, &hold_changes);
+        let ((accounts, slots), ((window_root, payments_root), (receipts_root, write_set_digest))) = join_tasks(
+            receipt_count,
+            || join_tasks(hold_changes.len(), write_accounts, write_slots),
+            || join_tasks(receipt_count, compute_window_roots, compute_digests),
+        );
+        (pending.accounts, pending.slots) = (accounts?, slots?);
+        let state_root = state.pending.insert(pending).compute_state_root(&window_root, &payments_root)?;
+        let execution_result = [state_root, receipts_root, write_set_digest];
+        Ok(Outputs { execution_result, summary, receipts, changes, hold_changes })
     }
+
+    /// Looks up, in parallel, what the rules read, and then runs them. Returns the additions to both windows.
+    fn execute_bodies(
+        &mut self,
+        state: &mut State,
+        block: &Block,
+        totals: &mut Totals,
+    ) -> Result<(Vec<Addition>, BlockPayments)> {
+        let Self { prepared, working_set, receipts, .. } = self;
+        let State { committed, account_tree, holds, replay_window, payment_window, .. } = state;
+        let expired_slots = holds.list_expired_slots(block.time_ms);
+        let load_accounts = || {
+            working_set.collect_references(prepared, holds, &expired_slots);
+            working_set.load_accounts(account_tree, committed.accounts);
+        };
+        let insert_ids = || replay_window.insert_ids(prepared.get_ids(), block.height);
+        let resolve_payments = || payment_window.resolve_payments(&prepared.list_payment_hashes());
+        let ((), ((payment_handles, mut payments), (is_executed, additions))) =
+            join_tasks(block.body_count, load_accounts, || join_tasks(block.body_count, resolve_payments, insert_ids));
+
+        receipts.clear();
+        receipts.reserve(block.body_count);
+        let mut ledger = Ledger { block, accounts: working_set, holds, payments: &mut payments, totals, receipts };
+        release_expired_holds(&mut ledger, &expired_slots)?;
+        process_transactions(&mut ledger, TransactionCursor::new(prepared, &is_executed, &payment_handles))?;
+        Ok((additions, payments))
+    }
+}
+
+/// V20.
+fn build_summary(committed: &Snapshot, pending: &Snapshot) -> Result<Summary> {
+    let accounts_root = committed.accounts.compute_commitment(Tag::Accounts);
+    let [salt, _]: [[u8; 16]; 2] =
+        bytemuck::cast(hash_parts(Tag::Salt, &[&pending.height.to_le_bytes(), &accounts_root]));
+    let supply = U64::new(pending.totals.get_checked_supply()?);
+    Ok(Summary { salt, supply, payments_after: U64::new(pending.payments_after) })
+}
+
+/// Returns `receipts_root` and `write_set_digest` (E16, V21, V22).
+fn commit_outputs(
+    summary: Option<&Summary>,
+    receipts: &[Receipt],
+    changes: &[Change<Account>],
+    hold_changes: &[Change<Hold>],
+) -> (Digest, Digest) {
+    let compute_receipts_root = || match summary {
+        None => commit_records(Tag::Receipts, receipts),
+        Some(summary) => commit_salted_receipts(&summary.salt, receipts),
+    };
+    let compute_write_set_digest = || {
+        let changes_root = commit_records(Tag::Changes, changes);
+        summary.map_or(changes_root, |summary| {
+            let hold_changes_root = commit_records(Tag::Changes, hold_changes);
+            hash_parts(Tag::WriteSet, &[bytemuck::bytes_of(summary), &changes_root, &hold_changes_root])
+        })
+    };
+    join_tasks(receipts.len(), compute_receipts_root, compute_write_set_digest)
 }

@@ -1,188 +1,181 @@
-//! An append-only list of transaction hashes with a membership index.
+//! A queue of distinct hashes with a membership index. A hash's position is the number of hashes inserted before it.
 
-use crate::prefetch::prefetch_line;
-use crate::records::TransactionHash;
-use std::hash::{BuildHasher, Hasher};
-use std::sync::LazyLock;
+use crate::hash_index::{Fingerprint, HashIndex, VALUE_MASK};
+use crate::records::ShortHash;
+use std::collections::VecDeque;
 
-const SHARD_COUNT: usize = 32;
-/// The most hashes that an index entry can address.
-pub const MAX_LOG_LENGTH: usize = u32::MAX as usize;
-
-/// Seeded by the operating system, so that senders cannot choose colliding hashes.
-static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
-
-/// The keyed hash of a transaction hash. The low bits select the shard, and the high 32 bits the probe start.
-#[derive(Clone, Copy, Default)]
-pub struct Fingerprint(u64);
-
-impl Fingerprint {
-    #[inline]
-    pub fn new(hash: &TransactionHash) -> Self {
-        let mut hasher = HASHER.build_hasher();
-        hasher.write(hash);
-        Self(hasher.finish())
-    }
-
-    fn get_shard_index(self) -> usize {
-        self.0 as usize % SHARD_COUNT
-    }
-
-    /// Returns the index entry for the hash at `log_index`: 32 fingerprint bits, then `log_index + 1`.
-    fn encode_entry(self, log_index: usize) -> u64 {
-        (self.0 >> 32 << 32) | (log_index as u64 + 1)
-    }
-}
-
-/// A linear-probing table in which 0 marks a vacant entry.
-#[derive(Default)]
-struct Shard {
-    entries: Vec<u64>,
-    entry_count: usize,
-}
-
-impl Shard {
-    /// Monotonic in the high bits of `entry`, so that a resize reads and writes sequentially.
-    fn get_probe_start(&self, entry: u64) -> usize {
-        (((entry >> 32) * self.entries.len() as u64) >> 32) as usize
-    }
-
-    fn get_next_index(&self, index: usize) -> usize {
-        if index + 1 == self.entries.len() { 0 } else { index + 1 }
-    }
-
-    /// Returns the index of the first entry in the probe sequence of `entry` that is vacant or matches.
-    #[inline]
-    fn find_entry(&self, entry: u64, is_match: impl Fn(u64) -> bool) -> usize {
-        let mut index = self.get_probe_start(entry);
-        while self.entries[index] != 0 && !is_match(self.entries[index]) {
-            index = self.get_next_index(index);
-        }
-        index
-    }
-
-    /// Resizes to hold `entry_count` entries at a load factor of at most 3/4. Each shard has its own series of
-    /// capacities, so shards resize in different blocks.
-    #[cold]
-    fn grow_table(&mut self, shard_index: usize, entry_count: usize) {
-        let capacity = (0..)
-            .map(|exponent| ((SHARD_COUNT + shard_index) << exponent) / 8)
-            .find(|capacity| capacity * 3 >= entry_count * 4)
-            .unwrap_or(usize::MAX);
-        // `resize` writes each page first; reading a lazily zeroed page before writing it would fault twice.
-        let mut entries = Vec::new();
-        entries.resize(capacity, std::hint::black_box(0));
-        for entry in std::mem::replace(&mut self.entries, entries) {
-            if entry != 0 {
-                let index = self.find_entry(entry, |_| false);
-                self.entries[index] = entry;
-            }
-        }
-    }
-
-    /// Removes `entry`, if present, by backward-shift deletion.
-    fn remove_entry(&mut self, entry: u64) {
-        let mut vacant_index = self.find_entry(entry, |candidate| candidate == entry);
-        if self.entries[vacant_index] == 0 {
-            return;
-        }
-        let mut index = self.get_next_index(vacant_index);
-        while self.entries[index] != 0 {
-            // Wrapping subtraction preserves the cyclic order of distances.
-            if index.wrapping_sub(self.get_probe_start(self.entries[index])) >= index.wrapping_sub(vacant_index) {
-                self.entries[vacant_index] = self.entries[index];
-                vacant_index = index;
-            }
-            index = self.get_next_index(index);
-        }
-        self.entries[vacant_index] = 0;
-        self.entry_count -= 1;
-    }
-}
-
+/// Small enough to reuse the memory that a grown shard of the index has freed.
+const HASHES_PER_CHUNK: usize = 256;
+/// Bounds the deallocation time of one removal. It is above the growth of a maximum-size block.
+const MAX_FREED_CHUNKS: usize = 2048;
+/// Covers a maximum-size block.
+const MAX_SPARE_CHUNKS: usize = 1024;
 /// Hashes whose index entries are prefetched together.
-pub const PROBE_BATCH: usize = 64;
+const PROBE_BATCH: usize = 32;
 
 #[derive(Default)]
+struct HashQueue {
+    chunks: VecDeque<Vec<ShortHash>>,
+    /// Empty chunks. The allocator would return each to its thread's arena, where other threads cannot reuse it.
+    spare_chunks: Vec<Vec<ShortHash>>,
+    /// The position of the first hash of the first chunk.
+    chunk_base: u64,
+    start: u64,
+    end: u64,
+}
+
+impl HashQueue {
+    fn get_hash(&self, position: u64) -> &ShortHash {
+        let offset = (position - self.chunk_base) as usize;
+        &self.chunks[offset / HASHES_PER_CHUNK][offset % HASHES_PER_CHUNK]
+    }
+
+    /// Returns the first position from `start` on whose low bits equal the index value `value`.
+    fn decode_position(&self, value: u64) -> u64 {
+        self.start.wrapping_add(value.wrapping_sub(self.start) & VALUE_MASK)
+    }
+
+    fn is_live(&self, value: u64) -> bool {
+        self.decode_position(value) < self.end
+    }
+
+    fn is_match(&self, value: u64, hash: &ShortHash) -> bool {
+        self.is_live(value) && self.get_hash(self.decode_position(value)) == hash
+    }
+
+    /// `upcoming_count` bounds the hashes that the caller still appends, including `hash`.
+    #[inline]
+    fn push_hash(&mut self, hash: &ShortHash, upcoming_count: usize) {
+        let chunk_index = (self.end - self.chunk_base) as usize / HASHES_PER_CHUNK;
+        if chunk_index == self.chunks.len() {
+            self.chunks.push_back(self.spare_chunks.pop().unwrap_or_default());
+        }
+        let chunk = &mut self.chunks[chunk_index];
+        if chunk.len() == chunk.capacity() {
+            // Spare capacity stays below 1/16 of the queue, because a window can have thousands of small queues.
+            let spare_count = (self.end - self.start) as usize / 16;
+            chunk.reserve_exact(upcoming_count.max(spare_count).min(HASHES_PER_CHUNK - chunk.len()));
+        }
+        chunk.push(*hash);
+        self.end += 1;
+    }
+}
+
 pub struct HashLog {
-    hashes: Vec<TransactionHash>,
-    shards: [Shard; SHARD_COUNT],
+    queue: HashQueue,
+    /// Keeps the entries of removed hashes until their shard is rebuilt.
+    index: HashIndex,
 }
 
 impl HashLog {
-    /// Indexes an existing list, keeping repeated hashes (E18).
-    pub fn from_hashes(hashes: Vec<TransactionHash>) -> Self {
-        let mut log = Self { hashes, ..Self::default() };
-        let hash_count = log.hashes.len();
-        if hash_count >= SHARD_COUNT {
-            for (shard_index, shard) in log.shards.iter_mut().enumerate() {
-                shard.grow_table(shard_index, hash_count / SHARD_COUNT);
-            }
+    pub fn new(index: HashIndex) -> Self {
+        Self { queue: HashQueue::default(), index }
+    }
+
+    /// Returns the position of the next new hash.
+    pub fn get_end(&self) -> u64 {
+        self.queue.end
+    }
+
+    pub fn count_shards(&self) -> usize {
+        self.index.count_shards()
+    }
+
+    /// Moves to the empty `index`.
+    pub fn replace_index(&mut self, index: HashIndex) {
+        self.index = index;
+        for position in self.queue.start..self.queue.end {
+            self.index.find_or_insert_value(
+                Fingerprint::new(self.queue.get_hash(position)),
+                position,
+                |_| false,
+                |_| true,
+            );
         }
-        log.visit_suffix(0, |log, log_index, fingerprint| {
-            let hash = log.hashes[log_index];
-            log.index_hash(&hash, fingerprint, log_index);
-        });
-        log
     }
 
-    pub fn get_hashes(&self) -> &[TransactionHash] {
-        &self.hashes
+    pub fn contains_hash(&self, hash: &ShortHash) -> bool {
+        self.index.find_value(Fingerprint::new(hash), |value| self.queue.is_match(value, hash)).is_some()
     }
 
-    #[inline]
-    pub fn prefetch_entry(&self, fingerprint: Fingerprint) {
-        let shard = &self.shards[fingerprint.get_shard_index()];
-        prefetch_line(shard.entries.as_ptr().wrapping_add(shard.get_probe_start(fingerprint.0)));
-    }
-
-    /// Appends `hash` if it is absent or `keep_duplicate` is set. Returns whether it was absent.
-    #[inline]
-    pub fn append_hash(&mut self, hash: &TransactionHash, fingerprint: Fingerprint, keep_duplicate: bool) -> bool {
-        let is_new = self.index_hash(hash, fingerprint, self.hashes.len());
-        if is_new || keep_duplicate {
-            self.hashes.push(*hash);
-        }
-        is_new
-    }
-
-    /// Maps `hash` to `log_index` unless it is already indexed. Returns whether it was absent.
-    #[inline]
-    fn index_hash(&mut self, hash: &TransactionHash, fingerprint: Fingerprint, log_index: usize) -> bool {
-        let shard = &mut self.shards[fingerprint.get_shard_index()];
-        if (shard.entry_count + 1) * 4 > shard.entries.len() * 3 {
-            shard.grow_table(fingerprint.get_shard_index(), shard.entry_count + 1);
-        }
-        let entry = fingerprint.encode_entry(log_index);
-        let index = shard.find_entry(entry, |candidate| {
-            candidate >> 32 == entry >> 32 && self.hashes[candidate as u32 as usize - 1] == *hash
-        });
-        let is_new = shard.entries[index] == 0;
-        if is_new {
-            shard.entries[index] = entry;
-            shard.entry_count += 1;
-        }
-        is_new
-    }
-
-    /// Removes every hash after the first `length`.
-    pub fn truncate_hashes(&mut self, length: usize) {
-        self.visit_suffix(length, |log, log_index, fingerprint| {
-            log.shards[fingerprint.get_shard_index()].remove_entry(fingerprint.encode_entry(log_index));
-        });
-        self.hashes.truncate(length);
-    }
-
-    /// Calls `visit` for each hash from `start_index` on, after prefetching its index entry.
-    fn visit_suffix(&mut self, start_index: usize, visit: impl Fn(&mut Self, usize, Fingerprint)) {
+    /// Appends each of `hashes` that is absent, and calls `visit(index, position, is_new)` for all of them.
+    pub fn insert_hashes(&mut self, hashes: &[ShortHash], mut visit: impl FnMut(usize, u64, bool)) {
+        let Self { queue, index } = self;
         let mut fingerprints = [Fingerprint::default(); PROBE_BATCH];
-        for batch_start in (start_index..self.hashes.len()).step_by(PROBE_BATCH) {
-            for (fingerprint, hash) in fingerprints.iter_mut().zip(&self.hashes[batch_start..]) {
+        for (batch_start, batch) in (0..).step_by(PROBE_BATCH).zip(hashes.chunks(PROBE_BATCH)) {
+            for (fingerprint, hash) in fingerprints.iter_mut().zip(batch) {
                 *fingerprint = Fingerprint::new(hash);
-                self.prefetch_entry(*fingerprint);
+                index.prefetch_entry(*fingerprint);
             }
-            for (log_index, fingerprint) in (batch_start..self.hashes.len()).zip(fingerprints) {
-                visit(self, log_index, fingerprint);
+            for ((hash_index, hash), &fingerprint) in (batch_start..).zip(batch).zip(&fingerprints) {
+                let is_match = |value| queue.is_match(value, hash);
+                match index.find_or_insert_value(fingerprint, queue.end, is_match, |value| queue.is_live(value)) {
+                    Some(value) => visit(hash_index, queue.decode_position(value), false),
+                    None => {
+                        visit(hash_index, queue.end, true);
+                        queue.push_hash(hash, hashes.len() - hash_index);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Removes the hashes from position `end` on.
+    pub fn remove_suffix(&mut self, end: u64) {
+        let queue = &mut self.queue;
+        for position in end..queue.end {
+            if position + 16 < queue.end {
+                self.index.prefetch_entry(Fingerprint::new(queue.get_hash(position + 16)));
+            }
+            self.index.remove_value(Fingerprint::new(queue.get_hash(position)), position);
+        }
+        queue.end = end;
+        let length = (end - queue.chunk_base) as usize;
+        queue.chunks.truncate(length.div_ceil(HASHES_PER_CHUNK));
+        if let Some(chunk) = queue.chunks.get_mut(length / HASHES_PER_CHUNK) {
+            chunk.truncate(length % HASHES_PER_CHUNK);
+        }
+    }
+
+    /// Removes the hashes before position `start`, in bounded time. Later calls free the remaining chunks.
+    pub fn remove_prefix(&mut self, start: u64) {
+        let queue = &mut self.queue;
+        queue.start = start;
+        let chunk_count = MAX_FREED_CHUNKS.min((start - queue.chunk_base) as usize / HASHES_PER_CHUNK);
+        for mut chunk in queue.chunks.drain(..chunk_count).take(MAX_SPARE_CHUNKS - queue.spare_chunks.len()) {
+            chunk.clear();
+            queue.spare_chunks.push(chunk);
+        }
+        queue.chunk_base += (chunk_count * HASHES_PER_CHUNK) as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn membership_follows_removals_across_index_value_wraparound() {
+        let first_position = VALUE_MASK - 20_000;
+        let queue = HashQueue {
+            chunk_base: first_position,
+            start: first_position,
+            end: first_position,
+            ..HashQueue::default()
+        };
+        let mut log = HashLog { queue, index: HashIndex::new(4, 0) };
+        // Hashes recur after their removal, while the index may still have their old entries.
+        let create_hash = |position: u64| -> ShortHash { bytemuck::cast([position % 9000; 3]) };
+        for end in (first_position..).step_by(2000).take(30) {
+            let hashes: Vec<_> = (end..end + 3000).chain([end]).map(create_hash).collect();
+            log.insert_hashes(&hashes, |index, position, is_new| {
+                assert_eq!((position, is_new), (end + index as u64 % 3000, index < 3000));
+            });
+            let live_range = first_position.max(end - 3000)..end + 2000;
+            log.remove_suffix(live_range.end);
+            log.remove_prefix(live_range.start);
+            for position in end - 6000..end + 3000 {
+                assert_eq!(log.contains_hash(&create_hash(position)), live_range.contains(&position));
             }
         }
     }

@@ -1,22 +1,36 @@
 //! A qledger executor whose accounts are stored in a persistent copy-on-write Merkle tree.
 //!
-//! Rule numbers refer to `spec/execution.md` (E) and `spec/executor-protocol.md` (X).
+//! Rule numbers refer to `spec/execution.md` (E), `spec/execution-2.md` (V) and `spec/executor-protocol.md` (X).
 
-mod account_tree;
+mod applier;
 mod arena;
 mod block;
-mod bucket;
+mod body;
+mod bucket_roots;
 mod checkpoint;
+mod hash_index;
 mod hash_log;
+mod hashing;
+mod holds;
+mod keys;
+mod ledger_view;
 mod merkle;
 mod parallel;
+mod payment_window;
+mod posting;
 mod prefetch;
+mod preparation;
 mod protocol;
+mod record_tree;
 mod records;
+mod replay_window;
 mod rules;
+mod sequencer;
+mod skip_rules;
 mod state;
-mod window;
+mod totals;
 mod working_set;
+mod write_set;
 
 use std::process::ExitCode;
 

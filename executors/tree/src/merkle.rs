@@ -1,63 +1,18 @@
-//! SHA-256 commitments (E14, E15).
+//! Commitments to lists (E14, E15, V22).
 
-use crate::parallel::join_tasks;
-use bytemuck::Pod;
-use graviola::hashing::sha2::Sha256Context;
+use crate::hashing::{Digest, LANE_COUNT, Tag, concatenate_parts, hash_chunks, hash_parts};
+use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
+use crate::records::Receipt;
+use bytemuck::{Pod, bytes_of, cast_slice};
 
-pub type Digest = [u8; 32];
-
-/// The first byte of every hash input.
-#[derive(Clone, Copy)]
-pub enum Tag {
-    Leaf = 0,
-    Pair = 1,
-    Accounts = 2,
-    Bucket = 3,
-    Window = 4,
-    State = 5,
-    Receipts = 6,
-    WriteSet = 7,
-    Transaction = 8,
-}
-
-/// Records per leaf in every commitment except `bucket_root`.
+/// Records per leaf in every commitment except `bucket_root` and V22.
 pub const GROUP_SIZE: usize = 8;
+/// The levels that a task reduces. Each still fills every hash lane.
+const LEVELS_PER_TASK: usize = 3;
+const LEAVES_PER_TASK: usize = LANE_COUNT << LEVELS_PER_TASK;
 
-#[inline]
-pub fn start_hash(tag: Tag) -> Sha256Context {
-    let mut context = Sha256Context::new();
-    context.update(&[tag as u8]);
-    context
-}
-
-#[inline]
-pub fn hash_parts(tag: Tag, parts: &[&[u8]]) -> Digest {
-    let mut context = start_hash(tag);
-    for part in parts {
-        context.update(part);
-    }
-    context.finish()
-}
-
-#[inline]
-pub fn hash_leaf<T: Pod>(records: &[T]) -> Digest {
-    hash_parts(Tag::Leaf, &[bytemuck::cast_slice(records)])
-}
-
-#[inline]
 pub fn hash_pair(left: &Digest, right: &Digest) -> Digest {
-    hash_concatenation::<65>(Tag::Pair, left, right)
-}
-
-/// Hashes `tag ‖ first ‖ second`, of `LENGTH` bytes in total, with a single update of the context.
-#[inline]
-pub fn hash_concatenation<const LENGTH: usize>(tag: Tag, first: &Digest, second: &[u8]) -> Digest {
-    let mut message = [tag as u8; LENGTH];
-    message[1..33].copy_from_slice(first);
-    message[33..].copy_from_slice(second);
-    let mut context = Sha256Context::new();
-    context.update(&message);
-    context.finish()
+    hash_parts(Tag::Pair, &[left, right])
 }
 
 /// The outer hash of E15.
@@ -67,23 +22,53 @@ pub fn hash_commitment(tag: Tag, record_count: usize, merkle_root: &Digest) -> D
 
 /// Computes `commit(tag, records, 8)`.
 pub fn commit_records<T: Pod + Sync>(tag: Tag, records: &[T]) -> Digest {
-    let merkle_root = if records.is_empty() { [0; 32] } else { compute_merkle_root(records, GROUP_SIZE) };
+    let merkle_root = compute_merkle_root(records, GROUP_SIZE, |_, records, leaves| {
+        hash_chunks(Tag::Leaf, cast_slice(records), GROUP_SIZE * size_of::<T>(), leaves);
+    });
     hash_commitment(tag, records.len(), &merkle_root)
 }
 
-/// Computes `merkle_root` over the leaves of non-empty `records`.
-///
-/// Promoting an unpaired digest (E14) is equivalent to splitting at the largest power of two below the leaf count.
-pub fn compute_merkle_root<T: Pod + Sync>(records: &[T], group_size: usize) -> Digest {
-    let leaf_count = records.len().div_ceil(group_size);
-    if leaf_count == 1 {
-        return hash_leaf(records);
+/// V22.
+pub fn commit_salted_receipts(salt: &[u8; 16], receipts: &[Receipt]) -> Digest {
+    let merkle_root = compute_merkle_root(receipts, 1, |first_index, receipts, leaves| {
+        let mut payloads = [[0; 52]; LEAVES_PER_TASK];
+        for ((index, receipt), payload) in (first_index as u32..).zip(receipts).zip(&mut payloads) {
+            concatenate_parts(payload, &[salt, &index.to_le_bytes(), bytes_of(&receipt.entries)]);
+        }
+        hash_chunks(Tag::Balances, payloads[..receipts.len()].as_flattened(), 52, leaves);
+        let mut payloads = [[0; 104]; LEAVES_PER_TASK];
+        for ((receipt, balances_digest), payload) in receipts.iter().zip(&*leaves).zip(&mut payloads) {
+            concatenate_parts(payload, &[&bytes_of(receipt)[..72], balances_digest]);
+        }
+        hash_chunks(Tag::Leaf, payloads[..receipts.len()].as_flattened(), 104, leaves);
+    });
+    hash_commitment(Tag::SaltedReceipts, receipts.len(), &merkle_root)
+}
+
+/// E14. `hash_leaves(first_record_index, records, leaves)` receives at most `LEAVES_PER_TASK` groups.
+fn compute_merkle_root<T: Sync>(
+    records: &[T],
+    group_size: usize,
+    hash_leaves: impl Fn(usize, &[T], &mut [Digest]) + Sync,
+) -> Digest {
+    let mut level = vec![[0; 32]; records.len().div_ceil(group_size << LEVELS_PER_TASK)];
+    process_chunks(&mut level, LANE_COUNT, records.len() >= MIN_PARALLEL_RECORDS, |start_index, subtree_roots| {
+        let first_index = (start_index * group_size) << LEVELS_PER_TASK;
+        let records = &records[first_index..records.len().min(first_index + LEAVES_PER_TASK * group_size)];
+        let mut leaves = vec![[0; 32]; records.len().div_ceil(group_size)];
+        hash_leaves(first_index, records, &mut leaves);
+        subtree_roots.copy_from_slice(&(0..LEVELS_PER_TASK).fold(leaves, |level, _| compute_parents(&level)));
+    });
+    while level.len() > 1 {
+        level = compute_parents(&level);
     }
-    let (left, right) = records.split_at(leaf_count.next_power_of_two() / 2 * group_size);
-    let (left, right) = join_tasks(
-        right.len() / 2,
-        || compute_merkle_root(left, group_size),
-        || compute_merkle_root(right, group_size),
-    );
-    hash_pair(&left, &right)
+    level.pop().unwrap_or_default()
+}
+
+fn compute_parents(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let mut parents = vec![[0; 32]; level.len().div_ceil(2)];
+    hash_chunks(Tag::Pair, cast_slice(pairs), size_of::<[Digest; 2]>(), &mut parents);
+    parents[pairs.len()..].copy_from_slice(unpaired);
+    parents
 }

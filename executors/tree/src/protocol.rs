@@ -1,9 +1,12 @@
-//! Framing, phases and request validation (X1 to X8).
+//! Framing, phases and request validation (X1 to X9).
 
-use crate::block::{Block, BlockExecutor};
+use crate::block::BlockExecutor;
+use crate::body::Body;
 use crate::checkpoint::import_checkpoint;
-use crate::records::{Body, Change, HEIGHT_LIMIT, MAX_BLOCK_TRANSACTIONS, TransactionId, U32, U64, read_record};
+use crate::ledger_view::{Block, Settings};
+use crate::records::{HEIGHT_LIMIT, LIFETIME_LIMIT, MAX_MEMBERS, RuleVersion, U32, U64, read_record, read_records};
 use crate::state::State;
+use crate::write_set::{WriteSetHeader, apply_write_set};
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, Zeroable, cast_slice};
 use std::fs::File;
@@ -11,7 +14,6 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Take, Write};
 use std::os::fd::AsFd;
 
 const NAME: &str = "tree";
-const PROTOCOL_VERSION: u32 = 1;
 const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
 const MAX_MESSAGE_BYTES: usize = 4096;
 const MAX_PATH_BYTES: u64 = 4096;
@@ -23,6 +25,8 @@ const APPLY: u8 = 3;
 const EXECUTE: u8 = 4;
 const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
+const APPLY_2: u8 = 7;
+const EXECUTE_2: u8 = 8;
 const FAILURE: u8 = 255;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -42,14 +46,6 @@ struct HelloRequest {
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct ApplyHeader {
-    new_height: U64,
-    change_count: U32,
-    id_count: U32,
-}
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
 struct ExecuteHeader {
     height: U64,
     time_ms: U64,
@@ -61,6 +57,8 @@ struct Connection {
     /// Limited to the unread payload of the current request.
     input: Take<BufReader<File>>,
     output: BufWriter<File>,
+    /// The version of `hello` (X4).
+    max_version: RuleVersion,
 }
 
 impl Connection {
@@ -71,7 +69,8 @@ impl Connection {
         }
         let FrameHeader { frame_type, length } = read_record(self.input.get_mut(), "frame header")?;
         let length = length.get();
-        ensure!((HELLO..=DISCARD).contains(&frame_type), "unknown request type {frame_type}");
+        let max_type = if self.max_version == RuleVersion::One { DISCARD } else { EXECUTE_2 };
+        ensure!((HELLO..=max_type).contains(&frame_type), "unknown request type {frame_type}");
         ensure!(allowed_types.contains(&frame_type), "request type {frame_type} is not allowed in phase {phase}");
         ensure!(length <= MAX_PAYLOAD_BYTES, "payload length {length} exceeds the limit of {MAX_PAYLOAD_BYTES}");
         self.input.set_limit(length);
@@ -108,7 +107,7 @@ pub fn serve_stdio() -> Result<()> {
     // Duplicated descriptors bypass the line buffering of `Stdout`.
     let input = BufReader::new(File::from(io::stdin().as_fd().try_clone_to_owned()?)).take(0);
     let output = BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
-    let mut connection = Connection { input, output };
+    let mut connection = Connection { input, output, max_version: RuleVersion::Two };
     serve_connection(&mut connection).inspect_err(|error| {
         // The caller logs `error`; a failure to send it means that the node has closed the pipe.
         let _ = connection.write_failure(error);
@@ -122,14 +121,15 @@ fn serve_connection(connection: &mut Connection) -> Result<()> {
     let hello: HelloRequest = read_record(&mut connection.input, "hello payload")?;
     connection.check_unread_length(0, "hello")?;
     let (version, thread_count) = (hello.version.get(), hello.thread_count.get());
-    ensure!(version == PROTOCOL_VERSION, "protocol version {version} is unsupported, expected {PROTOCOL_VERSION}");
+    connection.max_version = RuleVersion::from_number(version)
+        .with_context(|| format!("version {version} is unsupported, expected 1 or 2"))?;
     ensure!(
         (1..=MAX_THREAD_COUNT).contains(&thread_count),
         "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
     );
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(thread_count as usize)).build()?;
-    connection.write_reply(HELLO, &[&PROTOCOL_VERSION.to_le_bytes(), NAME.as_bytes()])?;
+    connection.write_reply(HELLO, &[&version.to_le_bytes(), NAME.as_bytes()])?;
     // The request loop runs on a pool thread, so it counts toward `thread_count` (X4).
     pool.install(|| serve_state_requests(connection, BlockExecutor::new(hello.chain_id)))
 }
@@ -140,14 +140,16 @@ fn serve_state_requests(connection: &mut Connection, mut executor: BlockExecutor
     }
     let mut state = handle_import(connection)?;
     loop {
-        let request_type = match state.pending_accounts {
-            None => connection.read_request_type("ready", &[APPLY, EXECUTE])?,
+        let request_type = match state.pending {
+            None => connection.read_request_type("ready", &[APPLY, EXECUTE, APPLY_2, EXECUTE_2])?,
             Some(_) => connection.read_request_type("pending", &[COMMIT, DISCARD])?,
         };
         match request_type {
             None => return Ok(()),
-            Some(APPLY) => handle_apply(connection, &mut state)?,
-            Some(EXECUTE) => handle_execute(connection, &mut state, &mut executor)?,
+            Some(APPLY) => handle_apply(connection, &mut state, RuleVersion::One)?,
+            Some(APPLY_2) => handle_apply(connection, &mut state, RuleVersion::Two)?,
+            Some(EXECUTE) => handle_execute(connection, &mut state, &mut executor, RuleVersion::One)?,
+            Some(EXECUTE_2) => handle_execute(connection, &mut state, &mut executor, RuleVersion::Two)?,
             Some(COMMIT) => {
                 connection.check_unread_length(0, "commit")?;
                 state.commit_block();
@@ -170,38 +172,67 @@ fn handle_import(connection: &mut Connection) -> Result<State> {
     connection.input.read_exact(&mut path).context("cannot read the checkpoint path")?;
     let path = String::from_utf8(path).context("the checkpoint path is not UTF-8")?;
     // 512 characters are at most 2,048 bytes, so the cause fits within `MAX_MESSAGE_BYTES` (X2).
-    let (state, state_root) = import_checkpoint(&path).with_context(|| format!("cannot import {path:.512}"))?;
+    let (state, state_root) =
+        import_checkpoint(&path, connection.max_version).with_context(|| format!("cannot import {path:.512}"))?;
     connection.write_reply(IMPORT, &[&state_root])?;
     Ok(state)
 }
 
-/// X6.
-fn handle_apply(connection: &mut Connection, state: &mut State) -> Result<()> {
-    let header: ApplyHeader = read_record(&mut connection.input, "apply header")?;
-    let (change_count, id_count) = (header.change_count.get() as usize, header.id_count.get() as usize);
-    connection
-        .check_unread_length(change_count * size_of::<Change>() + id_count * size_of::<TransactionId>(), "apply")?;
-    let state_root = state.apply_write_set(header.new_height.get(), change_count, id_count, &mut connection.input)?;
-    connection.write_reply(APPLY, &[&state_root])
+/// X6, X9.
+fn handle_apply(connection: &mut Connection, state: &mut State, version: RuleVersion) -> Result<()> {
+    state.check_rule_version(version)?;
+    let header = WriteSetHeader::read_header(&mut connection.input, version)?;
+    connection.check_unread_length(header.compute_record_bytes(), "apply")?;
+    let state_root = apply_write_set(state, version, &header, &mut connection.input)?;
+    connection.write_reply(if version == RuleVersion::One { APPLY } else { APPLY_2 }, &[&state_root])
 }
 
-/// X7.
-fn handle_execute(connection: &mut Connection, state: &mut State, executor: &mut BlockExecutor) -> Result<()> {
+/// V10.
+fn read_settings(input: &mut impl Read) -> Result<Settings> {
+    let [max_lifetime, hold_quota, issuer, member_count] = read_record::<[U32; 4]>(input, "settings")?.map(U32::get);
+    let max_lifetime = u64::from(max_lifetime);
+    ensure!(
+        (1..=LIFETIME_LIMIT).contains(&max_lifetime),
+        "max_lifetime {max_lifetime} is outside 1 to {LIFETIME_LIMIT}"
+    );
+    ensure!(member_count <= MAX_MEMBERS.into(), "member_count {member_count} exceeds {MAX_MEMBERS}");
+    let mut members = bytemuck::zeroed_vec(member_count as usize);
+    read_records(input, &mut members, "members")?;
+    Ok(Settings::new(max_lifetime, hold_quota, issuer, members))
+}
+
+/// X7, X9.
+fn handle_execute(
+    connection: &mut Connection,
+    state: &mut State,
+    executor: &mut BlockExecutor,
+    version: RuleVersion,
+) -> Result<()> {
+    state.check_rule_version(version)?;
     let header: ExecuteHeader = read_record(&mut connection.input, "execute header")?;
     let (height, body_count) = (header.height.get(), header.body_count.get() as usize);
-    ensure!(height == state.height + 1, "block height {height} is not the state's height {} plus 1", state.height);
+    let (state_height, max_body_count) = (state.committed.height, version.get_max_body_count());
+    ensure!(height == state_height + 1, "block height {height} is not the state's height {state_height} plus 1");
     ensure!(height < HEIGHT_LIMIT, "block height {height} is not below 2^63");
     ensure!(header.with_outputs <= 1, "with_outputs is {}, expected 0 or 1", header.with_outputs);
-    ensure!(body_count <= MAX_BLOCK_TRANSACTIONS, "body_count {body_count} exceeds {MAX_BLOCK_TRANSACTIONS}");
+    ensure!(body_count <= max_body_count, "body_count {body_count} exceeds {max_body_count}");
+    let (reply_type, settings) = match version {
+        RuleVersion::One => (EXECUTE, Settings::default()),
+        RuleVersion::Two => (EXECUTE_2, read_settings(&mut connection.input)?),
+    };
     connection.check_unread_length(body_count * size_of::<Body>(), "execute")?;
 
-    let block = Block { height, time_ms: header.time_ms.get(), body_count };
+    let block = Block { version, height, time_ms: header.time_ms.get(), body_count, settings };
     let outputs = executor.execute_block(state, &block, &mut connection.input)?;
-    let execution_result = outputs.execution_result.as_flattened();
-    if header.with_outputs == 0 {
-        return connection.write_reply(EXECUTE, &[execution_result]);
+    let counts = [outputs.receipts.len(), outputs.changes.len(), outputs.hold_changes.len()];
+    let counts = counts.map(|count| U32::new(count as u32));
+    let mut parts = vec![outputs.execution_result.as_flattened()];
+    if header.with_outputs == 1 {
+        match &outputs.summary {
+            None => parts.push(cast_slice(&counts[..2])),
+            Some(summary) => parts.extend([bytemuck::bytes_of(summary), cast_slice(&counts)]),
+        }
+        parts.extend([cast_slice(outputs.receipts), cast_slice(outputs.changes), cast_slice(&outputs.hold_changes)]);
     }
-    let counts = [outputs.receipts.len(), outputs.changes.len()].map(|count| U32::new(count as u32));
-    let parts = [execution_result, cast_slice(&counts), cast_slice(outputs.receipts), cast_slice(outputs.changes)];
-    connection.write_reply(EXECUTE, &parts)
+    connection.write_reply(reply_type, &parts)
 }

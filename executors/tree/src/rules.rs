@@ -1,132 +1,279 @@
-//! The transaction rules (E4, E7 to E10) and the receipt (E12).
+//! The transaction rules of both versions (E9, E10, V13 to V17), as pure functions from a state and a transaction to
+//! a rejection or a list of postings. Nothing here can modify the state.
+//!
+//! Version 1 is the special case in which no account has attributes and every key is usable.
 
-use crate::records::{Account, Body, MAX_ACCOUNTS, MAX_LIFETIME, Receipt, TransactionId, U32, U64};
-use crate::working_set::{Role, WorkingSet};
-use bytemuck::Zeroable;
+#![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
 
-pub const TRANSFER: u8 = 1;
-const OPEN_ACCOUNT: u8 = 2;
-const ROTATE_KEY: u8 = 3;
-const NO_RECIPIENT: u32 = u32::MAX;
+use crate::body::Action;
+use crate::ledger_view::{LedgerView, Party, Transaction};
+use crate::posting::Effect::{CountOnly, Credit, Debit, SetAttributes, SetKey};
+use crate::posting::Posting::{self, NewAccount, NewHold, Recipient, Release, Sender, Supply};
+use crate::posting::{Decision, Postings, Rejection, ReleaseCause};
+use crate::records::{Attributes, Key, MAX_ACCOUNTS, MAX_HOLDS, Reference};
+use ahash::AHashMap;
 
-/// The statuses of E9.
-enum Rejection {
-    UnknownSender = 1,
-    WrongKey = 2,
-    DeadlinePassed = 3,
-    UnknownRecipient = 4,
-    SelfTransfer = 5,
-    ZeroAmount = 6,
-    InsufficientFunds = 7,
-    BalanceOverflow = 8,
-    AccountLimit = 9,
+type Check<T = ()> = Result<T, Rejection>;
+
+#[inline(always)]
+fn require_that(condition: bool, rejection: Rejection) -> Check {
+    if condition { Ok(()) } else { Err(rejection) }
 }
 
-/// E4.
-fn is_well_formed(body: &Body) -> bool {
-    body.version == 1
-        && body.reserved == [0; 2]
-        && match body.kind {
-            TRANSFER => body.target[4..] == [0; 28],
-            OPEN_ACCOUNT => true,
-            ROTATE_KEY => body.amount.get() == 0,
-            _ => false,
-        }
+#[inline(always)]
+fn list_postings<const COUNT: usize>(postings: [Posting<'_>; COUNT]) -> Decision<'_> {
+    const { assert!(COUNT <= 3) };
+    let mut list = Postings::new();
+    postings.iter().for_each(|&posting| list.push(posting));
+    Ok(list)
 }
 
-/// Returns whether `body` passes E7.1 to E7.3. `Window::append_ids` implements E7.4 and E8, which do not depend
-/// on any account.
-pub fn is_eligible(body: &Body, height: u64) -> bool {
-    is_well_formed(body) && (height..height + MAX_LIFETIME).contains(&body.expiry_height.get())
+/// V13. Returns the sender. A unique transaction that passes consumes its payment id, whatever its decision is.
+#[inline(always)]
+pub fn authenticate_sender(ledger: &LedgerView, transaction: &Transaction) -> Check<Party> {
+    let sender =
+        ledger.find_party(transaction.body.from.get(), transaction.sender_hint).ok_or(Rejection::UnknownSender)?;
+    require_that(ledger.accounts.get_account(sender.handle).key == transaction.body.key, Rejection::WrongKey)?;
+    let is_duplicate = transaction.payment.is_some_and(|payment| ledger.payments.is_consumed(payment));
+    require_that(!is_duplicate, Rejection::Duplicate)?;
+    Ok(sender)
 }
 
-/// Executes a body that E7 does not skip, and returns its receipt (E12).
-#[inline]
-pub fn execute_transaction(
-    accounts: &mut WorkingSet,
-    body_index: usize,
-    body: &Body,
-    transaction_id: TransactionId,
-    time_ms: u64,
-) -> Receipt {
-    let mut receipt = Receipt {
-        transaction_id,
-        reference: body.reference,
-        kind: body.kind,
-        from: body.from,
-        to: U32::new(if body.kind == TRANSFER { body.get_recipient_id() } else { NO_RECIPIENT }),
-        amount: body.amount,
-        ..Receipt::zeroed()
-    };
-    if let Err(rejection) = settle_transaction(accounts, body_index, body, time_ms, &mut receipt) {
-        receipt.status = rejection as u8;
+/// V14 and V15, for a transaction whose `sender` is authenticated.
+#[inline(always)]
+pub fn decide_transaction<'a>(ledger: &LedgerView, transaction: &Transaction<'a>, sender: Party) -> Decision<'a> {
+    let context = Context { ledger, transaction, sender };
+    context.check_deadline()?;
+    match transaction.action {
+        Action::Transfer { to, amount } => decide_transfer(sender, context.find_recipient(to)?, amount),
+        Action::Leg { target, amount } => decide_transfer(sender, context.find_recipient(target.to.get())?, amount),
+        Action::OpenAccount { key, amount } => context.decide_open_account(key, amount),
+        Action::RotateKey { key } => context.decide_rotate_key(key),
+        Action::Cancel => list_postings([Sender(sender.handle, CountOnly)]),
+        Action::OpenMemberAccount { key, member } => context.decide_open_member_account(key, member),
+        Action::JoinMember { member } => context.decide_join_member(member),
+        Action::Freeze { to, flags } => context.decide_freeze(to, flags),
+        Action::ReplaceKey { to, key } => context.decide_replace_key(to, key),
+        Action::Fund { to, amount } => context.decide_fund(to, amount),
+        Action::Defund { to, amount } => context.decide_defund(to, amount),
+        Action::Hold { to, amount, expires_ms } => context.decide_hold(to, amount, expires_ms),
+        Action::Post { hold_reference, amount } => context.decide_post(hold_reference, amount),
+        Action::Void { hold_reference } => context.decide_void(hold_reference),
     }
-    receipt
 }
 
-/// Runs the checks of E9 in order, then the effects of E10. Nothing is modified before the last check.
-#[inline]
-fn settle_transaction(
-    accounts: &mut WorkingSet,
-    body_index: usize,
-    body: &Body,
-    time_ms: u64,
-    receipt: &mut Receipt,
-) -> Result<(), Rejection> {
-    let (amount, deadline_ms) = (body.amount.get(), body.deadline_ms.get());
-    let sender_index =
-        accounts.find_record(body_index, Role::Sender, body.from.get()).ok_or(Rejection::UnknownSender)?;
-    let sender = accounts.get_account(sender_index);
-    reject_if(sender.key != body.key, Rejection::WrongKey)?;
-    reject_if(deadline_ms != 0 && time_ms > deadline_ms, Rejection::DeadlinePassed)?;
-
-    let (sender_balance, credit) = match body.kind {
-        TRANSFER => {
-            let to = body.get_recipient_id();
-            let recipient_index =
-                accounts.find_record(body_index, Role::Recipient, to).ok_or(Rejection::UnknownRecipient)?;
-            reject_if(to == body.from.get(), Rejection::SelfTransfer)?;
-            let sender_balance = compute_debited_balance(sender, amount)?;
-            let recipient = accounts.get_account(recipient_index);
-            let recipient_balance = recipient.balance.get().checked_add(amount).ok_or(Rejection::BalanceOverflow)?;
-            (sender_balance, Some((recipient_index, recipient_balance)))
-        }
-        OPEN_ACCOUNT => {
-            let sender_balance = compute_debited_balance(sender, amount)?;
-            reject_if(accounts.get_account_count() == MAX_ACCOUNTS, Rejection::AccountLimit)?;
-            receipt.to = U32::new(accounts.get_account_count());
-            (sender_balance, Some((accounts.open_account(body.target), amount)))
-        }
-        // ROTATE_KEY: E7.1 has excluded every other kind.
-        _ => {
-            let sender = accounts.modify_account(sender_index);
-            sender.key = body.target;
-            (sender.balance.get(), None)
-        }
+/// V17.4, for `legs` whose `senders` are all authenticated. Returns the postings of every leg, or the index and the
+/// rejection of the first that fails. Legs change only balances, so the running balances stand for the earlier legs.
+pub fn decide_group<'a>(
+    ledger: &LedgerView,
+    legs: &[Transaction<'a>],
+    senders: &[Party],
+) -> Result<Vec<Postings<'a>>, (usize, Rejection)> {
+    let mut balances = AHashMap::<u32, u64>::with_capacity(legs.len().saturating_mul(2));
+    let mut decide_leg = |transaction: &Transaction<'a>, sender: Party| {
+        let context = Context { ledger, transaction, sender };
+        context.check_deadline()?;
+        let to = transaction.action.get_recipient_id().ok_or(Rejection::UnknownRecipient)?;
+        let [sender, recipient] = [sender, context.find_recipient(to)?]
+            .map(|party| Party { balance: balances.get(&party.id).copied().unwrap_or(party.balance), ..party });
+        let amount = transaction.action.get_amount();
+        let postings = decide_transfer(sender, recipient, amount)?;
+        balances.insert(sender.id, sender.balance.checked_sub(amount).ok_or(Rejection::InsufficientFunds)?);
+        balances.insert(recipient.id, recipient.balance.checked_add(amount).ok_or(Rejection::BalanceOverflow)?);
+        Ok(postings)
     };
+    let decisions = legs.iter().zip(senders).map(|(leg, &sender)| decide_leg(leg, sender));
+    decisions.enumerate().map(|(leg_index, decision)| decision.map_err(|rejection| (leg_index, rejection))).collect()
+}
 
-    (receipt.sender_balance, receipt.sender_entry_count) =
-        post_entry(accounts.modify_account(sender_index), sender_balance);
-    if let Some((recipient_index, recipient_balance)) = credit {
-        (receipt.recipient_balance, receipt.recipient_entry_count) =
-            post_entry(accounts.modify_account(recipient_index), recipient_balance);
+#[inline(always)]
+fn decide_transfer<'a>(sender: Party, recipient: Party, amount: u64) -> Decision<'a> {
+    check_payment(sender, recipient, amount)?;
+    require_that(recipient.balance.checked_add(amount).is_some(), Rejection::BalanceOverflow)?;
+    list_postings([Sender(sender.handle, Debit(amount)), Recipient(recipient.handle, Credit(amount))])
+}
+
+/// Statuses 5, 6, 12, 13 and 7.
+#[inline(always)]
+fn check_payment(sender: Party, recipient: Party, amount: u64) -> Check {
+    require_that(recipient.id != sender.id, Rejection::SelfTransfer)?;
+    require_that(amount > 0, Rejection::ZeroAmount)?;
+    check_debits_allowed(sender)?;
+    check_credits_allowed(recipient)?;
+    require_that(amount <= sender.balance, Rejection::InsufficientFunds)
+}
+
+fn check_debits_allowed(party: Party) -> Check {
+    require_that(!party.attributes.has_flag(Attributes::DEBITS_FROZEN), Rejection::DebitsFrozen)
+}
+
+fn check_credits_allowed(party: Party) -> Check {
+    require_that(!party.attributes.has_flag(Attributes::CREDITS_FROZEN), Rejection::CreditsFrozen)
+}
+
+/// The arguments that the rules of all kinds share.
+struct Context<'state, 'body> {
+    ledger: &'state LedgerView<'state>,
+    transaction: &'state Transaction<'body>,
+    sender: Party,
+}
+
+impl<'a> Context<'_, 'a> {
+    #[inline(always)]
+    fn check_deadline(&self) -> Check {
+        let deadline_ms = self.transaction.body.deadline_ms.get();
+        require_that(!self.ledger.is_after(deadline_ms), Rejection::DeadlinePassed)
     }
-    Ok(())
+
+    #[inline(always)]
+    fn find_recipient(&self, to: u32) -> Check<Party> {
+        self.ledger.find_party(to, self.transaction.recipient_hint).ok_or(Rejection::UnknownRecipient)
+    }
+
+    fn check_new_key(&self) -> Check {
+        require_that(!self.transaction.has_unusable_key, Rejection::UnusableKey)
+    }
+
+    /// Statuses 9 and 11.
+    fn check_new_account(&self) -> Check {
+        require_that(self.ledger.accounts.get_account_count() < MAX_ACCOUNTS, Rejection::AccountLimit)?;
+        self.check_new_key()
+    }
+
+    /// Status 15: the sender is `authority_id`, and no member other than `member` can replace its key.
+    fn check_authority(&self, authority_id: u32, member: u16) -> Check {
+        let is_independent = [0, member].contains(&self.sender.attributes.get_member());
+        require_that(self.sender.id == authority_id && is_independent, Rejection::NotAuthorized)
+    }
+
+    /// Statuses 4, 18 and 15: returns account `to` if the sender administers it as its member.
+    fn find_administered_account(&self, to: u32) -> Check<Party> {
+        let (recipient, settings) = (self.find_recipient(to)?, &self.ledger.block.settings);
+        let member = recipient.attributes.get_member();
+        require_that(member != 0, Rejection::NoMember)?;
+        self.check_authority(settings.find_member(member).ok_or(Rejection::NotAuthorized)?.account.get(), member)?;
+        require_that(!settings.is_authority(to), Rejection::NotAuthorized)?;
+        Ok(recipient)
+    }
+
+    /// Statuses 15, 4, 5, 6 and 18: returns account `to` if the sender may fund or defund it with `amount`.
+    fn find_fundable_account(&self, to: u32, amount: u64) -> Check<Party> {
+        self.check_authority(self.ledger.block.settings.issuer, 0)?;
+        let recipient = self.find_recipient(to)?;
+        require_that(to != self.sender.id, Rejection::SelfTransfer)?;
+        require_that(amount > 0, Rejection::ZeroAmount)?;
+        require_that(recipient.attributes.get_member() != 0, Rejection::NoMember)?;
+        Ok(recipient)
+    }
+
+    fn decide_open_account(&self, key: &'a Key, amount: u64) -> Decision<'a> {
+        require_that(amount > 0, Rejection::ZeroAmount)?;
+        check_debits_allowed(self.sender)?;
+        require_that(amount <= self.sender.balance, Rejection::InsufficientFunds)?;
+        self.check_new_account()?;
+        list_postings([
+            Sender(self.sender.handle, Debit(amount)),
+            NewAccount { key, balance: amount, attributes: Attributes(0) },
+        ])
+    }
+
+    fn decide_rotate_key(&self, key: &'a Key) -> Decision<'a> {
+        self.check_new_key()?;
+        list_postings([Sender(self.sender.handle, SetKey(key))])
+    }
+
+    fn decide_open_member_account(&self, key: &'a Key, member: u16) -> Decision<'a> {
+        let registration = self.ledger.block.settings.find_member(member).ok_or(Rejection::UnknownMember)?;
+        self.check_authority(registration.account.get(), member)?;
+        let opened_count = self.ledger.totals.get_opened_count(member);
+        require_that(opened_count < registration.account_quota.get(), Rejection::AccountQuota)?;
+        self.check_new_account()?;
+        let attributes = Attributes(member | Attributes::OPENED | Attributes::ADMITTED);
+        list_postings([Sender(self.sender.handle, CountOnly), NewAccount { key, balance: 0, attributes }])
+    }
+
+    fn decide_join_member(&self, member: u16) -> Decision<'a> {
+        let registration = self.ledger.block.settings.find_member(member).ok_or(Rejection::UnknownMember)?;
+        require_that(self.sender.attributes.get_member() == 0, Rejection::HasMember)?;
+        let admission = if registration.account.get() == self.sender.id { Attributes::ADMITTED } else { 0 };
+        let attributes = Attributes((self.sender.attributes.0 & Attributes::FREEZE_MASK) | member | admission);
+        list_postings([Sender(self.sender.handle, SetAttributes(attributes))])
+    }
+
+    fn decide_freeze(&self, to: u32, flags: u16) -> Decision<'a> {
+        let recipient = self.find_administered_account(to)?;
+        let attributes =
+            Attributes((recipient.attributes.0 & !Attributes::FREEZE_MASK) | (flags << 12) | Attributes::ADMITTED);
+        list_postings([Sender(self.sender.handle, CountOnly), Recipient(recipient.handle, SetAttributes(attributes))])
+    }
+
+    fn decide_replace_key(&self, to: u32, key: &'a Key) -> Decision<'a> {
+        let recipient = self.find_administered_account(to)?;
+        self.check_new_key()?;
+        list_postings([Sender(self.sender.handle, CountOnly), Recipient(recipient.handle, SetKey(key))])
+    }
+
+    fn decide_fund(&self, to: u32, amount: u64) -> Decision<'a> {
+        let recipient = self.find_fundable_account(to, amount)?;
+        check_credits_allowed(recipient)?;
+        let supply = check_supply(self.ledger.totals.supply.checked_add(amount.into()))?;
+        list_postings([
+            Sender(self.sender.handle, CountOnly),
+            Recipient(recipient.handle, Credit(amount)),
+            Supply(supply),
+        ])
+    }
+
+    fn decide_defund(&self, to: u32, amount: u64) -> Decision<'a> {
+        let recipient = self.find_fundable_account(to, amount)?;
+        check_debits_allowed(recipient)?;
+        require_that(amount <= recipient.balance, Rejection::InsufficientFunds)?;
+        let supply = check_supply(self.ledger.totals.supply.checked_sub(amount.into()))?;
+        list_postings([
+            Sender(self.sender.handle, CountOnly),
+            Recipient(recipient.handle, Debit(amount)),
+            Supply(supply),
+        ])
+    }
+
+    fn decide_hold(&self, to: u32, amount: u64, expires_ms: u64) -> Decision<'a> {
+        let (holds, from, reference) = (self.ledger.holds, self.sender.id, &self.transaction.body.reference);
+        check_payment(self.sender, self.find_recipient(to)?, amount)?;
+        require_that(!self.ledger.is_after(expires_ms), Rejection::HoldExpired)?;
+        require_that(holds.find_slot(from, reference).is_none(), Rejection::HoldExists)?;
+        let pool = self.sender.attributes.get_hold_pool();
+        require_that(holds.count_pool_holds(pool) < self.ledger.block.settings.hold_quota, Rejection::HoldQuota)?;
+        require_that(holds.count_holds() < MAX_HOLDS, Rejection::HoldQuota)?;
+        list_postings([
+            Sender(self.sender.handle, Debit(amount)),
+            NewHold { from, to, reference, amount, expires_ms, pool },
+        ])
+    }
+
+    fn decide_post(&self, hold_reference: &Reference, amount: u64) -> Decision<'a> {
+        let slot_index = self.ledger.holds.find_slot(self.sender.id, hold_reference).ok_or(Rejection::UnknownHold)?;
+        let (hold, owner) = (self.ledger.holds.get_hold(slot_index), self.sender.handle);
+        require_that(!self.ledger.is_after(hold.expires_ms.get()), Rejection::HoldExpired)?;
+        require_that(amount > 0, Rejection::ZeroAmount)?;
+        require_that(amount <= hold.amount.get(), Rejection::ExceedsHold)?;
+        check_debits_allowed(self.sender)?;
+        let recipient = self.find_recipient(hold.to.get())?;
+        check_credits_allowed(recipient)?;
+        list_postings([
+            Release { slot_index, owner, cause: ReleaseCause::Post },
+            Sender(owner, Debit(amount)),
+            Recipient(recipient.handle, Credit(amount)),
+        ])
+    }
+
+    fn decide_void(&self, hold_reference: &Reference) -> Decision<'a> {
+        let slot_index = self.ledger.holds.find_slot(self.sender.id, hold_reference).ok_or(Rejection::UnknownHold)?;
+        let owner = self.sender.handle;
+        list_postings([Release { slot_index, owner, cause: ReleaseCause::Void }, Sender(owner, CountOnly)])
+    }
 }
 
-fn reject_if(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
-    if condition { Err(rejection) } else { Ok(()) }
-}
-
-/// E9, statuses 6 and 7.
-fn compute_debited_balance(sender: &Account, amount: u64) -> Result<u64, Rejection> {
-    reject_if(amount == 0, Rejection::ZeroAmount)?;
-    sender.balance.get().checked_sub(amount).ok_or(Rejection::InsufficientFunds)
-}
-
-/// Sets the balance, increments the entry count modulo 2^64 (E10), and returns both.
-fn post_entry(account: &mut Account, balance: u64) -> (U64, U64) {
-    account.balance = U64::new(balance);
-    account.entry_count = U64::new(account.entry_count.get().wrapping_add(1));
-    (account.balance, account.entry_count)
+/// Status 19.
+fn check_supply(supply: Option<u128>) -> Check<u64> {
+    supply.and_then(|supply| u64::try_from(supply).ok()).ok_or(Rejection::SupplyOverflow)
 }

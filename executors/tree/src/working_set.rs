@@ -1,99 +1,139 @@
 //! The accounts that a block references, copied out of the tree in ascending id order.
 
-use crate::account_tree::{AccountTree, Version};
+use crate::body::Action;
+use crate::holds::HoldTable;
+use crate::parallel::process_chunks;
 use crate::prefetch::prefetch_value;
-use crate::records::{Account, Body, Change, U32};
-use crate::rules::TRANSFER;
+use crate::preparation::PreparedBodies;
+use crate::record_tree::{RecordTree, Version};
+use crate::records::{Account, Change, NO_ACCOUNT, U32, U64};
 use bytemuck::Zeroable;
 
+const HOLD_LOOKUPS_PER_TASK: usize = 512;
+
+/// The index of an account in the working set.
 #[derive(Clone, Copy)]
-pub enum Role {
-    Sender = 0,
-    Recipient = 1,
-}
+pub struct AccountHandle(u32);
 
 #[derive(Default)]
 pub struct WorkingSet {
     /// The loaded accounts, followed by the accounts that the block opens.
-    records: Vec<Change>,
+    records: Vec<Change<Account>>,
     is_modified: Vec<bool>,
-    loaded_count: usize,
-    initial_account_count: u32,
-    /// Pairs of an account id and the `record_indexes` element that refers to it.
+    /// Includes the accounts opened so far in this block.
+    account_count: u32,
+    body_count: usize,
+    /// Pairs of an account id and the index of its element of `hints`.
     references: Vec<(u32, u32)>,
-    /// The index in `records` for `2 * body_index + role`; set only if the account existed before the block.
-    record_indexes: Vec<u32>,
+    /// The sender and the recipient of each body, then the owner of each expired hold. An element is arbitrary if
+    /// its account was unknown before the block.
+    hints: Vec<AccountHandle>,
 }
 
 impl WorkingSet {
-    /// Loads each account of `version` that one of `bodies` references.
-    pub fn load_accounts(&mut self, tree: &AccountTree, version: Version, bodies: &[Body]) {
-        self.initial_account_count = version.account_count;
+    /// Lists the accounts that the block can access. The recipient of a hold that the block itself creates is listed
+    /// for the body that creates it.
+    pub fn collect_references(&mut self, prepared: &PreparedBodies, holds: &HoldTable, expired_slots: &[u32]) {
+        self.body_count = prepared.get_bodies().len();
         self.references.clear();
-        for (sender_reference, body) in (0..).step_by(2).zip(bodies) {
-            if body.from.get() < version.account_count {
-                self.references.push((body.from.get(), sender_reference));
-            }
-            if body.kind == TRANSFER && body.get_recipient_id() < version.account_count {
-                self.references.push((body.get_recipient_id(), sender_reference + 1));
+        let mut lookups = Vec::new();
+        for ((hint_index, metadata), body) in (0..).step_by(2).zip(prepared.get_metadata()).zip(prepared.get_bodies()) {
+            let [from, to] = metadata.account_ids;
+            self.references.extend([(from, hint_index), (to, hint_index + 1)]);
+            if metadata.releases_hold
+                && let Some(Action::Post { hold_reference, .. }) = body.decode_action()
+            {
+                lookups.push((from, hold_reference, (NO_ACCOUNT, hint_index + 1)));
             }
         }
+        process_chunks(&mut lookups, HOLD_LOOKUPS_PER_TASK, true, |_, lookups| {
+            lookups.iter().for_each(|&(from, reference, _)| holds.prefetch_index_entry(from, reference));
+            lookups.iter().for_each(|&(from, reference, _)| holds.prefetch_slot(from, reference));
+            for (from, reference, (to, _)) in lookups {
+                *to = holds.find_slot(*from, reference).map_or(NO_ACCOUNT, |index| holds.get_hold(index).to.get());
+            }
+        });
+        self.references.extend(lookups.iter().map(|&(_, _, account_reference)| account_reference));
+        let owner_ids = expired_slots.iter().map(|&slot_index| holds.get_hold(slot_index).from.get());
+        self.references.extend(owner_ids.zip(2 * self.body_count as u32..));
+        self.hints.resize(2 * self.body_count + expired_slots.len(), AccountHandle(0));
+    }
+
+    /// Loads each account of `version` that `collect_references` listed.
+    pub fn load_accounts(&mut self, tree: &RecordTree<Account>, version: Version) {
+        self.account_count = version.record_count;
+        self.references.retain(|&(id, _)| id < version.record_count);
         radsort::sort_by_key(&mut self.references, |&(id, _)| id);
-
         self.records.clear();
-        self.record_indexes.resize(2 * bodies.len(), 0);
         let mut previous_id = None;
-        for &(id, reference) in &self.references {
+        for &(id, hint_index) in &self.references {
             if previous_id.replace(id) != Some(id) {
-                self.records.push(Change { id: U32::new(id), account: Account::zeroed() });
+                self.records.push(Change { id: U32::new(id), record: Account::zeroed() });
             }
-            self.record_indexes[reference as usize] = self.records.len() as u32 - 1;
+            self.hints[hint_index as usize] = AccountHandle(self.records.len() as u32 - 1);
         }
-        self.loaded_count = self.records.len();
         self.is_modified.clear();
-        self.is_modified.resize(self.loaded_count, false);
-        tree.load_accounts(version, &mut self.records);
+        self.is_modified.resize(self.records.len(), false);
+        tree.load_records(version, &mut self.records);
     }
 
-    /// Includes the accounts opened so far in this block.
     pub fn get_account_count(&self) -> u32 {
-        self.initial_account_count + (self.records.len() - self.loaded_count) as u32
+        self.account_count
     }
 
+    /// Returns the hints for the sender and the recipient.
+    #[inline]
+    pub fn get_body_hints(&self, body_index: usize) -> [AccountHandle; 2] {
+        self.hints.as_chunks().0[body_index]
+    }
+
+    pub fn get_expiry_hint(&self, expiry_index: usize) -> AccountHandle {
+        self.hints[2 * self.body_count + expiry_index]
+    }
+
+    #[inline]
     pub fn prefetch_accounts(&self, body_index: usize) {
-        for &record_index in &self.record_indexes[2 * body_index..][..2] {
-            prefetch_value(self.records.as_ptr().wrapping_add(record_index as usize));
+        for handle in self.get_body_hints(body_index) {
+            prefetch_value(self.records.as_ptr().wrapping_add(handle.0 as usize));
         }
     }
 
-    /// Returns the record index of account `id`, which has `role` in body `body_index`, if the account exists.
-    pub fn find_record(&self, body_index: usize, role: Role, id: u32) -> Option<usize> {
-        let record_index = match id.checked_sub(self.initial_account_count) {
-            None => self.record_indexes[2 * body_index + role as usize] as usize,
-            Some(opened_index) => self.loaded_count + opened_index as usize,
-        };
-        (record_index < self.records.len()).then_some(record_index)
+    /// Returns the handle of the referenced account `id`, if it exists. `hint` affects only speed.
+    #[inline(always)]
+    pub fn find_account(&self, id: u32, hint: AccountHandle) -> Option<AccountHandle> {
+        if self.records.get(hint.0 as usize).is_some_and(|change| change.id.get() == id) {
+            return Some(hint);
+        }
+        self.search_account(id)
     }
 
-    pub fn get_account(&self, record_index: usize) -> &Account {
-        &self.records[record_index].account
+    #[cold]
+    fn search_account(&self, id: u32) -> Option<AccountHandle> {
+        self.records.binary_search_by_key(&id, |change| change.id.get()).ok().map(|index| AccountHandle(index as u32))
     }
 
-    pub fn modify_account(&mut self, record_index: usize) -> &mut Account {
-        self.is_modified[record_index] = true;
-        &mut self.records[record_index].account
+    #[inline]
+    pub fn get_account(&self, handle: AccountHandle) -> &Account {
+        &self.records[handle.0 as usize].record
     }
 
-    /// Appends an account with zero balance and entry count, and returns its record index.
-    pub fn open_account(&mut self, key: [u8; 32]) -> usize {
-        self.records
-            .push(Change { id: U32::new(self.get_account_count()), account: Account { key, ..Account::zeroed() } });
+    #[inline]
+    pub fn modify_account(&mut self, handle: AccountHandle) -> &mut Account {
+        self.is_modified[handle.0 as usize] = true;
+        &mut self.records[handle.0 as usize].record
+    }
+
+    /// Appends an account whose entry count and attributes are 0.
+    pub fn open_account(&mut self, key: [u8; 32], balance: u64) -> AccountHandle {
+        let record = Account { key, balance: U64::new(balance), entry_word: U64::new(0) };
+        self.records.push(Change { id: U32::new(self.account_count), record });
         self.is_modified.push(true);
-        self.records.len() - 1
+        self.account_count += 1;
+        AccountHandle(self.records.len() as u32 - 1)
     }
 
-    /// Reduces the records to the block's changes (E13). Invalidates record indexes until the next load.
-    pub fn extract_changes(&mut self) -> &[Change] {
+    /// Reduces the records to the block's changes (E13). Invalidates the handles until the next load.
+    pub fn extract_changes(&mut self) -> &[Change<Account>] {
         let mut is_modified = self.is_modified.iter();
         self.records.retain(|_| is_modified.next() == Some(&true));
         &self.records

@@ -127,7 +127,7 @@ fn large_blocks_match_model_after_discard_commit_and_apply() {
     // Opened accounts take the count across 2^19, the end of the first leaf mapping and of a perfect subtree.
     const ACCOUNT_COUNT: u32 = (1 << 19) - 1000;
     let mut model = Model { height: 0, accounts: vec![[1000, 0]; ACCOUNT_COUNT as usize], buckets: BTreeMap::new() };
-    let [mut executor, mut follower] = [4, 2].map(|thread_count| Executor::start_process(&CHAIN_ID, thread_count));
+    let [mut executor, mut follower] = [4, 2].map(|thread_count| Executor::start_process(1, &CHAIN_ID, thread_count));
     for process in [&mut executor, &mut follower] {
         assert_eq!(process.import_checkpoint(&model.encode_checkpoint()), Some(model.compute_state_root()));
     }
@@ -154,7 +154,7 @@ fn large_blocks_match_model_after_discard_commit_and_apply() {
         assert_eq!(follower.send_request(APPLY, &apply_request).unwrap(), reply[..32]);
     }
 
-    let mut restarted = Executor::start_process(&CHAIN_ID, 3);
+    let mut restarted = Executor::start_process(1, &CHAIN_ID, 3);
     assert_eq!(restarted.import_checkpoint(&model.encode_checkpoint()), Some(model.compute_state_root()));
     model.settle_block(&[]);
     let replay_request = encode_execute(3, &generate_block(0..43_000, 2));

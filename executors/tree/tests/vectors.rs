@@ -12,7 +12,8 @@ fn decode_hex(value: &Value) -> Option<Vec<u8>> {
 
 fn replay_vector(path: &Path, thread_count: u32) {
     let vector: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-    let mut executor = Executor::start_process(&decode_hex(&vector["chain_id"]).unwrap(), thread_count);
+    let version = vector["version"].as_u64().unwrap() as u32;
+    let mut executor = Executor::start_process(version, &decode_hex(&vector["chain_id"]).unwrap(), thread_count);
     let mut reply = executor.import_checkpoint(&decode_hex(&vector["checkpoint"]).unwrap());
     assert_eq!(reply, decode_hex(&vector["state_root"]), "{path:?}: import");
     for step in vector["steps"].as_array().unwrap() {
@@ -23,8 +24,17 @@ fn replay_vector(path: &Path, thread_count: u32) {
 }
 
 #[test]
-fn replies_match_conformance_vectors() {
-    let vector_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../spec/vectors");
+fn replies_match_version_1_vectors() {
+    replay_directory("../../spec/vectors");
+}
+
+#[test]
+fn replies_match_version_2_vectors() {
+    replay_directory("../../spec/vectors/version-2");
+}
+
+fn replay_directory(relative_path: &str) {
+    let vector_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(relative_path);
     let mut paths: Vec<_> = vector_directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
     assert!(!paths.is_empty(), "no vectors in {vector_directory:?}");
@@ -39,7 +49,7 @@ fn import_failure_names_cause_for_maximum_length_path() {
     const IMPORT: u8 = 2;
     let path = "\u{10000}".repeat(1024); // 4,096 bytes, the limit of both a path and a failure message.
     let expected_cause = std::fs::metadata(&path).unwrap_err().to_string();
-    let mut executor = Executor::start_process(&[0; 32], 1);
+    let mut executor = Executor::start_process(1, &[0; 32], 1);
     assert_eq!(executor.send_request(IMPORT, path.as_bytes()), None);
     assert!(executor.failure_message.ends_with(&expected_cause), "the message omits {expected_cause:?}");
     executor.assert_exit(false);

@@ -13,12 +13,12 @@ pub struct Executor {
 
 impl Executor {
     /// Starts the binary and completes `hello`.
-    pub fn start_process(chain_id: &[u8], thread_count: u32) -> Self {
+    pub fn start_process(version: u32, chain_id: &[u8], thread_count: u32) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_qledger-executor-tree"));
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let mut executor = Self { child, failure_message: String::new() };
-        let hello = [&1u32.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
-        assert_eq!(executor.send_request(1, &hello).unwrap(), b"\x01\0\0\0tree");
+        let hello = [&version.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
+        assert_eq!(executor.send_request(1, &hello).unwrap(), [version.to_le_bytes(), *b"tree"].concat());
         executor
     }
 

@@ -1,0 +1,115 @@
+//! Applies postings to the state and writes the receipts (E12, V16, V19). It decides nothing.
+
+#![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
+
+use crate::holds::HoldTable;
+use crate::ledger_view::{Block, LedgerView, Transaction};
+use crate::payment_window::BlockPayments;
+use crate::posting::{Decision, Effect, Posting, ReleaseCause};
+use crate::records::{Entry, Hold, NO_ACCOUNT, Receipt, U16, U32, U64};
+use crate::totals::Totals;
+use crate::working_set::{AccountHandle, WorkingSet};
+use anyhow::{Context, Result};
+use bytemuck::Zeroable;
+
+pub const RELEASE_KIND: u8 = 15;
+
+/// The mutable state during a block.
+pub struct Ledger<'a> {
+    pub block: &'a Block,
+    pub accounts: &'a mut WorkingSet,
+    pub holds: &'a mut HoldTable,
+    pub payments: &'a mut BlockPayments,
+    pub totals: &'a mut Totals,
+    pub receipts: &'a mut Vec<Receipt>,
+}
+
+impl Ledger<'_> {
+    #[inline(always)]
+    pub fn get_view(&self) -> LedgerView<'_> {
+        let Self { block, accounts, holds, payments, totals, .. } = self;
+        LedgerView { block, accounts, holds, payments, totals }
+    }
+
+    #[inline(always)]
+    pub fn consume_payment(&mut self, transaction: &Transaction) {
+        if let Some(payment) = transaction.payment {
+            self.payments.consume_payment(payment);
+        }
+    }
+
+    /// Applies the postings of `decision`, if any, and appends the receipt. Fails only if the rules are defective.
+    #[inline(always)]
+    pub fn apply_decision(&mut self, transaction: &Transaction, decision: &Decision) -> Result<()> {
+        let Transaction { id, body, action, .. } = *transaction;
+        let mut to = action.get_recipient_id().unwrap_or(NO_ACCOUNT);
+        let [mut sender_entry, mut recipient_entry] = [Entry::zeroed(); 2];
+        for posting in decision.as_deref().unwrap_or_default() {
+            match *posting {
+                Posting::Sender(handle, effect) => sender_entry = self.apply_effect(handle, effect)?,
+                Posting::Recipient(handle, effect) => recipient_entry = self.apply_effect(handle, effect)?,
+                Posting::NewAccount { key, balance, attributes } => {
+                    to = self.accounts.get_account_count();
+                    let handle = self.accounts.open_account(*key, balance);
+                    recipient_entry = self.apply_effect(handle, Effect::SetAttributes(attributes))?;
+                }
+                Posting::NewHold { from, to, reference, amount, expires_ms, pool } => self.holds.store_hold(Hold {
+                    from: U32::new(from),
+                    to: U32::new(to),
+                    reference: *reference,
+                    amount: U64::new(amount),
+                    expires_ms: U64::new(expires_ms),
+                    member: U16::new(pool),
+                    padding: [0; 6],
+                }),
+                Posting::Release { slot_index, owner, cause } => to = self.release_hold(slot_index, owner, cause)?,
+                Posting::Supply(supply) => self.totals.supply = supply.into(),
+            }
+        }
+        self.receipts.push(Receipt {
+            transaction_id: *id,
+            reference: body.reference,
+            kind: body.kind,
+            status: decision.as_ref().err().map_or(0, |&rejection| rejection as u8),
+            is_unique: body.is_unique().into(),
+            detail: U16::new(action.get_detail()),
+            from: body.from,
+            to: U32::new(to),
+            amount: U64::new(action.get_amount()),
+            entries: [sender_entry, recipient_entry],
+            ..Receipt::zeroed()
+        });
+        Ok(())
+    }
+
+    /// V16. Returns the hold's `to`. The receipt's id is left for `fill_release_ids`, which hashes in parallel.
+    pub fn release_hold(&mut self, slot_index: u32, owner: AccountHandle, cause: ReleaseCause) -> Result<u32> {
+        let Hold { from, to, reference, amount, .. } = self.holds.remove_hold(slot_index);
+        let entries = [self.apply_effect(owner, Effect::Credit(amount.get()))?, Entry::zeroed()];
+        let (kind, detail) = (RELEASE_KIND, U16::new(cause as u16));
+        self.receipts.push(Receipt { reference, kind, detail, from, to, amount, entries, ..Receipt::zeroed() });
+        Ok(to.get())
+    }
+
+    #[inline(always)]
+    fn apply_effect(&mut self, handle: AccountHandle, effect: Effect) -> Result<Entry> {
+        let account = self.accounts.modify_account(handle);
+        let (mut balance, previous_attributes) = (account.balance.get(), account.get_attributes());
+        match effect {
+            Effect::CountOnly => {}
+            Effect::Debit(amount) => balance = balance.checked_sub(amount).context("a debit exceeds the balance")?,
+            Effect::Credit(amount) => {
+                balance = balance.checked_add(amount).context("a credit overflows the balance")?
+            }
+            Effect::SetKey(key) => account.key = *key,
+            Effect::SetAttributes(attributes) => account.set_attributes(attributes),
+        }
+        let (entry_word, count_mask) = (account.entry_word.get(), self.block.version.get_entry_count_mask());
+        let entry_count = entry_word.wrapping_add(1) & count_mask;
+        account.balance = U64::new(balance);
+        account.entry_word = U64::new((entry_word & !count_mask) | entry_count);
+        // Under rule version 1, the increment can carry into the bits that an upgrade reads as attributes.
+        self.totals.replace_attributes(previous_attributes, account.get_attributes());
+        Ok(Entry { balance: U64::new(balance), entry_count: U64::new(entry_count) })
+    }
+}

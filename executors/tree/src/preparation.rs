@@ -1,0 +1,235 @@
+//! Reads a block's bodies and derives, in parallel, everything that depends on no account.
+
+use crate::applier::RELEASE_KIND;
+use crate::body::{Action, Body};
+use crate::hashing::{LANE_COUNT, Tag, concatenate_parts, hash_chunks, truncate_digest};
+use crate::keys::is_usable_key;
+use crate::ledger_view::{Block, LedgerView, Transaction};
+use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
+use crate::payment_window::PaymentHandle;
+use crate::records::{
+    NO_ACCOUNT, Receipt, Reference, RuleVersion, ShortHash, TransactionId, U32, read_records, reserve_prefix,
+};
+use crate::replay_window::ReplayWindow;
+use crate::skip_rules::{find_group, is_eligible};
+use anyhow::Result;
+use arrayvec::ArrayVec;
+use bytemuck::{Zeroable, bytes_of};
+use std::io::Read;
+
+const BODIES_PER_TASK: usize = 512;
+const PREFETCH_DISTANCE: usize = 8;
+
+/// What later stages need from a body, so that they do not scan the bodies again.
+#[derive(Clone, Copy, Zeroable)]
+pub struct BodyMetadata {
+    /// `from` and `to`, or `NO_ACCOUNT`.
+    pub account_ids: [u32; 2],
+    /// Set for a post or a void.
+    pub releases_hold: bool,
+    uses_hold_table: bool,
+    is_leg: bool,
+    is_unique: bool,
+    has_unusable_key: bool,
+}
+
+/// Buffers that are reused across blocks. Only the first `body_count` elements of each are valid.
+#[derive(Default)]
+pub struct PreparedBodies {
+    body_count: usize,
+    bodies: Vec<Body>,
+    /// An ineligible body has expiry 0, which is below every block height.
+    ids: Vec<TransactionId>,
+    payment_hashes: Vec<ShortHash>,
+    metadata: Vec<BodyMetadata>,
+}
+
+impl PreparedBodies {
+    pub fn get_bodies(&self) -> &[Body] {
+        &self.bodies[..self.body_count]
+    }
+
+    pub fn get_ids(&self) -> &[TransactionId] {
+        &self.ids[..self.body_count]
+    }
+
+    pub fn get_metadata(&self) -> &[BodyMetadata] {
+        &self.metadata[..self.body_count]
+    }
+
+    /// Reads the bodies, while other threads process those already read.
+    pub fn read_bodies(
+        &mut self,
+        chain_id: &[u8; 32],
+        block: &Block,
+        payments_after: u64,
+        input: &mut impl Read,
+    ) -> Result<()> {
+        self.body_count = block.body_count;
+        let bodies = reserve_prefix(&mut self.bodies, block.body_count).chunks_mut(BODIES_PER_TASK);
+        let ids = reserve_prefix(&mut self.ids, block.body_count).chunks_mut(BODIES_PER_TASK);
+        let payment_hashes = reserve_prefix(&mut self.payment_hashes, block.body_count).chunks_mut(BODIES_PER_TASK);
+        let metadata = reserve_prefix(&mut self.metadata, block.body_count).chunks_mut(BODIES_PER_TASK);
+        rayon::in_place_scope(|scope| {
+            for (((bodies, ids), payment_hashes), metadata) in bodies.zip(ids).zip(payment_hashes).zip(metadata) {
+                read_records(input, bodies, "transaction bodies")?;
+                let is_parallel = bodies.len() >= MIN_PARALLEL_RECORDS;
+                let mut process_bodies = move || {
+                    hash_bodies(chain_id, bodies, ids, payment_hashes);
+                    for ((body, id), metadata) in bodies.iter().zip(&mut *ids).zip(&mut *metadata) {
+                        *metadata = derive_metadata(body, block, payments_after).unwrap_or_else(|| {
+                            *id = TransactionId::zeroed();
+                            BodyMetadata { account_ids: [NO_ACCOUNT; 2], ..BodyMetadata::zeroed() }
+                        });
+                    }
+                };
+                if is_parallel { scope.spawn(move |_| process_bodies()) } else { process_bodies() }
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes a leg ineligible unless it is in a group of which no leg is skipped (V12.1, V17.1).
+    ///
+    /// A leg's hash covers its whole group, so an earlier body of the block repeats either every leg or none. Only
+    /// the hashes that `window` held before the block need this check.
+    pub fn exclude_skipped_legs(&mut self, window: &ReplayWindow) {
+        let (bodies, ids) = (self.get_bodies(), self.get_ids());
+        let leg_indexes: Vec<_> = (0..self.body_count).filter(|&index| self.metadata[index].is_leg).collect();
+        let mut group_ends = vec![0; leg_indexes.len()];
+        process_chunks(&mut group_ends, BODIES_PER_TASK, true, |offset, group_ends| {
+            for (group_end, &start) in group_ends.iter_mut().zip(&leg_indexes[offset..]) {
+                if let Some(group) = find_group(&bodies[start..])
+                    && ids[start..][..group.len()].iter().all(|id| id.get_expiry() != 0 && !window.contains_id(id))
+                {
+                    *group_end = start + group.len();
+                }
+            }
+        });
+        let mut covered_end = 0;
+        for (index, group_end) in leg_indexes.into_iter().zip(group_ends) {
+            covered_end = covered_end.max(group_end);
+            if index >= covered_end {
+                self.ids[index] = TransactionId::zeroed();
+            }
+        }
+    }
+
+    fn has_payment(&self, index: usize) -> bool {
+        self.metadata[index].is_unique && self.ids[index].get_expiry() != 0
+    }
+
+    /// Returns the payment hashes of the eligible unique bodies.
+    pub fn list_payment_hashes(&self) -> Vec<ShortHash> {
+        let mut hashes = Vec::with_capacity(self.body_count);
+        hashes.extend(
+            (0..self.body_count).filter(|&index| self.has_payment(index)).map(|index| self.payment_hashes[index]),
+        );
+        hashes
+    }
+}
+
+/// Returns `None` if `body` is malformed or ineligible.
+#[inline]
+fn derive_metadata(body: &Body, block: &Block, payments_after: u64) -> Option<BodyMetadata> {
+    let action = body.decode_action().filter(|_| is_eligible(body, block, payments_after))?;
+    let releases_hold = action.get_hold_reference().is_some();
+    Some(BodyMetadata {
+        account_ids: [body.from.get(), action.get_recipient_id().unwrap_or(NO_ACCOUNT)],
+        releases_hold,
+        uses_hold_table: releases_hold || matches!(action, Action::Hold { .. }),
+        is_leg: action.get_leg().is_some(),
+        is_unique: body.is_unique(),
+        has_unusable_key: block.version == RuleVersion::Two
+            && action.get_new_key().is_some_and(|key| !is_usable_key(key)),
+    })
+}
+
+/// E5, V8.
+fn hash_bodies(chain_id: &[u8; 32], bodies: &[Body], ids: &mut [TransactionId], payment_hashes: &mut [ShortHash]) {
+    let (mut payloads, mut digests) = ([[0; 144]; LANE_COUNT], [[0; 32]; LANE_COUNT]);
+    for (start_index, bodies) in (0..).step_by(LANE_COUNT).zip(bodies.chunks(LANE_COUNT)) {
+        for (payload, body) in payloads.iter_mut().zip(bodies) {
+            concatenate_parts(payload, &[chain_id, bytes_of(body)]);
+        }
+        hash_chunks(Tag::Transaction, payloads[..bodies.len()].as_flattened(), 144, &mut digests);
+        for ((id, body), digest) in ids[start_index..].iter_mut().zip(bodies).zip(&digests) {
+            *id = TransactionId::new(body.expiry_height.get(), truncate_digest(*digest));
+        }
+        if bodies.iter().any(Body::is_unique) {
+            let payment_ids = bodies.iter().map(|body| (body.from, &body.reference));
+            hash_payment_ids(payment_ids, &mut payment_hashes[start_index..][..bodies.len()]);
+        }
+    }
+}
+
+/// V8, for up to `LANE_COUNT` payment ids and as many `hashes`.
+fn hash_payment_ids<'a>(payment_ids: impl Iterator<Item = (U32, &'a Reference)>, hashes: &mut [ShortHash]) {
+    let (mut payloads, mut digests) = ([[0; 20]; LANE_COUNT], [[0; 32]; LANE_COUNT]);
+    for (payload, (from, reference)) in payloads.iter_mut().zip(payment_ids) {
+        concatenate_parts(payload, &[bytes_of(&from), reference]);
+    }
+    hash_chunks(Tag::Payment, payloads[..hashes.len()].as_flattened(), 20, &mut digests);
+    hashes.iter_mut().zip(&digests).for_each(|(hash, digest)| *hash = truncate_digest(*digest));
+}
+
+/// Computes the id of each release receipt (V19).
+pub fn fill_release_ids(receipts: &mut [Receipt]) {
+    process_chunks(receipts, 2 * BODIES_PER_TASK, true, |_, receipts| {
+        let mut releases = receipts.iter_mut().filter(|receipt| receipt.kind == RELEASE_KIND).peekable();
+        let mut hashes = [[0; 24]; LANE_COUNT];
+        while releases.peek().is_some() {
+            let batch: ArrayVec<_, LANE_COUNT> = releases.by_ref().take(LANE_COUNT).collect();
+            hash_payment_ids(
+                batch.iter().map(|receipt| (receipt.from, &receipt.reference)),
+                &mut hashes[..batch.len()],
+            );
+            batch.into_iter().zip(&hashes).for_each(|(receipt, hash)| receipt.transaction_id.hash = *hash);
+        }
+    });
+}
+
+/// Yields the executed bodies in order.
+pub struct TransactionCursor<'a> {
+    prepared: &'a PreparedBodies,
+    is_executed: &'a [bool],
+    payments: std::slice::Iter<'a, PaymentHandle>,
+    indexes: std::ops::Range<usize>,
+}
+
+impl<'a> TransactionCursor<'a> {
+    /// `payments` has one handle for each hash of `list_payment_hashes`.
+    pub fn new(prepared: &'a PreparedBodies, is_executed: &'a [bool], payments: &'a [PaymentHandle]) -> Self {
+        Self { prepared, is_executed, payments: payments.iter(), indexes: 0..prepared.body_count }
+    }
+
+    #[inline(always)]
+    pub fn read_transaction(&mut self, ledger: &LedgerView) -> Option<Transaction<'a>> {
+        let prepared = self.prepared;
+        loop {
+            let index = self.indexes.next()?;
+            if index + PREFETCH_DISTANCE < prepared.body_count {
+                self.prefetch_state(ledger, index + PREFETCH_DISTANCE);
+            }
+            let payment = if prepared.has_payment(index) { self.payments.next().copied() } else { None };
+            let (id, body) = (&prepared.ids[index], &prepared.bodies[index]);
+            if self.is_executed[index]
+                && let Some(action) = body.decode_action()
+            {
+                let [sender_hint, recipient_hint] = ledger.accounts.get_body_hints(index);
+                let has_unusable_key = prepared.metadata[index].has_unusable_key;
+                return Some(Transaction { id, body, action, payment, has_unusable_key, sender_hint, recipient_hint });
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_state(&self, ledger: &LedgerView, index: usize) {
+        ledger.accounts.prefetch_accounts(index);
+        if self.prepared.metadata[index].uses_hold_table {
+            let body = &self.prepared.bodies[index];
+            let reference = body.decode_action().and_then(Action::get_hold_reference).unwrap_or(&body.reference);
+            ledger.holds.prefetch_index_entry(body.from.get(), reference);
+        }
+    }
+}
