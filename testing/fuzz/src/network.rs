@@ -86,7 +86,7 @@ impl Network {
                 batches: Vec::new(),
                 operations: Vec::new(),
                 fork: None,
-nonce: 0,
+                nonce: 0,
             };
             let record = SignerRecord { is_complete: true, ..SignerRecord::default() };
             let key = Arc::new(KEYS[index].clone());
