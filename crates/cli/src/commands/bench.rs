@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Account reads per second, beside the transfers
     #[arg(long, value_name = "N", default_value_t = 0)]
     read_rate: u32,
+    /// Send those reads without `min_height`, so that each waits for a read barrier
+    #[arg(long)]
+    linearizable_reads: bool,
     /// Save each row's result as CSV: row,status,height,index,latency_ms
     #[arg(long, value_name = "FILE")]
     receipts: Option<PathBuf>,
@@ -89,6 +92,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         max_waiting_requests: arguments.max_waiting,
         lifetime: arguments.lifetime,
         read_rate: arguments.read_rate.into(),
+        has_linearizable_reads: arguments.linearizable_reads,
         thread_count: arguments.threads,
     };
     let bench = Bench::start(target, options, rows)?;

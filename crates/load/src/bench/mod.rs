@@ -76,6 +76,8 @@ pub struct BenchOptions {
     pub lifetime: Option<u64>,
     /// Account reads per second, beside the transfers.
     pub read_rate: u64,
+    /// Whether reads omit `min_height`.
+    pub has_linearizable_reads: bool,
     /// The size of the signing pool and of the I/O pool.
     pub thread_count: usize,
 }
@@ -90,6 +92,7 @@ impl Default for BenchOptions {
             max_waiting_requests: 1024,
             lifetime: None,
             read_rate: 0,
+            has_linearizable_reads: false,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from).min(8),
         }
     }

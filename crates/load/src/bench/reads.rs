@@ -71,7 +71,14 @@ async fn run_reader(
 async fn read_account(run: &Run, account: AccountId, first_index: usize) -> bool {
     let attempt = |node_index: usize| async move {
         let known_height = run.node_heights[node_index].load(Ordering::Relaxed);
-        let view = run.get_nodes().get_node(node_index).get_account(account, false).await?;
+        let node = run.get_nodes().get_node(node_index);
+        let view = if run.options.has_linearizable_reads {
+            node.get_account(account, false).await?
+        } else {
+            // Like the verifying clients, it sends the highest height that it has seen.
+            let min_height = known_height.max(run.network_height.load(Ordering::Relaxed));
+            node.with_min_height(min_height).get_account(account, false).await?
+        };
         if view.id != account || view.height < known_height {
             run.record_violation(|| {
                 format!("node {node_index}, at height {known_height}, answered {view:?} for account {account}")
