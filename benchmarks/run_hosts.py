@@ -3,7 +3,7 @@
 
 Create the network with `qledger devnet generate --checkpoint PATH`, listing the hosts so that consecutive ones are in
 consecutive regions, and copy it everywhere. Run `start` on every validator host, then `load` on one more host in each
-region.
+region, at the same time. The first `load` waits for the nodes, and is a warm-up.
 """
 
 import argparse
@@ -119,8 +119,6 @@ def send_load(arguments: argparse.Namespace) -> None:
     network: Path = arguments.network
     region = Region(network, arguments.region, arguments.regions)
     region.wait_until_live()
-    # The regions become ready at nearly the same time, and start together at the next multiple of the period.
-    time.sleep(-time.time() % arguments.start_period_s)
     command = [arguments.program, "bench", "--json", f"--node={','.join(region.urls)}", *arguments.bench_options]
     command += [f"--genesis={network / 'genesis.json'}", f"--ca-certificate={network / 'api.crt'}"]
     before, start = region.fetch_metrics(), time.monotonic()
@@ -153,7 +151,6 @@ def parse_arguments() -> argparse.Namespace:
     load = commands.add_parser("load", help="run `qledger bench` against one region's nodes")
     load.add_argument("--region", type=int, required=True, help="from 0")
     load.add_argument("--regions", type=int, default=4)
-    load.add_argument("--start-period-s", type=float, default=5)
     load.add_argument("--output", type=Path, help="the file for the whole report")
     load.add_argument("bench_options", nargs="+", help="after `--`, the options of `qledger bench`")
     load.set_defaults(run=send_load)

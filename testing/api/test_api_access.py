@@ -20,7 +20,7 @@ from devnet_process import run_devnet, wait_until
 from qledger.devnet import Devnet
 
 # The other three validators finalize without it.
-NODE_INDEX = 3
+TESTED_NODE = 3
 FIRST_TOKEN, SECOND_TOKEN, THIRD_TOKEN = (digit * 32 for digit in "123")
 
 
@@ -34,7 +34,7 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
 
 @pytest.fixture
 def url(devnet: Devnet) -> str:
-    return devnet.urls[NODE_INDEX]
+    return devnet.urls[TESTED_NODE]
 
 
 @pytest.fixture
@@ -68,7 +68,7 @@ def write_certificate(directory: Path) -> str:
 
 def test_monitoring_token_reads_no_ledger_data(devnet: Devnet, url: str, tokens_file: Path) -> None:
     tokens_file.write_text(f"prometheus {FIRST_TOKEN} monitoring\n")
-    with restart_node(devnet, NODE_INDEX, {"tokens_file": tokens_file}), create_client(url) as client:
+    with restart_node(devnet, TESTED_NODE, {"tokens_file": tokens_file}), create_client(url) as client:
         for path, methods in client.get("/v1/openapi.json").json()["paths"].items():
             is_allowed = path in ("/metrics", "/v1/status", "/v1/halt", "/health/live", "/health/ready")
             for method in methods:
@@ -78,7 +78,7 @@ def test_monitoring_token_reads_no_ledger_data(devnet: Devnet, url: str, tokens_
 def test_deleted_token_loses_its_access_and_its_stream(devnet: Devnet, url: str, tokens_file: Path) -> None:
     first, second, third = (create_client(url, token) for token in (FIRST_TOKEN, SECOND_TOKEN, THIRD_TOKEN))
     with (
-        restart_node(devnet, NODE_INDEX, {"tokens_file": tokens_file}),
+        restart_node(devnet, TESTED_NODE, {"tokens_file": tokens_file}),
         first.stream("GET", "/v1/stream") as first_stream,
         second.stream("GET", "/v1/stream") as second_stream,
     ):
@@ -95,7 +95,7 @@ def test_deleted_token_loses_its_access_and_its_stream(devnet: Devnet, url: str,
 def test_sighup_reloads_the_certificate(devnet: Devnet, url: str, tmp_path: Path) -> None:
     address, certificate = ("127.0.0.1", httpx.URL(url).port or 0), write_certificate(tmp_path)
     settings = {"tls_certificate": tmp_path / "api.crt", "tls_key": tmp_path / "api.key"}
-    with restart_node(devnet, NODE_INDEX, settings) as process, create_client(url.replace("http", "https")) as client:
+    with restart_node(devnet, TESTED_NODE, settings) as process, create_client(url.replace("http", "https")) as client:
         assert ssl.get_server_certificate(address) == certificate
         certificate = write_certificate(tmp_path)
         process.send_signal(signal.SIGHUP)
@@ -108,9 +108,9 @@ def test_sighup_reloads_the_certificate(devnet: Devnet, url: str, tmp_path: Path
 def test_loopback_api_checks_the_host(devnet: Devnet, url: str) -> None:
     allowed_hosts = ["127.0.0.1:80", "LOCALHOST:8600", "[::1]:8600", "qledger_nodes", "ledger.example"]
     refused_hosts = ["other.example", "localhost.example:8600", "127.0.0.1.example", "other:8600", "a b"]
-    with restart_node(devnet, NODE_INDEX, {}), create_client(url) as client:
+    with restart_node(devnet, TESTED_NODE, {}), create_client(url) as client:
         assert client.get("/v1/accounts/1", headers={"Host": "ledger.example"}).status_code == 403
-    with restart_node(devnet, NODE_INDEX, {"allowed_hosts": ["ledger.example"]}), create_client(url) as client:
+    with restart_node(devnet, TESTED_NODE, {"allowed_hosts": ["ledger.example"]}), create_client(url) as client:
         for host in allowed_hosts + refused_hosts:
             response = client.get("/v1/status", headers={"Host": host})
             assert response.status_code == (200 if host in allowed_hosts else 403), host
@@ -118,7 +118,7 @@ def test_loopback_api_checks_the_host(devnet: Devnet, url: str) -> None:
 
 @pytest.mark.parametrize("request_text", ["", "GET /v1/sta", "GET /health/live HTTP/1.1\r\nHost: localhost\r\n\r\n"])
 def test_idle_connections_exclude_nobody(devnet: Devnet, url: str, tokens_file: Path, request_text: str) -> None:
-    with restart_node(devnet, NODE_INDEX, {"tokens_file": tokens_file}), ExitStack() as sockets:
+    with restart_node(devnet, TESTED_NODE, {"tokens_file": tokens_file}), ExitStack() as sockets:
         for _ in range(8200):
             sockets.enter_context(open_socket(url, request_text))
         for path in ("/health/live", "/metrics", "/v1/accounts/1?min_height=0"):
@@ -126,7 +126,7 @@ def test_idle_connections_exclude_nobody(devnet: Devnet, url: str, tokens_file: 
 
 
 def test_content_length_reserves_nothing(devnet: Devnet, url: str, tokens_file: Path) -> None:
-    with restart_node(devnet, NODE_INDEX, {"tokens_file": tokens_file}), ExitStack() as sockets:
+    with restart_node(devnet, TESTED_NODE, {"tokens_file": tokens_file}), ExitStack() as sockets:
         for _ in range(128):
             sockets.enter_context(open_socket(url, build_batch_head(SECOND_TOKEN, 2 << 20)))
         wait_for_blocks(url, 2)
@@ -136,7 +136,7 @@ def test_content_length_reserves_nothing(devnet: Devnet, url: str, tokens_file: 
 
 
 def test_subscribers_leave_the_ledger_its_file_descriptors(devnet: Devnet, url: str) -> None:
-    with restart_node(devnet, NODE_INDEX, {}, ["prlimit", "--nofile=1024"]) as process, ExitStack() as sockets:
+    with restart_node(devnet, TESTED_NODE, {}, ["prlimit", "--nofile=1024"]) as process, ExitStack() as sockets:
         for _ in range(1100):
             sockets.enter_context(open_socket(url, "GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n"))
         wait_until(lambda: process.poll() is not None or is_ready(url))
@@ -153,5 +153,5 @@ def test_full_or_closed_log_pipe_stops_nothing(devnet: Devnet, url: str, is_clos
         writer.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
         if is_closed:
             reader.close()
-        with restart_node(devnet, NODE_INDEX, {}, stderr=write_descriptor):
+        with restart_node(devnet, TESTED_NODE, {}, stderr=write_descriptor):
             wait_for_blocks(url, 2)
