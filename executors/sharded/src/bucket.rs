@@ -1,32 +1,17 @@
 //! One expiry height's transaction hashes (E3), with a lookup index and an incremental root.
 
-use std::hash::{BuildHasher, Hasher, RandomState};
-use std::sync::LazyLock;
-
 use anyhow::{Result, ensure};
 
-use crate::hash_index::HashIndex;
+use crate::hash_index::{HashIndex, LookupKey, PREFETCH_BATCH_SIZE};
 use crate::hashing::Tag;
-use crate::merkle::{MerkleTree, hash_commitment, hash_leaf};
+use crate::merkle::{HASHES_PER_LEAF, MerkleTree, hash_commitment, hash_leaf};
 use crate::parallel::Schedule;
 use crate::records::{Digest, TransactionHash};
 
-const HASHES_PER_LEAF: usize = 256;
 /// The list is stored in chunks, so that growth never copies it.
-pub const HASHES_PER_CHUNK: usize = 16 * HASHES_PER_LEAF;
+const HASHES_PER_CHUNK: usize = HASHES_PER_LEAF;
 /// The index stores list indexes as `u32`. Execution alone puts at most 2^29 hashes in a bucket.
 const MAX_BUCKET_HASHES: usize = u32::MAX as usize;
-const PREFETCH_BATCH_SIZE: usize = 32;
-
-/// Senders choose hashes by trial, so fingerprints use a random per-process key.
-static FINGERPRINT_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-
-#[inline]
-pub fn compute_fingerprint(hash: &TransactionHash) -> u32 {
-    let mut hasher = FINGERPRINT_KEY.build_hasher();
-    hasher.write(hash);
-    hasher.finish() as u32
-}
 
 pub fn check_hash_count(hash_count: usize) -> Result<()> {
     ensure!(hash_count <= MAX_BUCKET_HASHES, "hash_count {hash_count} exceeds MAX_BUCKET_HASHES ({MAX_BUCKET_HASHES})");
@@ -75,27 +60,40 @@ impl Bucket {
         self.index.prefetch_slot(fingerprint);
     }
 
-    /// Appends `hash` unless it is present and `allow_duplicate` is false. Returns whether it was absent.
     #[inline]
-    pub fn append_hash(&mut self, hash: &TransactionHash, fingerprint: u32, allow_duplicate: bool) -> bool {
-        let is_match = |index: usize| self.chunks[index / HASHES_PER_CHUNK][index % HASHES_PER_CHUNK] == *hash;
-        let is_absent = self.index.insert_if_absent(fingerprint, self.hash_count, is_match);
-        if is_absent || allow_duplicate {
-            if self.hash_count.is_multiple_of(HASHES_PER_CHUNK) {
-                self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() { 0 } else { HASHES_PER_CHUNK }));
-            }
-            self.chunks[self.hash_count / HASHES_PER_CHUNK].push(*hash);
-            self.hash_count += 1;
+    pub fn contains_hash(&self, key: &LookupKey) -> bool {
+        let is_match = |index: usize| self.chunks[index / HASHES_PER_CHUNK][index % HASHES_PER_CHUNK] == key.hash;
+        self.index.find_entry(key.fingerprint, is_match).is_some()
+    }
+
+    /// Appends a hash that the bucket does not contain.
+    #[inline]
+    pub fn append_hash(&mut self, key: &LookupKey) {
+        self.index.insert_entry(key.fingerprint, self.hash_count, self.hash_count, |_| true);
+        self.append_unindexed_hash(&key.hash);
+    }
+
+    #[inline]
+    fn append_unindexed_hash(&mut self, hash: &TransactionHash) {
+        if self.hash_count.is_multiple_of(HASHES_PER_CHUNK) {
+            self.chunks.push(Vec::new());
         }
-        is_absent
+        let chunk = &mut self.chunks[self.hash_count / HASHES_PER_CHUNK];
+        if chunk.len() == chunk.capacity() {
+            // Doubling would exceed 40 bytes per hash in a window of many small buckets.
+            chunk.reserve_exact((self.hash_count / 16).max(16).min(HASHES_PER_CHUNK - chunk.len()));
+        }
+        chunk.push(*hash);
+        self.hash_count += 1;
     }
 
     /// Appends and commits every hash, duplicates included (E17, E18).
     pub fn append_committed_hashes(&mut self, hashes: &[TransactionHash]) -> Result<()> {
         check_hash_count(self.hash_count + hashes.len())?;
         for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
-            for (hash, fingerprint) in batch.iter().zip(prefetch_batch(&self.index, batch)) {
-                self.append_hash(hash, fingerprint, true);
+            for (hash, fingerprint) in batch.iter().zip(self.index.prefetch_batch(batch)) {
+                let key = LookupKey { hash: *hash, fingerprint };
+                if self.contains_hash(&key) { self.append_unindexed_hash(hash) } else { self.append_hash(&key) }
             }
         }
         self.commit_block();
@@ -115,7 +113,7 @@ impl Bucket {
         for chunk in &mut self.chunks[self.committed_hash_count / HASHES_PER_CHUNK..] {
             let retained_count = list_index % HASHES_PER_CHUNK;
             for batch in chunk[retained_count..].chunks(PREFETCH_BATCH_SIZE) {
-                for &fingerprint in &prefetch_batch(&self.index, batch)[..batch.len()] {
+                for fingerprint in self.index.prefetch_batch(batch) {
                     self.index.remove_entry(fingerprint, list_index);
                     list_index += 1;
                 }
@@ -142,14 +140,4 @@ impl Bucket {
         self.root = hash_commitment(Tag::Bucket, self.hash_count, &merkle_root);
         self.hashed_count = self.hash_count;
     }
-}
-
-/// Returns the fingerprints of `batch` and starts loading their slots.
-fn prefetch_batch(index: &HashIndex, batch: &[TransactionHash]) -> [u32; PREFETCH_BATCH_SIZE] {
-    let mut fingerprints = [0; PREFETCH_BATCH_SIZE];
-    for (fingerprint, hash) in fingerprints.iter_mut().zip(batch) {
-        *fingerprint = compute_fingerprint(hash);
-        index.prefetch_slot(*fingerprint);
-    }
-    fingerprints
 }

@@ -1,23 +1,27 @@
-//! Reads and validates a checkpoint file (E18).
+//! Reads and validates a checkpoint file (E18, V24).
 
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::accounts::Accounts;
-use crate::bucket::{Bucket, HASHES_PER_CHUNK, check_hash_count};
+use crate::bucket::{Bucket, check_hash_count};
+use crate::holds::Holds;
+use crate::ledger::Ledger;
 use crate::parallel::Schedule;
-use crate::records::{Account, HEIGHT_LIMIT, MAX_ACCOUNTS, MAX_LIFETIME, TransactionHash};
+use crate::payments::Payments;
+use crate::records::{Account, HEIGHT_LIMIT, Hold, MAX_ACCOUNTS, MAX_HOLDS, RuleVersion, TransactionHash};
 use crate::state::State;
+use crate::table::Table;
 use crate::window::Window;
 
 const MAGIC: [u8; 8] = *b"QLEDGERC";
-const FORMAT_VERSION: u32 = 1;
+const HASHES_PER_READ: usize = 4096;
 
-#[derive(FromBytes, IntoBytes)]
+#[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Header {
     magic: [u8; 8],
@@ -25,12 +29,16 @@ struct Header {
     bucket_count: U32,
     height: U64,
     account_count: U64,
-    padding: [u8; 4064],
+    payment_bucket_count: U32,
+    slot_count: U32,
+    supply: U64,
+    payments_after: U64,
+    padding: [u8; 4040],
 }
 
 /// The location of a bucket's hashes in the file.
 struct BucketExtent {
-    expiry: u64,
+    height: u64,
     offset: u64,
     hash_count: usize,
 }
@@ -40,19 +48,49 @@ pub fn load_checkpoint(path: &str) -> Result<State> {
     let metadata = std::fs::metadata(path)?;
     ensure!(metadata.is_file(), "the path is not a regular file");
     let file = File::open(path)?;
-    let header = read_header(&file)?;
-    let extents = read_bucket_extents(&file, &header, metadata.len())?;
+    let (header, version) = read_header(&file)?;
+    let (height, payments_after) = (header.height.get(), header.payments_after.get());
 
-    let (buckets, accounts) = rayon::join(
-        || Schedule::Parallel.map_tasks(extents.iter(), |extent| load_bucket(&file, extent)),
-        || {
-            Accounts::load(header.account_count.get() as usize, |first_id, buffer| {
-                read_bytes(&file, get_account_offset(first_id as u64), buffer)
-            })
-        },
+    // The layout is validated before any memory is allocated for the contents.
+    let mut offset = get_account_offset(header.account_count.get());
+    let extents = read_bucket_extents(
+        &file,
+        &mut offset,
+        header.bucket_count.get(),
+        height + 1..=height + version.get_window_span(),
+    )
+    .context("invalid replay window")?;
+    let payment_extents =
+        read_bucket_extents(&file, &mut offset, header.payment_bucket_count.get(), payments_after + 1..=height)
+            .context("invalid payment window")?;
+    let slot_count = header.slot_count.get() as usize;
+    let get_slot_offset = |index: usize| offset + (index * size_of::<Hold>()) as u64;
+    let (file_length, expected_length) = (metadata.len(), get_slot_offset(slot_count));
+    ensure!(file_length == expected_length, "file length is {file_length} bytes, expected {expected_length}");
+
+    let load_buckets = || Schedule::Parallel.map_tasks(extents.iter(), |extent| load_bucket(&file, extent));
+    let load_accounts = || {
+        Table::load(header.account_count.get() as usize, |first_id, buffer| {
+            read_bytes(&file, get_account_offset(first_id as u64), buffer)
+        })
+    };
+    let (payments, (buckets, accounts)) = rayon::join(
+        || load_payments(&file, &payment_extents, payments_after),
+        || rayon::join(load_buckets, load_accounts),
     );
-    let window = Window::from_buckets(buckets.into_iter().collect::<Result<_>>()?);
-    Ok(State::new(header.height.get(), accounts?, window))
+    let (accounts, account_totals) = accounts?;
+    let (slots, slot_totals) =
+        Table::load(slot_count, |index, buffer| read_bytes(&file, get_slot_offset(index), buffer))?;
+    let supply = account_totals.amount + slot_totals.amount;
+    ensure!(
+        version == RuleVersion::V1 || supply == i128::from(header.supply.get()),
+        "supply is {}, expected {supply}, the sum of balances and holds",
+        header.supply
+    );
+    let holds = Holds::from_slots(slots, accounts.get_record_count())?;
+    let ledger =
+        Ledger { version, accounts, holds, payments: payments?, supply, opened_counts: account_totals.member_counts };
+    Ok(State::new(height, ledger, Window::from_buckets(height, buckets.into_iter().collect::<Result<_>>()?)))
 }
 
 fn get_account_offset(id: u64) -> u64 {
@@ -69,49 +107,85 @@ fn read_record<T: FromBytes + IntoBytes>(file: &File, offset: u64) -> Result<T> 
     Ok(record)
 }
 
-fn read_header(file: &File) -> Result<Header> {
+fn read_header(file: &File) -> Result<(Header, RuleVersion)> {
     let header: Header = read_record(file, 0)?;
-    let Header { magic, version, height, account_count, .. } = header;
+    let Header { magic, version, height, account_count, slot_count, payments_after, .. } = header;
     ensure!(magic == MAGIC, "magic is \"{}\", expected \"{}\"", magic.escape_ascii(), MAGIC.escape_ascii());
-    ensure!(version.get() == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
-    ensure!(header.padding.iter().all(|&byte| byte == 0), "header bytes 32 to 4095 are not all zero");
+    let version = RuleVersion::from_number(version.get())
+        .with_context(|| format!("format version is {version}, expected 1 or 2"))?;
+    let padding_start = match version {
+        RuleVersion::V1 => std::mem::offset_of!(Header, payment_bucket_count),
+        RuleVersion::V2 => std::mem::offset_of!(Header, padding),
+    };
+    ensure!(
+        header.as_bytes()[padding_start..].iter().all(|&byte| byte == 0),
+        "header bytes {padding_start} to 4095 are not all zero"
+    );
+    ensure!(payments_after.get() <= height.get(), "payments_after {payments_after} exceeds height {height}");
+    ensure!(u64::from(slot_count.get()) <= MAX_HOLDS, "slot_count {slot_count} exceeds MAX_HOLDS ({MAX_HOLDS})");
     ensure!(height.get() < HEIGHT_LIMIT, "height {height} is not below 2^63");
     ensure!(
         (1..=MAX_ACCOUNTS).contains(&account_count.get()),
         "account_count {account_count} is outside 1 to {MAX_ACCOUNTS}"
     );
-    Ok(header)
+    Ok((header, version))
 }
 
-/// Validates the bucket headers and the file length, before any memory is allocated for the contents.
-fn read_bucket_extents(file: &File, header: &Header, file_length: u64) -> Result<Vec<BucketExtent>> {
-    let (mut min_expiry, max_expiry) = (header.height.get() + 1, header.height.get() + MAX_LIFETIME);
-    let mut offset = get_account_offset(header.account_count.get());
+/// Validates the headers of the `bucket_count` buckets at `offset`, and advances `offset` past them.
+fn read_bucket_extents(
+    file: &File,
+    offset: &mut u64,
+    bucket_count: u32,
+    heights: RangeInclusive<u64>,
+) -> Result<Vec<BucketExtent>> {
+    let (mut min_height, max_height) = heights.into_inner();
     let mut extents = Vec::new();
-    for bucket_index in 0..header.bucket_count.get() {
-        let [expiry, hash_count] = read_record::<[U64; 2]>(file, offset)?.map(U64::get);
+    for bucket_index in 0..bucket_count {
+        let [height, hash_count] = read_record::<[U64; 2]>(file, *offset)?.map(U64::get);
         ensure!(
-            (min_expiry..=max_expiry).contains(&expiry),
-            "bucket {bucket_index} has expiry {expiry}, expected {min_expiry} to {max_expiry} in ascending order"
+            (min_height..=max_height).contains(&height),
+            "bucket {bucket_index} has height {height}, expected {min_height} to {max_height} in ascending order"
         );
         ensure!(hash_count > 0, "bucket {bucket_index} has hash_count 0");
         check_hash_count(hash_count as usize)?;
-        offset += size_of::<[U64; 2]>() as u64;
-        extents.push(BucketExtent { expiry, offset, hash_count: hash_count as usize });
-        offset += hash_count * size_of::<TransactionHash>() as u64;
-        min_expiry = expiry + 1;
+        *offset += size_of::<[U64; 2]>() as u64;
+        extents.push(BucketExtent { height, offset: *offset, hash_count: hash_count as usize });
+        *offset += hash_count * size_of::<TransactionHash>() as u64;
+        min_height = height + 1;
     }
-    ensure!(offset == file_length, "file length is {file_length} bytes, expected {offset}");
     Ok(extents)
+}
+
+fn load_payments(file: &File, extents: &[BucketExtent], payments_after: u64) -> Result<Payments> {
+    let mut payments = Payments::with_capacity(extents.iter().map(|extent| extent.hash_count).sum(), payments_after)?;
+    let mut buffer = Vec::new();
+    for extent in extents {
+        for start in (0..extent.hash_count).step_by(HASHES_PER_READ) {
+            payments.append_hashes(read_hashes(file, extent, start, &mut buffer)?);
+        }
+        payments.finish_bucket(extent.height);
+        payments.commit_block(payments_after);
+    }
+    Ok(payments)
+}
+
+/// Reads up to `HASHES_PER_READ` hashes of a bucket, from list index `start`.
+fn read_hashes<'a>(
+    file: &File,
+    extent: &BucketExtent,
+    start: usize,
+    buffer: &'a mut Vec<TransactionHash>,
+) -> Result<&'a [TransactionHash]> {
+    buffer.resize(HASHES_PER_READ.min(extent.hash_count - start), TransactionHash::default());
+    read_bytes(file, extent.offset + (start * size_of::<TransactionHash>()) as u64, buffer.as_mut_bytes())?;
+    Ok(buffer)
 }
 
 fn load_bucket(file: &File, extent: &BucketExtent) -> Result<(u64, Bucket)> {
     let mut bucket = Bucket::with_capacity(extent.hash_count);
     let mut buffer = Vec::new();
-    for start in (0..extent.hash_count).step_by(HASHES_PER_CHUNK) {
-        buffer.resize(HASHES_PER_CHUNK.min(extent.hash_count - start), TransactionHash::default());
-        read_bytes(file, extent.offset + (start * size_of::<TransactionHash>()) as u64, buffer.as_mut_bytes())?;
-        bucket.append_committed_hashes(&buffer)?;
+    for start in (0..extent.hash_count).step_by(HASHES_PER_READ) {
+        bucket.append_committed_hashes(read_hashes(file, extent, start, &mut buffer)?)?;
     }
-    Ok((extent.expiry, bucket))
+    Ok((extent.height, bucket))
 }

@@ -9,7 +9,7 @@ use sha2::{Digest as _, Sha256};
 
 use crate::records::Digest;
 
-/// The first byte of every hash input (E5, E14 to E16).
+/// The first byte of every hash input (E5, E14 to E16, V8, V9, V20 to V22).
 #[derive(Clone, Copy)]
 pub enum Tag {
     Leaf = 0,
@@ -21,6 +21,19 @@ pub enum Tag {
     Receipts = 6,
     Changes = 7,
     Transaction = 8,
+    Salt = 9,
+    Auxiliary = 0x0A,
+    Payment = 0x0B,
+    Holds = 0x0C,
+    Balances = 0x0D,
+    SaltedReceipts = 0x0E,
+    WriteSet = 0x0F,
+    Group = 0x20,
+}
+
+#[inline]
+pub fn truncate_digest<const LENGTH: usize>(digest: &Digest) -> [u8; LENGTH] {
+    *digest.first_chunk().expect("LENGTH is at most 32")
 }
 
 /// Returns `H(tag ‖ parts)`.
@@ -78,11 +91,25 @@ impl BatchHasher {
         suffixes: impl ExactSizeIterator<Item = &'a [u8]>,
         prefetch: impl Fn(usize),
     ) -> [Digest; BATCH_SIZE] {
-        let mut states = [*INITIAL_STATE; BATCH_SIZE];
-        let used_states = &mut states[..suffixes.len()];
-        for (suffix, message) in suffixes.zip(self.blocks.chunks_exact_mut(self.block_count)) {
-            message.as_flattened_mut()[self.suffix_start..][..suffix.len()].copy_from_slice(suffix);
+        let message_count = suffixes.len();
+        for (slot, suffix) in suffixes.enumerate() {
+            self.write_suffix(slot, 0, suffix);
         }
+        self.hash_messages(message_count, prefetch)
+    }
+
+    /// Writes `bytes` at `offset` in the suffix of message `slot`.
+    #[inline]
+    pub fn write_suffix(&mut self, slot: usize, offset: usize, bytes: &[u8]) {
+        let start = slot * self.block_count * BLOCK_BYTES + self.suffix_start + offset;
+        self.blocks.as_flattened_mut()[start..][..bytes.len()].copy_from_slice(bytes);
+    }
+
+    /// Like `hash_batch`, for the first `message_count` messages as `write_suffix` left them.
+    #[inline]
+    pub fn hash_messages(&self, message_count: usize, prefetch: impl Fn(usize)) -> [Digest; BATCH_SIZE] {
+        let mut states = [*INITIAL_STATE; BATCH_SIZE];
+        let used_states = &mut states[..message_count];
         for (slot, (state, message)) in
             used_states.iter_mut().zip(self.blocks.chunks_exact(self.block_count)).enumerate()
         {

@@ -1,21 +1,30 @@
 //! A qledger executor that splits the accounts into id ranges, each with its own Merkle subtree.
 //!
-//! Rule numbers refer to `spec/execution.md` (`E1`...) and `spec/executor-protocol.md` (`X1`...).
+//! Rule numbers refer to `spec/execution.md` (`E1`...), `spec/execution-2.md` (`V1`...) and
+//! `spec/executor-protocol.md` (`X1`...).
 
-mod accounts;
+mod admission;
+mod application;
+mod block;
 mod bucket;
 mod checkpoint;
 mod hash_index;
 mod hashing;
+mod holds;
+mod keys;
+mod ledger;
 mod memory;
 mod merkle;
 mod parallel;
+mod payments;
 mod pipeline;
+mod plan;
 mod protocol;
 mod records;
-mod rules;
 mod shard;
 mod state;
+mod table;
+mod validation;
 mod window;
 
 use std::process::ExitCode;

@@ -7,12 +7,14 @@ use zerocopy::{Immutable, IntoBytes};
 use crate::hashing::{BATCH_SIZE, BatchHasher, Tag, hash_tagged};
 use crate::memory::prefetch_value;
 use crate::parallel::Schedule;
-use crate::records::Digest;
+use crate::records::{Digest, Receipt};
 
 /// The group size of every commitment except a bucket's (E16).
 pub const RECORDS_PER_LEAF: usize = 8;
+pub const HASHES_PER_LEAF: usize = 256;
 /// A power of two, so that each task's root is a node of the whole tree.
 const LEAVES_PER_TASK: usize = 128;
+const RECEIPTS_PER_TASK: usize = 4 * LEAVES_PER_TASK;
 
 pub fn hash_leaf<T: IntoBytes + Immutable>(records: &[T]) -> Digest {
     hash_tagged(Tag::Leaf, &[records.as_bytes()])
@@ -96,7 +98,37 @@ pub fn commit_records<T: IntoBytes + Immutable + Sync>(tag: Tag, records: &[T], 
     hash_commitment(tag, records.len(), &compute_root(subtree_roots))
 }
 
-fn compute_root(mut level: Vec<Digest>) -> Digest {
+/// Returns the `receipts_root` of V22.
+pub fn commit_salted_receipts(receipts: &[Receipt], salt: &[u8], schedule: Schedule) -> Digest {
+    const PUBLIC_BYTES: usize = std::mem::offset_of!(Receipt, sender);
+    const INDEX_BYTES: usize = size_of::<u32>();
+    let subtree_roots = schedule.map_tasks(receipts.chunks(RECEIPTS_PER_TASK).enumerate(), |(task_index, receipts)| {
+        let mut balances_hasher =
+            BatchHasher::new(Tag::Balances, salt, INDEX_BYTES + size_of::<Receipt>() - PUBLIC_BYTES);
+        let mut leaf_hasher = BatchHasher::new(Tag::Leaf, &[], PUBLIC_BYTES + size_of::<Digest>());
+        let mut leaves = Vec::with_capacity(receipts.len());
+        for batch in receipts.chunks(BATCH_SIZE) {
+            for (slot, receipt) in batch.iter().enumerate() {
+                let receipt_index = (task_index * RECEIPTS_PER_TASK + leaves.len() + slot) as u32;
+                let (public_bytes, balances) = receipt.as_bytes().split_at(PUBLIC_BYTES);
+                balances_hasher.write_suffix(slot, 0, &receipt_index.to_le_bytes());
+                balances_hasher.write_suffix(slot, INDEX_BYTES, balances);
+                leaf_hasher.write_suffix(slot, 0, public_bytes);
+            }
+            for (slot, digest) in balances_hasher.hash_messages(batch.len(), |_| {}).iter().enumerate() {
+                leaf_hasher.write_suffix(slot, PUBLIC_BYTES, digest);
+            }
+            let digests = leaf_hasher.hash_messages(batch.len(), |slot| {
+                receipts.get(leaves.len() + BATCH_SIZE + slot).into_iter().for_each(prefetch_value);
+            });
+            leaves.extend_from_slice(&digests[..batch.len()]);
+        }
+        compute_root(leaves)
+    });
+    hash_commitment(Tag::SaltedReceipts, receipts.len(), &compute_root(subtree_roots))
+}
+
+pub fn compute_root(mut level: Vec<Digest>) -> Digest {
     let mut node_hasher = create_node_hasher();
     while level.len() > 1 {
         level = node_hasher.hash_all_groups(&level);
@@ -111,10 +143,13 @@ pub struct MerkleTree {
 }
 
 impl MerkleTree {
-    /// Resizes the tree to `leaf_count` (at least 1), writes `leaves` and returns the root.
+    /// Resizes the tree to `leaf_count`, writes `leaves` and returns the root.
     ///
     /// `leaves` ascend by index. They include every new leaf, and the last leaf if the tree shrinks.
     pub fn update_leaves(&mut self, leaf_count: usize, leaves: impl Iterator<Item = (usize, Digest)>) -> Digest {
+        if leaf_count == 0 {
+            return Digest::default();
+        }
         let depth = leaf_count.next_power_of_two().ilog2() as usize;
         self.levels.resize_with(depth + 1, Vec::new);
         for (level_index, level) in self.levels.iter_mut().enumerate() {

@@ -1,6 +1,6 @@
 //! Runs a block's bodies through four stages: reading, hashing, admission to the window and settlement.
 //!
-//! Admission touches only the window and settlement only the accounts, so the stages run concurrently on
+//! Admission touches only the window and settlement only the ledger, so the stages run concurrently on
 //! consecutive chunks. Each of the two sees the bodies in block order, which E6 requires.
 
 use std::io::Read;
@@ -8,13 +8,17 @@ use std::io::Read;
 use anyhow::{Context, Result};
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::accounts::Accounts;
-use crate::bucket::compute_fingerprint;
-use crate::hashing::{BATCH_SIZE, BatchHasher, Tag};
+use crate::admission::{count_remaining_legs, find_unit_length, is_admissible, parse_kind};
+use crate::application::{apply_plan, apply_release};
+use crate::block::{Annotation, BlockHeader, Kind};
+use crate::hash_index::LookupKey;
+use crate::hashing::{BATCH_SIZE, BatchHasher, Tag, truncate_digest};
+use crate::ledger::Ledger;
 use crate::memory::prefetch_value;
 use crate::parallel::Schedule;
-use crate::records::{Body, Digest, Receipt, TransactionHash};
-use crate::rules::{BlockHeader, Kind, admit_body, execute_body};
+use crate::plan::ReleaseCause;
+use crate::records::{Body, Digest, MAX_BLOCK_EXPIRIES, Receipt, Reference, RuleVersion};
+use crate::validation::{GroupBuffers, Validator};
 use crate::window::Window;
 
 const TARGET_CHUNK_COUNT: usize = 8;
@@ -23,15 +27,6 @@ const MAX_CHUNK_LENGTH: usize = 8192;
 const BODIES_PER_TASK: usize = 256;
 /// Prefetching a whole batch in a tight loop overlaps its cache and TLB misses.
 const PREFETCH_BATCH_SIZE: usize = 64;
-
-/// What the earlier stages computed for one body.
-#[derive(Clone, Copy, Default)]
-struct Annotation {
-    hash: TransactionHash,
-    fingerprint: u32,
-    /// Set by admission, unless the body is skipped.
-    kind: Option<Kind>,
-}
 
 #[derive(Default)]
 struct Chunk {
@@ -50,13 +45,14 @@ pub struct BlockStream<R> {
 #[derive(Default)]
 pub struct Pipeline {
     chunks: [Chunk; 4],
+    group_buffers: GroupBuffers,
 }
 
 impl Pipeline {
     /// Processes the block's bodies in order (E6) and appends their receipts to `receipts`.
     pub fn process_bodies(
         &mut self,
-        accounts: &mut Accounts,
+        ledger: &mut Ledger,
         window: &mut Window,
         receipts: &mut Vec<Receipt>,
         chain_id: &Digest,
@@ -65,77 +61,169 @@ impl Pipeline {
         let schedule = Schedule::from_record_count(body_count);
         let chunk_length = body_count.div_ceil(TARGET_CHUNK_COUNT).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
         self.chunks.iter_mut().for_each(|chunk| chunk.bodies.clear());
+        let payments_after = ledger.payments.get_payments_after();
+        let mut unread_count = body_count;
         // The last rounds read empty chunks, which drains the pipeline.
-        for round in 0..body_count.div_ceil(chunk_length) + self.chunks.len() - 1 {
+        while unread_count > 0 || self.chunks[1..].iter().any(|chunk| !chunk.bodies.is_empty()) {
             let [reading, hashing, admission, settlement] = &mut self.chunks;
-            reading
-                .bodies
-                .resize_with(body_count.saturating_sub(round * chunk_length).min(chunk_length), Body::new_zeroed);
             let ((read_result, ()), _) = schedule.run_both(
                 || {
                     schedule.run_both(
-                        || input.read_exact(reading.bodies.as_mut_bytes()),
-                        || hash_chunk(chain_id, hashing, schedule),
+                        || read_chunk(&mut input, &mut reading.bodies, chunk_length, unread_count),
+                        || hash_chunk(chain_id, header.version, hashing, schedule),
                     )
                 },
                 || {
                     schedule.run_both(
-                        || settle_chunk(accounts, receipts, header.time_ms, settlement),
-                        || admit_chunk(window, header.height, admission),
+                        || settle_chunk(ledger, receipts, &header, &mut self.group_buffers, settlement),
+                        || admit_chunk(window, &header, payments_after, admission),
                     )
                 },
             );
             read_result.with_context(|| format!("cannot read {body_count} bodies"))?;
+            unread_count -= reading.bodies.len();
             self.chunks.rotate_right(1);
         }
         Ok(())
     }
 }
 
-/// E5.
-fn hash_chunk(chain_id: &Digest, chunk: &mut Chunk, schedule: Schedule) {
+/// V11, step 1.
+pub fn release_expired_holds(ledger: &mut Ledger, receipts: &mut Vec<Receipt>, header: &BlockHeader) {
+    let expired_holds: Vec<_> = ledger.holds.list_expired_holds(header.time_ms).take(MAX_BLOCK_EXPIRIES).collect();
+    for batch in expired_holds.chunks(PREFETCH_BATCH_SIZE) {
+        for (_, hold) in batch {
+            ledger.accounts.prefetch_record(hold.from.get());
+            ledger.holds.prefetch_hold(hold.from, &hold.reference);
+        }
+        for &(slot_index, hold) in batch {
+            let release = Validator { ledger, header }.plan_release(slot_index, &hold);
+            apply_release(ledger, receipts, &release, ReleaseCause::Expiry);
+        }
+    }
+}
+
+/// Reads `chunk_length` bodies, and more up to `unread_count` so that no group spans two chunks.
+fn read_chunk(
+    input: &mut impl Read,
+    bodies: &mut Vec<Body>,
+    chunk_length: usize,
+    unread_count: usize,
+) -> std::io::Result<()> {
+    let (mut start, mut end) = (0, chunk_length.min(unread_count));
+    loop {
+        bodies.resize_with(end, Body::new_zeroed);
+        if start == end {
+            return Ok(());
+        }
+        input.read_exact(bodies[start..].as_mut_bytes())?;
+        (start, end) = (end, unread_count.min(end + count_remaining_legs(&bodies[end - 1])));
+    }
+}
+
+/// Computes everything that does not depend on the state: E4, E5 and V7 to V9.
+fn hash_chunk(chain_id: &Digest, version: RuleVersion, chunk: &mut Chunk, schedule: Schedule) {
     chunk.annotations.resize(chunk.bodies.len(), Annotation::default());
-    let tasks = chunk.bodies.chunks(BODIES_PER_TASK).zip(chunk.annotations.chunks_mut(BODIES_PER_TASK));
-    schedule.map_tasks(tasks, |(bodies, annotations)| {
+    schedule.map_tasks(chunk.annotations.chunks_mut(BODIES_PER_TASK).enumerate(), |(task_index, annotations)| {
         let mut hasher = BatchHasher::new(Tag::Transaction, chain_id, size_of::<Body>());
-        for (start, batch) in (0..).step_by(BATCH_SIZE).zip(bodies.chunks(BATCH_SIZE)) {
+        let mut payment_hasher = BatchHasher::new(Tag::Payment, &[], size_of::<u32>() + size_of::<Reference>());
+        for (batch_index, annotations) in annotations.chunks_mut(BATCH_SIZE).enumerate() {
+            let remaining_bodies = &chunk.bodies[task_index * BODIES_PER_TASK + batch_index * BATCH_SIZE..];
+            let batch = &remaining_bodies[..annotations.len()];
             let digests = hasher.hash_batch(batch.iter().map(Body::as_bytes), |slot| {
-                bodies.get(start + BATCH_SIZE + slot).into_iter().for_each(prefetch_value);
+                remaining_bodies.get(BATCH_SIZE + slot).into_iter().for_each(prefetch_value);
             });
-            for (annotation, digest) in annotations[start..].iter_mut().zip(&digests) {
-                annotation.hash.copy_from_slice(&digest[..size_of::<TransactionHash>()]);
-                annotation.fingerprint = compute_fingerprint(&annotation.hash);
+            for (slot, (annotation, digest)) in annotations.iter_mut().zip(&digests).enumerate() {
+                annotation.transaction = LookupKey::from_hash(truncate_digest(digest));
+                annotation.unit_length = 0;
+                if let Some(kind) = parse_kind(&batch[slot], version) {
+                    annotation.kind = kind;
+                    annotation.unit_length = find_unit_length(kind, &remaining_bodies[slot..]).unwrap_or(0) as u16;
+                }
+            }
+            if batch.iter().any(Body::is_unique) {
+                hash_payment_ids(&mut payment_hasher, batch, annotations);
             }
         }
     });
 }
 
-fn admit_chunk(window: &mut Window, height: u64, Chunk { bodies, annotations }: &mut Chunk) {
-    for (bodies, annotations) in bodies.chunks(PREFETCH_BATCH_SIZE).zip(annotations.chunks_mut(PREFETCH_BATCH_SIZE)) {
-        for (body, annotation) in bodies.iter().zip(&*annotations) {
-            window.prefetch_slot(body.expiry_height.get(), annotation.fingerprint);
+fn hash_payment_ids(hasher: &mut BatchHasher, batch: &[Body], annotations: &mut [Annotation]) {
+    for (slot, body) in batch.iter().enumerate() {
+        hasher.write_suffix(slot, 0, body.from.as_bytes());
+        hasher.write_suffix(slot, size_of::<u32>(), &body.reference);
+    }
+    for (annotation, digest) in annotations.iter_mut().zip(&hasher.hash_messages(batch.len(), |_| {})) {
+        annotation.payment = LookupKey::from_hash(truncate_digest(digest));
+    }
+}
+
+/// Adds each admissible unit to the window (E8), and sets the `unit_length` of the others to 0.
+fn admit_chunk(
+    window: &mut Window,
+    header: &BlockHeader,
+    payments_after: u64,
+    Chunk { bodies, annotations }: &mut Chunk,
+) {
+    for start in 0..bodies.len() {
+        let get_transactions = |count: usize| bodies[start..].iter().zip(&annotations[start..]).take(count);
+        if start.is_multiple_of(PREFETCH_BATCH_SIZE) {
+            for (body, annotation) in get_transactions(PREFETCH_BATCH_SIZE) {
+                window.prefetch_slot(body.expiry_height.get(), annotation.transaction.fingerprint);
+            }
         }
-        for (body, annotation) in bodies.iter().zip(annotations) {
-            annotation.kind = admit_body(window, height, body, &annotation.hash, annotation.fingerprint);
+        let unit = get_transactions(annotations[start].unit_length.into());
+        if unit
+            .clone()
+            .all(|(body, annotation)| is_admissible(window, header, payments_after, body, &annotation.transaction))
+        {
+            unit.for_each(|(body, annotation)| window.append_hash(body.expiry_height.get(), &annotation.transaction));
+        } else {
+            annotations[start].unit_length = 0;
         }
     }
 }
 
+/// Validates each admitted unit and then applies its plan.
 fn settle_chunk(
-    accounts: &mut Accounts,
+    ledger: &mut Ledger,
     receipts: &mut Vec<Receipt>,
-    time_ms: u64,
+    header: &BlockHeader,
+    group_buffers: &mut GroupBuffers,
     Chunk { bodies, annotations }: &Chunk,
 ) {
-    for (bodies, annotations) in bodies.chunks(PREFETCH_BATCH_SIZE).zip(annotations.chunks(PREFETCH_BATCH_SIZE)) {
-        for body in bodies {
-            accounts.prefetch_account(body.from.get());
-            accounts.prefetch_account(body.get_recipient_id());
+    for (start, (body, annotation)) in bodies.iter().zip(annotations).enumerate() {
+        let get_transactions = |count: usize| bodies[start..].iter().zip(&annotations[start..]).take(count);
+        if start.is_multiple_of(PREFETCH_BATCH_SIZE) {
+            get_transactions(PREFETCH_BATCH_SIZE)
+                .for_each(|(body, annotation)| prefetch_inputs(ledger, body, annotation));
         }
-        for (body, annotation) in bodies.iter().zip(annotations) {
-            if let Some(kind) = annotation.kind {
-                receipts.push(execute_body(accounts, time_ms, kind, body, &annotation.hash));
+        if annotation.unit_length == 0 {
+            continue;
+        }
+        let validator = Validator { ledger, header };
+        if annotation.kind == Kind::Leg {
+            let legs = get_transactions(annotation.unit_length.into());
+            for (plan, (body, annotation)) in validator.plan_group(legs.clone(), group_buffers).iter().zip(legs) {
+                apply_plan(ledger, receipts, body, annotation, plan);
             }
+        } else {
+            let plan = validator.plan_body(body, annotation);
+            apply_plan(ledger, receipts, body, annotation, &plan);
+        }
+    }
+}
+
+#[inline]
+fn prefetch_inputs(ledger: &Ledger, body: &Body, annotation: &Annotation) {
+    ledger.accounts.prefetch_record(body.from.get());
+    ledger.accounts.prefetch_record(body.get_recipient_id());
+    if body.is_unique() {
+        ledger.payments.prefetch_slot(annotation.payment.fingerprint);
+        match annotation.kind {
+            Kind::Hold => ledger.holds.prefetch_hold(body.from, &body.reference),
+            Kind::Post | Kind::Void => ledger.holds.prefetch_hold(body.from, &body.get_hold_reference()),
+            _ => {}
         }
     }
 }

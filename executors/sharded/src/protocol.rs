@@ -1,4 +1,4 @@
-//! Frames, phases and request layouts (X1 to X8).
+//! Frames, phases and request layouts (X1 to X9).
 
 use std::fs::File;
 use std::io::{self, IoSlice, Read, Take, Write};
@@ -6,17 +6,16 @@ use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, bail, ensure};
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use crate::block::{BlockHeader, Settings};
 use crate::checkpoint::load_checkpoint;
 use crate::memory::Region;
 use crate::parallel::Schedule;
 use crate::pipeline::BlockStream;
-use crate::records::{Body, Change, Digest, MAX_BLOCK_TRANSACTIONS, TransactionId};
-use crate::rules::BlockHeader;
-use crate::state::State;
+use crate::records::{Body, Digest, LIFETIME_LIMIT, MAX_MEMBERS, Member, RuleVersion};
+use crate::state::{Outputs, State, WriteSet};
 
-const PROTOCOL_VERSION: u32 = 1;
 const EXECUTOR_NAME: &str = "sharded";
 const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
 const MAX_MESSAGE_BYTES: usize = 4096;
@@ -35,6 +34,8 @@ enum RequestType {
     Execute = 4,
     Commit = 5,
     Discard = 6,
+    ApplyV2 = 7,
+    ExecuteV2 = 8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,14 +56,6 @@ struct HelloRequest {
 
 #[derive(FromBytes)]
 #[repr(C)]
-struct ApplyHeader {
-    new_height: U64,
-    change_count: U32,
-    id_count: U32,
-}
-
-#[derive(FromBytes)]
-#[repr(C)]
 struct ExecuteHeader {
     height: U64,
     time_ms: U64,
@@ -74,6 +67,8 @@ struct Connection {
     input: File,
     output: File,
     buffer: Region,
+    /// The highest rule version that hello allowed (X4).
+    max_version: RuleVersion,
 }
 
 impl Connection {
@@ -94,6 +89,8 @@ impl Connection {
             4 => (RequestType::Execute, Phase::Ready),
             5 => (RequestType::Commit, Phase::Pending),
             6 => (RequestType::Discard, Phase::Pending),
+            7 if self.max_version == RuleVersion::V2 => (RequestType::ApplyV2, Phase::Ready),
+            8 if self.max_version == RuleVersion::V2 => (RequestType::ExecuteV2, Phase::Ready),
             unknown_type => bail!("unknown request type {unknown_type}"),
         };
         ensure!(phase == required_phase, "request {request_type:?} is not allowed in phase {phase:?}");
@@ -137,6 +134,7 @@ pub fn serve_standard_streams() -> Result<()> {
         input: io::stdin().as_fd().try_clone_to_owned().context("cannot duplicate standard input")?.into(),
         output: io::stdout().as_fd().try_clone_to_owned().context("cannot duplicate standard output")?.into(),
         buffer: Region::allocate(0, false)?,
+        max_version: RuleVersion::V2,
     };
     serve_connection(&mut connection).inspect_err(|error| {
         let message = format!("{error:#}");
@@ -149,6 +147,8 @@ pub fn serve_standard_streams() -> Result<()> {
 fn serve_connection(connection: &mut Connection) -> Result<()> {
     let Some((request_type, length)) = connection.read_header(Phase::New)? else { return Ok(()) };
     let HelloRequest { version, thread_count, chain_id } = parse_hello(connection.read_payload(length)?)?;
+    connection.max_version = RuleVersion::from_number(version.get())
+        .with_context(|| format!("protocol version is {version}, expected 1 or 2"))?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.min(thread_count.get() as usize))
@@ -163,25 +163,38 @@ fn serve_state(connection: &mut Connection, chain_id: &Digest) -> Result<()> {
     let Some((request_type, length)) = connection.read_header(Phase::Empty)? else { return Ok(()) };
     let path = parse_path(connection.read_payload(length)?)?;
     let mut state = load_checkpoint(path).with_context(|| format!("cannot import checkpoint {path:.1024}"))?;
+    ensure!(state.get_version() <= connection.max_version, "checkpoint format version is 2, but hello had version 1");
     connection.write_reply(request_type as u8, &[&state.compute_root(Schedule::Parallel)])?;
 
     let mut phase = Phase::Ready;
     while let Some((request_type, length)) = connection.read_header(phase)? {
         phase = Phase::Ready;
+        let is_version_2 = matches!(request_type, RequestType::ApplyV2 | RequestType::ExecuteV2);
+        let version = if is_version_2 { RuleVersion::V2 } else { RuleVersion::V1 };
         match request_type {
-            RequestType::Apply => {
-                let (new_height, changes, ids) = parse_apply(connection.read_payload(length)?)?;
-                let state_root = state.apply_write_set(new_height, changes, ids)?;
+            RequestType::Apply | RequestType::ApplyV2 => {
+                let state_root = state.apply_write_set(&parse_apply(connection.read_payload(length)?, version)?)?;
                 connection.write_reply(request_type as u8, &[&state_root])?;
             }
-            RequestType::Execute => {
+            RequestType::Execute | RequestType::ExecuteV2 => {
                 let mut payload = (&connection.input).take(length as u64);
-                let (result, with_outputs) = execute_payload(&mut state, chain_id, &mut payload).inspect_err(|_| {
-                    // Consume the frame, so that the node's write completes and it reads the failure reply.
-                    let _ = io::copy(&mut payload, &mut io::sink());
-                })?;
-                let counts = [state.receipts.len(), state.changes.len()].map(|count| U32::new(count as u32));
-                let parts = [result.as_bytes(), counts.as_bytes(), state.receipts.as_bytes(), state.changes.as_bytes()];
+                let (result, with_outputs) =
+                    execute_payload(&mut state, chain_id, version, &mut payload).inspect_err(|_| {
+                        // Consume the frame, so that the node's write completes and it reads the failure reply.
+                        let _ = io::copy(&mut payload, &mut io::sink());
+                    })?;
+                let Outputs { summary, receipts, changes, hold_changes } = &state.outputs;
+                let counts = [receipts.len(), changes.len(), hold_changes.len()].map(|count| U32::new(count as u32));
+                let (summary, counts) =
+                    if is_version_2 { (summary.as_bytes(), &counts[..]) } else { (&[][..], &counts[..2]) };
+                let parts = [
+                    result.as_bytes(),
+                    summary,
+                    counts.as_bytes(),
+                    receipts.as_bytes(),
+                    changes.as_bytes(),
+                    hold_changes.as_bytes(),
+                ];
                 connection.write_reply(request_type as u8, if with_outputs { &parts } else { &parts[..1] })?;
                 phase = Phase::Pending;
             }
@@ -210,8 +223,7 @@ fn split_header<T: FromBytes>(payload: &[u8]) -> Result<(T, &[u8])> {
 
 fn parse_hello(payload: &[u8]) -> Result<HelloRequest> {
     let (request, rest) = split_header::<HelloRequest>(payload)?;
-    let HelloRequest { version, thread_count, .. } = request;
-    ensure!(version.get() == PROTOCOL_VERSION, "protocol version is {version}, expected {PROTOCOL_VERSION}");
+    let thread_count = request.thread_count;
     ensure!(rest.is_empty(), "hello payload has {} bytes, expected {}", payload.len(), size_of::<HelloRequest>());
     ensure!(
         (1..=MAX_THREAD_COUNT).contains(&thread_count.get()),
@@ -227,31 +239,68 @@ fn parse_path(payload: &[u8]) -> Result<&str> {
     std::str::from_utf8(payload).context("import path is not UTF-8")
 }
 
-fn parse_apply(payload: &[u8]) -> Result<(u64, &[Change], &[TransactionId])> {
-    let (ApplyHeader { new_height, change_count, id_count }, records) = split_header(payload)?;
-    if let Ok((changes, rest)) = <[Change]>::ref_from_prefix_with_elems(records, change_count.get() as usize)
-        && let Ok(ids) = <[TransactionId]>::ref_from_bytes_with_elems(rest, id_count.get() as usize)
-    {
-        return Ok((new_height.get(), changes, ids));
-    }
-    bail!("apply payload of {} bytes does not match change_count {change_count} and id_count {id_count}", payload.len())
+/// Removes `count` records from the start of `bytes`.
+fn take_records<'a, T: FromBytes + Immutable>(bytes: &mut &'a [u8], count_name: &str, count: U32) -> Result<&'a [T]> {
+    let Ok((records, rest)) = <[T]>::ref_from_prefix_with_elems(bytes, count.get() as usize) else {
+        bail!("apply payload has {} remaining bytes, too few for {count_name} {count}", bytes.len())
+    };
+    *bytes = rest;
+    Ok(records)
+}
+
+fn parse_apply(payload: &[u8], version: RuleVersion) -> Result<WriteSet<'_>> {
+    let (new_height, rest) = split_header::<U64>(payload)?;
+    let (payments_after, rest) = if version == RuleVersion::V2 { split_header(rest)? } else { (U64::ZERO, rest) };
+    let ([change_count, id_count], rest) = split_header::<[U32; 2]>(rest)?;
+    let ([payment_count, hold_change_count], mut rest) =
+        if version == RuleVersion::V2 { split_header(rest)? } else { ([U32::ZERO; 2], rest) };
+    let write_set = WriteSet {
+        version,
+        new_height: new_height.get(),
+        payments_after: payments_after.get(),
+        changes: take_records(&mut rest, "change_count", change_count)?,
+        ids: take_records(&mut rest, "id_count", id_count)?,
+        payments: take_records(&mut rest, "payment_count", payment_count)?,
+        hold_changes: take_records(&mut rest, "hold_change_count", hold_change_count)?,
+    };
+    ensure!(rest.is_empty(), "apply payload has {} bytes after its last record", rest.len());
+    Ok(write_set)
+}
+
+/// V10.
+fn read_settings(payload: &mut impl Read) -> Result<Settings> {
+    let [max_lifetime, hold_quota, issuer, member_count] =
+        <[U32; 4]>::read_from_io(&mut *payload).context("cannot read the block's settings")?.map(U32::get);
+    let max_lifetime = u64::from(max_lifetime);
+    ensure!(
+        (1..=LIFETIME_LIMIT).contains(&max_lifetime),
+        "max_lifetime {max_lifetime} is outside 1 to {LIFETIME_LIMIT}"
+    );
+    ensure!(member_count <= u32::from(MAX_MEMBERS), "member_count {member_count} exceeds MAX_MEMBERS ({MAX_MEMBERS})");
+    let mut members = vec![Member::new_zeroed(); member_count as usize];
+    payload.read_exact(members.as_mut_bytes()).with_context(|| format!("cannot read {member_count} members"))?;
+    Ok(Settings::new(max_lifetime, hold_quota, issuer, members))
 }
 
 /// Executes a block while its `payload` arrives. Returns the execution result and `with_outputs`.
-fn execute_payload(state: &mut State, chain_id: &Digest, payload: &mut Take<&File>) -> Result<([Digest; 3], bool)> {
+fn execute_payload(
+    state: &mut State,
+    chain_id: &Digest,
+    version: RuleVersion,
+    payload: &mut Take<&File>,
+) -> Result<([Digest; 3], bool)> {
     let length = payload.limit();
     let ExecuteHeader { height, time_ms, with_outputs, body_count } = ExecuteHeader::read_from_io(&mut *payload)
         .with_context(|| format!("cannot read the header of an execute payload of {length} bytes"))?;
     let body_count = body_count.get() as usize;
     ensure!(with_outputs <= 1, "with_outputs is {with_outputs}, expected 0 or 1");
-    ensure!(
-        body_count <= MAX_BLOCK_TRANSACTIONS,
-        "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS ({MAX_BLOCK_TRANSACTIONS})"
-    );
+    let max_body_count = version.get_max_block_transactions();
+    ensure!(body_count <= max_body_count, "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS ({max_body_count})");
+    let settings = if version == RuleVersion::V2 { read_settings(payload)? } else { Settings::default() };
     ensure!(
         payload.limit() == (body_count * size_of::<Body>()) as u64,
         "execute payload of {length} bytes does not match body_count {body_count}"
     );
-    let header = BlockHeader { height: height.get(), time_ms: time_ms.get() };
+    let header = BlockHeader { version, settings, height: height.get(), time_ms: time_ms.get() };
     Ok((state.execute_block(chain_id, BlockStream { header, body_count, input: payload })?, with_outputs == 1))
 }

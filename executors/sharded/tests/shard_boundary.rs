@@ -49,8 +49,8 @@ fn roots_match_recomputation_across_shard_boundary() {
     let mut checkpoint = [&b"QLEDGERC\x01"[..], &[0; 15], &INITIAL_ACCOUNT_COUNT.to_le_bytes()].concat();
     checkpoint.resize(4096, 0);
     checkpoint.extend(&accounts);
-    let (mut executor, _) = Executor::start_with_checkpoint(4, &CHAIN_ID, &checkpoint);
-    let (mut follower, _) = Executor::start_with_checkpoint(2, &CHAIN_ID, &checkpoint);
+    let (mut executor, _) = Executor::start_with_checkpoint(1, 4, &CHAIN_ID, &checkpoint);
+    let (mut follower, _) = Executor::start_with_checkpoint(1, 2, &CHAIN_ID, &checkpoint);
     let mut hashes = Vec::new();
 
     // Each block repeats 1,000 bodies of the previous one, which are skipped.

@@ -9,12 +9,17 @@ pub struct Executor {
 
 impl Executor {
     /// Starts an executor and imports `checkpoint`. Also returns the import reply, or `None` on failure.
-    pub fn start_with_checkpoint(thread_count: u32, chain_id: &[u8], checkpoint: &[u8]) -> (Self, Option<Vec<u8>>) {
+    pub fn start_with_checkpoint(
+        version: u32,
+        thread_count: u32,
+        chain_id: &[u8],
+        checkpoint: &[u8],
+    ) -> (Self, Option<Vec<u8>>) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_qledger-executor-sharded"));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut executor = Self { process: command.spawn().unwrap() };
-        let hello = [&1u32.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
-        assert_eq!(executor.send_request(1, &hello).unwrap(), b"\x01\0\0\0sharded");
+        let hello = [&version.to_le_bytes(), &thread_count.to_le_bytes(), chain_id].concat();
+        assert_eq!(executor.send_request(1, &hello).unwrap(), [&hello[..4], b"sharded"].concat());
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(checkpoint).unwrap();
         let reply = executor.send_request(2, file.path().to_str().unwrap().as_bytes());

@@ -1,0 +1,161 @@
+//! The hold table (V4) and the indexes that are derived from its slots.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use zerocopy::little_endian::U32;
+use zerocopy::{FromZeros, IntoBytes};
+
+use crate::hash_index::{HashIndex, compute_fingerprint};
+use crate::parallel::Schedule;
+use crate::records::{Change, Digest, Hold, MAX_HOLDS, MemberCounts, Reference};
+use crate::table::{Table, validate_changes};
+
+pub struct Holds {
+    slots: Table<Hold>,
+    /// From `(from, reference)` to the slot index.
+    index: HashIndex,
+    /// `(expires_ms, slot index)` of each hold that can expire.
+    expiries: BTreeSet<(u64, u32)>,
+    free_indexes: BTreeSet<u32>,
+    hold_counts: MemberCounts,
+}
+
+fn compute_hold_fingerprint(from: U32, reference: &Reference) -> u32 {
+    let mut bytes = [0; 20];
+    bytes[..16].copy_from_slice(reference);
+    bytes[16..].copy_from_slice(from.as_bytes());
+    compute_fingerprint(&bytes)
+}
+
+/// The rules rely on a hold naming two distinct existing accounts (V25).
+fn check_slot(slot_index: u32, slot: &Hold, account_count: u64) -> Result<()> {
+    let (from, to) = (slot.from.get(), slot.to.get());
+    ensure!(
+        slot.is_free() || (from != to && u64::from(from.max(to)) < account_count),
+        "slot {slot_index} has from {from} and to {to}, expected distinct ids below account_count {account_count}"
+    );
+    Ok(())
+}
+
+impl Holds {
+    pub fn from_slots(slots: Table<Hold>, account_count: u64) -> Result<Self> {
+        let slot_count = slots.get_record_count() as u32;
+        let mut holds = Self {
+            slots,
+            index: HashIndex::with_capacity(slot_count as usize),
+            expiries: BTreeSet::new(),
+            free_indexes: BTreeSet::new(),
+            hold_counts: MemberCounts::default(),
+        };
+        for slot_index in 0..slot_count {
+            check_slot(slot_index, holds.get_slot(slot_index), account_count)?;
+            holds.index_slot(slot_index);
+        }
+        Ok(holds)
+    }
+
+    pub fn get_root(&self) -> Digest {
+        self.slots.get_root()
+    }
+
+    pub fn get_hold_count(&self, pool: u16) -> i64 {
+        self.hold_counts.get_count(pool)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.free_indexes.is_empty() && self.slots.get_record_count() == MAX_HOLDS
+    }
+
+    pub fn reserve_slots(&mut self, additional_count: usize) -> Result<()> {
+        self.slots.reserve_records(additional_count)
+    }
+
+    pub fn prefetch_hold(&self, from: U32, reference: &Reference) {
+        self.index.prefetch_slot(compute_hold_fingerprint(from, reference));
+    }
+
+    /// Returns the slot index and the hold.
+    pub fn find_hold(&self, from: U32, reference: &Reference) -> Option<(u32, &Hold)> {
+        let slot_index = self.index.find_entry(compute_hold_fingerprint(from, reference), |slot_index| {
+            let hold = self.get_slot(slot_index as u32);
+            hold.from == from && hold.reference == *reference
+        })? as u32;
+        Some((slot_index, self.get_slot(slot_index)))
+    }
+
+    /// Yields the holds that are expired at `time_ms`, with their slot indexes, in the order of V11.
+    pub fn list_expired_holds(&self, time_ms: u64) -> impl Iterator<Item = (u32, Hold)> {
+        self.expiries.range(..(time_ms, 0)).map(|&(_, slot_index)| (slot_index, *self.get_slot(slot_index)))
+    }
+
+    pub fn insert_hold(&mut self, hold: Hold) {
+        let slot_index = self.free_indexes.pop_first().unwrap_or_else(|| self.slots.append_record(Hold::new_zeroed()));
+        *self.slots.modify_record(slot_index) = hold;
+        self.index_slot(slot_index);
+    }
+
+    pub fn remove_hold(&mut self, slot_index: u32) -> Hold {
+        self.unindex_slot(slot_index);
+        self.free_indexes.insert(slot_index);
+        std::mem::replace(self.slots.modify_record(slot_index), Hold::new_zeroed())
+    }
+
+    pub fn finish_block(&mut self, changes: &mut Vec<Change<Hold>>, schedule: Schedule) {
+        self.slots.finish_block(changes, schedule);
+    }
+
+    pub fn commit_block(&mut self) {
+        self.slots.commit_block();
+    }
+
+    /// `changes` are the pending block's hold changes.
+    pub fn discard_block(&mut self, changes: &[Change<Hold>], schedule: Schedule) {
+        changes.iter().for_each(|change| self.unindex_slot(change.id.get()));
+        self.slots.discard_block(schedule);
+        changes.iter().for_each(|change| self.index_slot(change.id.get()));
+    }
+
+    /// V23, step 2. Returns the difference in the sum of the holds' amounts.
+    pub fn apply_changes(&mut self, changes: &[Change<Hold>], account_count: u64) -> Result<i128> {
+        validate_changes(changes, self.slots.get_record_count() as usize)?;
+        for change in changes {
+            check_slot(change.id.get(), &change.record, account_count)?;
+            self.unindex_slot(change.id.get());
+        }
+        let totals = self.slots.apply_changes(changes, Schedule::from_record_count(changes.len()))?;
+        changes.iter().for_each(|change| self.index_slot(change.id.get()));
+        Ok(totals.amount)
+    }
+
+    fn get_slot(&self, slot_index: u32) -> &Hold {
+        self.slots.get_record(slot_index).expect("the indexes hold only existing slots")
+    }
+
+    /// Adds the slot, if it exists, to every index.
+    fn index_slot(&mut self, slot_index: u32) {
+        let Some(slot) = self.slots.get_record(slot_index) else { return };
+        if slot.is_free() {
+            self.free_indexes.insert(slot_index);
+            return;
+        }
+        let fingerprint = compute_hold_fingerprint(slot.from, &slot.reference);
+        self.index.insert_entry(fingerprint, slot_index as usize, self.slots.get_record_count() as usize, |_| true);
+        self.hold_counts.add_record(slot, 1);
+        if slot.expires_ms.get() != 0 {
+            self.expiries.insert((slot.expires_ms.get(), slot_index));
+        }
+    }
+
+    /// Reverses `index_slot`.
+    fn unindex_slot(&mut self, slot_index: u32) {
+        let Some(slot) = self.slots.get_record(slot_index) else { return };
+        if slot.is_free() {
+            self.free_indexes.remove(&slot_index);
+            return;
+        }
+        self.index.remove_entry(compute_hold_fingerprint(slot.from, &slot.reference), slot_index as usize);
+        self.hold_counts.add_record(slot, -1);
+        self.expiries.remove(&(slot.expires_ms.get(), slot_index));
+    }
+}

@@ -1,0 +1,17 @@
+//! The part of the state that validation reads and that plans modify.
+
+use crate::holds::Holds;
+use crate::payments::Payments;
+use crate::records::{Account, MemberCounts, RuleVersion};
+use crate::table::Table;
+
+/// `supply` and `opened_counts` (V5) are maintained under version 1 too, so an upgrade (V6) reads no account.
+pub struct Ledger {
+    pub version: RuleVersion,
+    pub accounts: Table<Account>,
+    pub holds: Holds,
+    pub payments: Payments,
+    /// Can exceed 2^64 - 1 under version 1 only.
+    pub supply: i128,
+    pub opened_counts: MemberCounts,
+}
