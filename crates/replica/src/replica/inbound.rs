@@ -1,0 +1,209 @@
+//! Admits peers' messages, and routes each to its component.
+
+use qledger_quorum::verify_vote;
+use qledger_types::{
+    Height, Message, PeerStatus, Proposal, PublicKey, RecoveryAnswer, Round, Signed, ValidatorId, Vote,
+};
+
+use super::Replica;
+use crate::consensus::Finding;
+use crate::peers::estimate_cost;
+use crate::signing::Purpose;
+use crate::{InvalidInput, Report};
+
+impl Replica {
+    pub(super) fn connect_peer(&mut self, peer: PublicKey) {
+        self.context.peers.connect_peer(peer);
+        self.block_sync.reset_peer(&peer);
+        self.fork_detector.send_chain(&self.context, &mut self.outbox, peer);
+        let mut messages = vec![self.build_status_message()];
+        messages.extend(self.upgrades.build_message(&self.context));
+        if self.context.peers.get_validator_id(&peer).is_some() {
+            messages.extend(self.consensus.list_round_messages(&self.context));
+            messages.extend(self.evidence.list_gossiped().cloned().map(Message::Operation));
+            messages.extend(self.recovery.build_query(&self.context));
+            // C19: another process may have used the peer's key while it was away.
+            let latest_vote = self.context.peers.get_latest_vote(&peer).cloned();
+            messages.extend(latest_vote.map(|vote| Message::Vote { vote, proposal: None }));
+            self.mempool.require_report();
+        }
+        messages.into_iter().for_each(|message| self.outbox.send_message(peer, message));
+    }
+
+    pub(super) fn build_status_message(&self) -> Message {
+        Message::Status(PeerStatus {
+            finalized_height: self.context.tip.height,
+            round: self.consensus.get_round(),
+            lane_head: self.mempool.get_own_head(&self.context),
+            is_diverged: self.execution.is_diverged(),
+        })
+    }
+
+    pub(super) fn receive_message(&mut self, peer: PublicKey, message: Message) {
+        let sender = self.context.peers.get_validator_id(&peer);
+        let lane_cost = self.mempool.estimate_cost(sender, &message);
+        let cost = estimate_cost(self.context.get_membership(), sender, &message).saturating_add(lane_cost);
+        // Bulk messages have their own connection, and may outlive the control connection.
+        let is_allowed = match self.context.peers.get_mut(&peer) {
+            Some(state) => state.charge_cost(cost, self.context.now.monotonic_ms),
+            None => message.is_bulk() && cost == 0,
+        };
+        if !is_allowed {
+            return;
+        }
+        if let Some((height, round, signer)) = message.get_signed_slot() {
+            match &message {
+                Message::Vote { vote, .. } if Some(signer) == self.context.validator => {
+                    return self.observe_own_vote(vote.clone());
+                }
+                Message::Vote { vote, .. } if Some(signer) == sender => self.context.peers.record_vote(vote),
+                _ => {}
+            }
+            if sender.is_none_or(|sender| sender == signer) {
+                self.record_claim(peer, height.saturating_sub(1), round, None);
+            }
+            // C4: nothing is allocated for a slot that this node may never reach.
+            if self.consensus.is_future_slot(height, round) {
+                if let Some(state) = self.context.peers.get_mut(&peer).filter(|_| sender.is_some()) {
+                    state.defer_message(message);
+                }
+                return;
+            }
+        }
+        if let Err(reason) = self.route_message(peer, sender, message) {
+            self.reject_input(peer, reason.to_string());
+        }
+    }
+
+    pub(super) fn reject_input(&mut self, peer: PublicKey, reason: String) {
+        if let Some(state) = self.context.peers.get_mut(&peer) {
+            state.record_invalid();
+        }
+        self.outbox.push_report(Report::InvalidInput { peer, reason });
+    }
+
+    /// A claim only prompts requests for the blocks and certificates that would prove it.
+    fn record_claim(&mut self, peer: PublicKey, finalized_height: Height, round: Round, lock_round: Option<Round>) {
+        if let Some(state) = self.context.peers.get_mut(&peer) {
+            state.record_position(finalized_height, round, lock_round);
+        }
+        self.block_sync.record_claim(finalized_height);
+        self.consensus.inspect_claim(&self.context, &peer);
+    }
+
+    fn route_message(
+        &mut self,
+        peer: PublicKey,
+        sender: Option<ValidatorId>,
+        message: Message,
+    ) -> Result<(), InvalidInput> {
+        let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round());
+        match (message, sender) {
+            (Message::Read(message), _) => self.read_barrier.receive_message(context, outbox, peer, message),
+            (Message::RuleSupport(support), _) => self.upgrades.record_support(peer, support),
+            (Message::Chain(message), _) => self.fork_detector.receive_message(context, outbox, peer, message),
+            (Message::Status(status), _) => self.route_status(peer, status),
+            // One request per peer bounds the signer's queue. The peer repeats an unanswered query.
+            (Message::RecoveryQuery { .. }, _) if self.signer.is_pending(Purpose::Answer(peer)) => {}
+            (Message::RecoveryQuery { nonce }, _) => {
+                if let Some(request) = self.recovery.receive_query(context, outbox, peer, nonce) {
+                    self.signer.send_request(outbox, Purpose::Answer(peer), request);
+                }
+            }
+            (Message::CertificateRequest { height }, _) => self.consensus.send_certificates(outbox, peer, height),
+            (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, peer, batch),
+            (Message::Operation(operation), _) => self.evidence.receive_operation(context, outbox, operation),
+            // The sender may have rotated its key or left in the block that it voted on.
+            (Message::Vote { proposal: Some(proposal), .. } | Message::LateProposal(proposal), None) => {
+                self.evidence.compare_known_proposal(context, outbox, proposal);
+            }
+            (Message::Forward(transactions), None) => self.mempool.receive_relay(context, &transactions),
+            // The rest needs a validator. An honest sender may be one in a membership that this node has not reached.
+            (_, None) => {}
+            (Message::Proposal { proposal, .. }, _) if self.consensus.is_past_slot(proposal.height, proposal.round) => {
+                self.evidence.receive_late_proposal(context, outbox, round, proposal)?;
+            }
+            (Message::Proposal { proposal, block, justification }, _) => {
+                self.evidence.inspect_proposal(context, outbox, round, &proposal)?;
+                self.consensus.receive_proposal(context, outbox, proposal, block, justification)?;
+            }
+            (Message::LateProposal(proposal), _) => {
+                _ = self.evidence.inspect_proposal(context, outbox, round, &proposal)?
+            }
+            (Message::Vote { vote, proposal }, Some(sender)) => self.route_vote(sender, vote, proposal)?,
+            (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, timeout)?,
+            (Message::RoundCertificate(certificate), _) => {
+                self.consensus.receive_round_certificate(context, certificate)?
+            }
+            (Message::Valid(valid), _) => self.consensus.receive_valid(context, valid)?,
+            (Message::Disputed(disputed), _) => self.consensus.receive_disputed(context, disputed)?,
+            (Message::RecoveryAnswer(answer), _) => self.route_recovery_answer(peer, *answer)?,
+            (Message::HeldTips(tips), Some(sender)) => {
+                self.mempool.receive_held_tips(context, sender, tips).map_err(InvalidInput::Lane)?;
+            }
+            (Message::BatchRequest(request), _) => self.mempool.serve_batches(context, outbox, peer, request),
+            (Message::Forward(transactions), Some(sender)) => {
+                self.mempool.receive_forward(context, sender, &transactions)
+            }
+        }
+        Ok(())
+    }
+
+    fn route_status(&mut self, peer: PublicKey, status: PeerStatus) {
+        self.record_claim(peer, status.finalized_height, status.round, None);
+        if let Some(state) = self.context.peers.get_mut(&peer) {
+            state.is_diverged = status.is_diverged;
+        }
+        if let Some(lane) = self.context.peers.get_validator_id(&peer) {
+            self.mempool.receive_lane_head(&self.context, lane, status.lane_head);
+        }
+    }
+
+    fn route_vote(
+        &mut self,
+        sender: ValidatorId,
+        vote: Signed<Vote>,
+        proposal: Option<Signed<Proposal>>,
+    ) -> Result<(), InvalidInput> {
+        let context = &self.context;
+        if let Some(proposal) =
+            proposal.filter(|proposal| (proposal.height, proposal.round) == (vote.height, vote.round))
+        {
+            self.evidence.inspect_proposal(context, &mut self.outbox, self.consensus.get_round(), &proposal)?;
+        }
+        // A validator that lags at every height sends only late votes, and its swap must still be recorded.
+        if let Some(declaration) = vote.declaration.as_ref().filter(|_| vote.height < context.get_height())
+            && self.evidence.is_new_declaration(context, declaration)
+        {
+            match verify_vote(context.get_membership(), &*context.verifier, &vote) {
+                Ok(()) => self.evidence.record_declaration(context, declaration.clone()),
+                // An honest relay may hold a vote of a key that has been rotated since.
+                Err(_) if vote.validator != sender => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.consensus.receive_vote(context, sender, vote)
+    }
+
+    fn route_recovery_answer(&mut self, peer: PublicKey, answer: RecoveryAnswer) -> Result<(), InvalidInput> {
+        let RecoveryAnswer { statement, latest_vote } = answer;
+        self.record_claim(peer, statement.height.saturating_sub(1), statement.round, statement.lock_round);
+        latest_vote.into_iter().for_each(|vote| self.observe_own_vote(vote));
+        self.recovery.receive_statement(&self.context, peer, statement)
+    }
+
+    pub(super) fn route_findings(&mut self) {
+        for finding in self.consensus.take_findings() {
+            let (context, outbox) = (&mut self.context, &mut self.outbox);
+            match finding {
+                Finding::Evidence(evidence) => self.evidence.publish_evidence(context, outbox, evidence),
+                Finding::Declaration(declaration) => self.evidence.record_declaration(context, declaration),
+                Finding::VotedBlock { height, round, block_hash } => {
+                    self.evidence.compare_voted_block(context, outbox, (height, round), block_hash);
+                }
+                Finding::RelayedVote(vote) if Some(vote.validator) == context.validator => self.observe_own_vote(*vote),
+                Finding::RelayedVote(vote) => context.peers.record_vote(&vote),
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Takes the steps of the current round: proposing, voting and entering the next one.
+
+use std::sync::Arc;
+
+use qledger_consensus::Role;
+use qledger_types::{Block, Body, RoundCertificate};
+
+use super::Replica;
+use crate::consensus::{Action, Consensus};
+use crate::round_environment::RoundEnvironment;
+use crate::signing::Purpose;
+
+impl Replica {
+    /// Takes one step in the current round, and returns whether there was one.
+    pub(super) fn advance_round(&mut self) -> bool {
+        match self.poll_round_action() {
+            Some(Action::Sign(request)) => self.signer.send_request(&mut self.outbox, Purpose::Consensus, *request),
+            Some(Action::EnterRound(certificate)) => self.enter_round(certificate),
+            None => return false,
+        }
+        true
+    }
+
+    fn poll_round_action(&mut self) -> Option<Action> {
+        if let Some(certificate) = self.consensus.take_round_certificate() {
+            return Some(Action::EnterRound(certificate));
+        }
+        let status = self.signer.poll_idle_status(&mut self.outbox, Purpose::Consensus);
+        let role = status.and_then(|status| self.consensus.get_role(&self.context, &status, self.execution.can_vote()));
+        if matches!(role, Some((_, Role::Voting { .. })))
+            && self.consensus.must_propose(&self.context)
+            && let Some(block) = self.select_block_to_propose()
+        {
+            return Some(Action::Sign(Box::new(self.consensus.request_proposal(block))));
+        }
+        let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
+        self.consensus.poll_action(
+            &mut self.outbox,
+            &environment,
+            role,
+            self.execution.get_own_declaration(&self.context),
+        )
+    }
+
+    /// C7: the valid block, else the disputed body with the current time, else a fresh block once it is due.
+    fn select_block_to_propose(&mut self) -> Option<Arc<Block>> {
+        let (context, votes) = (&self.context, self.consensus.get_votes());
+        if let Some(valid) = votes.get_valid() {
+            return Some(Arc::clone(&valid.block));
+        }
+        // Prevotes do not wait for a sync, so a power loss can destroy every copy of a disputed block's batches.
+        if let Some(block) = votes.get_disputed().map(|disputed| &disputed.block)
+            && self.mempool.resolve_cut(context, block.header.compute_hash(), &block.body.cut).is_ok()
+        {
+            return Consensus::build_block(context, block.header.round.min(votes.get_round()), block.body.clone());
+        }
+        let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
+        let mut operations = self.evidence.select_operations(context);
+        // Later operations may depend on a refused one.
+        let is_refused = |operation| self.upgrades.check_operation(context.get_membership(), operation).is_err();
+        let accepted_count = operations.iter().position(is_refused);
+        operations.truncate(accepted_count.unwrap_or(usize::MAX));
+        Consensus::build_block(context, votes.get_round(), Body { cut, operations })
+    }
+
+    fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
+        let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
+        if let Some((value, support)) =
+            self.consensus.enter_round(&self.context, &mut self.outbox, &environment, certificate)
+        {
+            self.execution.demand_cross_check(&value, &support);
+        }
+        self.announce_round();
+    }
+
+    /// Tells the other components that consensus has entered a round.
+    pub(super) fn announce_round(&mut self) {
+        let votes = self.consensus.get_votes();
+        self.execution.retain_blocks(|block_hash| votes.get_block(block_hash).is_some());
+        self.evidence.record_schedule(votes.get_height(), votes.get_round(), self.consensus.get_round_view().proposers);
+        self.mempool.require_report();
+        self.has_new_round = true;
+    }
+}
