@@ -8,6 +8,7 @@ use qledger_types::TransactionId;
 
 use crate::failover::Fanout;
 use crate::headers::fetch_certified;
+use crate::outcome::is_duplicate;
 use crate::proof::verify_receipt;
 use crate::{Client, ClientError, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof, RequestKind, TransactionOutcome};
 
@@ -15,10 +16,11 @@ use crate::{Client, ClientError, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof,
 type Lookup = Result<ReceiptProof, String>;
 
 impl Client {
-    /// Looks a transaction up without sending it. The outcome is `Executed` or `Unknown`: an id without a receipt may
+    /// Looks a transaction up without sending it. A `duplicate` gives its payment's result. An id without a receipt may
     /// be mistyped, so only [`Self::submit_transaction`], which has the signed bytes, reports `Expired`.
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionOutcome, ClientError> {
         Ok(match self.find_receipt(id).await? {
+            Ok(proof) if is_duplicate(&proof.receipt) => self.resolve_duplicate(&proof.receipt).await?,
             Ok(proof) => TransactionOutcome::Executed(proof.receipt),
             Err(reason) => TransactionOutcome::Unknown { reason },
         })

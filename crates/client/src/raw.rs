@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use qledger_schema::{
     AccountView, BINARY_CONTENT_TYPE, BinaryRecord, BlockView, ErrorDetail, ErrorResponse, EvidenceList, GenesisView,
-    HaltReport, MembershipView, Outcome, StatementPage, Status, SubmissionResult, TransactionRequest,
-    TransactionStatus, TransitionPage, decode_records, decode_salted_records, encode_records,
+    HaltReport, MembershipView, Outcome, PaymentKey, PaymentList, PaymentStatus, StatementPage, Status,
+    SubmissionResult, TransactionRequest, TransactionStatus, TransitionPage, decode_records, decode_salted_records,
+    encode_records,
 };
-use qledger_types::{AccountId, Hash, Height, Receipt, Salt, Transaction, TransactionId};
+use qledger_types::{AccountId, Hash, Height, PaymentId, Receipt, Salt, Transaction, TransactionId};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
@@ -175,6 +176,17 @@ impl RawClient {
     ) -> Result<TransactionStatus, ClientError> {
         let path = format!("/v1/transactions/{id}?proof={with_proof}&wait_ms={}", wait.as_millis());
         self.read_json(self.build_request(Method::GET, &path).timeout(self.request_timeout + wait)).await
+    }
+
+    /// Looks up at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments. The statuses are in the order of `ids`.
+    pub async fn find_payments(&self, ids: &[PaymentId]) -> Result<Vec<PaymentStatus>, ClientError> {
+        let keys = Vec::from_iter(ids.iter().map(|&PaymentId { from, reference }| PaymentKey { from, reference }));
+        let request = self.build_request(Method::POST, "/v1/payments/lookup").json(&keys);
+        let PaymentList { payments } = self.read_json(request.timeout(self.request_timeout)).await?;
+        if payments.len() != ids.len() {
+            return Err(self.reject_response(format!("{} payments, expected {}", payments.len(), ids.len())));
+        }
+        Ok(payments)
     }
 
     /// Submits one transaction as JSON. A refusal is a [`ClientError::Api`].

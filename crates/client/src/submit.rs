@@ -5,39 +5,36 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, Outcome, ReceiptView, Refusal};
-use qledger_types::{
-    AccountId, Action, Reference, SignatureLibrary, SigningKey, Transaction, TransactionBody, TransactionId,
+use qledger_schema::{
+    CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
 };
+use qledger_types::{SignatureLibrary, Transaction, TransactionId, pack_units, split_units};
 use tokio::time::{Instant, sleep_until};
 
 use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
-use crate::{Client, ClientError, RawClient, RequestKind};
+use crate::outcome::{has_consumed_reference, is_duplicate};
+use crate::payment_lookup::MISSING_RESULT_MESSAGE;
+use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
 
-/// In blocks. Well below `MAX_LIFETIME`, so that a lagging node still admits the transaction.
-pub const DEFAULT_LIFETIME: u64 = 600;
 /// How long one request waits at a node for the results.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
-const MAX_CONCURRENT_CHUNKS: usize = 16;
+pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
 
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum TransactionOutcome {
-    /// Settled or rejected, and proved.
-    Executed(ReceiptView),
-    /// It never executed and never will, so it is safe to sign a replacement.
-    Expired,
-    /// The client's own check shows that these bytes are malformed or wrongly signed, so no block can execute them.
-    Refused(ErrorDetail),
-    /// The outcome is unknown: it may have settled, or may yet. Send the same bytes again; never sign a replacement.
-    /// A node's refusal has no proof, so it appears only as the `reason`.
-    Unknown { reason: String },
+/// How a report of `expired` is decided.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ExpiryPolicy {
+    ScanLifetime,
+    /// For a caller that has the key: sending or cancelling the reference decides it in one block.
+    ReportUnknown,
 }
 
 /// What is known so far about one transaction. The concurrent requests of one call share it.
 struct Tracker<'a> {
     id: TransactionId,
     transaction: &'a Transaction,
+    /// False in a bulk or group, where a refusal may be due to another transaction.
+    is_single: bool,
     progress: Mutex<Progress>,
 }
 
@@ -49,6 +46,8 @@ struct Progress {
     expiry_report_count: usize,
     /// No node supplies a receipt, so the blocks of the transaction's lifetime must decide.
     needs_scan: bool,
+    /// A node has answered with something other than `pending`.
+    has_answer: bool,
 }
 
 impl Tracker<'_> {
@@ -57,57 +56,84 @@ impl Tracker<'_> {
         progress.outcome.is_none() && !progress.needs_scan
     }
 
+    /// The payment, if other bytes may have given it a result.
+    fn get_undecided_payment(&self) -> Option<Payment> {
+        let progress = self.progress.lock();
+        let is_undecided = match &progress.outcome {
+            Some(TransactionOutcome::Executed(receipt)) => !has_consumed_reference(receipt),
+            Some(TransactionOutcome::Refused(_)) => false,
+            _ => progress.has_answer,
+        };
+        is_undecided.then(|| Payment::from_body(&self.transaction.body)).flatten()
+    }
+
     fn set_outcome(&self, outcome: TransactionOutcome) {
         self.progress.lock().outcome = Some(outcome);
     }
 }
 
 impl Client {
-    /// Signs with a random reference and an expiry [`DEFAULT_LIFETIME`] blocks ahead. Store the result before sending.
-    pub async fn sign_transaction(
-        &self,
-        from: AccountId,
-        key: &dyn SigningKey,
-        action: Action,
-    ) -> Result<Transaction, ClientError> {
-        if let Some(new_key) = action.get_new_key() {
-            new_key.check_usable().map_err(|error| ClientError::Config(error.to_string()))?;
-        }
-        let expiry_height = self.get_latest_header().await?.height + DEFAULT_LIFETIME;
-        let body = TransactionBody::new(from, key.get_public_key(), action, Reference(rand::random()), expiry_height);
-        body.try_sign(&self.get_chain_id(), key).map_err(|error| ClientError::Config(error.to_string()))
-    }
-
     /// Sends the same bytes, to further nodes if the result is late, until it is proved or the timeout passes.
     pub async fn submit_transaction(&self, transaction: &Transaction) -> TransactionOutcome {
-        self.submit_chunk(std::slice::from_ref(transaction)).await.remove(0)
+        self.submit_chunk(std::slice::from_ref(transaction), ExpiryPolicy::ScanLifetime).await.remove(0)
     }
 
     /// Like [`Self::submit_transaction`], for any count. The timeout applies to each chunk of 4,096. The order of
-    /// execution is not specified.
+    /// execution is not specified. The transactions of a bulk or group must be complete and in order.
     pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
-        let chunks: Vec<_> =
-            transactions.chunks(CLIENT_BATCH_TRANSACTIONS).map(|chunk| self.submit_chunk(chunk)).collect();
+        let submit_chunk = |chunk| self.submit_chunk(chunk, ExpiryPolicy::ScanLifetime);
+        let chunks = Vec::from_iter(pack_units(transactions, CLIENT_BATCH_TRANSACTIONS).map(submit_chunk));
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
     }
 
-    async fn submit_chunk(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
-        let chain_id = self.get_chain_id();
-        let trackers = Vec::from_iter(transactions.iter().map(|transaction| Tracker {
-            id: transaction.body.compute_id(&chain_id),
-            transaction,
-            progress: Mutex::default(),
-        }));
+    pub(crate) async fn submit_chunk(
+        &self,
+        transactions: &[Transaction],
+        policy: ExpiryPolicy,
+    ) -> Vec<TransactionOutcome> {
+        let (chain_id, mut trackers) = (self.get_chain_id(), Vec::with_capacity(transactions.len()));
+        for unit in split_units(transactions) {
+            trackers.extend(unit.iter().map(|transaction| Tracker {
+                id: transaction.body.compute_id(&chain_id),
+                transaction,
+                is_single: unit.len() == 1 && !transaction.is_linked(),
+                progress: Mutex::default(),
+            }));
+        }
         let kind = RequestKind::Submission { transaction_count: trackers.len() };
         let submitted = self.run_call(kind, |node| self.submit_to_node(node, &trackers)).await;
+        let submitted = submitted.and(Box::pin(self.adopt_payment_results(&trackers)).await);
         // Exempt from the call's timeout: a scan keeps no progress, so one that exceeded it would never finish.
-        let scanned = self.decide_expiries(&trackers).await;
+        let scanned = if policy == ExpiryPolicy::ScanLifetime { self.decide_expiries(&trackers).await } else { Ok(()) };
         let saved = self.state.save_head().await;
         let is_durable = saved.is_ok();
-        let reason = saved.and(scanned).and(submitted).err().map(|error| format!("outcome unknown: {error}"));
-        let build_unknown = || TransactionOutcome::Unknown { reason: reason.clone().unwrap_or_default() };
+        let error = saved.and(scanned).and(submitted).err();
+        let unknown =
+            TransactionOutcome::from_error(error.map_or(MISSING_RESULT_MESSAGE.into(), |error| error.to_string()));
+        let is_result = |outcome: &_| {
+            is_durable && !matches!(outcome, TransactionOutcome::Executed(receipt) if is_duplicate(receipt))
+        };
         let outcomes = trackers.into_iter().map(|tracker| tracker.progress.into_inner().outcome);
-        outcomes.map(|outcome| outcome.filter(|_| is_durable).unwrap_or_else(build_unknown)).collect()
+        outcomes.map(|outcome| outcome.filter(is_result).unwrap_or_else(|| unknown.clone())).collect()
+    }
+
+    /// Gives each unique transaction that did not consume its reference the result of the one that did.
+    async fn adopt_payment_results(&self, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
+        for chunk in trackers.chunks(MAX_PAYMENT_LOOKUPS) {
+            let (undecided, payments): (Vec<_>, Vec<_>) =
+                chunk.iter().filter_map(|tracker| Some((tracker, tracker.get_undecided_payment()?))).unzip();
+            if payments.is_empty() {
+                continue;
+            }
+            let outcomes = self.find_outcomes(&payments).await;
+            for (index, tracker) in undecided.into_iter().enumerate() {
+                let outcome = &mut tracker.progress.lock().outcome;
+                // Without the lookup, `wrong_key` could hide a settlement under the former key.
+                *outcome = outcomes.as_ref().ok().and_then(|outcomes| outcomes[index].clone().or(outcome.take()));
+            }
+            outcomes?;
+        }
+        Ok(())
     }
 
     /// Succeeds when no tracker is open. Keeps a request open at `node` while it reports a transaction as pending.
@@ -115,7 +141,7 @@ impl Client {
         let wait = REQUEST_WAIT.min(self.node_set.options.timeout / 2);
         let (mut next_request, mut last_result) = (Instant::now(), Ok(()));
         loop {
-            let open = Vec::from_iter(trackers.iter().filter(|tracker| tracker.is_open()));
+            let open = list_open_units(trackers);
             if open.is_empty() {
                 return Ok(());
             }
@@ -141,7 +167,9 @@ impl Client {
     ) -> Result<Option<ErrorDetail>, ClientError> {
         let (mut claims, mut reason) = (Vec::new(), None::<ErrorDetail>);
         for (tracker, outcome) in trackers.iter().zip(outcomes) {
+            tracker.progress.lock().has_answer |= *outcome != Outcome::Pending;
             let detail = match *outcome {
+                _ if tracker.progress.lock().outcome.is_some() => continue,
                 Outcome::Pending => continue,
                 // Former keys must not place a new transaction in a block that is too old for a hash chain.
                 Outcome::Executed { height, .. } if !tracker.transaction.body.list_heights().contains(&height) => {
@@ -163,7 +191,7 @@ impl Client {
                 ),
                 Outcome::Refused(refusal) => {
                     let detail = build_detail(refusal.get_error_code(), refusal);
-                    if self.is_provably_invalid(tracker.transaction, refusal) {
+                    if tracker.is_single && self.is_provably_invalid(tracker.transaction, refusal) {
                         tracker.set_outcome(TransactionOutcome::Refused(detail));
                         continue;
                     }
@@ -225,7 +253,13 @@ impl Client {
     }
 }
 
-fn build_detail(code: ErrorCode, message: impl ToString) -> ErrorDetail {
+/// A bulk or group is sent whole while any of its transactions is open.
+fn list_open_units<'a, 'b>(trackers: &'a [Tracker<'b>]) -> Vec<&'a Tracker<'b>> {
+    let units = trackers.chunk_by(|tracker, _| tracker.transaction.is_linked());
+    units.filter(|unit| unit.iter().any(Tracker::is_open)).flatten().collect()
+}
+
+pub(crate) fn build_detail(code: ErrorCode, message: impl ToString) -> ErrorDetail {
     let is_overload = matches!(code, ErrorCode::BacklogFull | ErrorCode::RateLimited);
     let retry_after_ms = is_overload.then_some(MAX_RETRY_DELAY.as_millis() as u64);
     ErrorDetail { code, message: message.to_string(), retry_after_ms }

@@ -10,7 +10,9 @@ use std::sync::LazyLock;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::traits::Identity;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use qledger_types::{AccountId, Domain, Hash, PublicKey, Signature, Transaction, TransactionBody};
+use qledger_types::{
+    AccountId, Domain, Hash, KeyError, PublicKey, Signature, SigningKey, Transaction, TransactionBody,
+};
 use sha2::{Digest, Sha512};
 use zerocopy::IntoBytes;
 
@@ -87,6 +89,33 @@ pub fn sign_bodies(chain_id: &Hash, bodies: &[TransactionBody]) -> Vec<Transacti
 /// [`sign_bodies`] for one body.
 pub fn sign_body(chain_id: &Hash, body: TransactionBody) -> Transaction {
     sign_bodies(chain_id, &[body])[0]
+}
+
+/// The test key of one account.
+#[derive(Debug, Clone, Copy)]
+pub struct TestKey {
+    account: AccountId,
+    public_key: PublicKey,
+}
+
+impl TestKey {
+    pub fn new(account: AccountId) -> Self {
+        Self { account, public_key: derive_public_key(account) }
+    }
+}
+
+impl SigningKey for TestKey {
+    fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError> {
+        let nonce = hash_to_scalar(&[&self.public_key.0, message]);
+        let nonce_point = EdwardsPoint::mul_base(&nonce).compress();
+        let challenge = hash_to_scalar(&[&nonce_point.0, &self.public_key.0, message]);
+        let response = nonce + challenge * (*BASE_SCALAR + Scalar::from(self.account));
+        Ok(Signature(zerocopy::transmute!([nonce_point.0, response.to_bytes()])))
+    }
 }
 
 #[cfg(test)]

@@ -87,6 +87,12 @@ impl Reference {
     }
 }
 
+impl From<Hash> for Reference {
+    fn from(digest: Hash) -> Self {
+        Self(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
 /// The first byte of every hash input, so that no two kinds of object share a digest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -116,6 +122,10 @@ pub enum HashTag {
     BatchPayload = 0x16,
     Group = 0x20,
     Bulk = 0x21,
+    LegReference = 0x30,
+    RowReference = 0x31,
+    BatchReference = 0x32,
+    BatchContent = 0x33,
     RecoveryNonce = 0x17,
 }
 

@@ -1,78 +1,118 @@
 //! `qledger account`.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use qledger_schema::Amount;
-use qledger_types::{AccountId, Action, PublicKey};
+use qledger_types::{AccountId, Action, MAX_MEMBERS, MemberId, PublicKey};
 
 use super::key::parse_public_key;
-use super::transfer::{print_receipt, sign_action, store_transaction, submit_stored};
-use crate::connection::{NetworkArguments, run_async};
-use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line};
+use crate::sending::{SendOptions, send_action};
+
+const MEMBER_IDS: std::ops::RangeInclusive<i64> = 1..=MAX_MEMBERS as i64;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Open an account, funded by an existing one
+    /// Open an account: funded by an existing one, or empty for a member. `to` in its receipt is the new id
     Open {
-        /// The funding account
+        /// The funding account, or the member's account
         #[arg(long, value_name = "ACCOUNT")]
         from: AccountId,
         /// The opening balance, at least 1
-        #[arg(long)]
-        amount: Amount,
+        #[arg(long, required_unless_present = "member")]
+        amount: Option<Amount>,
+        /// Open an empty account of this member, within its quota
+        #[arg(long, value_name = "ID", conflicts_with = "amount", value_parser = clap::value_parser!(MemberId).range(MEMBER_IDS))]
+        member: Option<MemberId>,
         #[command(flatten)]
-        options: Options,
+        change: KeyChange,
     },
-    /// Replace an account's key. Pending transactions that the old key signed are then rejected
+    /// Change an account's key with its current one. Pending transactions that the old key signed are then rejected
     RotateKey {
         account: AccountId,
         #[command(flatten)]
-        options: Options,
+        change: KeyChange,
+    },
+    /// Give an account to a member, permanently. The member can then freeze it and replace its key
+    Join {
+        account: AccountId,
+        /// The member's id
+        #[arg(long, value_name = "ID", value_parser = clap::value_parser!(MemberId).range(MEMBER_IDS))]
+        member: MemberId,
+        #[command(flatten)]
+        options: SendOptions,
+    },
+    /// As its member, stop an account's debits and credits
+    Freeze {
+        #[command(flatten)]
+        target: MemberTarget,
+        /// Stop one direction, and allow the other
+        #[arg(long, value_name = "DIRECTION")]
+        only: Option<Direction>,
+        #[command(flatten)]
+        options: SendOptions,
+    },
+    /// As its member, allow an account's debits and credits. This also admits a joined account to the member's hold quota
+    Unfreeze {
+        #[command(flatten)]
+        target: MemberTarget,
+        #[command(flatten)]
+        options: SendOptions,
+    },
+    /// As its member, replace an account's lost or stolen key
+    ReplaceKey {
+        #[command(flatten)]
+        target: MemberTarget,
+        #[command(flatten)]
+        change: KeyChange,
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Direction {
+    Debits,
+    Credits,
+}
+
 #[derive(clap::Args)]
-pub struct Options {
+pub struct MemberTarget {
+    account: AccountId,
+    /// The member's account id
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+}
+
+#[derive(clap::Args)]
+pub struct KeyChange {
     /// The new key: a key file, or a public key in hexadecimal
     #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
     new_key: PublicKey,
-    /// The key file of the existing account. A devnet's accounts need none
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
-    /// How long to wait for the result, in seconds
-    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
-    timeout: u32,
-    /// Print the receipt as JSON; `to` is the id of an opened account
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
-    network: NetworkArguments,
+    options: SendOptions,
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     let (from, action, options) = match command {
-        Command::Open { from, amount, options } => {
-            (from, Action::OpenAccount { key: options.new_key, amount: amount.0 }, options)
+        Command::Open { from, member: Some(member), change, .. } => {
+            (from, Action::OpenMemberAccount { member, key: change.new_key }, change.options)
         }
-        Command::RotateKey { account, options } => (account, Action::RotateKey { key: options.new_key }, options),
+        Command::Open { from, amount, change, .. } => (
+            from,
+            Action::OpenAccount { key: change.new_key, amount: amount.map_or(0, |amount| amount.0) },
+            change.options,
+        ),
+        Command::RotateKey { account, change } => (account, Action::RotateKey { key: change.new_key }, change.options),
+        Command::Join { account, member, options } => (account, Action::JoinMember { member }, options),
+        Command::Freeze { target, only, options } => {
+            let (debits, credits) = (only != Some(Direction::Credits), only != Some(Direction::Debits));
+            (target.from, Action::Freeze { to: target.account, debits, credits }, options)
+        }
+        Command::Unfreeze { target, options } => {
+            (target.from, Action::Freeze { to: target.account, debits: false, credits: false }, options)
+        }
+        Command::ReplaceKey { target, change } => {
+            (target.from, Action::ReplaceKey { to: target.account, key: change.new_key }, change.options)
+        }
     };
-    let (client, start) = (options.network.build_client(Duration::from_secs(options.timeout.into()))?, Instant::now());
-    let receipt = run_async(async {
-        let transaction =
-            sign_action(&client, from, options.key.as_deref(), action).await.context("nothing was sent")?;
-        submit_stored(&client, &transaction, &store_transaction(&client, &transaction)?, true).await
-    })?;
-    let Some(receipt) = receipt else { return Ok(UNKNOWN_OUTCOME_STATUS.into()) };
-    if options.json {
-        print_json(&receipt)?;
-    } else {
-        print_receipt(&receipt, start.elapsed());
-        if receipt.reason.is_none() {
-            print_line!("Account {} now has key {}", receipt.to.unwrap_or(from), options.new_key);
-        }
-    }
-    Ok(convert_to_exit_code(receipt.reason.is_none()))
+    send_action(from, action, &options)
 }

@@ -13,9 +13,9 @@ use qledger_types::{Action, Genesis, Hash, Parameters};
 
 use super::executor::resolve_program;
 use super::membership::rules::GenesisRuleArguments;
-use super::transfer::{print_receipt, sign_action};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{convert_to_exit_code, format_share, print_line, print_progress};
+use crate::sending::print_receipt;
 use crate::signals::Interrupts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -297,7 +297,9 @@ fn run_demo(directory: &Path) -> Result<ExitCode> {
     print_line!("\nSending 100 from account 0 to account 1");
     let start = Instant::now();
     let outcome = run_async(async {
-        let transaction = sign_action(&client, 0, None, Action::Transfer { to: 1, amount: 100 }).await?;
+        let transaction = client
+            .sign_transaction(0, &qledger_load::keys::TestKey::new(0), Action::Transfer { to: 1, amount: 100 })
+            .await?;
         Ok(client.submit_transaction(&transaction).await)
     })?;
     let TransactionOutcome::Executed(receipt) = outcome else { bail!("the transfer has no receipt: {outcome:?}") };

@@ -8,19 +8,23 @@ mod devnet;
 mod dispute;
 mod evidence;
 mod executor;
+mod funding;
 mod genesis;
+mod group;
 mod header;
+mod hold;
 mod key;
 mod membership;
 mod node;
 mod pay;
 mod quorum;
 mod receipt;
+mod reference;
 mod signer;
 mod statement;
 mod status;
 mod swap;
-mod transfer;
+pub mod transfer;
 mod verify;
 
 use std::process::ExitCode;
@@ -35,6 +39,20 @@ pub enum Command {
     Transfer(transfer::Arguments),
     /// Pay every row of a CSV file; running it again pays nobody twice
     Pay(pay::Arguments),
+    /// Find a payment by its reference; exits with 0 only if it settled
+    Payment(reference::LookupArguments),
+    /// Decide a payment in doubt; exits with 0 only if it did not settle and now cannot
+    Cancel(reference::CancelArguments),
+    /// Reserve an amount, and later pay or return it
+    #[command(subcommand)]
+    Hold(hold::Command),
+    /// Settle transfers together or not at all
+    #[command(subcommand)]
+    Group(group::Command),
+    /// As the issuer, add money to a member's account
+    Fund(funding::Arguments),
+    /// As the issuer, remove money from a member's account
+    Defund(funding::Arguments),
     /// Show an account's verified balance
     Balance(balance::Arguments),
     /// Print an account's verified entries as CSV
@@ -43,7 +61,7 @@ pub enum Command {
     Receipt(receipt::Arguments),
     /// Print a verified header as HEIGHT:HASH, for --trusted-header
     Header(header::Arguments),
-    /// Open an account or rotate its key
+    /// Open or freeze an account, change its key, or give it to a member
     #[command(subcommand)]
     Account(account::Command),
     /// Create a key file, or show its public key
@@ -90,6 +108,12 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::Pay(arguments) => pay::run_command(arguments),
+        Command::Payment(arguments) => reference::run_lookup(arguments),
+        Command::Cancel(arguments) => reference::run_cancel(arguments),
+        Command::Hold(command) => hold::run_command(command),
+        Command::Group(command) => group::run_command(command),
+        Command::Fund(arguments) => funding::run_fund(arguments),
+        Command::Defund(arguments) => funding::run_defund(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),
         Command::Receipt(arguments) => receipt::run_command(arguments),

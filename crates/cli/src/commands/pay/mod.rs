@@ -5,7 +5,6 @@ mod journal;
 mod matching;
 mod report;
 mod sender;
-mod signer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -17,17 +16,18 @@ use anyhow::{Context, Result, ensure};
 use qledger_client::{Client, DEFAULT_LIFETIME};
 use qledger_types::{AccountId, MAX_LIFETIME};
 
-use self::input::{PaymentRow, read_payments, sum_amounts};
+pub use self::input::read_payments;
+use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, Resolution, may_hold_attempts};
 use self::matching::{JOURNAL_SUFFIX, check_sibling_journals, match_attempts};
 use self::report::{RESULT_HEADER, Status, write_results};
 use self::sender::Sender;
-use self::signer::Signer;
 use crate::connection::NetworkArguments;
 use crate::output::{
     ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress,
 };
 use crate::output_file::OutputFile;
+use crate::sending::SenderKeys;
 
 const MAY_HAVE_PAID_MESSAGE: &str = "rows of this file may already have settled";
 
@@ -182,5 +182,7 @@ async fn send_payments(
         return Ok(());
     }
     let senders = work.iter().map(|(row_index, _)| sender.rows[*row_index].payment.from).collect();
-    sender.send_rows(Signer::load(client, &arguments.key_paths, senders).await?, arguments.lifetime, &work).await
+    sender
+        .send_rows(SenderKeys::load_keys(client, &arguments.key_paths, senders).await?, arguments.lifetime, &work)
+        .await
 }

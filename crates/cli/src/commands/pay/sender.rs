@@ -8,12 +8,13 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use qledger_client::{Client, TransactionOutcome};
 use qledger_schema::ReceiptView;
+use qledger_types::{Action, Reference, TransactionBody};
 use tokio::task::{JoinSet, block_in_place};
 
 use super::input::PaymentRow;
 use super::journal::{Attempt, Entry, Journal, Resolution};
-use super::signer::Signer;
 use crate::output::print_progress;
+use crate::sending::SenderKeys;
 
 const CHUNK_SIZE: usize = 8192;
 /// Half of the largest block is in flight at most.
@@ -45,7 +46,7 @@ impl Sender {
     /// `work` holds each row's index and the index of the attempt that it replaces.
     pub async fn send_rows(
         self: &Arc<Self>,
-        signer: Signer,
+        signer: SenderKeys,
         lifetime: u64,
         work: &[(usize, Option<usize>)],
     ) -> Result<()> {
@@ -94,9 +95,26 @@ impl Sender {
     }
 
     /// Returns the indexes of the new attempts, which are durable.
-    fn sign_rows(&self, signer: &Signer, work: &[(usize, Option<usize>)], expiry_height: u64) -> Result<Vec<usize>> {
+    fn sign_rows(
+        &self,
+        signer: &SenderKeys,
+        work: &[(usize, Option<usize>)],
+        expiry_height: u64,
+    ) -> Result<Vec<usize>> {
         let payments: Vec<_> = work.iter().map(|(row_index, _)| &self.rows[*row_index].payment).collect();
-        let transactions = signer.sign_payments(&self.client.get_chain_id(), &payments, expiry_height)?;
+        let transactions = payments.iter().map(|payment| {
+            let (key, action) =
+                (signer.get_key(payment.from), Action::Transfer { to: payment.to, amount: payment.amount });
+            let body = TransactionBody::new(
+                payment.from,
+                key.get_public_key(),
+                action,
+                Reference(rand::random()),
+                expiry_height,
+            );
+            body.try_sign(&self.client.get_chain_id(), &key)
+        });
+        let transactions: Vec<_> = transactions.collect::<Result<_, _>>()?;
         let attempts = payments.into_iter().zip(transactions).zip(work).map(|((payment, transaction), item)| Attempt {
             payment: payment.clone(),
             transaction_bytes: zerocopy::transmute!(transaction),
@@ -135,6 +153,7 @@ impl Sender {
             // A refusal is no proof: an earlier copy can execute until the expiry height.
             TransactionOutcome::Refused(detail) => format!("refused, and replaced only after it expires: {detail}"),
             TransactionOutcome::Unknown { reason } => reason,
+            other => format!("unexpected outcome {other:?}"),
         };
         self.stop_reason.get_or_init(|| reason);
         None

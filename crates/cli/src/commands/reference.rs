@@ -1,0 +1,88 @@
+//! `qledger cancel` and `qledger payment`, which name a payment by its sender and reference.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, anyhow};
+use qledger_client::{Client, Payment, PaymentLookup, TransactionOutcome};
+use qledger_types::{AccountId, Action, Height, Reference};
+
+use crate::connection::run_async;
+use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
+use crate::sending::{Report, ResultOptions, SenderKeys, mark_unknown, require_receipt, wait_for_outcome};
+
+#[derive(clap::Args)]
+pub struct LookupArguments {
+    /// The sender's account id
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+    /// The payment's reference
+    #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
+    reference: Reference,
+    /// A height before the payment was first sent, for nodes without the whole history. A later one can miss its result
+    #[arg(long, value_name = "HEIGHT")]
+    unused_through: Option<Height>,
+    #[command(flatten)]
+    result: ResultOptions,
+}
+
+#[derive(clap::Args)]
+pub struct CancelArguments {
+    /// The sender's key file. A devnet's accounts need none
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    lookup: LookupArguments,
+}
+
+impl LookupArguments {
+    fn build_payment(&self) -> Payment {
+        Payment { unused_through: self.unused_through, ..Payment::new(self.from, self.reference, Action::Cancel) }
+    }
+}
+
+pub fn run_lookup(arguments: LookupArguments) -> Result<ExitCode> {
+    let (report, payment) = (Report::prepare_output(&arguments.result)?, arguments.build_payment());
+    let client = arguments.result.build_client().with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
+    run_async(async {
+        let receipt = match client.find_payment(payment.id, payment.unused_through).await {
+            Ok(PaymentLookup::Found(receipt)) => Ok(receipt),
+            Ok(PaymentLookup::UnusedThrough(height)) => Err(anyhow!(
+                "no node has a result for this reference at height {height}. It may be pending; `qledger cancel` decides it"
+            )),
+            Err(error) => Err(error.into()),
+        };
+        let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
+        report.write_receipt(&client, &receipt).await?;
+        Ok(convert_to_exit_code(receipt.reason.is_none() && receipt.kind != Action::Cancel.get_kind()))
+    })
+}
+
+pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<ExitCode> {
+    let report = Report::prepare_output(&lookup.result)?;
+    let client = mark_unknown(lookup.result.build_client())?;
+    run_async(async {
+        let outcome = mark_unknown(cancel_payment(&client, lookup.build_payment(), key.as_slice()).await)?;
+        let receipt = match &outcome {
+            TransactionOutcome::Cancelled(receipt) => receipt,
+            _ => require_receipt(&outcome, "The payment may still settle. Run the same command again.")?,
+        };
+        report.write_receipt(&client, receipt).await?;
+        if outcome.is_settled() {
+            print_progress!("error: the payment has settled, so it cannot be cancelled");
+        } else {
+            print_progress!("The payment did not settle, and now cannot.");
+        }
+        Ok(convert_to_exit_code(!outcome.is_settled()))
+    })
+}
+
+/// A payment that already has a result needs no key.
+pub async fn cancel_payment(client: &Client, payment: Payment, key_paths: &[PathBuf]) -> Result<TransactionOutcome> {
+    let (mut payments, from) = ([payment], payment.id.from);
+    if let Some(outcome) = client.refresh_payments(&mut payments).await?.remove(0) {
+        return Ok(outcome);
+    }
+    let key = SenderKeys::load_keys(client, key_paths, [from].into()).await?.get_key(from);
+    Ok(wait_for_outcome(client.cancel_payment(&payments[0], key)).await)
+}

@@ -1,0 +1,73 @@
+//! The senders' keys.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use qledger_client::Client;
+use qledger_devnet::NETWORK_NAME;
+use qledger_load::keys::TestKey;
+use qledger_node::key_file::open_key;
+use qledger_types::{AccountId, PublicKey, SigningKey};
+
+const MAX_CONCURRENT_READS: usize = 16;
+
+pub enum SenderKeys {
+    TestKeys,
+    AccountKeys(HashMap<AccountId, Arc<dyn SigningKey>>),
+}
+
+impl SenderKeys {
+    /// Uses a devnet's test keys if `key_paths` is empty. Checks the keys against proofs, because after sending, a
+    /// refusal leaves the outcome unknown.
+    pub async fn load_keys(client: &Client, key_paths: &[PathBuf], senders: BTreeSet<AccountId>) -> Result<Self> {
+        if key_paths.is_empty() {
+            // Account ids are dense, so the highest one covers the others.
+            if let Some(&id) = senders.last() {
+                require_test_keys(&client.get_genesis().network_name)?;
+                let (actual, expected) = (TestKey::new(id).get_public_key(), client.get_account(id).await?.key);
+                ensure!(
+                    actual == expected,
+                    "the signing key is {actual}, but account {id} has key {expected}; give --key"
+                );
+            }
+            return Ok(Self::TestKeys);
+        }
+        let keys = open_keys(key_paths)?;
+        let select_key = |(id, expected)| {
+            let key =
+                keys.get(&expected).with_context(|| format!("no --key owns account {id}, which has key {expected}"));
+            Ok((id, Arc::clone(key?)))
+        };
+        fetch_public_keys(client, senders)
+            .await?
+            .into_iter()
+            .map(select_key)
+            .collect::<Result<_>>()
+            .map(Self::AccountKeys)
+    }
+
+    /// `sender` must be one of those that were loaded.
+    pub fn get_key(&self, sender: AccountId) -> Arc<dyn SigningKey> {
+        match self {
+            Self::TestKeys => Arc::new(TestKey::new(sender)),
+            Self::AccountKeys(keys) => Arc::clone(&keys[&sender]),
+        }
+    }
+}
+
+pub fn open_keys(paths: &[PathBuf]) -> Result<HashMap<PublicKey, Arc<dyn SigningKey>>> {
+    paths.iter().map(|path| open_key(path).map(|key| (key.get_public_key(), key))).collect()
+}
+
+pub async fn fetch_public_keys(client: &Client, ids: BTreeSet<AccountId>) -> Result<HashMap<AccountId, PublicKey>> {
+    let reads = ids.into_iter().map(|id| async move { Ok((id, client.get_account(id).await?.key)) });
+    stream::iter(reads).buffered(MAX_CONCURRENT_READS).try_collect().await
+}
+
+fn require_test_keys(network_name: &str) -> Result<()> {
+    ensure!(network_name == NETWORK_NAME, "--key FILE is required, because network {network_name:?} is no devnet");
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! What the commands that send a transaction have in common.
+
+mod keys;
+mod options;
+mod report;
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use qledger_client::{Client, Payment, TransactionOutcome};
+use qledger_schema::TransactionRequest;
+use qledger_types::{AccountId, Action, Transaction, TransactionBody};
+
+pub use self::keys::*;
+pub use self::options::*;
+pub use self::report::*;
+use crate::connection::run_async;
+use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, print_line};
+use crate::signals::Interrupts;
+
+/// For an error before sending, in a command that may be a retry.
+pub fn mark_unknown<T>(result: Result<T>) -> Result<T> {
+    result
+        .with_exit_status(UNKNOWN_OUTCOME_STATUS, "nothing was sent, and the outcome of any earlier attempt is unknown")
+}
+
+pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Result<ExitCode> {
+    let report = Report::prepare_output(&options.result)?;
+    run_async(async {
+        let prepare_transaction = async {
+            let client = options.result.build_client()?;
+            let step = match sign_action(&client, from, action, &options.payment).await? {
+                ControlFlow::Continue(signed) => ControlFlow::Continue((signed, store_transaction(&client, &signed)?)),
+                ControlFlow::Break(outcome) => ControlFlow::Break(outcome),
+            };
+            anyhow::Ok((client, step))
+        };
+        let (client, step) = match prepare_transaction.await {
+            result if options.payment.reference.is_some() => mark_unknown(result)?,
+            result => result.context("nothing was sent")?,
+        };
+        let (outcome, advice) = match step {
+            ControlFlow::Break(outcome) => (outcome, String::new()),
+            ControlFlow::Continue((transaction, path)) => {
+                let outcome = wait_for_outcome(client.submit_transaction(&transaction)).await;
+                if !matches!(outcome, TransactionOutcome::Unknown { .. } | TransactionOutcome::Refused(_)) {
+                    // A leftover file is harmless, and must not hide the result.
+                    let _ = std::fs::remove_file(&path);
+                }
+                (outcome, describe_next_step(&transaction.body, &path))
+            }
+        };
+        let exit_code = report.write_outcome(&client, &outcome, &advice).await?;
+        if let (TransactionOutcome::Executed(receipt), Some(key)) = (&outcome, action.get_new_key())
+            && outcome.is_settled()
+            && !options.result.json
+        {
+            print_line!("Account {} now has key {key}", receipt.to.unwrap_or(from));
+        }
+        Ok(exit_code)
+    })
+}
+
+/// Breaks with the outcome of a reference that already has a result. That needs no key.
+async fn sign_action(
+    client: &Client,
+    from: AccountId,
+    action: Action,
+    options: &PaymentOptions,
+) -> Result<ControlFlow<TransactionOutcome, Transaction>> {
+    let unused_through = options.unused_through;
+    let mut payment =
+        options.reference.map(|reference| Payment { unused_through, ..Payment::new(from, reference, action) });
+    if payment.is_some()
+        && let Some(outcome) = client.refresh_payments(payment.as_mut_slice()).await?.remove(0)
+    {
+        return Ok(ControlFlow::Break(outcome));
+    }
+    let key = SenderKeys::load_keys(client, options.key.as_slice(), [from].into()).await?.get_key(from);
+    let body = match &payment {
+        Some(payment) => client.build_body(payment, key.get_public_key())?,
+        None => client.build_new_body(from, key.get_public_key(), action).await?,
+    };
+    let body = TransactionBody { deadline_ms: options.deadline_ms.unwrap_or(0).into(), ..body };
+    Ok(ControlFlow::Continue(body.try_sign(&client.get_chain_id(), &*key)?))
+}
+
+/// Fails on SIGINT or SIGTERM, because a silent exit would invite a second payment.
+pub async fn run_until_interrupt<T>(submission: impl Future<Output = T>) -> Result<T> {
+    let interrupts = Interrupts::install_handlers()?;
+    tokio::select! {
+        biased;
+        output = submission => Ok(output),
+        () = interrupts.wait_for_signal() => anyhow::bail!("interrupted by a signal"),
+    }
+}
+
+pub async fn wait_for_outcome(submission: impl Future<Output = TransactionOutcome>) -> TransactionOutcome {
+    run_until_interrupt(submission).await.unwrap_or_else(TransactionOutcome::from_error)
+}
+
+pub fn describe_next_step(body: &TransactionBody, path: &Path) -> String {
+    let cancel = Payment::from_body(body).map_or(String::new(), |Payment { id, unused_through, .. }| {
+        let (from, reference, height) = (id.from, id.reference, unused_through.unwrap_or(0));
+        format!(", or decide it with `qledger cancel --from {from} --reference {reference} --unused-through {height}`")
+    });
+    format!("It may still settle. Do not sign a new one; use `qledger transfer --resend {}`{cancel}", path.display())
+}
+
+/// Keeps the signed bytes until the outcome is known, so that an interrupted transaction can be sent again.
+fn store_transaction(client: &Client, transaction: &Transaction) -> Result<PathBuf> {
+    let id = transaction.body.compute_id(&client.get_chain_id());
+    let directory = client.get_state_directory().context("the client has no state directory")?;
+    let path = directory.join(format!("transfer-{id}.json"));
+    let bytes = serde_json::to_vec(&TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
+    qledger_files::write_atomically(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
+}

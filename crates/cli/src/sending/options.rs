@@ -1,0 +1,61 @@
+//! The options that the sending commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use qledger_client::Client;
+use qledger_types::{Height, Reference};
+
+use crate::connection::NetworkArguments;
+
+#[derive(clap::Args)]
+pub struct PaymentOptions {
+    /// The sender's key file. A devnet's accounts need none
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// Your own id for this order. A repeat returns the first receipt [default: random]
+    #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
+    pub reference: Option<Reference>,
+    /// A height before --reference was first sent, for nodes without the whole history. A later one can pay twice
+    #[arg(long, value_name = "HEIGHT", requires = "reference")]
+    pub unused_through: Option<Height>,
+    /// The latest block time at which it can settle, such as 2027-01-31T16:00:00Z
+    #[arg(long = "deadline", value_name = "TIME", value_parser = parse_time_ms)]
+    pub deadline_ms: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct ResultOptions {
+    /// Save the receipt with its proof, for offline verification
+    #[arg(long, value_name = "FILE")]
+    pub receipt: Option<PathBuf>,
+    /// How long to wait for the result, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    pub timeout: u32,
+    /// Print the receipt as JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+pub struct SendOptions {
+    #[command(flatten)]
+    pub payment: PaymentOptions,
+    #[command(flatten)]
+    pub result: ResultOptions,
+}
+
+impl ResultOptions {
+    pub fn build_client(&self) -> Result<Client> {
+        self.network.build_client(Duration::from_secs(self.timeout.into()))
+    }
+}
+
+/// Converts a time with an offset to Unix milliseconds. The result is not 0, which stands for no time.
+pub fn parse_time_ms(text: &str) -> Result<u64> {
+    let time_ms = text.parse::<jiff::Timestamp>()?.as_millisecond();
+    u64::try_from(time_ms).ok().filter(|time_ms| *time_ms > 0).context("expected a time after 1970-01-01T00:00:00Z")
+}

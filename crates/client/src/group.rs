@@ -1,0 +1,118 @@
+//! Groups of transfers that settle together or not at all, exactly once by one reference (K21).
+
+use std::collections::HashMap;
+
+use qledger_types::{
+    AccountId, Action, GroupError, GroupHash, Hash, HashTag, Height, MAX_GROUP_LEGS, PublicKey, Reference,
+    TransactionBody, build_group, check_group, sign_bulk,
+};
+
+use crate::payment::build_config_error;
+use crate::payment_lookup::is_retry;
+use crate::submit::ExpiryPolicy;
+use crate::{Client, ClientError, KeySource, Payment, TransactionOutcome};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Leg {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Group {
+    /// The reference of each sender's first leg, so any sender can find or cancel the group by it.
+    pub reference: Reference,
+    /// In execution order. A leg can spend what an earlier one credits.
+    pub legs: Vec<Leg>,
+    /// See [`Payment::deadline_ms`].
+    pub deadline_ms: u64,
+    /// See [`Payment::unused_through`].
+    pub unused_through: Option<Height>,
+}
+
+pub enum PreparedGroup {
+    /// Each sender checks all bodies with [`Group::check_bodies`], and signs its own.
+    Unsigned(Vec<TransactionBody>),
+    /// The reference is used. A leg without a receipt has the outcome of the leg that prevents it.
+    Decided(Vec<TransactionOutcome>),
+}
+
+impl Group {
+    /// A sender must check bodies that another built before it signs any. Their heights and deadlines are not checked.
+    pub fn check_bodies(&self, bodies: &[TransactionBody]) -> Result<(), ClientError> {
+        check_group(bodies.iter()).map_err(build_config_error)?;
+        let payments = self.list_payments().map_err(build_config_error)?;
+        let is_expected = |(payment, body): (&Payment, _)| {
+            Payment::from_body(body)
+                .is_some_and(|actual| actual.id == payment.id && is_retry(actual.action, payment.action))
+        };
+        let Some(index) = payments.iter().zip(bodies).position(|pair| !is_expected(pair)) else { return Ok(()) };
+        let (Leg { from, to, amount }, reference) = (self.legs[index], payments[index].id.reference);
+        Err(ClientError::Config(format!(
+            "leg {index} of {} differs from the expected leg {index} of {}: from {from}, to {to}, amount {amount}, \
+             reference {reference}",
+            bodies.len(),
+            payments.len()
+        )))
+    }
+
+    /// The payment of each leg, with a zero `group_hash`.
+    pub fn list_payments(&self) -> Result<Vec<Payment>, GroupError> {
+        if !(1..=MAX_GROUP_LEGS).contains(&self.legs.len()) {
+            return Err(GroupError::LegCount(self.legs.len()));
+        }
+        let (leg_count, mut counts) = (self.legs.len() as u16, HashMap::<AccountId, u32>::new());
+        let build_payment = |(leg_index, &Leg { from, to, amount })| {
+            let reference = match *counts.entry(from).and_modify(|count| *count += 1).or_default() {
+                0 => self.reference,
+                count => Hash::from_parts(HashTag::LegReference, &[&self.reference.0, &count.to_le_bytes()]).into(),
+            };
+            let action = Action::Leg { to, amount, leg_index, leg_count, group_hash: GroupHash::ZERO };
+            let Self { deadline_ms, unused_through, .. } = *self;
+            Payment { deadline_ms, unused_through, ..Payment::new(from, reference, action) }
+        };
+        Ok((0..).zip(&self.legs).map(build_payment).collect())
+    }
+}
+
+impl Client {
+    /// Needs no secret key. Pass the signed legs, in order, to [`Self::submit_transactions`].
+    pub async fn prepare_group(
+        &self,
+        group: &Group,
+        get_public_key: impl Fn(AccountId) -> PublicKey,
+    ) -> Result<PreparedGroup, ClientError> {
+        let mut payments = group.list_payments().map_err(build_config_error)?;
+        let outcomes = self.refresh_payments(&mut payments).await?;
+        if let Some(outcome) = outcomes.iter().flatten().min_by_key(|outcome| outcome.is_settled()) {
+            let substitute = match outcome {
+                TransactionOutcome::Executed(receipt) if outcome.is_settled() => {
+                    TransactionOutcome::Mismatch(receipt.clone())
+                }
+                _ => outcome.clone(),
+            };
+            let outcomes = outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| substitute.clone()));
+            return Ok(PreparedGroup::Decided(outcomes.collect()));
+        }
+        let build_transfer = |(payment, &Leg { from, to, amount })| {
+            self.build_body(&Payment { action: Action::Transfer { to, amount }, ..payment }, get_public_key(from))
+        };
+        let transfers: Vec<_> = payments.into_iter().zip(&group.legs).map(build_transfer).collect::<Result<_, _>>()?;
+        build_group(&transfers).map(PreparedGroup::Unsigned).map_err(build_config_error)
+    }
+
+    /// Like [`Self::send_payment`], with one outcome for each leg.
+    pub async fn send_group(&self, group: &Group, keys: KeySource<'_>) -> Result<Vec<TransactionOutcome>, ClientError> {
+        let bodies = match self.prepare_group(group, |from| keys(from).get_public_key()).await? {
+            PreparedGroup::Unsigned(bodies) => bodies,
+            PreparedGroup::Decided(outcomes) => return Ok(outcomes),
+        };
+        let mut transactions = Vec::new();
+        for bulk in bodies.chunk_by(|left, right| left.key == right.key) {
+            let signed = sign_bulk(&self.get_chain_id(), &keys(bulk[0].from.get()), bulk);
+            transactions.extend(signed.map_err(build_config_error)?);
+        }
+        Ok(self.submit_chunk(&transactions, ExpiryPolicy::ReportUnknown).await)
+    }
+}
