@@ -86,7 +86,7 @@ impl Client {
         action: Action,
     ) -> Result<TransactionBody, ClientError> {
         check_new_key(&action)?;
-        let (height, reference) = (self.get_latest_header().await?.height, Reference(rand::random()));
+        let (height, reference) = (self.get_signing_height().await?, Reference(rand::random()));
         let version_1_body = TransactionBody::new(from, key, action, reference, height + DEFAULT_LIFETIME);
         if !self.has_unique_payments() && version_1_body.parse_action().is_ok() {
             return Ok(version_1_body);

@@ -56,7 +56,7 @@ impl Client {
     }
 
     pub(crate) async fn find_earlier_results(&self, payments: &mut [Payment]) -> Result<PaymentResults, ClientError> {
-        let height = self.get_latest_header().await?.height;
+        let height = self.get_signing_height().await?;
         self.get_max_lifetime()?;
         let is_stale =
             |payment: &&mut Payment| payment.unused_through.and_then(|known| self.select_lifetime(known)).is_none();

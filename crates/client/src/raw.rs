@@ -58,6 +58,8 @@ pub struct RawClient {
     token: Option<String>,
     request_timeout: Duration,
     min_height: Height,
+    /// Whether `min_height` is sent even if it is 0, which exempts a read from the barrier.
+    is_local: bool,
 }
 
 impl RawClient {
@@ -88,6 +90,7 @@ impl RawClient {
             token: options.token.clone(),
             request_timeout: options.request_timeout,
             min_height: 0,
+            is_local: false,
         })
     }
 
@@ -98,6 +101,10 @@ impl RawClient {
     /// A clone that sends `min_height` with every request.
     pub fn with_min_height(&self, min_height: Height) -> Self {
         Self { min_height, ..self.clone() }
+    }
+
+    pub(crate) fn with_local_reads(self, is_local: bool) -> Self {
+        Self { is_local, ..self }
     }
 
     pub async fn get_status(&self) -> Result<Status, ClientError> {
@@ -255,7 +262,7 @@ impl RawClient {
 
     pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         let mut request = self.http.request(method, format!("{}{path}", self.url));
-        if self.min_height > 0 {
+        if self.min_height > 0 || self.is_local {
             request = request.query(&[("min_height", self.min_height)]);
         }
         match &self.token {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use qledger_schema::{
     CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
@@ -101,7 +101,8 @@ impl Client {
             }));
         }
         let kind = RequestKind::Submission { transaction_count: trackers.len() };
-        let submitted = self.run_call(kind, |node| self.submit_to_node(node, &trackers)).await;
+        let submission = self.run_call(kind, |node| self.submit_to_node(node, &trackers));
+        let submitted = self.prepare_submission().and_then(|_| submission).await;
         let submitted = submitted.and(Box::pin(self.adopt_payment_results(&trackers)).await);
         // Exempt from the call's timeout: a scan keeps no progress, so one that exceeded it would never finish.
         let scanned = if policy == ExpiryPolicy::ScanLifetime { self.decide_expiries(&trackers).await } else { Ok(()) };

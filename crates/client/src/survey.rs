@@ -42,6 +42,23 @@ impl Client {
 
     /// Adopts the stored head, and surveys the nodes if that is due. Returns whether it did survey them.
     pub(crate) async fn prepare_call(&self) -> Result<bool, ClientError> {
+        self.survey_if_due(false).await
+    }
+
+    /// Like [`Self::prepare_call`], but a client without a stored head skips the read barrier, which a halt can block.
+    pub(crate) async fn prepare_submission(&self) -> Result<bool, ClientError> {
+        self.survey_if_due(true).await
+    }
+
+    /// A recent height, for a new body. Unlike [`Self::get_latest_header`], it never needs the read barrier.
+    pub async fn get_signing_height(&self) -> Result<Height, ClientError> {
+        if self.prepare_submission().await? {
+            return self.state.save_head().await.map(|()| self.state.get_head().height);
+        }
+        Ok(self.get_latest_header().await?.height)
+    }
+
+    async fn survey_if_due(&self, is_local: bool) -> Result<bool, ClientError> {
         self.state.load_head().await?;
         let mut has_surveyed = false;
         // Every call waits for the first survey. A later survey delays only the call that runs it.
@@ -49,7 +66,7 @@ impl Client {
             if let Some(trusted) = self.node_set.options.trusted_header {
                 Box::pin(self.fetch_trusted_header(trusted)).await?;
             }
-            Box::pin(self.survey_nodes()).await?;
+            Box::pin(self.survey_nodes(is_local)).await?;
             has_surveyed = true;
             Ok::<_, ClientError>(Instant::now().into())
         };
@@ -61,14 +78,15 @@ impl Client {
             }
             *last_survey = Instant::now();
         }
-        Box::pin(self.survey_nodes()).await.map(|()| true)
+        Box::pin(self.survey_nodes(is_local)).await.map(|()| true)
     }
 
     /// Verifies the latest header of each listed node, so that one honest node reveals every membership change.
-    async fn survey_nodes(&self) -> Result<(), ClientError> {
+    async fn survey_nodes(&self, is_local: bool) -> Result<(), ClientError> {
         let (min_height, previous_height) = (self.get_verified_height(), self.state.get_head().height);
-        let attempt =
-            |node: RawClient| async move { self.fetch_latest_header(&node.with_min_height(min_height)).await };
+        let attempt = |node: RawClient| async move {
+            self.fetch_latest_header(&node.with_min_height(min_height).with_local_reads(is_local)).await
+        };
         let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
         // A header that a later answer's transition has discarded counts as height 0.
         let heights = Vec::from_iter(answers.into_iter().map(|(index, header)| {

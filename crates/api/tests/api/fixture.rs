@@ -84,8 +84,9 @@ impl NodeHandle for TestNode {
     }
 
     fn find_invalid_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>> {
-        let is_invalid = |index: &usize| !self.has_valid_signatures(&transactions[*index..=*index]);
-        let (indexes, lock) = ((0..transactions.len()).filter(is_invalid).collect(), Arc::clone(&self.search_lock));
+        let validity = split_units(&transactions).flat_map(|unit| vec![self.has_valid_signatures(unit); unit.len()]);
+        let indexes = validity.enumerate().filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect();
+        let lock = Arc::clone(&self.search_lock);
         Box::pin(async move {
             drop(lock.lock().await);
             indexes
@@ -107,15 +108,20 @@ impl NodeHandle for TestNode {
 
 impl TestNode {
     pub fn new() -> Arc<Self> {
-        Self::build_node(None)
+        Self::build_node(None, None)
+    }
+
+    /// For admission only: the test executor implements rule version 1.
+    pub fn with_rules(rules: Rules) -> Arc<Self> {
+        Self::build_node(None, Some(rules))
     }
 
     /// Has the latest state of `source` without its blocks, as after a state sync.
     pub fn from_snapshot(source: &Self) -> Arc<Self> {
-        Self::build_node(Some(source))
+        Self::build_node(Some(source), None)
     }
 
-    fn build_node(source: Option<&Self>) -> Arc<Self> {
+    fn build_node(source: Option<&Self>, rules: Option<Rules>) -> Arc<Self> {
         let directory = TempDir::new().unwrap();
         let build_account = |id| Account {
             key: derive_key(id).get_public_key(),
@@ -126,7 +132,9 @@ impl TestNode {
         let model = ModelState::new((0..ACCOUNT_COUNT).map(build_account).collect());
         let checkpoint_path = directory.path().join("genesis.checkpoint");
         std::fs::write(&checkpoint_path, model.encode_checkpoint()).unwrap();
-        let genesis = Arc::new(build_genesis(&DEFAULT_STAKES, model.compute_root(), ACCOUNT_COUNT.into()));
+        let genesis = build_genesis(&DEFAULT_STAKES, model.compute_root(), ACCOUNT_COUNT.into());
+        let version = if rules.is_some() { GENESIS_VERSION } else { genesis.version };
+        let genesis = Arc::new(Genesis { version, rules, ..genesis });
         let chain_id = genesis.compute_chain_id();
         let options = LedgerOptions {
             directory: DataDirectory::open(&directory.path().join("data"), chain_id).unwrap(),

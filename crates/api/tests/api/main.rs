@@ -13,4 +13,5 @@ mod lying_node;
 mod reads;
 mod stream;
 mod submission;
+mod units;
 mod unusable_keys;

@@ -23,6 +23,10 @@ impl SenderKeys {
     /// Uses a devnet's test keys if `key_paths` is empty. Checks the keys against proofs, because after sending, a
     /// refusal leaves the outcome unknown.
     pub async fn load_keys(client: &Client, key_paths: &[PathBuf], senders: BTreeSet<AccountId>) -> Result<Self> {
+        // With a verified head, the reads below need no barrier.
+        if client.get_verified_height() == 0 && !senders.is_empty() {
+            client.get_signing_height().await?;
+        }
         if key_paths.is_empty() {
             // Account ids are dense, so the highest one covers the others.
             if let Some(&id) = senders.last() {

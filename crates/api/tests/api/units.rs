@@ -1,0 +1,94 @@
+//! Admission of unique bodies, bulks and groups.
+
+use std::time::Duration;
+
+use qledger_client::{RawClient, TransactionOutcome};
+use qledger_schema::{Outcome, Refusal};
+use qledger_types::*;
+
+use crate::fixture::*;
+
+fn build_transfer(from: AccountId, key_id: AccountId, amount: u8) -> TransactionBody {
+    let (id, key) = (PaymentId { from, reference: Reference([amount; 16]) }, derive_key(key_id).get_public_key());
+    TransactionBody::new_unique(id, key, Action::Transfer { to: 9, amount: amount.into() }, 0, 100)
+}
+
+fn sign_group(node: &TestNode, senders_and_keys: [(AccountId, AccountId); 3]) -> Vec<Transaction> {
+    let legs = build_group(&senders_and_keys.map(|(from, key_id)| build_transfer(from, key_id, 5))).unwrap();
+    legs.iter().zip(senders_and_keys).map(|(leg, (_, key_id))| leg.sign(&node.chain_id, &derive_key(key_id))).collect()
+}
+
+fn sign_rows(node: &TestNode, senders_and_amounts: [(AccountId, u8); 3]) -> Vec<Transaction> {
+    let bodies = senders_and_amounts.map(|(from, amount)| build_transfer(from, 1, amount));
+    sign_bulk(&node.chain_id, &derive_key(1), &bodies).unwrap()
+}
+
+/// The transfer before `unit` must be admitted nevertheless.
+async fn assert_refused_whole(node: &TestNode, api: &RawClient, unit: &[Transaction], refusal: Refusal) {
+    let transfer = node.sign_transfer(7, 8, 1);
+    let outcomes = node.submit_batch(api, &[&[transfer], unit].concat(), Duration::ZERO).await;
+    assert_eq!(outcomes[1..], vec![Outcome::Refused(refusal); unit.len()]);
+    assert_eq!(std::mem::take(&mut *node.intake.lock()), [transfer]);
+}
+
+#[tokio::test]
+async fn bulks_and_groups_are_admitted_and_refused_whole() {
+    let node = TestNode::with_rules(Rules::default());
+    let api = node.serve_api().await;
+    let (bulk, group) = (sign_rows(&node, [(1, 1), (1, 2), (1, 3)]), sign_group(&node, [(1, 1), (2, 2), (3, 3)]));
+    let (mut altered_bulk, mut altered_group, mut unsigned_group) = (bulk.clone(), group.clone(), group.clone());
+    altered_bulk[0].body.amount += 1;
+    altered_group[1] = TransactionBody { amount: 4.into(), ..group[1].body }.sign(&node.chain_id, &derive_key(2));
+    unsigned_group[1].signature = group[0].signature;
+    for (unit, refusal) in [
+        (bulk[..2].to_vec(), Refusal::Malformed),
+        (bulk[1..].to_vec(), Refusal::InvalidSignature),
+        (altered_bulk, Refusal::InvalidSignature),
+        (sign_rows(&node, [(1, 1), (1, 2), (1, 1)]), Refusal::Malformed),
+        (sign_rows(&node, [(1, 1), (2, 2), (1, 3)]), Refusal::WrongKey),
+        (group[..2].to_vec(), Refusal::Malformed),
+        (group[1..].to_vec(), Refusal::Malformed),
+        (vec![group[1], group[0], group[2]], Refusal::Malformed),
+        (altered_group, Refusal::Malformed),
+        (unsigned_group, Refusal::InvalidSignature),
+        (sign_group(&node, [(1, 1), (2, 1), (3, 3)]), Refusal::WrongKey),
+    ] {
+        assert_refused_whole(&node, &api, &unit, refusal).await;
+    }
+    let units = [bulk, group].concat();
+    for _ in 0..2 {
+        assert_eq!(node.submit_batch(&api, &units, Duration::ZERO).await, [Outcome::Pending; 6]);
+        assert_eq!(*node.intake.lock(), units);
+    }
+}
+
+#[tokio::test]
+async fn unit_that_exceeds_the_capacity_is_not_split() {
+    let node = TestNode::with_rules(Rules::default());
+    node.update_status(|status| status.intake_capacity = 3);
+    let group = sign_group(&node, [(1, 1), (2, 2), (3, 3)]);
+    assert_refused_whole(&node, &node.serve_api().await, &group, Refusal::BacklogFull).await;
+}
+
+#[tokio::test]
+async fn unique_bodies_are_refused_under_rule_version_1() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let single = vec![build_transfer(1, 1, 1).sign(&node.chain_id, &derive_key(1))];
+    for unit in [single, sign_rows(&node, [(1, 1), (1, 2), (1, 3)]), sign_group(&node, [(1, 1), (2, 2), (3, 3)])] {
+        assert_refused_whole(&node, &api, &unit, Refusal::RuleVersion).await;
+    }
+}
+
+#[tokio::test]
+async fn new_client_signs_and_submits_without_the_read_barrier() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.finalize_empty_blocks(1).await;
+    *node.barrier_result.lock() = Err("too few validators answered".into());
+    let (key, action) = (derive_key(1), Action::Transfer { to: 2, amount: 5 });
+    let transaction = node.build_client(&[&api], LONG_WAIT).sign_transaction(1, &key, action).await.unwrap();
+    let client = node.build_client(&[&api], LONG_WAIT);
+    let (outcome, ()) = tokio::join!(client.submit_transaction(&transaction), node.finalize_intake(1));
+    assert!(matches!(outcome, TransactionOutcome::Executed(_)), "{outcome:?}");
+}
