@@ -250,12 +250,12 @@ impl Signer {
         self.sign_content(proposal)
     }
 
-    /// G5: a prevote against the lock needs a prevote quorum from the lock's round or later.
+    /// G5: a prevote against the lock needs a prevote quorum from a later round than the lock's.
     fn sign_prevote(&mut self, vote: Vote, justification: Option<Certificate>) -> Result<Signed<Vote>, Refusal> {
         if let (Choice::Value(value), Some(lock)) = (vote.choice, self.get_status().lock)
             && value != lock.value
         {
-            let justification = justification.filter(|quorum| quorum.value == value && quorum.round >= lock.round);
+            let justification = justification.filter(|quorum| quorum.value == value && quorum.round > lock.round);
             self.verify_prevote_quorum(&justification.ok_or(Refusal::Locked { round: lock.round })?)?;
         }
         self.check_vote(&vote, Phase::Prevote)?;

@@ -1,8 +1,11 @@
 //! Deterministic keys, genesis documents and certificates for tests. The keys are public knowledge.
 
+use std::sync::Arc;
+
 use crate::{
-    Certificate, Choice, Endorsement, Genesis, Hash, HashTag, Height, ImplementationId, ImplementationSet, Membership,
-    PROTOCOL_VERSION, Parameters, Phase, SecretKey, Signable, ValidatorEntry, ValidatorId, Value, Vote,
+    Block, Body, Certificate, Choice, Endorsement, Genesis, Hash, HashTag, Header, Height, ImplementationId,
+    ImplementationSet, Membership, PROTOCOL_VERSION, Parameters, Phase, SecretKey, Signable, ValidatorEntry,
+    ValidatorId, Value, Vote,
 };
 
 /// One validator per implementation, as `(implementation, stake)`.
@@ -65,4 +68,23 @@ pub fn build_certificate(chain_id: &Hash, membership: &Membership, height: Heigh
         })
         .collect();
     Certificate { height, round, phase, value, endorsements }
+}
+
+/// An empty block that keeps `membership` and its parent's result, and that block's value.
+pub fn build_block(membership: &Membership, height: Height, parent: Value, time_ms: u64) -> (Arc<Block>, Value) {
+    let body = Body::default();
+    let header = Header {
+        version: PROTOCOL_VERSION,
+        height,
+        round: 0,
+        time_ms,
+        parent_hash: parent.block_hash,
+        parent_result: parent.result,
+        body_hash: body.compute_hash(),
+        membership_epoch: membership.epoch,
+        next_membership_hash: membership.compute_hash(),
+        next_progress_hash: Hash::ZERO,
+    };
+    let value = Value { block_hash: header.compute_hash(), result: parent.result };
+    (Arc::new(Block { header, body }), value)
 }

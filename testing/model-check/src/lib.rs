@@ -5,6 +5,8 @@
 //! never undoes a quorum, it is enough to test the whole set. Byzantine validators have voted for everything, with
 //! every attestation and any declaration. Implementation 0 returns the right or the wrong result at will.
 
+pub mod signers;
+
 use qledger_quorum::{Evaluation, Voter, evaluate_quorum};
 use qledger_types::testing::build_genesis;
 use qledger_types::{Hash, ImplementationId, ImplementationSet, Membership, ValidatorId};

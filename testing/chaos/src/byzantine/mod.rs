@@ -1,6 +1,7 @@
 //! Byzantine nodes: the production node, with an interceptor that rewrites what its replica sends and receives.
 
 mod collusion;
+mod conflicting_requests;
 mod equivocation;
 mod flood;
 mod sync_lie;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub use collusion::Collusion;
+pub use conflicting_requests::{CONFLICT_REFUSED_MESSAGE, CONFLICT_SIGNED_MESSAGE, PRECOMMIT_WITHHELD_MESSAGE};
 pub use equivocation::{Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
 use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
@@ -23,6 +25,10 @@ use crate::harness::build_unpatched_program;
 #[serde(rename_all = "snake_case")]
 pub enum Behavior {
     Collusion(Collusion),
+    /// Also withholds its precommit and stops, from the height that the file at `signal_path` names.
+    ConflictingRequests {
+        signal_path: PathBuf,
+    },
     Equivocation(Equivocation),
     /// Floods its peers while the file at `signal_path` exists.
     Flood {
@@ -65,6 +71,9 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
     let interceptor: Arc<dyn Interceptor> = match behavior {
         Behavior::Collusion(plan) => Arc::new(collusion::Colluder::new(plan, Identity::load(&config)?)?),
         Behavior::Flood { signal_path } => Arc::new(flood::Flooder::new(signal_path, Identity::load(&config)?)),
+        Behavior::ConflictingRequests { signal_path } => {
+            Arc::new(conflicting_requests::ConflictingRequester::new(signal_path))
+        }
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)

@@ -1,10 +1,13 @@
 //! The registry: one file per scenario.
 
 mod consecutive_bugs;
+mod copied_disks;
 mod crash_all;
 mod dead_proposer;
 mod dispute;
+mod duplicate_node;
 mod equivocation;
+mod faulty_nodes;
 mod full_disk;
 mod linearizable_reads;
 mod long_halt;
@@ -49,6 +52,9 @@ pub const SCENARIOS: &[Scenario] = &[
     linearizable_reads::SCENARIO,
     crash_all::SCENARIO,
     stale_disk::SCENARIO,
+    copied_disks::SCENARIO,
+    duplicate_node::SCENARIO,
+    faulty_nodes::SCENARIO,
     lying_sync::SCENARIO,
     full_disk::SCENARIO,
     retention::SCENARIO,
