@@ -47,7 +47,7 @@ fn a_lost_record_and_byzantine_stake_above_two_thirds_equivocate_but_cannot_fork
 
 #[test]
 fn a_fault_in_a_round_or_height_that_no_peer_has_reached_causes_no_equivocation() {
-    for fault in [Restart, LoseRecord] {
+    for fault in [LoseRecord, Restart] {
         assert_safe(Signers::new(&DEFAULT_STAKES, &[1], &[(0, fault), (0, Restart)]).add_next_height(), &[]);
     }
 }
