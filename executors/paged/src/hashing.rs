@@ -12,6 +12,8 @@ pub const GROUP_SIZE: usize = 8;
 const SUBTREE_RECORDS: usize = 1024;
 
 const BATCH_LENGTH: usize = 16;
+const BLOCK_BYTES: usize = 64;
+const LENGTH_BYTES: usize = 8;
 
 /// The first byte of a hash input.
 #[derive(Clone, Copy)]
@@ -82,11 +84,27 @@ pub struct HashQueue<T> {
 struct TaggedInput<T> {
     tag: u8,
     value: T,
+    /// Starts with the padding of FIPS 180-4 section 5.1.1, which is constant for each `T`.
+    padding: [u8; BLOCK_BYTES + LENGTH_BYTES],
+}
+
+impl<T: Pod> TaggedInput<T> {
+    const MESSAGE_BYTES: usize = 1 + size_of::<T>();
+    const PADDED_BYTES: usize = (Self::MESSAGE_BYTES + 1 + LENGTH_BYTES).next_multiple_of(BLOCK_BYTES);
+
+    fn new(tag: Tag) -> Self {
+        let mut input = Self { tag: tag as u8, ..Self::zeroed() };
+        input.padding[0] = 0x80;
+        let length_field =
+            &mut bytemuck::bytes_of_mut(&mut input)[Self::PADDED_BYTES - LENGTH_BYTES..Self::PADDED_BYTES];
+        length_field.copy_from_slice(&(8 * Self::MESSAGE_BYTES as u64).to_be_bytes());
+        input
+    }
 }
 
 impl<T: Pod> HashQueue<T> {
     pub fn new(tag: Tag) -> Self {
-        let inputs = [TaggedInput { tag: tag as u8, value: T::zeroed() }; BATCH_LENGTH];
+        let inputs = [TaggedInput::new(tag); BATCH_LENGTH];
         Self { inputs, output_indexes: [0; BATCH_LENGTH], length: 0 }
     }
 
@@ -105,10 +123,14 @@ impl<T: Pod> HashQueue<T> {
     pub fn flush_digests(&mut self, mut store_digest: impl FnMut(usize, Digest)) {
         let mut engines = [const { sha256::HashEngine::new() }; BATCH_LENGTH];
         for (engine, input) in engines.iter_mut().zip(&self.inputs[..self.length]) {
-            engine.input(bytemuck::bytes_of(input));
+            engine.input(&bytemuck::bytes_of(input)[..TaggedInput::<T>::PADDED_BYTES]);
         }
-        for (engine, &output_index) in engines.into_iter().zip(&self.output_indexes[..self.length]) {
-            store_digest(output_index, engine.finalize().to_byte_array());
+        for (engine, &output_index) in engines.iter().zip(&self.output_indexes[..self.length]) {
+            // The input is already padded, so the midstate is the digest.
+            store_digest(
+                output_index,
+                engine.midstate().expect("PADDED_BYTES is a multiple of BLOCK_BYTES").to_parts().0,
+            );
         }
         self.length = 0;
     }
@@ -219,4 +241,29 @@ pub fn commit_salted_receipts(workers: &Workers, salt: [u8; 16], receipts: &[Rec
         hash_values(Tag::Leaf, inputs, |index, digest| leaves[index] = digest);
         leaves
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_digests_match_library<const LENGTH: usize>() {
+        let values: Vec<[u8; LENGTH]> =
+            (0..2 * BATCH_LENGTH + 3).map(|seed| std::array::from_fn(|index| (seed * 31 + index) as u8)).collect();
+        let mut digests = vec![Digest::default(); values.len()];
+        hash_values(Tag::Node, values.iter().copied(), |index, digest| digests[index] = digest);
+        for (value, digest) in values.iter().zip(digests) {
+            assert_eq!(digest, sha256::hash(&[&[1][..], value].concat()).to_byte_array(), "value length {LENGTH}");
+        }
+    }
+
+    #[test]
+    fn padded_batches_match_the_library_hash() {
+        macro_rules! check_lengths {
+            ($($length:literal)*) => { $(assert_digests_match_library::<$length>();)* };
+        }
+        // The padding boundaries, then every length in use.
+        check_lengths!(0 54 55 62 63 118 119 127);
+        check_lengths!(20 52 64 104 144 320 384 416 832);
+    }
 }
