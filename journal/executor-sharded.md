@@ -41,3 +41,36 @@ Batching in isolation, per hash: 106 to 58 ns for 65 bytes, 147 to 90 ns for 145
 - **Linear hashing over small segments.** A single table would rehash 30M entries inside one block.
 - **No multi-lane SHA-256.** `sha2` has none, and the project writes no cryptography. Uniform blocks dirty the most
   tree nodes, so they would gain the most from it.
+
+## Rule version 2
+
+**Problem.** Add version 2 in a form that differs from the other executors: validate, then apply. A group is validated
+against an overlay of balances and payment ids, so no leg is ever undone.
+
+Measured at load average 18 to 48 with 40M accounts and Zipf(1.1). Blocks alternate between 63c837c and this version.
+Each cell is the median CPU time per body in µs, commit included, with the worst of 15, 9 or 3 blocks in parentheses.
+
+| Threads | Bodies | 63c837c | Version-1 transfer | Unique transfer | Hold | Post | Leg |
+|---|---|---|---|---|---|---|---|
+| 1 | 1,500 | 4.16 (7.68) | 4.04 (7.15) | 4.43 (5.50) | 4.02 (4.71) | 5.95 (6.69) | 4.71 (5.22) |
+| 1 | 15,000 | 1.55 (2.59) | 1.71 (2.75) | 1.94 (2.73) | 2.06 (2.79) | 3.01 (4.38) | 2.15 (3.00) |
+| 1 | 131,072 | 1.03 (2.01) | 1.24 (2.68) | 1.44 (1.52) | 1.95 (2.01) | 2.92 (3.80) | 1.70 (2.18) |
+| 2 | 1,500 | 3.06 (4.35) | 3.09 (4.75) | 3.14 (3.88) | 2.67 (3.23) | 3.68 (4.37) | 3.18 (4.09) |
+| 2 | 15,000 | 2.01 (2.42) | 1.94 (2.22) | 2.11 (2.85) | 2.30 (2.81) | 3.46 (4.18) | 2.42 (3.13) |
+| 2 | 131,072 | 1.24 (1.35) | 1.84 (1.88) | 1.66 (1.69) | 2.44 (2.66) | 2.98 (3.16) | 2.17 (2.39) |
+| 4 | 1,500 | 4.68 (6.83) | 5.41 (7.91) | 5.65 (6.92) | 5.42 (6.01) | 7.06 (8.44) | 5.95 (8.20) |
+| 4 | 15,000 | 1.96 (2.61) | 2.31 (2.52) | 2.57 (2.85) | 2.68 (2.97) | 3.85 (5.05) | 2.96 (3.24) |
+| 4 | 131,072 | 1.51 (1.70) | 1.80 (2.04) | 1.91 (1.94) | 2.45 (2.68) | 3.41 (3.44) | 1.99 (2.10) |
+
+The target of at most 5% more for a version-1 transfer is missed: large blocks cost about 20% more, and 48% in one run.
+V22 takes five compressions per receipt instead of two, which is an estimated half of the gap. The rest was not isolated.
+
+| Later option | Measured | Outcome |
+|---|---|---|
+| Free slots in a sparse bitmap instead of a `BTreeSet`, and prefetching a post's recipient (not timed separately) | A post at 131,072 falls from 2.03 to 1.31 unique transfers on 1 thread, and from 1.79 to 1.57 on 4 | Kept |
+| Size classes for index segments, on the guess that fragmentation dominates | 42.5 instead of 42.7 bytes per hash in the payment window's resource test | Dropped |
+| Rebuilding segments at load factor 2/3 instead of 7/12 | 46.1 bytes in that test, although 1 to 2 bytes fewer at 33M to 67M hashes | Dropped |
+
+Growing the payment window to 100M hashes by write sets of 250,000 takes a median of 89 ms each and at most 161 ms. It
+uses 39.0 bytes per hash at 100M and 40.4 at 33M. The block that removes them all takes 1.3 ms, and an empty block that
+upgrades 40M accounts takes 0.13 ms. An empty block in the resource test of many buckets takes 0.9 ms.

@@ -10,7 +10,7 @@ use crate::records::{Digest, TransactionHash};
 
 /// The list is stored in chunks, so that growth never copies it.
 const HASHES_PER_CHUNK: usize = HASHES_PER_LEAF;
-/// The index stores list indexes as `u32`. Execution alone puts at most 2^29 hashes in a bucket.
+/// The index stores list indexes as `u32`. E3 allows a failure above 2^29 hashes.
 const MAX_BUCKET_HASHES: usize = u32::MAX as usize;
 
 pub fn check_hash_count(hash_count: usize) -> Result<()> {

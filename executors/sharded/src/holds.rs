@@ -1,6 +1,7 @@
 //! The hold table (V4) and the indexes that are derived from its slots.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use zerocopy::little_endian::U32;
@@ -17,8 +18,37 @@ pub struct Holds {
     index: HashIndex,
     /// `(expires_ms, slot index)` of each hold that can expire.
     expiries: BTreeSet<(u64, u32)>,
-    free_indexes: BTreeSet<u32>,
+    free_indexes: SparseBitmap,
     hold_counts: MemberCounts,
+}
+
+/// A set of slot indexes. Free slots are mostly adjacent, so the tree stays far smaller than one of single indexes.
+#[derive(Default)]
+struct SparseBitmap {
+    /// The non-zero words, by word index.
+    words: BTreeMap<u32, u64>,
+}
+
+impl SparseBitmap {
+    fn insert_index(&mut self, index: u32) {
+        *self.words.entry(index / u64::BITS).or_default() |= 1 << (index % u64::BITS);
+    }
+
+    fn remove_index(&mut self, index: u32) {
+        if let Entry::Occupied(mut word) = self.words.entry(index / u64::BITS) {
+            *word.get_mut() &= !(1 << (index % u64::BITS));
+            if *word.get() == 0 {
+                word.remove();
+            }
+        }
+    }
+
+    fn pop_lowest_index(&mut self) -> Option<u32> {
+        let (word_index, word) = self.words.first_key_value()?;
+        let index = word_index * u64::BITS + word.trailing_zeros();
+        self.remove_index(index);
+        Some(index)
+    }
 }
 
 fn compute_hold_fingerprint(from: U32, reference: &Reference) -> u32 {
@@ -45,7 +75,7 @@ impl Holds {
             slots,
             index: HashIndex::with_capacity(slot_count as usize),
             expiries: BTreeSet::new(),
-            free_indexes: BTreeSet::new(),
+            free_indexes: SparseBitmap::default(),
             hold_counts: MemberCounts::default(),
         };
         for slot_index in 0..slot_count {
@@ -64,7 +94,7 @@ impl Holds {
     }
 
     pub fn is_full(&self) -> bool {
-        self.free_indexes.is_empty() && self.slots.get_record_count() == MAX_HOLDS
+        self.free_indexes.words.is_empty() && self.slots.get_record_count() == MAX_HOLDS
     }
 
     pub fn reserve_slots(&mut self, additional_count: usize) -> Result<()> {
@@ -90,14 +120,15 @@ impl Holds {
     }
 
     pub fn insert_hold(&mut self, hold: Hold) {
-        let slot_index = self.free_indexes.pop_first().unwrap_or_else(|| self.slots.append_record(Hold::new_zeroed()));
+        let slot_index =
+            self.free_indexes.pop_lowest_index().unwrap_or_else(|| self.slots.append_record(Hold::new_zeroed()));
         *self.slots.modify_record(slot_index) = hold;
         self.index_slot(slot_index);
     }
 
     pub fn remove_hold(&mut self, slot_index: u32) -> Hold {
         self.unindex_slot(slot_index);
-        self.free_indexes.insert(slot_index);
+        self.free_indexes.insert_index(slot_index);
         std::mem::replace(self.slots.modify_record(slot_index), Hold::new_zeroed())
     }
 
@@ -136,7 +167,7 @@ impl Holds {
     fn index_slot(&mut self, slot_index: u32) {
         let Some(slot) = self.slots.get_record(slot_index) else { return };
         if slot.is_free() {
-            self.free_indexes.insert(slot_index);
+            self.free_indexes.insert_index(slot_index);
             return;
         }
         let fingerprint = compute_hold_fingerprint(slot.from, &slot.reference);
@@ -151,7 +182,7 @@ impl Holds {
     fn unindex_slot(&mut self, slot_index: u32) {
         let Some(slot) = self.slots.get_record(slot_index) else { return };
         if slot.is_free() {
-            self.free_indexes.remove(&slot_index);
+            self.free_indexes.remove_index(slot_index);
             return;
         }
         self.index.remove_entry(compute_hold_fingerprint(slot.from, &slot.reference), slot_index as usize);

@@ -197,6 +197,8 @@ fn settle_chunk(
         if start.is_multiple_of(PREFETCH_BATCH_SIZE) {
             get_transactions(PREFETCH_BATCH_SIZE)
                 .for_each(|(body, annotation)| prefetch_inputs(ledger, body, annotation));
+            let posts = get_transactions(PREFETCH_BATCH_SIZE).filter(|(_, annotation)| annotation.kind == Kind::Post);
+            posts.for_each(|(body, _)| prefetch_post_recipient(ledger, body));
         }
         if annotation.unit_length == 0 {
             continue;
@@ -211,6 +213,13 @@ fn settle_chunk(
             let plan = validator.plan_body(body, annotation);
             apply_plan(ledger, receipts, body, annotation, &plan);
         }
+    }
+}
+
+/// A post's recipient is in its hold, so this pass follows the one that prefetches the hold index.
+fn prefetch_post_recipient(ledger: &Ledger, body: &Body) {
+    if let Some((_, hold)) = ledger.holds.find_hold(body.from, &body.get_hold_reference()) {
+        ledger.accounts.prefetch_record(hold.to.get());
     }
 }
 
