@@ -22,6 +22,7 @@ pub(crate) struct RoundVotes {
 /// The thresholds that one phase has reached. C13: a timeout counts as `nil` unless its signer has voted.
 #[derive(Debug, Default, Clone, Copy)]
 pub(crate) struct PhaseCount {
+    pub stake: u64,
     pub has_any_supermajority: bool,
     pub has_nil_supermajority: bool,
     pub has_nil_third: bool,
@@ -35,13 +36,22 @@ impl RoundVotes {
         }
     }
 
+    pub fn get_tally_mut(&mut self, phase: Phase) -> &mut Tally {
+        match phase {
+            Phase::Prevote => &mut self.prevotes,
+            Phase::Precommit => &mut self.precommits,
+        }
+    }
+
     pub fn count_phase(&self, membership: &Membership, total_stake: u64, phase: Phase) -> PhaseCount {
         let tally = self.get_tally(phase);
         let timed_out = self.timeouts.keys().filter(|validator| tally.get_vote(**validator).is_none());
         let timeout_stake: u64 = timed_out.map(|validator| get_stake(membership, *validator)).sum();
         let nil_stake = tally.get_nil_stake().saturating_add(timeout_stake);
+        let stake = tally.get_stake().saturating_add(timeout_stake);
         PhaseCount {
-            has_any_supermajority: is_supermajority(tally.get_stake().saturating_add(timeout_stake), total_stake),
+            stake,
+            has_any_supermajority: is_supermajority(stake, total_stake),
             has_nil_supermajority: is_supermajority(nil_stake, total_stake),
             has_nil_third: is_at_least_one_third(nil_stake, total_stake),
         }

@@ -20,7 +20,7 @@ impl Tally {
         self.votes.get(&validator)
     }
 
-    /// The first quorum that formed.
+    /// The first quorum that formed or was received.
     pub fn get_certificate(&self) -> Option<&Certificate> {
         self.certificate.as_ref()
     }
@@ -63,6 +63,10 @@ impl Tally {
             let endorsements = self.list_votes_for(value).map(Endorsement::from).collect();
             self.certificate = Some(Certificate { height, round, phase, value, endorsements });
         }
+    }
+
+    pub(crate) fn add_certificate(&mut self, certificate: &Certificate) {
+        self.certificate.get_or_insert_with(|| certificate.clone());
     }
 
     /// In ascending validator order.

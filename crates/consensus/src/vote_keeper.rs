@@ -129,10 +129,7 @@ impl VoteKeeper {
         let round = vote.round;
         self.report_prevote(&vote);
         let votes = self.rounds.entry(round).or_default();
-        match vote.phase {
-            Phase::Prevote => votes.prevotes.add_vote(&self.membership, self.total_stake, vote),
-            Phase::Precommit => votes.precommits.add_vote(&self.membership, self.total_stake, vote),
-        }
+        votes.get_tally_mut(vote.phase).add_vote(&self.membership, self.total_stake, vote);
         if self.decision.is_none() {
             self.decision = votes.precommits.get_certificate().cloned();
         }
@@ -197,9 +194,21 @@ impl VoteKeeper {
         }
     }
 
-    /// Adopts a verified precommit quorum.
-    pub fn add_decision(&mut self, certificate: Certificate) {
-        self.decision.get_or_insert(certificate);
+    /// Adopts a verified certificate of this height.
+    pub fn add_certificate(&mut self, certificate: &Certificate) {
+        match certificate.phase {
+            Phase::Prevote => certificate.list_votes().for_each(|vote| self.report_prevote(&vote)),
+            Phase::Precommit => _ = self.decision.get_or_insert_with(|| certificate.clone()),
+        }
+        if let Some(votes) = self.rounds.get_mut(&certificate.round) {
+            votes.get_tally_mut(certificate.phase).add_certificate(certificate);
+        }
+        self.update_certificates(certificate.round);
+    }
+
+    /// Whether the votes and timeouts of `phase` in the current round, with `added_stake` more, are a supermajority.
+    pub fn would_have_supermajority(&self, phase: Phase, added_stake: u64) -> bool {
+        is_supermajority(self.count_phase(self.get_round(), phase).stake.saturating_add(added_stake), self.total_stake)
     }
 
     /// The known prevote quorums that may justify a prevote in the current round (C8, C9).

@@ -14,6 +14,8 @@ use crate::session::ReplicaSession;
 
 /// After this many other inputs a waiting bulk input goes first, so that a flood of votes cannot starve the lanes.
 const MAX_CONSECUTIVE_CONTROL_INPUTS: u32 = 16;
+/// Bounds the time for which one step delays effects and timers.
+const MAX_MESSAGES_PER_STEP: usize = 64;
 
 struct Driver {
     node: Arc<Node>,
@@ -43,7 +45,7 @@ impl Driver {
             session.run_timers()?;
         }
         if let Some(input) = self.take_input() {
-            return self.process_input(input);
+            return self.process_group(input);
         }
         let mut select = Select::new();
         select.recv(&self.receivers.control);
@@ -69,6 +71,22 @@ impl Driver {
         }
         self.consecutive_control_count = 0;
         self.receivers.bulk.try_recv().ok().or_else(take_control)
+    }
+
+    /// Passes consecutive peer messages to the replica in one step, and then the input that follows them.
+    fn process_group(&mut self, first_input: Input) -> Result<()> {
+        let (mut messages, mut permits, mut next_input) = (Vec::new(), Vec::new(), Some(first_input));
+        let is_message = |input: &mut Input| matches!(input, Input::Event(event, _) if event.is_peer_message());
+        while let Some(Input::Event(event, permit)) = next_input.take_if(is_message) {
+            messages.push(event);
+            permits.push(permit);
+            next_input = if messages.len() < MAX_MESSAGES_PER_STEP { self.take_input() } else { None };
+        }
+        if let Some(session) = self.session.as_mut().filter(|_| !messages.is_empty()) {
+            session.process_messages(messages)?;
+        }
+        drop(permits);
+        next_input.map_or(Ok(()), |input| self.process_input(input))
     }
 
     fn process_input(&mut self, input: Input) -> Result<()> {

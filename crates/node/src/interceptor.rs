@@ -15,6 +15,11 @@ pub trait Interceptor: Send + Sync {
         replica.step(now, event)
     }
 
+    /// Runs on the replica thread for each group of peer messages that were queued together.
+    fn step_messages(&self, replica: &mut Replica, now: Now, messages: Vec<Event>) -> Vec<Effect> {
+        messages.into_iter().flat_map(|event| self.step_replica(replica, now, event)).collect()
+    }
+
     /// Answers a sync request; `serve` computes the correct response to any request. `None` leaves it unanswered.
     fn serve_request(&self, _peer: PublicKey, request: &[u8], serve: &dyn Fn(&[u8]) -> Vec<u8>) -> Option<Vec<u8>> {
         Some(serve(request))
@@ -23,4 +28,8 @@ pub trait Interceptor: Send + Sync {
 
 pub(crate) struct Identity;
 
-impl Interceptor for Identity {}
+impl Interceptor for Identity {
+    fn step_messages(&self, replica: &mut Replica, now: Now, messages: Vec<Event>) -> Vec<Effect> {
+        replica.step_events(now, messages)
+    }
+}

@@ -31,6 +31,7 @@ mod sync_server;
 mod tests;
 mod transport;
 mod verification;
+mod vote_verifier;
 mod waiting_reads;
 
 pub use config::Config;

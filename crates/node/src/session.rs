@@ -12,8 +12,7 @@ use qledger_network::Channel;
 use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, Report, Stage, StoredCertificate};
 use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
-    ChainTip, ChainVerifier, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey,
-    Signed, encode,
+    ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed, encode,
 };
 
 use crate::batch_sender::BatchSender;
@@ -23,9 +22,10 @@ use crate::logging::log_report;
 use crate::node::Node;
 use crate::signer::{SignerEvent, SignerThread};
 use crate::state_sync::{SyncCommand, SyncCommandSender};
+use crate::vote_verifier::VoteVerifier;
 
 /// A snapshot costs O(validators), so it is taken at most this often, except after a commit.
-const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct ReplicaSession {
@@ -80,7 +80,8 @@ impl ReplicaSession {
         local_events: Sender<Event>,
         sync_commands: SyncCommandSender,
     ) -> Result<Self> {
-        let (verifier, signer_events) = (Arc::new(ChainVerifier(node.chain_id)), local_events.clone());
+        let verifier = Arc::new(VoteVerifier::new(node.chain_id, node.config.signature_library));
+        let signer_events = local_events.clone();
         let signer = SignerThread::start(&node, ledger.clone(), verifier.clone(), move |event| {
             let _ = signer_events.send(match event {
                 SignerEvent::Response(response) => Event::Signer(response),
@@ -165,9 +166,20 @@ impl ReplicaSession {
         }
         let is_intake = matches!(event, Event::Intake(_));
         let effects = self.node.interceptor.step_replica(&mut self.replica, read_clocks(self.start_time), event);
+        self.finish_step(effects, if is_intake { "intake" } else { "replica" }, start)
+    }
+
+    /// `messages` are events for which [`Event::is_peer_message`] holds.
+    pub fn process_messages(&mut self, messages: Vec<Event>) -> Result<()> {
+        let start = Instant::now();
+        let effects = self.node.interceptor.step_messages(&mut self.replica, read_clocks(self.start_time), messages);
+        self.finish_step(effects, "replica", start)
+    }
+
+    fn finish_step(&mut self, effects: Vec<Effect>, label: &'static str, start: Instant) -> Result<()> {
         effects.into_iter().try_for_each(|effect| self.run_effect(effect))?;
         self.status_interval = self.status_interval.min(MIN_STATUS_INTERVAL);
-        self.node.metrics.record_step(if is_intake { "intake" } else { "replica" }, start.elapsed());
+        self.node.metrics.record_step(label, start.elapsed());
         Ok(())
     }
 

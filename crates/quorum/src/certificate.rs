@@ -85,6 +85,15 @@ pub fn verify_vote(
     Ok(())
 }
 
+/// Like [`verify_vote`] for each of `votes`, with one batch verification.
+pub fn verify_votes(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    votes: &[Signed<Vote>],
+) -> Result<(), VerificationError> {
+    verify_in_one_batch(verifier, |verifier| votes.iter().try_for_each(|vote| verify_vote(membership, verifier, vote)))
+}
+
 fn find_unknown_implementation(membership: &Membership, attested: ImplementationSet) -> Option<ImplementationId> {
     attested.list_members().find(|id| usize::from(*id) >= membership.implementations.len())
 }
@@ -102,9 +111,7 @@ pub fn verify_certificate(
     if !evaluation.is_quorum() {
         return Err(VerificationError::NoQuorum(evaluation.list_failed_clauses()));
     }
-    verify_in_one_batch(verifier, |verifier| {
-        certificate.list_votes().try_for_each(|vote| verify_vote(membership, verifier, &vote))
-    })
+    verify_votes(membership, verifier, &Vec::from_iter(certificate.list_votes()))
 }
 
 /// Checks that `certificate` finalizes `header`, given the membership of the header's epoch.

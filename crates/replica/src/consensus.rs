@@ -3,8 +3,9 @@
 mod certificates;
 mod inbound;
 mod reports;
+mod vote_queue;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qledger_consensus::{Environment, Instruction, Role, RoundMachine, Timeouts, VoteKeeper};
@@ -13,13 +14,14 @@ use qledger_registry::{build_header, select_proposer};
 use qledger_signer::{Request, Status};
 use qledger_types::{
     Block, Body, Certificate, Choice, Declaration, DisputedBlock, Evidence, Hash, Height, Message, Phase, Proposal,
-    Round, RoundCertificate, Signed, Timeout, ValidatorId, Value, Vote,
+    PublicKey, Round, RoundCertificate, Signed, Timeout, ValidatorId, Value, Vote,
 };
 
 use self::certificates::{CertificateRequests, Stored};
+use self::vote_queue::VoteQueue;
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
-use crate::{Report, Stage, Timer, VoteSummary};
+use crate::{InvalidInput, Report, Stage, Timer, VoteSummary};
 
 /// A round that lasts this long repeats this node's messages at this interval.
 const REPEAT_INTERVAL_MS: u64 = 1500;
@@ -37,6 +39,11 @@ pub(crate) enum Finding {
     },
     /// A verified vote that did not come from its signer.
     RelayedVote(Box<Signed<Vote>>),
+    /// A queued vote from `peer` has failed verification.
+    InvalidVote {
+        peer: PublicKey,
+        error: InvalidInput,
+    },
 }
 
 pub(crate) enum Action {
@@ -55,6 +62,7 @@ enum OwnProposal {
 
 pub(crate) struct Consensus {
     votes: VoteKeeper,
+    vote_queues: BTreeMap<Phase, VoteQueue>,
     machine: RoundMachine,
     /// The proposers of the current and the next round.
     proposers: [ValidatorId; 2],
@@ -82,6 +90,7 @@ impl Consensus {
         };
         Self {
             votes: VoteKeeper::new(context.get_height(), Arc::clone(context.get_membership())),
+            vote_queues: BTreeMap::new(),
             machine: RoundMachine::new(timeouts),
             proposers: [0; 2],
             own_proposal: OwnProposal::Absent,
@@ -133,6 +142,7 @@ impl Consensus {
     /// Enters round 0 of the height after the tip of `context`.
     pub fn start_height(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.votes.get_height() != context.get_height() {
+            self.verify_all_queued_votes(context);
             let votes = VoteKeeper::new(context.get_height(), Arc::clone(context.get_membership()));
             let finished = std::mem::replace(&mut self.votes, votes);
             self.archive_votes(finished);
@@ -155,6 +165,7 @@ impl Consensus {
         environment: &impl Environment,
         certificate: Arc<RoundCertificate>,
     ) -> Option<(Value, Evaluation)> {
+        self.verify_all_queued_votes(context);
         let (round, support) = (self.get_round(), self.evaluate_own_prevote(context));
         let is_deadlocked = self.machine.enter_round(&mut self.votes, environment, certificate);
         outbox.push_report(Report::RoundFailed { height: context.get_height(), round, is_deadlocked });

@@ -91,10 +91,17 @@ impl Replica {
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Vec<Effect> {
+        self.step_events(now, [event])
+    }
+
+    /// Records `events`, which must all have occurred before this call, and then advances the state once.
+    pub fn step_events(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Effect> {
         self.context.now = now;
-        match self.fork_detector.get_fork_height() {
-            None => self.route_event(event),
-            Some(_) => self.route_event_after_fork(event),
+        for event in events {
+            match self.fork_detector.get_fork_height() {
+                None => self.route_event(event),
+                Some(_) => self.route_event_after_fork(event),
+            }
         }
         match self.fork_detector.get_fork_height() {
             None => self.advance_state(),
@@ -227,6 +234,7 @@ impl Replica {
                     .into_iter()
                     .for_each(|(peer, message)| self.receive_message(peer, message));
             }
+            self.consensus.verify_decisive_votes(&self.context);
             self.route_findings();
             self.advance_execution();
             if !(self.advance_finality() || self.advance_round()) {

@@ -16,6 +16,10 @@ impl VerifiedBulk {
 }
 
 impl Event {
+    pub fn is_peer_message(&self) -> bool {
+        matches!(self, Self::Message { .. } | Self::Bulk { .. })
+    }
+
     /// For tests and simulations, whose transactions need no valid signatures.
     pub fn from_trusted_message(peer: PublicKey, message: Message) -> Self {
         if message.is_bulk() {

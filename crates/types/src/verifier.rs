@@ -1,4 +1,4 @@
-//! Batch verification of transaction signatures under ZIP-215.
+//! Batch verification of signatures under ZIP-215.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::unit::compute_bulk_digest;
-use crate::{Domain, Hash, Signature, Transaction};
+use crate::{Domain, Hash, PublicKey, Signature, SignedPayload, Transaction};
 
-/// The library that verifies transaction signatures. Both accept exactly the same signatures.
+/// The library that verifies the signatures of transactions and votes. Both accept exactly the same signatures.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SignatureLibrary {
@@ -31,13 +31,28 @@ impl SignatureLibrary {
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> bool {
         let Some(items) = list_signed_items(transactions) else { return false };
+        self.verify_items(chain_id, items.iter().map(SignedItem::build_batch_item))
+    }
+
+    /// Returns whether every signature is valid.
+    pub fn verify_payloads(self, chain_id: &Hash, items: &[&SignedPayload]) -> bool {
+        self.verify_items(
+            chain_id,
+            items.iter().map(|item| (&item.key, &item.signature, item.domain, &item.payload[..])),
+        )
+    }
+
+    fn verify_items<'a>(self, chain_id: &Hash, items: impl Iterator<Item = BatchItem<'a>>) -> bool {
         match self {
-            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, &items),
-            Self::Commonware => verify_with_commonware(chain_id, &items),
-            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, &items),
+            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, items),
+            Self::Commonware => verify_with_commonware(chain_id, items),
+            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, items),
         }
     }
 }
+
+/// A key, its signature, and the signed domain and payload.
+type BatchItem<'a> = (&'a PublicKey, &'a Signature, Domain, &'a [u8]);
 
 fn has_avx512_ifma() -> bool {
     cfg_select! {
@@ -53,9 +68,10 @@ struct SignedItem<'a> {
 }
 
 impl SignedItem<'_> {
-    fn get_content(&self) -> (Domain, &[u8]) {
+    fn build_batch_item(&self) -> BatchItem<'_> {
         let single = (Domain::Transaction, self.transaction.body.as_bytes());
-        self.bulk_digest.as_ref().map_or(single, |digest| (Domain::Bulk, &digest.0))
+        let (domain, payload) = self.bulk_digest.as_ref().map_or(single, |digest| (Domain::Bulk, &digest.0));
+        (&self.transaction.body.key, &self.transaction.signature, domain, payload)
     }
 }
 
@@ -77,35 +93,36 @@ fn list_signed_items<'a>(transactions: impl IntoIterator<Item = &'a Transaction>
     continued.is_empty().then_some(items)
 }
 
-fn verify_with_commonware(chain_id: &Hash, items: &[SignedItem]) -> bool {
-    let decode = |SignedItem { transaction, .. }: &SignedItem| {
-        let key = signing::VerifyingKey::decode(Copying(&transaction.body.key.0[..])).ok()?;
-        Some((key, signing::Signature::decode(Copying(&transaction.signature.0[..])).ok()?))
+fn verify_with_commonware<'a>(chain_id: &Hash, items: impl Iterator<Item = BatchItem<'a>>) -> bool {
+    let mut namespaces = Vec::new();
+    let decode_item = |(key, signature, domain, payload): BatchItem<'a>| {
+        let namespace_index = namespaces.iter().position(|(known, _)| *known == domain).unwrap_or_else(|| {
+            namespaces.push((domain, domain.build_namespace(chain_id)));
+            namespaces.len() - 1
+        });
+        let key = signing::VerifyingKey::decode(Copying(&key.0[..])).ok()?;
+        Some((key, signing::Signature::decode(Copying(&signature.0[..])).ok()?, namespace_index, payload))
     };
-    let Some(entries) = items.iter().map(|item| Some((decode(item)?, item.get_content()))).collect::<Option<Vec<_>>>()
-    else {
-        return false;
-    };
-    let [single, bulk] = [Domain::Transaction, Domain::Bulk].map(|domain| domain.build_namespace(chain_id));
+    let Some(entries) = items.map(decode_item).collect::<Option<Vec<_>>>() else { return false };
     entries.is_empty()
         || signing::VerifyingKey::verify_batch(
             &mut rand::rng(),
             &entries,
-            |_, ((public_key, signature), (domain, message))| {
-                let namespace = if *domain == Domain::Bulk { &bulk } else { &single };
-                BatchEntry { namespace, message, public_key, signature }
+            |_, (public_key, signature, namespace_index, message)| BatchEntry {
+                namespace: &namespaces[*namespace_index].1,
+                message,
+                public_key,
+                signature,
             },
             &Sequential,
         )
 }
 
-fn verify_with_zebra(chain_id: &Hash, items: &[SignedItem]) -> bool {
+fn verify_with_zebra<'a>(chain_id: &Hash, items: impl Iterator<Item = BatchItem<'a>>) -> bool {
     let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for item in items {
-        let (transaction, (domain, payload)) = (item.transaction, item.get_content());
-        let key = ed25519_zebra::VerificationKeyBytes::from(transaction.body.key.0);
-        let signature = ed25519_zebra::Signature::from_bytes(&transaction.signature.0);
-        verifier.queue((key, signature, &domain.build_message(chain_id, payload)));
+    for (key, signature, domain, payload) in items {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        verifier.queue((key.0.into(), signature, &domain.build_message(chain_id, payload)));
     }
     verifier.verify(rand::rng()).is_ok()
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use qledger_quorum::{
-    VerificationError, is_supermajority, verify_certificate, verify_finality, verify_round_certificate, verify_vote,
+    VerificationError, is_supermajority, verify_certificate, verify_finality, verify_round_certificate, verify_votes,
 };
 use qledger_types::{
     Certificate, DisputedBlock, Hash, Height, Message, Phase, PublicKey, RoundCertificate, RoundExit, SignerRecord,
@@ -55,8 +55,8 @@ fn verify_dispute(context: &Context, disputed: &DisputedBlock) -> Result<(), Inv
         if (vote.height, vote.round, vote.phase, vote.choice.get_block_hash()) != expected {
             return Err(InvalidInput::WrongDisputeVote(vote.validator));
         }
-        verify_vote(membership, &*context.verifier, vote)?;
     }
+    verify_votes(membership, &*context.verifier, prevotes)?;
     let stake = membership.sum_validator_stakes(prevotes.iter().map(|vote| vote.validator));
     if !is_supermajority(stake, membership.sum_stake()) {
         return Err(VerificationError::NoQuorum(vec!["Q1"]).into());
@@ -84,17 +84,23 @@ impl Consensus {
             return Ok(known.clone());
         }
         verify_certificate(context.get_membership(), &*context.verifier, &certificate)?;
-        self.inspect_certificate(&certificate);
+        self.inspect_certificate(context, &certificate);
         Ok(certificate)
     }
 
     /// Compares a verified certificate of the current height with the proposal and the votes held here (C21).
-    pub fn inspect_certificate(&mut self, certificate: &Certificate) {
+    pub fn inspect_certificate(&mut self, context: &Context, certificate: &Certificate) {
         let Certificate { height, round, phase, value, .. } = *certificate;
         self.findings.push(Finding::VotedBlock { height, round, block_hash: value.block_hash });
+        self.verify_conflicting_votes(context, certificate);
         let Some(tally) = self.votes.get_tally(round, phase) else { return };
         self.findings
             .extend(certificate.list_votes().filter_map(|vote| tally.find_conflict(&vote)).map(Finding::Evidence));
+    }
+
+    /// Adopts a verified certificate of the current height.
+    pub fn add_certificate(&mut self, certificate: &Certificate) {
+        self.votes.add_certificate(certificate);
     }
 
     pub fn receive_valid(&mut self, context: &Context, valid: ValidBlock) -> Result<(), InvalidInput> {
@@ -130,6 +136,7 @@ impl Consensus {
             self.keep_round_certificate(certificate);
             return Ok(());
         }
+        self.verify_queued_votes(context, Phase::Precommit);
         for exit in Arc::unwrap_or_clone(certificate).exits {
             match exit {
                 RoundExit::Precommit(vote) => {
@@ -175,7 +182,7 @@ impl Consensus {
         if let Some(parent) = parent.filter(|parent| parent.header.height == context.get_height())
             && verify_finality(membership, verifier, &parent.header, &parent.certificate).is_ok()
         {
-            self.votes.add_decision(parent.certificate.clone());
+            self.votes.add_certificate(&parent.certificate);
         }
         if let Some(certificate) = round_certificate.filter(|certificate| certificate.height == context.get_height())
             && verify_round_certificate(membership, verifier, &certificate).is_ok()

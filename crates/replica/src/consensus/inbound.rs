@@ -79,6 +79,9 @@ impl Consensus {
         sender: ValidatorId,
         vote: Signed<Vote>,
     ) -> Result<(), InvalidInput> {
+        if self.try_queue_vote(context, sender, &vote) {
+            return Ok(());
+        }
         let Some(votes) = self.find_keeper(vote.height, vote.round) else { return Ok(()) };
         if let Some(tally) = votes.get_tally(vote.round, vote.phase).filter(|tally| !tally.is_informative(&vote)) {
             // The connection authenticates a direct vote well enough for reports. Its sender may have joined later.

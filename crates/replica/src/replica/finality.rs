@@ -51,7 +51,7 @@ impl Replica {
             let _ =
                 self.evidence.inspect_proposal(&self.context, &mut self.outbox, finalized.certificate.round, proposal);
         }
-        self.consensus.inspect_certificate(&finalized.certificate);
+        self.consensus.inspect_certificate(&self.context, &finalized.certificate);
         self.route_findings();
         Some((finalized, registry))
     }
@@ -61,6 +61,7 @@ impl Replica {
         let (height, value) = (context.get_height(), finalized.certificate.value);
         finalized.proposal = self.evidence.finalize_proposal(context, outbox, &finalized.certificate);
         outbox.report_stage(height, Stage::Finalized);
+        self.consensus.add_certificate(&finalized.certificate);
         self.execution.finalize_value(outbox, height, &value);
 
         let has_new_membership = registry.membership.epoch != context.get_membership().epoch;

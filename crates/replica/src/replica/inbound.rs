@@ -198,6 +198,7 @@ impl Replica {
             match finding {
                 Finding::Evidence(evidence) => self.evidence.publish_evidence(context, outbox, evidence),
                 Finding::Declaration(declaration) => self.evidence.record_declaration(context, declaration),
+                Finding::InvalidVote { peer, error } => self.reject_input(peer, error.to_string()),
                 Finding::VotedBlock { height, round, block_hash } => {
                     self.evidence.compare_voted_block(context, outbox, (height, round), block_hash);
                 }
