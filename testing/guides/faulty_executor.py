@@ -7,8 +7,10 @@ import sys
 
 FRAME_HEADER = struct.Struct("<BQ")
 AMOUNT = struct.Struct("<Q")
-EXECUTE_TYPE = 4
-FIRST_AMOUNT_OFFSET = 21 + 8
+COUNT = struct.Struct("<I")
+EXECUTE_TYPES = (4, 8)
+BODY_COUNT_OFFSET = 17
+AMOUNT_OFFSET = 8
 BODY_BYTES = 112
 
 
@@ -18,8 +20,9 @@ def forward_requests() -> None:
         while header := sys.stdin.buffer.read(FRAME_HEADER.size):
             frame_type, length = FRAME_HEADER.unpack(header)
             payload = bytearray(sys.stdin.buffer.read(length))
-            if frame_type == EXECUTE_TYPE:
-                for offset in range(FIRST_AMOUNT_OFFSET, length, BODY_BYTES):
+            if frame_type in EXECUTE_TYPES:
+                (body_count,) = COUNT.unpack_from(payload, BODY_COUNT_OFFSET)
+                for offset in range(length - body_count * BODY_BYTES + AMOUNT_OFFSET, length, BODY_BYTES):
                     if AMOUNT.unpack_from(payload, offset) == (666,):
                         AMOUNT.pack_into(payload, offset, 667)
             executor.stdin.write(header + payload)

@@ -52,7 +52,7 @@ impl Default for NetworkOptions {
             stakes: None,
             account_count: 100_000,
             parameters: Parameters::default(),
-            rules: None,
+            rules: Some(Rules::default()),
             checkpoint_path: None,
             cores_per_node: None,
         }

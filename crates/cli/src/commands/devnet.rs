@@ -120,7 +120,7 @@ impl NetworkSettings {
     fn find_common_rule_version(&self) -> u16 {
         let programs = self.executor.iter().filter_map(|(_, path)| resolve_program(path, Vec::new()).ok());
         let processes = programs.filter_map(|program| ExecutorProcess::start(&program, &Hash::ZERO, 1, None).ok());
-        processes.map(|process| process.get_rule_version()).fold(1, u16::min)
+        processes.map(|process| process.get_rule_version()).fold(qledger_types::RULE_VERSION, u16::min)
     }
 
     /// Genesis cannot change, so an option that contradicts it is an error.
