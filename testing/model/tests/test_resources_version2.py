@@ -28,7 +28,6 @@ from executor_process import (
 from devnet_process import find_program
 from qledger_model import records as records1
 from qledger_model import state as state1
-from qledger_model.differential import is_version_refused
 from qledger_model.protocol import COMMIT, DISCARD, EXECUTE_2
 from qledger_model.records import MAX_LIFETIME, TRANSACTION_HASH_SIZE, encode_transfer_target, split_records
 from qledger_model.version2.builders import encode_hold_target
@@ -72,10 +71,7 @@ MAX_SIMILAR_REFERENCE_COST_RATIO = 3
 
 @pytest.fixture(params=EXECUTOR_NAMES)
 def command(request: pytest.FixtureRequest) -> Command:
-    command = [str(find_program(f"qledger-executor-{request.param}"))]
-    if is_version_refused(command, 2):
-        pytest.skip(f"{request.param} refuses version 2 in hello")
-    return command
+    return [str(find_program(f"qledger-executor-{request.param}"))]
 
 
 def build_state(record_count: int, bucket_count: int = 8) -> State:
