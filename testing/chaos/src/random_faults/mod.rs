@@ -76,6 +76,7 @@ fn record_faults(
     timeline: &Timeline,
 ) -> Result<FaultReport> {
     let network = NetworkOptions {
+        rules: None,
         validator_count: options.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT),
         account_count: options.accounts,
         checkpoint_path: options.checkpoint.clone(),
