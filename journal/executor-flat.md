@@ -40,3 +40,35 @@ about 40 ms of a 300,000-transfer block.
 Peak RSS was 2.46 GiB, and 2.63 GiB after that apply. The baseline's apply ranged from 0.78 to 0.97 s, and one
 instrumented run of the pipelined version took 0.37 s. The likely cause of this spread and of the slow import is the first
 touch of memory that the guest had returned to the host; this was not confirmed.
+
+## Rule version 2
+
+**Problem.** The four executors had converged on the same check-then-apply code, and commonware hashes single messages with
+`sha2`, which `sharded` uses. Version 2 also raises a receipt's hashing from about 2 SHA-256 blocks to 5.
+
+The rules now mutate first, collect violations in a bit set, and roll back. The undo log records every write, so the dirty
+bitmap is gone. The supply and the opened counts are maintained under version 1 too, so an upgrade reads no account.
+
+Figures are measured as above, on Zipf(1.1) transfers. The binaries took turns on each block, on an oversubscribed machine, so
+they are CPU times.
+
+| Option | Before | After | Decision |
+|---|---|---|---|
+| `tape-sha256`, 32 lanes | | 26, 38 and 91 ns for messages of 1, 2 and 7 blocks | Kept. About 15 ns of each is the library's staging |
+| Its `hash_many` instead of `hash_many_prefixed` | 44–66 ns for 2 blocks | 228–230 ns | Rejected. An empty prefix with a valid pointer removes the penalty |
+| Prefetch 64 transactions in a burst, hash table keys as integers (not measured separately) | 15,000, 1 thread: 20.4 ms | 17.2 ms | Kept. A prefetch blocks on a TLB miss, so the earlier guess, a longer distance, could not help |
+| Prefetch into L2, 2.7 times faster in a microbenchmark | 17.2 ms | 17.6 ms | Rejected again |
+| Tournament trees instead of `BTreeSet` for expiries and free slots, with hold lookups in the burst | 131,072, 1 thread: a hold costs 1.7 unique transfers, a post 2.7 | 1.0 and 1.4 | Kept |
+
+CPU time of version-1 transfers under version 2, relative to the previous executor under version 1, in three runs:
+
+| Transfers | 1 thread | 2 threads | 4 threads |
+|---|---|---|---|
+| 1,500 | 1.06, 1.06, 1.10 | 0.93, 1.03, 1.07 | 0.89, 1.06, 1.20 |
+| 15,000 | 1.04, 1.10, 1.17 | 1.04, 1.04, 1.30 | 1.09, 1.24, 1.49 |
+| 131,072 | 1.17, 1.21, 1.27 | 1.07, 1.19, 1.35 | 1.25, 1.30, 1.65 |
+
+The target of 1.05 is missed. The hash kernel is the largest part of the gap, followed by probes of the replay table.
+
+A payment window that grew to 105M hashes in blocks of 131,072, over 1M accounts, peaked at 3.92 GiB. The median block took
+155 ms of CPU and the slowest 250 ms, including one that expired nearly the whole window.

@@ -4,7 +4,6 @@
 
 use std::ops::Range;
 
-use crate::array::PREFETCH_DISTANCE;
 use crate::layout::{Body, MAX_BLOCK_EXPIRIES, Receipt, RuleVersion};
 use crate::ledger::Ledger;
 use crate::payments::Payments;
@@ -12,7 +11,9 @@ use crate::receipts::create_receipt;
 use crate::rules::{apply_transaction, release_hold};
 use crate::settings::Settings;
 use crate::status::Status;
-use crate::transaction::Metadata;
+use crate::transaction::{Kind, Metadata};
+
+const UNITS_PER_PREFETCH: usize = 64;
 
 /// E6 and V10.
 pub struct Block<'a> {
@@ -49,10 +50,16 @@ impl BlockExecution<'_> {
         }
     }
 
-    /// Executes the admitted group or single body at `indexes`.
+    /// Executes admitted groups and single bodies, which are given as index ranges.
+    pub fn execute_units(&mut self, units: &[Range<usize>]) {
+        for chunk in units.chunks(UNITS_PER_PREFETCH) {
+            self.prefetch_state(chunk);
+            chunk.iter().for_each(|indexes| self.execute_unit(indexes.clone()));
+        }
+    }
+
     #[inline]
-    pub fn execute_unit(&mut self, indexes: Range<usize>) {
-        indexes.clone().for_each(|index| self.prefetch_state(index.wrapping_add(PREFETCH_DISTANCE)));
+    fn execute_unit(&mut self, indexes: Range<usize>) {
         match self.block.bodies.get(indexes.clone()).zip(self.metadata.get(indexes)) {
             // V17 reduces to V13 to V15 for a group of one leg.
             Some(([body], [metadata])) => self.execute_transaction(body, metadata),
@@ -61,14 +68,29 @@ impl BlockExecution<'_> {
         }
     }
 
-    #[inline]
-    fn prefetch_state(&self, index: usize) {
-        let Some((body, metadata)) = self.block.bodies.get(index).zip(self.metadata.get(index)) else { return };
-        self.ledger.accounts.prefetch_record(body.from.get());
-        self.ledger.accounts.prefetch_record(body.get_target_id());
-        if body.is_unique() {
+    /// Uses short loops, because TLB misses overlap only if their instructions are in flight together.
+    fn prefetch_state(&self, units: &[Range<usize>]) -> Option<()> {
+        let indexes = units.first()?.start..units.last()?.end;
+        let transactions = self.block.bodies.get(indexes.clone())?.iter().zip(self.metadata.get(indexes)?);
+        let Ledger { accounts, holds, .. } = &*self.ledger;
+        for (body, _) in transactions.clone() {
+            accounts.prefetch_record(body.from.get());
+            accounts.prefetch_record(body.get_target_id());
+        }
+        for (_, metadata) in transactions.clone().filter(|(body, _)| body.is_unique()) {
             self.payments.prefetch_hash(&metadata.payment_hash);
         }
+        let slot_indexes: Vec<_> = transactions
+            .filter_map(|(body, metadata)| match metadata.kind? {
+                Kind::Hold => holds.find_slot(body.from.get(), body.reference),
+                Kind::Post | Kind::Void => holds.find_slot(body.from.get(), body.get_hold_reference()),
+                _ => None,
+            })
+            .collect();
+        for hold in slot_indexes.into_iter().filter_map(|slot_index| holds.slots.get_record(slot_index)) {
+            accounts.prefetch_record(hold.to.get());
+        }
+        Some(())
     }
 
     #[inline]

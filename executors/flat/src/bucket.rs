@@ -1,6 +1,6 @@
 //! One bucket of the replay window (E3): an append-only hash list, its Merkle tree and a membership table.
 
-use std::hash::{BuildHasher, Hash, RandomState};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -28,8 +28,10 @@ pub static TABLE_HASHER: LazyLock<SeedableRandomState> = LazyLock::new(|| {
 });
 
 #[inline]
-pub fn compute_table_key(value: &impl Hash) -> u64 {
-    TABLE_HASHER.hash_one(value)
+pub fn compute_table_key(hash: &TransactionHash) -> u64 {
+    // Integers take the inlined path of the hasher, unlike a byte slice.
+    let [first, second, third]: [u64; 3] = zerocopy::transmute!(*hash);
+    TABLE_HASHER.hash_one((first, second, third))
 }
 
 /// A linear-probing table of list indexes. A slot is 0 if vacant; otherwise its bits within `mask` hold the list

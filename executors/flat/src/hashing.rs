@@ -39,8 +39,9 @@ pub fn hash_parts<'a>(tag: Tag, parts: impl IntoIterator<Item = &'a [u8]>) -> Di
     hasher.finish()
 }
 
+#[inline]
 pub fn truncate_digest<const LEN: usize>(digest: &Digest) -> [u8; LEN] {
-    std::array::from_fn(|index| digest[index])
+    *digest.first_chunk().expect("LEN is at most 32")
 }
 
 /// Sets `digests[i]` to `H(prefix ‖ get_payload(i))`.

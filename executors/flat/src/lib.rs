@@ -14,6 +14,7 @@ mod keys;
 mod layout;
 mod ledger;
 mod merkle;
+mod min_tree;
 mod parallel;
 mod payment_index;
 mod payments;

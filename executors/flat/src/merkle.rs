@@ -197,13 +197,12 @@ impl Subtree<'_> {
         let mut digests = [Digest::default(); LANE_COUNT];
         let mut next_indexes = indexes.iter().skip(LANE_COUNT);
         for batch in indexes.chunks(LANE_COUNT) {
-            hash_payloads(&[tag as u8], &mut digests[..batch.len()], |lane| {
-                prefetch_element(nodes, batch[lane]);
-                if let Some(&next_index) = next_indexes.next() {
-                    prefetch_slice(get_payload(next_index));
-                }
-                get_payload(batch[lane])
-            });
+            batch.iter().for_each(|&index| prefetch_element(nodes, index));
+            // Above the leaves, the previous level has just written one child, which shares the other's cache line.
+            if level == 0 {
+                next_indexes.by_ref().take(LANE_COUNT).for_each(|&index| prefetch_slice(get_payload(index)));
+            }
+            hash_payloads(&[tag as u8], &mut digests[..batch.len()], |lane| get_payload(batch[lane]));
             for (&index, digest) in batch.iter().zip(&digests) {
                 store_node(nodes, index, *digest);
             }

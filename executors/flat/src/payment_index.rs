@@ -3,10 +3,11 @@
 //! Expiry never touches the index: an entry whose sequence number is outside the live range is ignored, and dropped
 //! when its shard is next rebuilt. Shards are rebuilt one at a time, at random load factors, so no block stalls.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use crate::array::{PREFETCH_DISTANCE, prefetch_element};
-use crate::bucket::compute_table_key;
+use crate::bucket::{TABLE_HASHER, compute_table_key};
 use crate::layout::PaymentHash;
 use crate::parallel::map_chunks;
 
@@ -93,7 +94,7 @@ impl Shard {
             live_count += usize::from((entry > TOMBSTONE) & (decode_sequence(entry, live) < live.end));
         }
         let slot_count = (live_count + additional_count) * 5 / 3 + 32;
-        let load_per_mille = 750 + compute_table_key(&(live.end, std::ptr::from_ref(self))) as usize % 150;
+        let load_per_mille = 750 + TABLE_HASHER.hash_one((live.end, std::ptr::from_ref(self))) as usize % 150;
         *self = Self { slots: vec![VACANT; slot_count].into(), remaining_capacity: slot_count * load_per_mille / 1000 };
         entries[..live_count].iter().for_each(|&entry| self.store_entry(entry));
     }

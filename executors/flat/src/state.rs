@@ -123,7 +123,7 @@ impl State {
         execution.release_expired_holds();
         // Admission reads only the replay window, which execution never reads, so the two stages can overlap.
         run_pipeline(Admission { block, metadata, window, payments_after, next_index: 0 }, |units| {
-            units.into_iter().for_each(|indexes| execution.execute_unit(indexes));
+            execution.execute_units(&units)
         });
         Ok(())
     }

@@ -71,7 +71,7 @@ impl<T: Record> Table<T> {
     }
 
     /// Logs the record `id`, if it exists, and returns it for modification.
-    #[inline]
+    #[inline(always)]
     pub fn modify_record(&mut self, id: u32) -> Option<&mut T> {
         let record = self.records.get_mut(id as usize)?;
         self.undo_log.push(Change { id: id.into(), record: *record });

@@ -2,6 +2,8 @@
 //!
 //! Every bug is dormant under small transfers between distinct accounts, until its [`Trigger`].
 
+pub mod version_2;
+
 use qledger_types::{AccountId, Action, Height, PublicKey, Reference, TransactionBody};
 
 /// Triggers need this many accounts at the end of the list that nothing else uses.
