@@ -1,18 +1,24 @@
-//! A proposer's choice of lane tips: only what a supermajority reports holding, so that few validators must fetch.
+//! A proposer's choice of lane tips: what it holds, unless a third of the stake has reported lacking it (C29).
 
 use std::collections::BTreeMap;
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{HeldTip, LaneCut, LaneTip, Membership, ValidatorId};
+use qledger_types::{Height, HeldTip, LaneCut, LaneTip, Membership, ValidatorId};
 
 use crate::{BatchEntry, Lane, Lanes};
 
-/// Older reports still count towards a cut, but a proposer waits briefly for newer ones.
-const REPORT_FRESHNESS_MS: u64 = 500;
-
+/// Each validator's latest report, with the height at which it arrived. It lists only the lanes that it suspects.
 #[derive(Debug, Default)]
 pub struct TipReports {
-    reports: BTreeMap<ValidatorId, (u64, Vec<HeldTip>)>,
+    reports: BTreeMap<ValidatorId, (Height, Vec<HeldTip>)>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct CutLimits {
+    /// Later batches may not have reached the voters.
+    pub max_arrival_ms: u64,
+    /// The last batch that the proposer has sent of its own lane.
+    pub own_head: LaneCut,
 }
 
 pub struct Cut {
@@ -26,9 +32,10 @@ struct OpenLane<'a> {
     id: ValidatorId,
     lane: &'a Lane,
     next_sequence: u64,
-    /// The highest sequence number of the preferred branch that a supermajority holds.
+    /// The highest sequence number of the preferred branch that a supermajority may hold.
     last_sequence: u64,
-    /// What the cut has left of the lane's rate quota (C31).
+    max_arrival_ms: u64,
+    /// What the cut has left of the lane's rate quota (C32).
     credit: u64,
 }
 
@@ -37,26 +44,23 @@ impl OpenLane<'_> {
     fn get_next_batch(&self) -> Option<(LaneTip, &BatchEntry)> {
         let is_eligible = self.credit > 0 && self.next_sequence <= self.last_sequence;
         let batch = self.lane.get_preferred(self.next_sequence).filter(|_| is_eligible)?;
-        Some((batch, self.lane.get_entry(&batch)?))
+        Some((batch, self.lane.get_entry(&batch).filter(|entry| entry.arrival_ms <= self.max_arrival_ms)?))
     }
 }
 
 impl TipReports {
     /// Replaces the validator's report. `tips` must be in strictly ascending lane order.
-    pub fn set_report(&mut self, validator: ValidatorId, now_ms: u64, tips: Vec<HeldTip>) {
-        self.reports.insert(validator, (now_ms, tips));
+    pub fn set_report(&mut self, validator: ValidatorId, height: Height, tips: Vec<HeldTip>) {
+        self.reports.insert(validator, (height, tips));
     }
 
-    pub fn has_fresh_supermajority(&self, membership: &Membership, now_ms: u64) -> bool {
-        let fresh =
-            self.reports.iter().filter(|(_, (time_ms, _))| time_ms.saturating_add(REPORT_FRESHNESS_MS) >= now_ms);
-        let stake = membership.sum_validator_stakes(fresh.map(|(id, _)| *id));
-        is_supermajority(stake, membership.sum_stake())
+    pub fn remove_reports_below(&mut self, min_height: Height) {
+        self.reports.retain(|_, (height, _)| *height >= min_height);
     }
 
     /// Takes one batch from each lane in turn, so that a long backlog in one lane cannot starve the others.
-    pub fn build_cut(&self, membership: &Membership, lanes: &Lanes) -> Cut {
-        let mut open_lanes = self.list_open_lanes(membership, lanes);
+    pub fn build_cut(&self, membership: &Membership, lanes: &Lanes, limits: CutLimits) -> Cut {
+        let mut open_lanes = self.list_open_lanes(membership, lanes, limits);
         // With more lanes than full batches in a block, a fixed order would starve the last ones.
         open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
         let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), membership.get_block_limit(), false);
@@ -78,32 +82,38 @@ impl TipReports {
         Cut { lanes: tips.into_iter().map(|(lane, tip)| LaneCut { lane, tip }).collect(), is_full }
     }
 
-    fn list_open_lanes<'a>(&self, membership: &Membership, lanes: &'a Lanes) -> Vec<OpenLane<'a>> {
-        let mut holders_by_lane = vec![Vec::new(); membership.validators.len()];
+    fn list_open_lanes<'a>(&self, membership: &Membership, lanes: &'a Lanes, limits: CutLimits) -> Vec<OpenLane<'a>> {
+        let mut reports_by_lane = vec![Vec::new(); membership.validators.len()];
         for (reporter, (_, tips)) in &self.reports {
             let stake = membership.sum_validator_stakes([*reporter]);
             for tip in tips {
-                if let Some(sequence) = lanes.get_lane(tip.lane).and_then(|lane| find_held_sequence(lane, tip)) {
-                    holders_by_lane
-                        .get_mut(usize::from(tip.lane))
-                        .into_iter()
-                        .for_each(|holders| holders.push((sequence, stake)));
+                if let Some((lane, reports)) =
+                    lanes.get_lane(tip.lane).zip(reports_by_lane.get_mut(usize::from(tip.lane)))
+                {
+                    reports.push((find_held_sequence(lane, tip).unwrap_or(0), stake));
                 }
             }
         }
         let total_stake = membership.sum_stake();
-        let open_lane = |(id, mut holders): (ValidatorId, Vec<(u64, u64)>)| {
-            holders.sort_unstable();
-            let mut holder_stake = 0_u64;
-            let (last_sequence, _) = holders.into_iter().rev().find(|(_, stake)| {
-                holder_stake = holder_stake.saturating_add(*stake);
-                is_supermajority(holder_stake, total_stake)
-            })?;
+        let open_lane = |(id, mut reports): (ValidatorId, Vec<(u64, u64)>)| {
+            reports.sort_unstable();
+            let mut holder_stake = total_stake;
+            let limiting_report = reports.into_iter().find(|(_, stake)| {
+                holder_stake = holder_stake.saturating_sub(*stake);
+                !is_supermajority(holder_stake, total_stake)
+            });
+            let sent_sequence = if id == limits.own_head.lane { limits.own_head.tip.sequence } else { u64::MAX };
             let lane = lanes.get_lane(id)?;
-            let next_sequence = lane.get_finalized().sequence.saturating_add(1);
-            Some(OpenLane { id, lane, next_sequence, last_sequence, credit: lanes.compute_credit(lane) })
+            Some(OpenLane {
+                id,
+                lane,
+                next_sequence: lane.get_finalized().sequence.saturating_add(1),
+                last_sequence: limiting_report.map_or(sent_sequence, |(sequence, _)| sequence.min(sent_sequence)),
+                max_arrival_ms: limits.max_arrival_ms,
+                credit: lanes.compute_credit(lane),
+            })
         };
-        (0..).zip(holders_by_lane).filter_map(open_lane).collect()
+        (0..).zip(reports_by_lane).filter_map(open_lane).collect()
     }
 }
 

@@ -13,6 +13,9 @@ pub const MAX_LANE_BATCHES: usize = 65_536;
 pub struct BatchEntry {
     pub parent: Hash,
     pub transaction_count: u32,
+    pub payload_hash: Hash,
+    /// The monotonic time of its admission.
+    pub arrival_ms: u64,
     /// The position in the batch log, or 0 if the batch was durable at start.
     pub ordinal: u64,
 }
@@ -37,11 +40,9 @@ pub struct Lane {
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
-    /// Transactions admitted beyond the backlog quota, less those that have left the lane since (C29).
-    pub(crate) reserve_used_count: u64,
-    /// The reserve admits one more batch although it is used up. That batch is charged like the others.
-    pub(crate) is_reserve_renewed: bool,
-    /// Charged for every finalized transaction (C31).
+    /// The transactions in `preferred_branch`.
+    preferred_count: u64,
+    /// Charged for every finalized transaction (C32).
     pub(crate) bucket: TokenBucket,
 }
 
@@ -53,8 +54,7 @@ impl Lane {
             preferred_branch: VecDeque::new(),
             transaction_count: 0,
             fork_countdown: 0,
-            reserve_used_count: 0,
-            is_reserve_renewed: false,
+            preferred_count: 0,
             bucket: TokenBucket::default(),
         }
     }
@@ -79,6 +79,20 @@ impl Lane {
     /// The held batches outside the preferred branch, which bounds the steps of [`Self::trace_ancestry`].
     pub fn count_detached_batches(&self) -> usize {
         self.batches.len().saturating_sub(self.preferred_branch.len())
+    }
+
+    pub(crate) fn count_detached_transactions(&self) -> u64 {
+        self.transaction_count.saturating_sub(self.preferred_count)
+    }
+
+    /// The transactions in `tip` and its held ancestors above the sequence number `base_sequence`.
+    fn count_transactions_above(&self, tip: LaneTip, base_sequence: u64) -> u64 {
+        let ancestors = self.walk_back(tip).take_while(|(batch, _)| batch.sequence > base_sequence);
+        ancestors.map(|(_, entry)| u64::from(entry.transaction_count)).sum()
+    }
+
+    pub fn is_held(&self, batch: &LaneTip) -> bool {
+        self.batches.contains_key(batch)
     }
 
     /// Whether `batch` is held outside the preferred branch.
@@ -160,9 +174,11 @@ impl Lane {
             let branch: Vec<Hash> = (self.walk_back(batch).take_while(|(ancestor, _)| !self.is_preferred(ancestor)))
                 .map(|(ancestor, _)| ancestor.hash)
                 .collect();
-            self.preferred_branch.truncate(
-                (batch.sequence.saturating_sub(self.finalized.sequence) as usize).saturating_sub(branch.len()),
-            );
+            let common_sequence = batch.sequence.saturating_sub(branch.len() as u64);
+            self.preferred_count = (self.preferred_count)
+                .saturating_sub(self.count_transactions_above(self.get_head(), common_sequence))
+                .saturating_add(self.count_transactions_above(batch, common_sequence));
+            self.preferred_branch.truncate(common_sequence.saturating_sub(self.finalized.sequence) as usize);
             self.preferred_branch.extend(branch.into_iter().rev());
             self.extend_chain();
         }
@@ -172,7 +188,8 @@ impl Lane {
         loop {
             let head = self.get_head();
             let children = self.list_at(head.sequence.saturating_add(1)).filter(|(_, entry)| entry.parent == head.hash);
-            let Some((child, _)) = children.max_by_key(|(_, entry)| entry.ordinal) else { return };
+            let Some((&child, &entry)) = children.max_by_key(|(_, entry)| entry.ordinal) else { return };
+            self.preferred_count = self.preferred_count.saturating_add(u64::from(entry.transaction_count));
             self.preferred_branch.push_back(child.hash);
         }
     }
@@ -180,7 +197,6 @@ impl Lane {
     fn remove_batch(&mut self, batch: &LaneTip) {
         let removed_count = self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
         self.transaction_count = self.transaction_count.saturating_sub(removed_count);
-        self.reserve_used_count = self.reserve_used_count.saturating_sub(removed_count);
     }
 
     /// Moves the finalized tip to `tip`, and returns the held batches that this rules out.
@@ -196,8 +212,10 @@ impl Lane {
             _ => 0,
         };
         if self.is_preferred(&tip) {
+            self.preferred_count = self.preferred_count.saturating_sub(self.count_transactions_above(tip, 0));
             self.preferred_branch.drain(..tip.sequence.saturating_sub(self.finalized.sequence) as usize);
         } else {
+            self.preferred_count = 0;
             self.preferred_branch.clear();
         }
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
@@ -232,7 +250,7 @@ impl Lane {
 /// Batches that a lane has forgotten although no block is known to include them.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Orphans {
-    /// No block up to this height includes these. A later one may, if the lane was emptied (C30).
+    /// No block up to this height includes these. A later one may, if the lane was emptied (C31).
     pub certain: Vec<Hash>,
     /// A finalized block may already include these, below a gap.
     pub possible: Vec<Hash>,

@@ -7,12 +7,10 @@ use qledger_types::{
 };
 
 use crate::token_bucket::Quota;
-use crate::{Ancestry, BatchEntry, ForwardRole, Lane, MAX_LANE_BATCHES, Orphans};
+use crate::{Ancestry, BatchEntry, Lane, MAX_LANE_BATCHES, Orphans};
 
 /// How long a lane's bucket takes to fill. The backlog of a halt this long drains without delay.
 const LANE_BURST_MS: u64 = 30 * 60 * 1000;
-/// A reserve that is used up admits one more batch after this many heights, since its owner may have forked again.
-pub const RESERVE_RENEWAL_HEIGHTS: u64 = 16;
 const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// The batches of a cut, all held.
@@ -37,7 +35,7 @@ pub enum CutError {
 pub struct Lanes {
     membership: Arc<Membership>,
     lanes: Vec<Lane>,
-    active_count: u64,
+    active_ids: Vec<ValidatorId>,
     /// The rate quota of all lanes together, in transactions per second.
     network_rate: u64,
     now_ms: u64,
@@ -57,7 +55,7 @@ impl Lanes {
         let mut lanes = Self {
             membership: Arc::clone(&registry.membership),
             lanes: registry.progress.lane_tips.iter().copied().map(Lane::new).collect(),
-            active_count: registry.membership.list_active().count() as u64,
+            active_ids: registry.membership.list_active().map(|(id, _)| id).collect(),
             network_rate: u64::MAX,
             now_ms: 0,
             backlog_limit,
@@ -83,7 +81,11 @@ impl Lanes {
     }
 
     pub fn get_active_count(&self) -> u64 {
-        self.active_count
+        self.active_ids.len() as u64
+    }
+
+    pub fn get_active_ids(&self) -> &[ValidatorId] {
+        &self.active_ids
     }
 
     /// Advances the buckets' monotonic clock. Each lane refills at an equal share of `network_rate` per second.
@@ -91,13 +93,13 @@ impl Lanes {
         (self.now_ms, self.network_rate) = (now_ms, network_rate);
     }
 
-    /// The transactions per second that each lane may sustain (C31).
+    /// The transactions per second that each lane may sustain (C32).
     pub fn get_lane_rate(&self) -> u64 {
         self.divide_among_lanes(self.network_rate).max(1)
     }
 
     fn divide_among_lanes(&self, total: u64) -> u64 {
-        total.checked_div(self.active_count).unwrap_or(total)
+        total.checked_div(self.get_active_count()).unwrap_or(total)
     }
 
     fn get_quota(&self) -> Quota {
@@ -128,7 +130,7 @@ impl Lanes {
     }
 
     /// How many more transactions `lane` may hold. Every lane is guaranteed an equal share of `limit`, and may use
-    /// whatever the others leave of it, so all lanes together stay under twice the limit, besides their reserves.
+    /// whatever the others leave of it, so all lanes together stay under twice the limit, besides detached batches.
     fn compute_capacity(&self, lane: &Lane, limit: u64) -> u64 {
         let guaranteed = self.divide_among_lanes(limit).saturating_sub(lane.get_transaction_count());
         guaranteed.max(limit.saturating_sub(self.backlog_count))
@@ -140,78 +142,58 @@ impl Lanes {
         lane.map_or(0, |lane| self.compute_capacity(lane, self.backlog_limit).min(self.compute_headroom(lane)))
     }
 
-    /// Whether `lane`, with `unsealed_count` more transactions, is within the limits that `role` applies (C32).
-    pub fn accepts_forwards(&self, role: ForwardRole, lane: ValidatorId, unsealed_count: u64) -> bool {
-        let (Some(lane), limits) = (self.get_lane(lane), role.get_limits()) else { return false };
-        let is_below = |count, percent, total| {
+    /// Whether `lane`, with `unsealed_count` more transactions, has capacity beyond what it keeps for its owner's
+    /// clients: a quarter of its bucket, a tenth of its batches, and a quarter of its share or 5% of the backlog (C27).
+    pub fn accepts_forwards(&self, lane: ValidatorId, unsealed_count: u64) -> bool {
+        let Some(lane) = self.get_lane(lane) else { return false };
+        let is_below = |count: u64, percent: u64, total: u64| {
             u128::from(count).saturating_mul(100) < u128::from(percent).saturating_mul(u128::from(total))
         };
         let headroom = self.compute_headroom(lane).saturating_sub(unsealed_count);
-        let (lane_count, share) = (lane.get_transaction_count().saturating_add(unsealed_count), self.compute_share());
+        let share = self.divide_among_lanes(self.backlog_limit).max(1);
         // The share keeps forwarding available when one validator has filled the backlog.
-        let has_capacity =
-            is_below(self.backlog_count.saturating_add(unsealed_count), limits.max_backlog_percent, self.backlog_limit)
-                || is_below(lane_count, limits.max_share_percent, share);
+        let has_capacity = is_below(self.backlog_count.saturating_add(unsealed_count), 95, self.backlog_limit)
+            || is_below(lane.get_transaction_count().saturating_add(unsealed_count), 75, share);
         has_capacity
-            && !is_below(headroom, limits.min_headroom_percent, self.get_quota().burst_count)
-            && is_below(lane.get_batch_count() as u64, limits.max_batch_percent, MAX_OWNER_BATCHES)
+            && !is_below(headroom, 25, self.get_quota().burst_count)
+            && is_below(lane.get_batch_count() as u64, 90, MAX_OWNER_BATCHES)
     }
 
-    fn check_batch(&self, header: &BatchHeader) -> Option<LaneTip> {
+    /// Returns the batch's position, unless it is known, stale or not signed by its lane's current key.
+    pub fn check_batch(&self, header: &BatchHeader) -> Option<LaneTip> {
         let batch = LaneTip { sequence: header.sequence, hash: header.compute_hash() };
         let is_signed_by_owner = self.membership.get_active(header.lane)?.key == header.signer;
         (is_signed_by_owner && self.get_lane(header.lane)?.is_acceptable(&batch, &header.parent)).then_some(batch)
     }
 
     fn insert_batch(&mut self, batch: LaneTip, header: &BatchHeader, ordinal: u64) {
-        let entry = BatchEntry { parent: header.parent, transaction_count: header.transaction_count, ordinal };
+        let BatchHeader { parent, transaction_count, payload_hash, .. } = *header;
+        let entry = BatchEntry { parent, transaction_count, payload_hash, arrival_ms: self.now_ms, ordinal };
         let Some(lane) = self.lanes.get_mut(usize::from(header.lane)) else { return };
         lane.insert_batch(batch, entry);
         self.backlog_count = self.backlog_count.saturating_add(u64::from(header.transaction_count));
     }
 
-    fn has_capacity(&self, lane: &Lane) -> bool {
+    /// C31. Detached batches have one share of their own, so that they cannot block those that would link them.
+    fn has_capacity(&self, lane: &Lane, header: &BatchHeader) -> bool {
         // The slack covers owners whose view of the backlog is a little behind.
         let limit =
             self.backlog_limit.saturating_add(self.backlog_limit / 4).saturating_add(MAX_BATCH_TRANSACTIONS as u64);
-        self.compute_capacity(lane, limit) > 0 && lane.get_batch_count() < MAX_LANE_BATCHES
-    }
-
-    /// Whether only its lane's backlog quota prevents the admission of a batch.
-    pub fn exceeds_quota(&self, header: &BatchHeader) -> bool {
-        self.get_lane(header.lane).is_some_and(|lane| !self.has_capacity(lane)) && self.check_batch(header).is_some()
+        let (share, detached_count) = (self.divide_among_lanes(limit), lane.count_detached_transactions());
+        let exempt_count = detached_count.min(share.saturating_add(MAX_BATCH_TRANSACTIONS as u64));
+        (self.backlog_count < limit || lane.get_transaction_count().saturating_sub(exempt_count) < share)
+            && (detached_count < share || lane.is_preferred(&header.get_parent_tip()))
+            && lane.get_batch_count() < MAX_LANE_BATCHES
     }
 
     /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's backlog quota.
     pub fn admit_batch(&mut self, header: &BatchHeader, is_exempt_from_quota: bool) -> Option<u64> {
         let batch = self.check_batch(header)?;
-        (is_exempt_from_quota || self.has_capacity(self.get_lane(header.lane)?)).then(|| {
+        (is_exempt_from_quota || self.has_capacity(self.get_lane(header.lane)?, header)).then(|| {
             self.last_ordinal = self.last_ordinal.saturating_add(1);
             self.insert_batch(batch, header, self.last_ordinal);
             self.last_ordinal
         })
-    }
-
-    /// A lane's equal share of the backlog.
-    fn compute_share(&self) -> u64 {
-        self.divide_among_lanes(self.backlog_limit).max(1)
-    }
-
-    /// Returns whether a batch beyond the quota is admitted from its lane's reserve of one more share (C29). Abandoned
-    /// or unlinked batches can use up the quota, and cannot be deleted: a block that this node lacks may include them.
-    pub fn try_charge_reserve(&mut self, header: &BatchHeader) -> bool {
-        if !self.exceeds_quota(header) {
-            return false;
-        }
-        let share = self.compute_share();
-        let Some(lane) = self.lanes.get_mut(usize::from(header.lane)) else { return false };
-        let has_reserve = lane.reserve_used_count < share || lane.is_reserve_renewed;
-        let is_allowed = has_reserve && lane.get_batch_count() < MAX_LANE_BATCHES;
-        if is_allowed {
-            lane.is_reserve_renewed = false;
-            lane.reserve_used_count = lane.reserve_used_count.saturating_add(u64::from(header.transaction_count));
-        }
-        is_allowed
     }
 
     /// Follows the branch that the owner of `lane` announced. Holders receive a fork's branches in different orders,
@@ -260,33 +242,46 @@ impl Lanes {
         }
     }
 
-    /// The heads of the lanes that have unfinalized batches.
-    pub fn list_held_tips(&self) -> Vec<HeldTip> {
-        let advanced = (0..).zip(&self.lanes).filter(|(_, lane)| lane.get_head() != lane.get_finalized());
+    /// The headers of `newest` and its held ancestors, newest first, at most `header_count`.
+    pub fn list_headers(&self, newest: LaneCut, header_count: usize) -> Vec<BatchHeader> {
+        let Some((lane, owner)) = self.get_lane(newest.lane).zip(self.membership.get_active(newest.lane)) else {
+            return Vec::new();
+        };
+        let build_header = |(batch, entry): (LaneTip, &BatchEntry)| BatchHeader {
+            lane: newest.lane,
+            sequence: batch.sequence,
+            parent: entry.parent,
+            signer: owner.key,
+            transaction_count: entry.transaction_count,
+            payload_hash: entry.payload_hash,
+        };
+        lane.walk_back(newest.tip).take(header_count).map(build_header).collect()
+    }
+
+    /// The heads of the lanes that pass `is_reported`.
+    pub fn list_held_tips(&self, is_reported: impl Fn(ValidatorId) -> bool) -> Vec<HeldTip> {
+        let reported = (0..).zip(&self.lanes).filter(|(id, _)| is_reported(*id));
         let describe = |(id, lane): (ValidatorId, &Lane)| {
             let tip = HeldTip::new(id, lane.get_head());
             HeldTip { fingerprint: tip.fingerprint.filter(|_| lane.was_forked_recently()), ..tip }
         };
-        advanced.map(describe).collect()
+        reported.map(describe).collect()
     }
 
     /// Moves to the next height's registry, and returns each lane's orphans. A lane whose owner was removed or
     /// rotated its key loses its unfinalized batches. So does a lane with a batch that outlasted the window's
-    /// heights (C30): its transactions have expired, and it would prevent pruning of the batch log for ever.
+    /// heights (C31): its transactions have expired, and it would prevent pruning of the batch log for ever.
     pub fn finalize_tips(&mut self, registry: &Registry) -> Vec<(ValidatorId, Orphans)> {
         self.lanes.resize_with(registry.progress.lane_tips.len(), || Lane::new(LaneTip::EMPTY));
         self.finalized_count = self.finalized_count.saturating_add(1);
         let stale_ordinal = (self.finalized_count.is_multiple_of(self.membership.get_window_heights()))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
-        let (quota, share, mut orphans_by_lane) = (self.get_quota(), self.compute_share(), Vec::new());
+        let (quota, mut orphans_by_lane) = (self.get_quota(), Vec::new());
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
             // Batches that are not held cannot be counted, so a node that catches up charges too little.
             let included_count = lane.walk_back(*tip).map(|(_, entry)| u64::from(entry.transaction_count)).sum();
             lane.bucket.charge_count(quota, self.now_ms, included_count);
             let mut orphans = lane.finalize_tip(*tip);
-            if self.finalized_count.is_multiple_of(RESERVE_RENEWAL_HEIGHTS) {
-                lane.is_reserve_renewed = lane.reserve_used_count >= share;
-            }
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
             if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
@@ -297,7 +292,7 @@ impl Lanes {
             }
         }
         self.membership = Arc::clone(&registry.membership);
-        self.active_count = self.membership.list_active().count() as u64;
+        self.active_ids = self.membership.list_active().map(|(id, _)| id).collect();
         self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
         orphans_by_lane
     }

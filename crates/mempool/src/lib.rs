@@ -6,14 +6,19 @@
 #![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
 
 mod cut;
-mod forward;
-mod intake;
 mod lane;
 mod lanes;
+mod pending_forwards;
+mod relay_tree;
+mod rotation;
+mod seal_queue;
 mod token_bucket;
 
 pub use cut::*;
-pub use forward::*;
-pub use intake::*;
 pub use lane::*;
 pub use lanes::*;
+pub use pending_forwards::*;
+pub use relay_tree::*;
+pub use rotation::*;
+pub use seal_queue::*;
+pub use token_bucket::*;

@@ -5,7 +5,7 @@ use qledger_types::MAX_BATCH_TRANSACTIONS;
 const MS_PER_SECOND: u64 = 1000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Quota {
+pub struct Quota {
     pub rate_per_second: u64,
     /// The credit of a full bucket.
     pub burst_count: u64,
@@ -20,7 +20,7 @@ impl Quota {
 
 /// Starts full. Each call takes the quota, because it changes with the validator count.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct TokenBucket {
+pub struct TokenBucket {
     /// What the bucket lacked at `charged_at_ms`, in thousandths of a transaction.
     deficit: u64,
     charged_at_ms: u64,
@@ -41,6 +41,15 @@ impl TokenBucket {
         self.deficit =
             self.compute_deficit(quota, now_ms).saturating_add(count.saturating_mul(MS_PER_SECOND)).min(max_deficit);
         self.charged_at_ms = now_ms;
+    }
+
+    /// Charges `count` if there is any credit, and returns whether it did.
+    pub fn try_overdraw_count(&mut self, quota: Quota, now_ms: u64, count: u64) -> bool {
+        let has_credit = self.compute_credit(quota, now_ms) > 0;
+        if has_credit {
+            self.charge_count(quota, now_ms, count);
+        }
+        has_credit
     }
 
     /// Charges `count` if the credit covers it, and returns whether it did.

@@ -1,8 +1,8 @@
-//! Which batches a proposer includes (C27).
+//! Which batches a proposer includes (C29).
 
-use qledger_mempool::{Lanes, TipReports};
+use qledger_mempool::{CutLimits, Lanes, TipReports};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis};
-use qledger_types::{BatchHeader, Hash, LaneTip, MAX_BATCH_TRANSACTIONS, Registry, ValidatorId};
+use qledger_types::{BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Registry, ValidatorId};
 
 /// Every lane's finalized tip has `finalized_sequence`, and lane `i` holds `batch_counts[i]` full batches beyond it.
 fn build_lanes(finalized_sequence: u64, batch_counts: [u64; 4]) -> (Registry, Lanes) {
@@ -22,30 +22,58 @@ fn build_lanes(finalized_sequence: u64, batch_counts: [u64; 4]) -> (Registry, La
     (registry, lanes)
 }
 
-/// The sequence number of each lane's cut and whether the block is full, when `reporters` hold every batch.
-fn build_cut(registry: &Registry, lanes: &Lanes, reporters: &[ValidatorId]) -> (Vec<u64>, bool) {
+const NO_LIMITS: CutLimits = CutLimits { max_arrival_ms: 0, own_head: LaneCut { lane: 9, tip: LaneTip::EMPTY } };
+
+/// The sequence number of each lane's cut and whether the block is full. Each report is a validator and the sequence
+/// number that it holds of lane 0.
+fn build_cut(registry: &Registry, lanes: &Lanes, held_sequences: &[(ValidatorId, u64)]) -> (Vec<u64>, bool) {
     let mut reports = TipReports::default();
-    reporters.iter().for_each(|reporter| reports.set_report(*reporter, 0, lanes.list_held_tips()));
-    let cut = reports.build_cut(&registry.membership, lanes);
+    for (reporter, sequence) in held_sequences {
+        reports.set_report(*reporter, 0, vec![HeldTip { lane: 0, sequence: *sequence as u32, fingerprint: None }]);
+    }
+    let cut = reports.build_cut(&registry.membership, lanes, NO_LIMITS);
     (cut.lanes.iter().map(|cut| cut.tip.sequence).collect(), cut.is_full)
 }
 
 #[test]
 fn a_long_lane_does_not_starve_the_others() {
     let (registry, lanes) = build_lanes(0, [500, 3, 1, 500]);
-    assert_eq!(build_cut(&registry, &lanes, &[0, 1]), (vec![62, 3, 1, 62], true));
+    assert_eq!(build_cut(&registry, &lanes, &[]), (vec![62, 3, 1, 62], true));
 }
 
 #[test]
-fn batches_need_a_supermajority_of_holders() {
-    let (registry, lanes) = build_lanes(0, [2, 2, 2, 2]);
-    assert_eq!(build_cut(&registry, &lanes, &[0]), (vec![], false));
-    assert_eq!(build_cut(&registry, &lanes, &[0, 3]), (vec![2; 4], false));
+fn batch_is_left_out_only_if_a_third_of_the_stake_lacks_it() {
+    let (registry, lanes) = build_lanes(0, [3, 2, 0, 0]);
+    assert_eq!(build_cut(&registry, &lanes, &[(1, 0), (2, 0)]), (vec![3, 2], false));
+    assert_eq!(build_cut(&registry, &lanes, &[(1, 0), (2, 0), (3, 1)]), (vec![1, 2], false));
+    assert_eq!(build_cut(&registry, &lanes, &[(0, 0)]), (vec![2], false));
+}
+
+#[test]
+fn recent_and_unsent_batches_are_left_out() {
+    let (registry, mut lanes) = build_lanes(0, [3, 0, 0, 0]);
+    let signer = registry.membership.validators[1].key;
+    let header = BatchHeader {
+        lane: 1,
+        sequence: 1,
+        parent: Hash::ZERO,
+        signer,
+        transaction_count: 1,
+        payload_hash: Hash::ZERO,
+    };
+    lanes.set_quota_clock(10, u64::MAX);
+    lanes.admit_batch(&header, false).unwrap();
+    let own_head = LaneCut { lane: 0, tip: lanes.get_lane(0).unwrap().get_preferred(2).unwrap() };
+    let build_cut = |max_arrival_ms| {
+        TipReports::default().build_cut(&registry.membership, &lanes, CutLimits { max_arrival_ms, own_head }).lanes
+    };
+    assert_eq!(build_cut(9), [own_head]);
+    assert_eq!(build_cut(10).len(), 2);
 }
 
 #[test]
 fn reports_survive_the_wrap_of_their_32_bit_sequence() {
     let finalized_sequence = u64::from(u32::MAX) - 1;
     let (registry, lanes) = build_lanes(finalized_sequence, [5, 0, 0, 0]);
-    assert_eq!(build_cut(&registry, &lanes, &[0, 1]), (vec![finalized_sequence + 5], false));
+    assert_eq!(build_cut(&registry, &lanes, &[(0, finalized_sequence + 4)]), (vec![finalized_sequence + 4], false));
 }

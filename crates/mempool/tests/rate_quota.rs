@@ -1,12 +1,12 @@
-//! The lanes' rate quota (C31) and the limits on forwarding (C32).
+//! The lanes' rate quota (C32) and the limits on forwarding (C27).
 
 use std::sync::Arc;
 
-use qledger_mempool::ForwardRole::{Receiver, Sender};
-use qledger_mempool::{ForwardBuckets, Lanes, TipReports};
+use qledger_mempool::{CutLimits, Lanes, TipReports};
 use qledger_types::testing::build_genesis;
 use qledger_types::{
-    BatchHeader, Hash, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME, PublicKey, Registry, ValidatorId,
+    BatchHeader, Hash, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME, PublicKey,
+    Registry, ValidatorId,
 };
 
 const NETWORK_RATE: u64 = 500_000;
@@ -58,9 +58,9 @@ impl Fixture {
 
     /// Finalizes an honest proposer's cut, and returns its transaction count.
     fn finalize_block(&mut self) -> u64 {
-        let (mut reports, tips) = (TipReports::default(), self.lanes.list_held_tips());
-        self.registry.membership.list_active().for_each(|(id, _)| reports.set_report(id, self.now_ms, tips.clone()));
-        let cut = reports.build_cut(&self.registry.membership, &self.lanes).lanes;
+        let limits =
+            CutLimits { max_arrival_ms: self.now_ms, own_head: LaneCut { lane: u16::MAX, tip: LaneTip::EMPTY } };
+        let cut = TipReports::default().build_cut(&self.registry.membership, &self.lanes, limits).lanes;
         let transaction_count = self.lanes.resolve_cut(&cut).unwrap().transaction_count;
         cut.iter().for_each(|cut| self.registry.progress.lane_tips[usize::from(cut.lane)] = cut.tip);
         self.lanes.finalize_tips(&self.registry);
@@ -131,7 +131,7 @@ fn backlog_of_a_long_halt_is_accepted_and_drains_in_full_blocks() {
         for _ in 0..1800 * 15_000 / 3000 {
             fixture.advance_time(200);
             assert!(fixture.lanes.compute_intake_capacity(0) >= 3000);
-            let lane = lane_ids.next().filter(|lane| fixture.lanes.accepts_forwards(Sender, *lane, 0));
+            let lane = lane_ids.next().filter(|lane| fixture.lanes.accepts_forwards(*lane, 0));
             fixture.add_transactions(lane.unwrap_or(0), 3000);
         }
         while fixture.lanes.get_backlog_count() > MAX_BLOCK_TRANSACTIONS as u64 {
@@ -144,11 +144,11 @@ fn backlog_of_a_long_halt_is_accepted_and_drains_in_full_blocks() {
 }
 
 #[test]
-fn senders_stop_before_receivers_and_both_leave_headroom_for_clients() {
+fn forwards_leave_headroom_for_clients() {
     let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
-    for expected in [[true, true], [false, true], [false, false]] {
+    for expected in [true, true, false] {
         fixture.add_transactions(0, BURST_COUNT * 3 / 10);
-        assert_eq!([Sender, Receiver].map(|role| fixture.lanes.accepts_forwards(role, 0, 0)), expected);
+        assert_eq!(fixture.lanes.accepts_forwards(0, 0), expected);
     }
     assert!(fixture.lanes.compute_intake_capacity(0) > 0);
 }
@@ -157,15 +157,6 @@ fn senders_stop_before_receivers_and_both_leave_headroom_for_clients() {
 fn full_backlog_in_one_lane_does_not_stop_forwards_to_the_others() {
     let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
     fixture.add_transactions(0, BACKLOG_LIMIT);
-    assert_eq!([0, 1].map(|lane| fixture.lanes.accepts_forwards(Sender, lane, 0)), [false, true]);
-    assert!(!fixture.lanes.accepts_forwards(Receiver, 1, BACKLOG_LIMIT / 320));
-}
-
-#[test]
-fn forward_buckets_are_separate_for_each_peer_and_role() {
-    let mut buckets = ForwardBuckets::default();
-    let mut count_accepted =
-        |role, peer, now_ms| (0..1000).take_while(|_| buckets.try_charge_forward(role, peer, 100, now_ms, 100)).count();
-    assert_eq!([count_accepted(Sender, 1, 0), count_accepted(Receiver, 1, 0)], [30, 60]);
-    assert_eq!([count_accepted(Receiver, 1, 5000), count_accepted(Receiver, 2, 5000)], [5, 60]);
+    assert_eq!([0, 1].map(|lane| fixture.lanes.accepts_forwards(lane, 0)), [false, true]);
+    assert!(!fixture.lanes.accepts_forwards(1, BACKLOG_LIMIT / 320));
 }

@@ -50,6 +50,11 @@ impl Ingress {
         budget.acquire_many_owned(length.clamp(minimum, total) as u32).await.expect("the semaphore is never closed")
     }
 
+    /// Whether an invalid batch of `signer` would have a consequence: its relay is not penalized for it.
+    fn is_accountable(&self, signer: &PublicKey) -> bool {
+        self.node.network.get_role(signer) == Role::Validator && !self.node.verification.is_penalized(signer)
+    }
+
     async fn receive_message(&self, peer: PublicKey, is_bulk: bool, bytes: Bytes) {
         let node = &self.node;
         let role = node.network.get_role(&peer);
@@ -72,12 +77,16 @@ impl Ingress {
             }
             // A status is enough to start fetching blocks, which prove themselves (N18).
             Ok(message) if !role.is_served() && !matches!(message, Message::Status(_)) => {}
-            Ok(Message::Batch(_)) if !is_validator => {}
+            Ok(Message::Batch(_) | Message::RelayedBatch(_)) if !is_validator => {}
+            Ok(Message::RelayedBatch(relayed)) if !self.is_accountable(&relayed.batch.get_header().signer) => {}
             Ok(message) if is_bulk => {
+                if let Message::RelayedBatch(relayed) = &message {
+                    node.batch_relay.relay_batch(node, peer, relayed);
+                }
                 let node = node.clone();
                 self.node.verification.verify_message(peer, message, move |verdict| match verdict {
                     Ok(message) => node.inbox.send_bulk(Event::Bulk { peer, message }, permit),
-                    Err(reason) => node.peer_log.record_invalid_input(&peer, &reason),
+                    Err((offender, reason)) => node.peer_log.record_invalid_input(&offender, &reason),
                 });
             }
             Ok(message) => node.inbox.send_control(Input::Event(Event::Message { peer, message }, Some(permit))),

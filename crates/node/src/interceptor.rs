@@ -20,6 +20,11 @@ pub trait Interceptor: Send + Sync {
         messages.into_iter().flat_map(|event| self.step_replica(replica, now, event)).collect()
     }
 
+    /// Returns the `targets` to which this node relays a batch.
+    fn select_relay_targets(&self, targets: Vec<PublicKey>) -> Vec<PublicKey> {
+        targets
+    }
+
     /// Answers a sync request; `serve` computes the correct response to any request. `None` leaves it unanswered.
     fn serve_request(&self, _peer: PublicKey, request: &[u8], serve: &dyn Fn(&[u8]) -> Vec<u8>) -> Option<Vec<u8>> {
         Some(serve(request))

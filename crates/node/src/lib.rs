@@ -8,11 +8,13 @@
 mod access;
 pub mod admin;
 mod api_handle;
+mod batch_relay;
 mod batch_sender;
 mod chain_source;
 pub mod config;
 mod driver;
 mod fork_file;
+mod handover;
 mod inbox;
 mod ingress;
 mod interceptor;

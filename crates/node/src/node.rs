@@ -30,6 +30,7 @@ pub struct Node {
     pub network: Network,
     /// The epoch of the membership that `network` admits.
     pub mesh_epoch: Mutex<Option<u64>>,
+    pub batch_relay: crate::batch_relay::BatchRelay,
     pub inbox: Inbox,
     pub waiting_reads: crate::waiting_reads::WaitingReads,
     pub verification: VerificationPool,
@@ -76,6 +77,7 @@ impl Node {
             return;
         }
         *mesh_epoch = Some(membership.epoch);
+        self.batch_relay.set_membership(membership);
         let overrides = &self.config.network.address_overrides;
         let validators = membership.list_active().map(|(_, validator)| {
             let address = overrides.get(&validator.key.to_string()).or_else(|| overrides.get(&validator.name));

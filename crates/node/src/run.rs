@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 use crate::access::{restrict_data_dir, restrict_umask, watch_observers};
 use crate::admin::AdminServer;
 use crate::driver::run_driver;
+use crate::handover::{begin_handover, finish_handover};
 use crate::inbox::Inbox;
 use crate::ingress::Ingress;
 use crate::interceptor::Identity;
@@ -84,7 +85,11 @@ async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result
     drop((stop_api, admin_server));
     match &outcome {
         // The replica keeps running meanwhile, so that clients who wait for a receipt still get it.
-        Ok(()) => drop(tokio::time::timeout(API_DRAIN_TIMEOUT, api_task).await),
+        Ok(()) => {
+            begin_handover(&node);
+            drop(tokio::time::timeout(API_DRAIN_TIMEOUT, api_task).await);
+            finish_handover(&node).await;
+        }
         Err(error) => tracing::error!(reason = format!("{error:#}"), "stopping after a fatal error"),
     }
     node.network.shut_down();
@@ -131,6 +136,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         metrics,
         interceptor,
         runtime: tokio::runtime::Handle::current(),
+        batch_relay: Default::default(),
         mesh_epoch: Mutex::default(),
         ledger: RwLock::default(),
         sync_source: RwLock::default(),

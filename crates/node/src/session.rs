@@ -206,6 +206,12 @@ impl ReplicaSession {
             Effect::StoreBatch { batch, .. } => self.ledger.store_batch(batch),
             Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
             Effect::SendBatches { peer, batches } => self.batch_sender.send_batches(peer, batches),
+            Effect::ResubmitTransactions { batch, range } => {
+                match self.ledger.load_batch(&batch)?.as_ref().and_then(|batch| batch.get_transactions().get(range)) {
+                    Some(transactions) => self.build_event_sender()(Event::Resubmitted(transactions.into())),
+                    None => tracing::warn!(%batch, "cannot resubmit from a missing batch; its senders must retry"),
+                }
+            }
             Effect::DropBatches { batches, resubmit } => self.drop_batches(&batches, resubmit)?,
             Effect::StartExecutor { executor, name } => self.start_executor(executor, name),
             Effect::StopExecutor(executor) => drop(self.workers.remove(&executor)),
@@ -245,7 +251,7 @@ impl ReplicaSession {
         move |event| drop(sender.send(event))
     }
 
-    /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C28, C30).
+    /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C26, C31).
     fn drop_batches(&self, hashes: &[Hash], resubmit: bool) -> Result<()> {
         if resubmit {
             let send_event = self.build_event_sender();

@@ -118,7 +118,6 @@ impl Consensus {
             proposers: self.proposers,
             has_proposal: self.votes.get_proposal(self.get_round()).is_some(),
             due_ms: self.machine.get_due_ms(),
-            round_start_ms: self.machine.get_round_start_ms(),
         }
     }
 

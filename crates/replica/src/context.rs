@@ -60,5 +60,4 @@ pub(crate) struct RoundView {
     pub has_proposal: bool,
     /// The monotonic time at which the height's block is due.
     pub due_ms: u64,
-    pub round_start_ms: u64,
 }

@@ -23,10 +23,14 @@ pub struct Settings {
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
     pub backlog_limit: u64,
-    /// How long intake waits for more while a proposal is imminent. By default it grows with the validator count.
+    /// How long intake waits for more while a proposal is imminent. By default it grows with the active lanes.
     pub seal_interval_ms: Option<u64>,
     /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
     pub lane_bytes_per_second: u64,
+    /// Up to this many validators, each seals its own intake and sends its batches to all others without relays.
+    pub max_direct_validators: u64,
+    /// When false, the node reports the heads of all lanes to the proposers, and not only of those that it suspects.
+    pub optimistic_tips: bool,
     /// The rate quota of all lanes together, of which each gets an equal share. It bounds the replay window, and
     /// should be the same on every validator (`journal/lanes.md`).
     pub network_transactions_per_second: u64,
@@ -48,6 +52,8 @@ impl Default for Settings {
             backlog_limit: 30_000_000,
             seal_interval_ms: None,
             lane_bytes_per_second: 60_000_000,
+            max_direct_validators: 16,
+            optimistic_tips: true,
             network_transactions_per_second: 500_000,
             forward_transactions_per_second: 50_000,
             warm_cross_checks: true,
@@ -130,6 +136,10 @@ pub enum Event {
     },
     /// Admitted transactions of clients, with form and signatures verified.
     Intake(Records<Transaction>),
+    /// The reply to [`Effect::ResubmitTransactions`].
+    Resubmitted(Records<Transaction>),
+    /// The node shuts down once [`crate::Replica::count_unsent_transactions`] is 0.
+    Stopping,
     /// A read waits for the next [`Effect::StartReads`]. One event covers all reads until then.
     ReadRequested,
     /// The reply to [`Effect::FetchBlock`], unverified. `None` if the peer lacks the block, failed or timed out.
@@ -226,7 +236,12 @@ pub enum Effect {
         peer: PublicKey,
         batches: Vec<Hash>,
     },
-    /// Deletes these batches, which may be stored again later (C30). If `resubmit`, first feed their transactions
+    /// Read this `range` of a stored batch's transactions before any later effect, for [`Event::Resubmitted`].
+    ResubmitTransactions {
+        batch: Hash,
+        range: std::ops::Range<usize>,
+    },
+    /// Deletes these batches, which may be stored again later (C31). If `resubmit`, first feed their transactions
     /// back as `Intake`, which blocks to read them.
     DropBatches {
         batches: Vec<Hash>,

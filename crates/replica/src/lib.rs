@@ -21,6 +21,7 @@ mod read_barrier;
 mod recovery;
 mod replica;
 mod round_environment;
+mod round_trips;
 mod signing;
 mod snapshot;
 mod status;

@@ -1,45 +1,65 @@
-//! The lanes: stores batches, reports held tips to the proposers, and builds and resolves cuts (C26 to C32).
+//! The lanes: routes intake into batches, stores and fetches batches, and builds and resolves cuts (C26 to C32).
 
+mod cuts;
 mod fetching;
-mod relay;
+mod forwarding;
+mod pacing;
 mod sealing;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use qledger_mempool::{CutError, ForwardBuckets, Intake, Lane, Lanes, ResolvedCut, TipReports};
+use qledger_mempool::{CutError, Lane, Lanes, LoadMeter, ResolvedCut};
+use qledger_registry::select_proposer;
 use qledger_types::{
-    Batch, BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_VALIDATORS, Message, PublicKey, SigningKey, Transaction,
-    ValidatorId,
+    Batch, BatchHeader, BatchRequest, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, SigningKey,
+    Transaction, ValidatorId,
 };
 
+use self::cuts::Cuts;
+use self::fetching::Fetches;
+use self::forwarding::Forwarder;
+use self::pacing::Pacing;
+use self::sealing::Sealer;
+use crate::Effect;
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
-use crate::{Effect, Timer};
 
-/// Tips are reported from this long before the block is due.
-const REPORT_LEAD_MS: u64 = 180;
-/// An owner whose lane has unfinalized batches and has been idle this long announces its head again.
-const ANNOUNCE_INTERVAL_MS: u64 = 3000;
-/// How long a proposer delays a due block for tip reports. Without them its cut would be empty.
-const REPORT_WAIT_MS: u64 = 200;
-/// How often a proposer with a large backlog checks whether a full block is widely held.
-const FULL_CUT_INTERVAL_MS: u64 = 10;
-/// Steps of a walk through a lane's detached batches that cost one work unit.
+/// Steps of a walk through a lane's batches that cost one work unit.
 const WALK_STEPS_PER_UNIT: usize = 64;
+/// What an observer holds while no validator takes it.
+const MAX_OBSERVER_INTAKE: u64 = 65_536;
+
+/// What the mempool's parts read in one step.
+#[derive(Clone, Copy)]
+struct View<'a> {
+    context: &'a Context,
+    lanes: &'a Lanes,
+    pacing: Pacing,
+}
+
+impl<'a> View<'a> {
+    fn new(context: &'a Context, lanes: &'a Lanes, load: &LoadMeter) -> Self {
+        Self { context, lanes, pacing: Pacing::new(context, lanes.get_active_count(), load.get_rate()) }
+    }
+
+    /// `None` unless `validator` is connected. A peer that has answered no probe counts as far.
+    fn get_round_trip_ms(&self, validator: ValidatorId) -> Option<u64> {
+        let peer = self.context.peers.get_peer(&self.context.get_key(validator))?;
+        Some(peer.round_trip_ms.map_or(pacing::MAX_ROUND_TRIP_MS, |known_ms| known_ms.min(pacing::MAX_ROUND_TRIP_MS)))
+    }
+}
 
 pub(crate) struct Mempool {
-    /// Signs the own lane's batches.
-    key: Arc<dyn SigningKey>,
     lanes: Lanes,
-    intake: Intake,
-    tip_reports: TipReports,
-    forward_buckets: ForwardBuckets,
-    fetches: fetching::Fetches,
-    /// The lanes' last ordinal at the latest report of this round.
-    reported_ordinal: Option<u64>,
-    next_report_ms: u64,
-    next_announcement_ms: u64,
-    next_cut_check_ms: u64,
+    load: LoadMeter,
+    forwarder: Forwarder,
+    sealer: Sealer,
+    fetches: Fetches,
+    cuts: Cuts,
+    /// The first proposer of the next height, unless the current block changes a penalty.
+    next_proposer: ValidatorId,
+    must_send_head: bool,
 }
 
 /// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
@@ -48,20 +68,22 @@ fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
     lane.map_or(0, |lane| (lane.count_detached_batches() / WALK_STEPS_PER_UNIT) as u32)
 }
 
+fn predict_next_proposer(context: &Context) -> ValidatorId {
+    select_proposer(&context.tip.registry, context.get_height().saturating_add(1), 0)
+}
+
 impl Mempool {
     /// `batches` are the stored ones beyond the tip.
     pub fn new(context: &Context, key: Arc<dyn SigningKey>, batches: &[BatchHeader]) -> Self {
         Self {
-            key,
             lanes: Lanes::new(&context.tip.registry, context.settings.backlog_limit, batches),
-            intake: Intake::default(),
-            tip_reports: TipReports::default(),
-            forward_buckets: ForwardBuckets::default(),
-            fetches: fetching::Fetches::default(),
-            reported_ordinal: None,
-            next_report_ms: 0,
-            next_announcement_ms: 0,
-            next_cut_check_ms: 0,
+            load: LoadMeter::default(),
+            forwarder: Forwarder::default(),
+            sealer: Sealer::new(key),
+            fetches: Fetches::default(),
+            cuts: Cuts::default(),
+            next_proposer: predict_next_proposer(context),
+            must_send_head: false,
         }
     }
 
@@ -74,37 +96,71 @@ impl Mempool {
         self.lanes.get_last_ordinal()
     }
 
+    /// The own lane's latest batch that peers may know of.
     pub fn get_own_head(&self, context: &Context) -> LaneTip {
-        context.validator.and_then(|lane| self.lanes.get_lane(lane)).map_or(LaneTip::EMPTY, Lane::get_head)
+        let lane = context.validator.and_then(|lane| self.lanes.get_lane(lane));
+        self.sealer.get_unsent_parent().or(lane.map(Lane::get_head)).unwrap_or(LaneTip::EMPTY)
+    }
+
+    /// The accepted transactions that are in no batch that peers have been sent.
+    pub fn count_unsent(&self) -> u64 {
+        self.count_unsealed().saturating_add(self.sealer.count_unsynced())
+    }
+
+    fn count_unsealed(&self) -> u64 {
+        self.forwarder.count_unsealed().saturating_add(self.sealer.count_queued())
+    }
+
+    /// The own lane must be able to take every forward that fails.
+    pub fn compute_intake_capacity(&self, context: &Context) -> u64 {
+        let capacity = match context.validator {
+            Some(lane) => self.lanes.compute_intake_capacity(lane),
+            None => context.peers.list_validators().next().map_or(0, |_| MAX_OBSERVER_INTAKE),
+        };
+        capacity.saturating_sub(self.count_unsealed())
     }
 
     /// The work units that a lane message from `sender` costs, and 0 for any other message.
     pub fn estimate_cost(&self, sender: Option<ValidatorId>, message: &Message) -> u32 {
+        let estimate_head_cost = |head| estimate_walk_cost(sender.and_then(|id| self.lanes.get_lane(id)), head);
         match message {
-            Message::Status(status) => {
-                estimate_walk_cost(sender.and_then(|id| self.lanes.get_lane(id)), status.lane_head)
-            }
-            Message::Batch(batch) => {
-                let header = batch.get_header();
-                let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
-                // In an ascending reply, a held batch can switch the preferred branch.
-                let tip = LaneTip { sequence: header.sequence, hash: batch.compute_hash() };
-                let lane = self.lanes.get_lane(header.lane);
-                estimate_walk_cost(lane, parent).max(estimate_walk_cost(lane, tip))
-            }
-            Message::BatchRequest(request) => request.batch_count.min(64).saturating_add(4),
+            Message::Status(status) => estimate_head_cost(status.lane_head),
+            Message::Lane(LaneMessage::Head(head)) => estimate_head_cost(*head),
+            Message::Lane(LaneMessage::HeaderRequest { header_count, .. }) => (header_count / 32).clamp(1, 32),
+            Message::Lane(LaneMessage::Headers(headers)) => (headers.len() / 32) as u32,
+            Message::Lane(LaneMessage::ForwardRefusal(_)) => 2,
+            Message::Batch(batch) => self.estimate_batch_cost(batch.get_header()),
+            Message::BatchRequest(request) => (request.batches.len() as u32).saturating_add(4),
             _ => 0,
         }
     }
 
+    fn estimate_batch_cost(&self, header: &BatchHeader) -> u32 {
+        estimate_walk_cost(self.lanes.get_lane(header.lane), header.get_parent_tip())
+    }
+
     pub fn add_intake(&mut self, transactions: &[Transaction]) {
-        self.intake.add_local(transactions);
+        self.forwarder.add_intake(transactions);
+    }
+
+    /// Takes back forwarded transactions that their lane did not get finalized.
+    pub fn add_resubmitted(&mut self, transactions: &[Transaction]) {
+        self.sealer.push_transactions(transactions);
+    }
+
+    pub fn record_synced(&mut self, ordinal: u64) {
+        self.sealer.record_synced(ordinal);
+    }
+
+    /// From now on the own lane refuses forwards, and seals all intake at once.
+    pub fn begin_shutdown(&mut self) {
+        self.sealer.is_stopping = true;
     }
 
     /// The owner of `lane` has announced `head`.
     pub fn receive_lane_head(&mut self, context: &Context, lane: ValidatorId, head: LaneTip) {
         self.lanes.prefer_branch(lane, head);
-        self.record_lane_head(context, lane, head);
+        self.fetches.record_head(View::new(context, &self.lanes, &self.load), lane, head, true);
     }
 
     pub fn receive_held_tips(
@@ -113,14 +169,51 @@ impl Mempool {
         sender: ValidatorId,
         tips: Vec<HeldTip>,
     ) -> Result<(), String> {
-        if tips.len() > MAX_VALIDATORS || !tips.is_sorted_by(|left, right| left.lane < right.lane) {
-            return Err(format!(
-                "{} held tips, expected at most {MAX_VALIDATORS} in strictly ascending lane order",
-                tips.len()
-            ));
+        self.cuts.receive_report(context, sender, tips)
+    }
+
+    pub fn receive_message(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ValidatorId,
+        message: LaneMessage,
+    ) {
+        let view = View::new(context, &self.lanes, &self.load);
+        match message {
+            LaneMessage::Head(head) => self.receive_lane_head(context, sender, head),
+            LaneMessage::HeaderRequest { lane, tip, header_count } => {
+                fetching::serve_headers(view, outbox, sender, LaneCut { lane, tip }, header_count)
+            }
+            LaneMessage::Headers(headers) => self.fetches.receive_headers(view, sender, &headers),
+            LaneMessage::ForwardRefusal(first_id) => {
+                self.forwarder.receive_refusal(view, outbox, &mut self.sealer, sender, first_id)
+            }
         }
-        self.tip_reports.set_report(sender, context.now.monotonic_ms, tips);
-        Ok(())
+    }
+
+    /// An observer's forward counts as local intake, but cannot use the capacity that is kept for local clients.
+    pub fn receive_forward(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        peer: PublicKey,
+        forward: &[Transaction],
+    ) {
+        let view = View::new(context, &self.lanes, &self.load);
+        let Some(first) = forward.first() else { return };
+        match context.peers.get_validator_id(&peer) {
+            Some(sender) if self.sealer.try_accept_forward(view, sender, forward) => {}
+            None if self.sealer.is_open(view, self.forwarder.count_unsealed()) => self.forwarder.add_intake(forward),
+            _ => {
+                let first_id = first.body.compute_id(&context.chain_id);
+                outbox.send_message(peer, Message::Lane(LaneMessage::ForwardRefusal(first_id)));
+            }
+        }
+    }
+
+    pub fn serve_batches(&self, outbox: &mut Outbox, peer: PublicKey, request: &BatchRequest) {
+        fetching::serve_batches(&self.lanes, outbox, peer, request);
     }
 
     /// Lists the batches of `cut`, and fetches the missing ones for the block `block_hash`.
@@ -132,73 +225,71 @@ impl Mempool {
     ) -> Result<ResolvedCut, CutError> {
         let resolved = self.lanes.resolve_cut(cut);
         if let Err(CutError::Missing(missing)) = &resolved {
-            self.require_batches(context, block_hash, missing);
+            self.fetches.require_batches(View::new(context, &self.lanes, &self.load), block_hash, missing);
         }
         resolved
     }
 
     /// C7: returns the cut of a fresh block once that is due, or earlier if it is full.
     pub fn poll_cut(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView) -> Option<Vec<LaneCut>> {
-        let (now_ms, membership) = (context.now.monotonic_ms, context.get_membership());
-        let is_due = outbox.timers.poll_timer(Timer::BlockDue, round.due_ms);
-        if !is_due {
-            if !self.lanes.may_fill_block() || !outbox.timers.poll_timer(Timer::FullCutCheck, self.next_cut_check_ms) {
-                return None;
-            }
-            self.next_cut_check_ms = outbox.timers.start_timer(Timer::FullCutCheck, FULL_CUT_INTERVAL_MS);
-        }
-        self.tip_reports.set_report(context.validator?, now_ms, self.lanes.list_held_tips());
-        let wait_end_ms = round.round_start_ms.max(round.due_ms).saturating_add(REPORT_WAIT_MS);
-        if !self.tip_reports.has_fresh_supermajority(membership, now_ms)
-            && !outbox.timers.poll_timer(Timer::TipReportWait, wait_end_ms)
-        {
-            return None;
-        }
-        let cut = self.tip_reports.build_cut(membership, &self.lanes);
-        (is_due || cut.is_full).then_some(cut.lanes)
+        let own_head = LaneCut { lane: context.validator?, tip: self.get_own_head(context) };
+        self.cuts.poll_cut(View::new(context, &self.lanes, &self.load), outbox, round, own_head)
     }
 
-    pub fn require_report(&mut self) {
-        (self.reported_ordinal, self.next_report_ms) = (None, 0);
-    }
-
-    pub fn receive_batch(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey, batch: Arc<Batch>) {
-        let (header, hash) = (batch.get_header().content, batch.compute_hash());
-        let tip = LaneTip { sequence: header.sequence, hash };
-        let is_ascending = self.fetches.is_in_ascending_reply(peer, &header);
-        let is_exempt = self.fetches.follow_block_reply(peer, &header, hash)
-            || (is_ascending && self.is_parent_preferred(&header) && self.lanes.try_charge_reserve(&header));
-        let ordinal = self.lanes.admit_batch(&header, is_exempt);
-        let is_refused = ordinal.is_none() && self.lanes.exceeds_quota(&header);
-        // Neither an ascending reply nor a refused batch that anyone can relay again may lower the fetch's target.
-        if is_ascending {
-            self.follow_ascending_reply(&header, tip);
-        } else if ordinal.is_some() || (is_refused && peer == context.get_key(header.lane)) {
-            self.record_lane_head(context, header.lane, tip);
-        }
-        self.record_batch(context, peer, &header, is_refused);
-        if let Some(ordinal) = ordinal {
-            outbox.push_effect(Effect::StoreBatch { batch, ordinal });
+    /// A relay cannot be charged for the owner's detached branch, so a batch that would walk one is left to a fetch.
+    pub fn receive_relayed_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Arc<Batch>) {
+        let header = batch.get_header();
+        if self.estimate_batch_cost(header) == 0 {
+            self.receive_batch(context, outbox, batch);
+        } else if let Some(tip) = self.lanes.check_batch(header) {
+            self.fetches.record_head(View::new(context, &self.lanes, &self.load), header.lane, tip, false);
         }
     }
 
-    fn set_quota_clock(&mut self, context: &Context) {
+    pub fn receive_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Arc<Batch>) {
+        let (header, now_ms) = (batch.get_header().content, context.now.monotonic_ms);
+        let Some(tip) = self.lanes.check_batch(&header) else { return };
+        self.set_clock(context);
+        let ordinal = self.lanes.admit_batch(&header, self.fetches.is_needed_by_block(header.lane, &tip));
+        let view = View::new(context, &self.lanes, &self.load);
+        self.fetches.record_head(view, header.lane, tip, ordinal.is_some());
+        let Some(ordinal) = ordinal else { return };
+        if !self.fetches.record_batch(view, header.lane, &tip) {
+            self.load.record_transactions(now_ms, header.transaction_count.into());
+        }
+        self.forwarder.pending.record_batch(header.lane, tip, batch.get_transactions(), now_ms);
+        outbox.push_effect(Effect::StoreBatch { batch, ordinal });
+    }
+
+    fn set_clock(&mut self, context: &Context) {
         self.lanes.set_quota_clock(context.now.monotonic_ms, context.settings.network_transactions_per_second);
+        self.load.record_transactions(context.now.monotonic_ms, 0);
     }
 
     pub fn finalize_lanes(&mut self, context: &Context, outbox: &mut Outbox) {
-        self.set_quota_clock(context);
+        self.set_clock(context);
+        self.forwarder.resubmit_skipped(View::new(context, &self.lanes, &self.load), outbox, self.cuts.get_cut_ms());
         for (lane, mut orphans) in self.lanes.finalize_tips(&context.tip.registry) {
+            let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
+            self.forwarder.resubmit_orphaned(outbox, lane, &hashes);
             let resubmit = context.get_key(lane) == context.public_key;
             if resubmit {
                 orphans.certain.append(&mut orphans.possible);
             }
             outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
         }
+        self.forwarder.forget_finalized(&self.lanes);
         self.fetches.select_block(None);
+        self.next_proposer = predict_next_proposer(context);
     }
 
-    /// Seals, reports and fetches what is due. Returns whether the own lane's head must be announced again.
+    /// A round or a connection has started, so the proposers may lack the own head and report.
+    pub fn require_report(&mut self) {
+        self.cuts.require_report();
+        self.must_send_head = true;
+    }
+
+    /// Forwards, seals, reports and fetches what is due. Returns whether the own lane's head must be announced again.
     pub fn advance_lanes(
         &mut self,
         context: &Context,
@@ -206,36 +297,31 @@ impl Mempool {
         round: &RoundView,
         is_caught_up: bool,
     ) -> bool {
-        self.set_quota_clock(context);
-        let Some(lane) = context.validator else {
-            self.relay_intake(context, outbox);
-            return false;
-        };
-        if is_caught_up {
-            self.seal_intake(context, outbox, round, lane);
+        self.set_clock(context);
+        self.sealer.is_caught_up = is_caught_up;
+        let view = View::new(context, &self.lanes, &self.load);
+        if is_caught_up || context.validator.is_none() {
+            self.forwarder.advance_forwards(view, outbox, &mut self.sealer);
         }
-        self.report_tips(context, outbox, round);
-        self.request_batches(context, outbox, round);
-        let has_backlog = self.lanes.get_lane(lane).is_some_and(|lane| lane.get_batch_count() > 0);
-        let must_announce = has_backlog && outbox.timers.poll_timer(Timer::LaneAnnouncement, self.next_announcement_ms);
-        if must_announce {
-            self.next_announcement_ms = outbox.timers.start_timer(Timer::LaneAnnouncement, ANNOUNCE_INTERVAL_MS);
-        }
-        must_announce
-    }
+        let Some(lane) = context.validator else { return false };
+        let sealed_count = self.sealer.seal_batches(context, outbox, view.pacing, round, &mut self.lanes);
+        self.load.record_transactions(context.now.monotonic_ms, sealed_count);
 
-    fn report_tips(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView) {
-        let ordinal = Some(self.lanes.get_last_ordinal());
-        if self.reported_ordinal == ordinal || round.has_proposal {
-            return;
+        let view = View::new(context, &self.lanes, &self.load);
+        let upcoming_proposer = if round.has_proposal { self.next_proposer } else { round.proposers[0] };
+        self.sealer.send_batches(view, outbox, upcoming_proposer, |id| !self.forwarder.is_avoided(context, id));
+        for unavailable_lane in self.fetches.send_requests(view, outbox, round) {
+            self.cuts.suspect_lane(context, unavailable_lane);
         }
-        let may_be_full = self.lanes.may_fill_block();
-        let window_start_ms = if may_be_full { 0 } else { round.due_ms.saturating_sub(REPORT_LEAD_MS) };
-        if outbox.timers.poll_timer(Timer::TipReport, window_start_ms.max(self.next_report_ms)) {
-            let interval_ms = (context.get_membership().validators.len() as u64 / 8).clamp(4, 40);
-            self.next_report_ms = context.now.monotonic_ms.saturating_add(interval_ms);
-            self.reported_ordinal = ordinal;
-            outbox.send_to_proposers(context, round.proposers, &Message::HeldTips(self.lanes.list_held_tips()));
+        let proposers = [round.proposers[0], round.proposers[1], self.next_proposer];
+        self.cuts.send_report(view, outbox, round, proposers);
+
+        let has_backlog = self.lanes.get_lane(lane).is_some_and(|lane| lane.get_batch_count() > 0);
+        // No later batch may follow to reveal that a relay dropped the last one.
+        if std::mem::take(&mut self.must_send_head) && has_backlog && !view.pacing.is_direct {
+            let head = Message::Lane(LaneMessage::Head(self.get_own_head(context)));
+            outbox.send_to_proposers(context, round.proposers, &head);
         }
+        has_backlog && self.sealer.poll_announcement(outbox)
     }
 }

@@ -45,6 +45,9 @@ pub(crate) struct Peer {
     /// The round of its lock at that height, from a recovery statement.
     pub lock_round: Option<Round>,
     pub is_diverged: bool,
+    /// The shortest one measured on this connection.
+    pub round_trip_ms: Option<u64>,
+    pub probe: crate::round_trips::ProbeState,
     deferred: VecDeque<Message>,
     period_start_ms: u64,
     work_done: u32,

@@ -24,6 +24,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::read_barrier::{ReadBarrier, SigningPosition};
 use crate::recovery::Recovery;
+use crate::round_trips::{RoundTrips, receive_probe};
 use crate::signing::{Purpose, SignerClient};
 use crate::timers::Timers;
 use crate::upgrades::Upgrades;
@@ -45,6 +46,7 @@ pub struct Replica {
     pub(crate) fork_detector: ForkDetector,
     read_barrier: ReadBarrier,
     upgrades: Upgrades,
+    round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
     /// The value of `PeerStatus::is_diverged` that the peers were last sent.
@@ -79,6 +81,7 @@ impl Replica {
             fork_detector: ForkDetector::new(&context, boot.fork),
             read_barrier: ReadBarrier::new(boot.nonce),
             upgrades: Upgrades::default(),
+            round_trips: RoundTrips::default(),
             has_new_round: false,
             was_diverged: false,
             context,
@@ -128,6 +131,11 @@ impl Replica {
         crate::snapshot::build_status(self, now)
     }
 
+    /// The accepted transactions that would be lost if the node stopped now.
+    pub fn count_unsent_transactions(&self) -> u64 {
+        self.mempool.count_unsent()
+    }
+
     /// Checks that `declaration` is a new swap of this node's validator.
     pub fn check_declaration(&self, declaration: &Signed<Declaration>) -> Result<(), String> {
         self.execution.check_declaration(&self.context, declaration)
@@ -168,10 +176,13 @@ impl Replica {
             Event::Message { peer, message } if message.is_bulk() => {
                 self.reject_input(peer, "an unverified bulk message".into())
             }
+            Event::Message { peer, message: Message::Probe(probe) } => receive_probe(context, outbox, peer, probe),
             Event::Message { peer, message } | Event::Bulk { peer, message: VerifiedBulk(message) } => {
                 self.receive_message(peer, message)
             }
             Event::Intake(transactions) => self.mempool.add_intake(&transactions),
+            Event::Resubmitted(transactions) => self.mempool.add_resubmitted(&transactions),
+            Event::Stopping => self.mempool.begin_shutdown(),
             Event::ReadRequested => self.read_barrier.request_barrier(),
             Event::BlockFetched { peer, height, finalized } => {
                 self.block_sync.receive_fetched_block(context, peer, height, finalized);
@@ -188,7 +199,10 @@ impl Replica {
                 self.signer.start_signer(context, outbox);
                 self.recovery.reset_signer();
             }
-            Event::BatchesSynced { ordinal } => self.execution.record_synced(ordinal),
+            Event::BatchesSynced { ordinal } => {
+                self.execution.record_synced(ordinal);
+                self.mempool.record_synced(ordinal);
+            }
             Event::Committed { height } => context.durable_height = context.durable_height.max(height),
             Event::ExecutorOutdated(executor) => self.execution.record_outdated(executor),
             Event::ExecutorReady(executor) => self.execution.record_ready(executor),
@@ -243,6 +257,7 @@ impl Replica {
         }
         self.advance_signer();
         self.advance_block_sync();
+        self.round_trips.advance_probes(&mut self.context, &mut self.outbox);
 
         let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round_view());
         self.consensus.store_disputed(outbox);

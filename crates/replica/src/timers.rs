@@ -17,12 +17,14 @@ pub enum Timer {
     // Mempool.
     BlockDue,
     FullCutCheck,
-    TipReportWait,
     TipReport,
     LaneAnnouncement,
     Seal,
     SealWindow,
     BatchFetch,
+    Forward,
+    ForwardTimeout,
+    Probe,
     // Execution.
     CrossCheckWait,
     ExecutorRestart,

@@ -4,7 +4,7 @@ use qledger_types::{Message, PublicKey};
 
 use crate::Event;
 
-/// A `Batch` or `Forward` with well-formed, validly signed transactions. A batch is also signed by its `signer`.
+/// A batch or forward with well-formed, validly signed transactions. A batch is also signed by its `signer`.
 #[derive(Debug, Clone)]
 pub struct VerifiedBulk(pub(crate) Message);
 

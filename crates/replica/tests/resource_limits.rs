@@ -6,8 +6,9 @@ use qledger_registry::{build_header, select_proposer};
 use qledger_replica::{Boot, Effect, Event, Now, Replica, Settings};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
 use qledger_types::{
-    Batch, BatchRequest, Block, Body, ChainTip, ChainVerifier, Hash, Height, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS,
-    Message, PeerStatus, Proposal, PublicKey, Records, SecretKey, Signable, Transaction, ValidatorId,
+    Batch, BatchRequest, Block, Body, ChainTip, ChainVerifier, Hash, Height, LaneCut, LaneMessage, LaneTip,
+    MAX_BATCH_TRANSACTIONS, Message, PeerStatus, Proposal, PublicKey, Records, RelayedBatch, SecretKey, Signable,
+    Transaction, ValidatorId,
 };
 
 /// The parent of a batch that can never be finalized.
@@ -97,17 +98,12 @@ fn build_lane_tip(batch: &Batch) -> LaneTip {
     LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
 }
 
-fn find_batch_request(effects: Vec<Effect>) -> Option<BatchRequest> {
-    effects.into_iter().find_map(|effect| match effect {
-        Effect::Send { message: Message::BatchRequest(request), .. } => Some(request),
-        _ => None,
-    })
-}
-
 #[test]
 fn only_the_proposed_batches_are_exempt_from_the_quota() {
     let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
-    assert!(fixture.send_batch(&fixture.seal_batch(MISSING_PARENT, 1, MAX_BATCH_TRANSACTIONS)));
+    for parent in [MISSING_PARENT, LaneTip::EMPTY] {
+        assert!(fixture.send_batch(&fixture.seal_batch(parent, 1, MAX_BATCH_TRANSACTIONS)));
+    }
     let parent = fixture.seal_batch(LaneTip::EMPTY, 1, 1);
     let [proposed, fork] = [2, 3].map(|fill_byte| fixture.seal_batch(build_lane_tip(&parent), fill_byte, 1));
     assert!(!fixture.send_batch(&proposed));
@@ -119,7 +115,9 @@ fn only_the_proposed_batches_are_exempt_from_the_quota() {
     let block = Arc::new(Block { header, body });
     fixture.send_message(fixture.owner, Message::Proposal { proposal, block, justification: None });
     fixture.advance_time(100);
-    assert_eq!([fork, proposed, parent].map(|batch| fixture.send_batch(&batch)), [false, true, true]);
+    let headers = vec![proposed.get_header().content, parent.get_header().content];
+    fixture.send_message(fixture.owner, Message::Lane(LaneMessage::Headers(headers)));
+    assert_eq!([fork, parent, proposed].map(|batch| fixture.send_batch(&batch)), [false, true, true]);
 }
 
 #[test]
@@ -135,43 +133,37 @@ fn long_detached_branch_exhausts_the_work_budget() {
     assert!(fixture.send_batch(&refused.expect("2,048 walks in one second exceed the budget")));
 }
 
-/// Each request walks the detached branch, and the owner can answer with batches that are already held.
-#[test]
-fn long_detached_branch_delays_the_next_request() {
-    let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
-    let preferred = fixture.store_branch(LaneTip::EMPTY, 1, 64);
-    fixture.store_branch(LaneTip { sequence: 100, ..MISSING_PARENT }, 1, MAX_BATCH_TRANSACTIONS - 64);
-    assert!(!fixture.send_batch(&fixture.seal_batch(MISSING_PARENT, 1, 1)));
-    assert_eq!(find_batch_request(fixture.advance_time(300)).unwrap().tip, LaneTip { sequence: 96, hash: Hash::ZERO });
-    // An unlinked first batch restarts the fetch at the finalized tip.
-    fixture.send_batch(&fixture.seal_batch(LaneTip { sequence: 64, ..MISSING_PARENT }, 1, 1));
-    assert_eq!(find_batch_request(fixture.advance_time(1000)).unwrap().tip.sequence, 32);
-
-    let effects = fixture.send_message(fixture.owner, Message::Batch(Arc::clone(&preferred[31])));
-    assert_eq!(find_batch_request(effects), None);
-    assert_eq!(find_batch_request(fixture.advance_time(10)).unwrap().tip.sequence, 64);
-}
-
-/// In an ascending reply, a held batch makes its branch the preferred one, which walks its descendants.
+/// An announced head makes its branch the preferred one, which walks both branches.
 #[test]
 fn switches_between_long_branches_exhaust_the_work_budget() {
-    let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
+    let mut fixture = Fixture::new(Settings::default());
     let branches = [1, 2].map(|fill_byte| fixture.store_branch(LaneTip::EMPTY, fill_byte, MAX_BATCH_TRANSACTIONS / 2));
-    assert!(!fixture.send_batch(&fixture.seal_batch(LaneTip { sequence: 5000, ..MISSING_PARENT }, 1, 1)));
-    fixture.advance_time(1000);
-    fixture.send_batch(&fixture.seal_batch(LaneTip { sequence: 2048, ..MISSING_PARENT }, 1, 1));
-    assert_eq!(find_batch_request(fixture.advance_time(1000)).unwrap().tip, LaneTip { sequence: 32, hash: Hash::ZERO });
-
-    let request = BatchRequest { lane: fixture.lane, tip: build_lane_tip(&branches[0][0]), batch_count: 1 };
+    let request = BatchRequest { lane: fixture.lane, batches: vec![build_lane_tip(&branches[0][0])] };
     let is_served = |fixture: &mut Fixture| {
-        let effects = fixture.send_message(fixture.owner, Message::BatchRequest(request));
+        let effects = fixture.send_message(fixture.owner, Message::BatchRequest(request.clone()));
         effects.iter().any(|effect| matches!(effect, Effect::SendBatches { .. }))
     };
     assert!(is_served(&mut fixture));
     for branch in branches.iter().cycle().take(300) {
-        fixture.send_batch(&branch[0]);
+        fixture.send_message(fixture.owner, Message::Lane(LaneMessage::Head(build_lane_tip(&branch[0]))));
     }
     assert!(!is_served(&mut fixture));
+}
+
+/// Otherwise an owner could have the requests and certificates of honest relays dropped.
+#[test]
+fn relay_is_not_charged_for_a_detached_branch() {
+    let mut fixture = Fixture::new(Settings::default());
+    let (relay, mut parent) = (derive_validator_key((fixture.lane + 2) % 4).get_public_key(), MISSING_PARENT);
+    fixture.replica.step(fixture.now, Event::PeerConnected(relay));
+    let request = BatchRequest { lane: fixture.lane, batches: vec![build_lane_tip(&fixture.seal_batch(parent, 1, 1))] };
+    for _ in 0..2048 {
+        let batch = fixture.seal_batch(parent, 1, 1);
+        parent = build_lane_tip(&batch);
+        fixture.send_message(relay, Message::RelayedBatch(RelayedBatch { targets: Vec::new(), batch }));
+    }
+    let effects = fixture.send_message(relay, Message::BatchRequest(request));
+    assert!(effects.iter().any(|effect| matches!(effect, Effect::SendBatches { .. })));
 }
 
 #[test]
@@ -181,21 +173,4 @@ fn observer_claim_prompts_one_request_and_does_not_delay_a_validator() {
     fixture.replica.step(fixture.now, Event::PeerConnected(observer));
     assert_eq!(fixture.claim_height(observer, Height::MAX), [1]);
     assert_eq!(fixture.claim_height(fixture.owner, 1), [1]);
-}
-
-#[test]
-fn forwards_are_limited_for_each_sender() {
-    // Each of the three peers may forward 10 transactions per second, and 600 at once.
-    let mut fixture = Fixture::new(Settings {
-        network_transactions_per_second: 40,
-        forward_transactions_per_second: 30,
-        ..Settings::default()
-    });
-    let (flooder, other) = (fixture.owner, derive_validator_key((fixture.lane + 2) % 4).get_public_key());
-    let mut count_accepted = |peer| {
-        let capacity = fixture.replica.get_status(fixture.now).intake_capacity;
-        fixture.send_message(peer, Message::Forward(build_transactions(1, 300)));
-        capacity - fixture.replica.get_status(fixture.now).intake_capacity
-    };
-    assert_eq!([flooder, flooder, flooder, other].map(&mut count_accepted), [300, 300, 0, 300]);
 }

@@ -51,6 +51,10 @@ impl Signable for BatchHeader {
 }
 
 impl BatchHeader {
+    pub fn get_parent_tip(&self) -> LaneTip {
+        LaneTip { sequence: self.sequence.saturating_sub(1), hash: self.parent }
+    }
+
     pub fn compute_hash(&self) -> Hash {
         Hash::from_value(HashTag::Batch, self)
     }

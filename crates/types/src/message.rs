@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Block, Certificate, ChainMessage, Hash, Height, LaneTip, Operation, Proposal, ReadMessage, Records,
-    RecoveryStatement, Round, RoundCertificate, Signed, Timeout, Transaction, ValidatorId, Vote,
+    Batch, BatchRequest, Block, Certificate, ChainMessage, Hash, Height, LaneTip, Operation, Proposal, ReadMessage,
+    Records, RecoveryStatement, Round, RoundCertificate, Signed, Timeout, Transaction, ValidatorId, Vote,
 };
 
 /// The limit on an encoded [`Message`]. A full batch takes 0.7 MiB, and a proposal for 2,048 validators under 1 MiB.
@@ -29,7 +29,7 @@ pub struct PeerStatus {
     pub is_diverged: bool,
 }
 
-/// The head of one lane as the sender holds it. It is small, because a proposer receives one per lane and validator.
+/// The head of one lane as the sender holds it. It is small, because a proposer may receive one per lane and validator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldTip {
     pub lane: ValidatorId,
@@ -43,15 +43,6 @@ impl HeldTip {
     pub fn new(lane: ValidatorId, tip: LaneTip) -> Self {
         Self { lane, sequence: tip.sequence as u32, fingerprint: tip.hash.0.first_chunk().copied() }
     }
-}
-
-/// Asks for the batch `tip` and its ancestors, newest first, `batch_count` in all. If `tip.hash` is zero, it asks
-/// for the same sequence numbers of the owner's branch, oldest first, and only the owner answers.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BatchRequest {
-    pub lane: ValidatorId,
-    pub tip: LaneTip,
-    pub batch_count: u32,
 }
 
 /// A block on which over two thirds of the stake prevoted in a failed round.
@@ -97,7 +88,7 @@ pub enum Message {
     HeldTips(Vec<HeldTip>),
     BatchRequest(BatchRequest),
     Batch(Arc<Batch>),
-    /// Intake that an overloaded entry node asks the receiver to put into its own lane.
+    /// Intake that an entry node asks the receiver to put into its own lane.
     Forward(Records<Transaction>),
     Read(ReadMessage),
     Chain(ChainMessage),
@@ -109,6 +100,9 @@ pub enum Message {
     RoundCertificate(Arc<RoundCertificate>),
     Disputed(Arc<DisputedBlock>),
     RuleSupport(crate::RuleSupport),
+    RelayedBatch(crate::RelayedBatch),
+    Lane(crate::LaneMessage),
+    Probe(crate::Probe),
 }
 
 impl Message {
@@ -124,6 +118,13 @@ impl Message {
 
     /// Bulk messages use their own connection, so that votes never queue behind them.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Batch(_) | Self::Forward(_))
+        matches!(self, Self::Batch(_) | Self::RelayedBatch(_) | Self::Forward(_))
+    }
+
+    pub fn get_batch(&self) -> Option<&Arc<Batch>> {
+        match self {
+            Self::Batch(batch) | Self::RelayedBatch(crate::RelayedBatch { batch, .. }) => Some(batch),
+            _ => None,
+        }
     }
 }

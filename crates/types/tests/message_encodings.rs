@@ -94,7 +94,14 @@ fn list_lane_messages() -> Vec<Message> {
     let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(0), VALIDATOR, LANE_TIP, transactions.clone());
     vec![
         Message::HeldTips(vec![HeldTip { lane: 1, sequence: 2, fingerprint: None }, HeldTip::new(VALIDATOR, LANE_TIP)]),
-        Message::BatchRequest(BatchRequest { lane: VALIDATOR, tip: LANE_TIP, batch_count: 0x22 }),
+        Message::BatchRequest(BatchRequest { lane: VALIDATOR, batches: vec![LANE_TIP] }),
+        Message::RelayedBatch(RelayedBatch { targets: vec![1, 2], batch: Arc::new(batch.clone()) }),
+        Message::Lane(LaneMessage::Head(LANE_TIP)),
+        Message::Lane(LaneMessage::HeaderRequest { lane: VALIDATOR, tip: LANE_TIP, header_count: 0x22 }),
+        Message::Lane(LaneMessage::Headers(vec![batch.get_header().content])),
+        Message::Lane(LaneMessage::ForwardRefusal(transactions[0].body.compute_id(&CHAIN_ID))),
+        Message::Probe(Probe::Ping { sent_ms: 0x23 }),
+        Message::Probe(Probe::Pong { sent_ms: 0x23 }),
         Message::Batch(Arc::new(batch)),
         Message::Forward(transactions),
     ]

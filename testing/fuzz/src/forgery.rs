@@ -106,7 +106,12 @@ pub fn build_message(template: &Template, history: &[Message], tip: &ChainTip) -
         Template::BatchRequest { lane, batch_count } => {
             let lane = usize::from(*lane) % VALIDATOR_COUNT;
             let tip = tip.registry.progress.lane_tips[lane];
-            Message::BatchRequest(BatchRequest { lane: lane as u16, tip, batch_count: *batch_count })
+            let (lane, header_count) = (lane as u16, *batch_count);
+            if header_count as usize > qledger_types::MAX_REQUESTED_BATCHES {
+                Message::Lane(qledger_types::LaneMessage::HeaderRequest { lane, tip, header_count })
+            } else {
+                Message::BatchRequest(BatchRequest { lane, batches: vec![tip; header_count as usize] })
+            }
         }
         Template::Forward { transaction_count } => Message::Forward(build_transactions(*transaction_count)),
     })

@@ -7,7 +7,8 @@ use qledger_registry::build_header;
 use qledger_replica::Event;
 use qledger_types::{
     Batch, Block, Choice, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message, Outputs, PeerStatus,
-    Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, Round, Signable, Timeout, ValidatorId, Vote,
+    Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, RelayedBatch, Round, Signable, Timeout, ValidatorId,
+    Vote,
 };
 use rustc_hash::FxHashMap;
 
@@ -178,7 +179,7 @@ impl World {
     fn alter_message(&mut self, node: NodeIndex, message: &Rc<Message>) -> Option<Rc<Message>> {
         let altered = match &**message {
             Message::Proposal { proposal, block, .. } => self.alter_proposal(node, proposal, block),
-            Message::Batch(batch) => {
+            Message::Batch(batch) | Message::RelayedBatch(RelayedBatch { batch, .. }) => {
                 let header = batch.get_header();
                 let is_own = header.lane == self.nodes[node].validator;
                 if is_own {

@@ -22,8 +22,8 @@ struct Submission {
     node: NodeIndex,
     incarnation: u64,
     time_ms: u64,
-    /// Forwarding is best effort.
-    is_forwarded: bool,
+    /// An observer cannot check what becomes of its forwards.
+    is_at_observer: bool,
 }
 
 #[derive(Default)]
@@ -49,12 +49,6 @@ impl Clients {
         Transaction { body, signature: Signature::ZERO }
     }
 
-    pub fn record_forwarded(&mut self, transactions: &[Transaction]) {
-        for transaction in transactions {
-            self.pending.entry(transaction.body.reference).and_modify(|pending| pending.is_forwarded = true);
-        }
-    }
-
     pub fn find_pending(&self) -> Option<(Reference, NodeIndex)> {
         self.pending.first_key_value().map(|(reference, pending)| (*reference, pending.node))
     }
@@ -72,6 +66,7 @@ impl World {
         if !accepts_intake {
             return Ok(());
         }
+        let is_at_observer = self.get_status(node).is_some_and(|status| status.validator.is_none());
         let retries = self.clients.pending.values().filter(|pending| self.needs_retry(pending));
         let mut transactions: Vec<Transaction> = retries.map(|pending| pending.transaction).collect();
         if self.now_ms < self.scenario.heal_ms + TRAILING_LOAD_MS {
@@ -79,17 +74,17 @@ impl World {
         }
         for transaction in transactions.iter().copied() {
             let (id, incarnation) = (transaction.body.compute_id(&self.chain_id), self.nodes[node].incarnation);
-            let pending = Submission { transaction, id, node, incarnation, time_ms: self.now_ms, is_forwarded: false };
+            let pending = Submission { transaction, id, node, incarnation, time_ms: self.now_ms, is_at_observer };
             self.clients.pending.insert(transaction.body.reference, pending);
         }
         if transactions.is_empty() { Ok(()) } else { self.step_node(node, Event::Intake(transactions[..].into())) }
     }
 
-    /// A transaction that an honest validator keeps in its own lane must finalize without a retry, unless it crashes.
+    /// A transaction that an honest validator has accepted must finalize without a retry, unless it crashes.
     fn needs_retry(&self, pending: &Submission) -> bool {
         let entry_node = &self.nodes[pending.node];
         self.now_ms >= pending.time_ms + RETRY_DELAY_MS
-            && (pending.is_forwarded
+            && (pending.is_at_observer
                 || entry_node.is_byzantine
                 || entry_node.incarnation != pending.incarnation
                 || self.checker.get_membership().get_active(entry_node.validator).is_none())

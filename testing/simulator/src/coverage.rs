@@ -37,6 +37,7 @@ define_counters! {
     DoubleProposalExposed, DoubleProposalRecorded, DoubleVoteRecorded, LateProposalRelayed, StoredProposalCompared,
     InvalidInputRejected, BlockFetched, StateInstalled,
     BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
+    ForwardRefused, ForwardResubmitted, BatchRelayed, HeadersServed, TipsReported,
     DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance,
 }
 

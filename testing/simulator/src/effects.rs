@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qledger_replica::{Effect, Event, Report, StoredCertificate};
-use qledger_types::{Batch, Hash, Message, PublicKey};
+use qledger_types::{Batch, Hash, Message, PublicKey, RelayedBatch};
 
 use crate::node::{Input, NodeIndex};
 use crate::world::{World, trace};
@@ -78,6 +78,11 @@ impl World {
                     self.emit_message(node, Some(peer), Message::Batch(batch))?;
                 }
             }
+            Effect::ResubmitTransactions { batch, range } => {
+                self.coverage.increment_count(Counter::ForwardResubmitted);
+                let transactions = self.load_batches(node, &[batch])?[0].get_transactions()[range].into();
+                self.schedule_event(node, 1, Event::Resubmitted(transactions));
+            }
             Effect::DropBatches { batches, resubmit } => self.drop_batches(node, &batches, resubmit)?,
             Effect::StartExecutor { executor, .. } => self.start_executor(node, executor),
             Effect::StopExecutor(executor) => _ = self.nodes[node].get_process().executors.remove(&executor),
@@ -142,6 +147,19 @@ impl World {
                 require!(!self.checker.is_batch_finalized(hash), "P2: node {node} dropped finalized batch {hash:?}");
             }
             self.nodes[node].disk.drop_batch(hash);
+        }
+        Ok(())
+    }
+
+    /// What the node's I/O layer does with a batch before the replica receives it.
+    pub fn relay_batch(&mut self, node: NodeIndex, peer: PublicKey, relayed: &RelayedBatch) -> Checked {
+        let membership = Arc::clone(&self.get_node_tip(node).registry.membership);
+        let (limiter, settings) = (&mut self.nodes[node].get_process().relay_limiter, &self.scenario.settings);
+        let targets = limiter.admit_request(&membership, settings.lane_bytes_per_second, self.now_ms, peer, relayed);
+        for target in targets.into_iter().flatten() {
+            self.coverage.increment_count(Counter::BatchRelayed);
+            let copy = RelayedBatch { targets: Vec::new(), batch: Arc::clone(&relayed.batch) };
+            self.emit_message(node, Some(target), Message::RelayedBatch(copy))?;
         }
         Ok(())
     }

@@ -65,6 +65,7 @@ pub struct Process {
     /// The process crashes instead of starting the effect after this many more.
     pub crash_countdown: Option<u32>,
     pub paused_inputs: Option<Vec<Input>>,
+    pub relay_limiter: qledger_mempool::RelayLimiter,
     pub reads: crate::reads::Reads,
     pub fetched_state: Option<Vec<(Arc<qledger_types::FinalizedBlock>, Arc<ChainTip>)>>,
     tick_ms: u64,
@@ -185,6 +186,7 @@ impl World {
             named_proposals: FxHashMap::default(),
             crash_countdown: None,
             paused_inputs: None,
+            relay_limiter: Default::default(),
             reads: Default::default(),
             fetched_state: None,
             tick_ms: u64::MAX,
@@ -243,6 +245,9 @@ impl World {
                 // Votes forged under its key would make a Byzantine replica abstain or jump to a flooded round.
                 let machine = &self.nodes[node];
                 match &mut message {
+                    Message::RelayedBatch(relayed) if !relayed.targets.is_empty() => {
+                        self.relay_batch(node, peer, relayed)?
+                    }
                     Message::RecoveryAnswer(answer) if machine.is_byzantine => answer.latest_vote = None,
                     Message::Vote { vote, .. } if machine.is_byzantine && vote.validator == machine.validator => {
                         return Ok(());

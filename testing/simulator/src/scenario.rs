@@ -230,6 +230,10 @@ impl Scenario {
             };
             scenario.faults.retain(|fault| !excluded.contains(fault));
         }
+        if seed.is_multiple_of(3) {
+            scenario.settings.max_direct_validators = 0;
+        }
+        scenario.settings.optimistic_tips = seed % 11 != 10;
         if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
             scenario.use_small_quotas();
             scenario.behaviors.push(Behavior::FloodLanes);

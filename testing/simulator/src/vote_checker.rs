@@ -143,10 +143,14 @@ impl World {
             Message::RoundCertificate(_) => self.coverage.increment_count(Counter::RoundCertificateSent),
             Message::Disputed(_) => self.coverage.increment_count(Counter::DisputeCertificateSent),
             Message::LateProposal(_) => self.coverage.increment_count(Counter::LateProposalRelayed),
-            Message::Forward(transactions) => {
-                self.coverage.increment_count(Counter::IntakeForwarded);
-                self.clients.record_forwarded(transactions);
+            Message::Forward(_) => self.coverage.increment_count(Counter::IntakeForwarded),
+            Message::Lane(qledger_types::LaneMessage::ForwardRefusal(_)) => {
+                self.coverage.increment_count(Counter::ForwardRefused)
             }
+            Message::Lane(qledger_types::LaneMessage::Headers(_)) => {
+                self.coverage.increment_count(Counter::HeadersServed)
+            }
+            Message::HeldTips(_) => self.coverage.increment_count(Counter::TipsReported),
             _ => {}
         }
         Ok(())

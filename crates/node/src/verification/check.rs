@@ -22,7 +22,7 @@ impl Checker {
         for (index, work) in group.iter().enumerate() {
             match self.check_form(work) {
                 Ok(()) => well_formed.push(index),
-                Err(reason) => results[index] = CheckResult::InvalidMessage(reason),
+                Err(reason) => results[index] = self.assign_blame(work, reason),
             }
         }
         let is_valid = |indexes: &[usize]| {
@@ -31,11 +31,22 @@ impl Checker {
         for position in find_invalid(&well_formed, &is_valid) {
             let index = well_formed[position];
             results[index] = match group[index] {
-                Work::Message { .. } => CheckResult::InvalidMessage("a transaction's signature is invalid".into()),
+                Work::Message { .. } => self.assign_blame(group[index], "a transaction's signature is invalid".into()),
                 Work::Intake { .. } => CheckResult::InvalidIntake,
             };
         }
         results
+    }
+
+    /// A relay has checked only the header's signature.
+    fn assign_blame(&self, work: &Work, reason: String) -> CheckResult {
+        if let Work::Message { message: Message::RelayedBatch(relayed), .. } = work
+            && let header = relayed.batch.get_header()
+            && header.is_signed_by(&header.signer, &ChainVerifier(self.chain_id))
+        {
+            return CheckResult::InvalidPayload(header.signer, reason);
+        }
+        CheckResult::InvalidMessage(reason)
     }
 
     pub fn find_invalid_transactions(&self, transactions: &[Transaction]) -> Vec<usize> {
@@ -50,7 +61,7 @@ impl Checker {
     /// Everything except the transactions' signatures. The API checks the form of intake itself.
     fn check_form(&self, work: &Work) -> Result<(), String> {
         let Work::Message { message, .. } = work else { return Ok(()) };
-        if let Message::Batch(batch) = message {
+        if let Some(batch) = message.get_batch() {
             let header = batch.get_header();
             if !header.is_signed_by(&header.signer, &ChainVerifier(self.chain_id)) {
                 return Err(format!("batch {} of lane {} has an invalid signature", header.sequence, header.lane));

@@ -25,8 +25,8 @@ use crate::metrics::Metrics;
 /// still leaves a verification thread a quarter of a contended core.
 const NICE_VALUE: i32 = 5;
 
-/// Receives the verified message, or why it is invalid. It runs under the pool's lock, so it must not block.
-type MessageCallback = Box<dyn FnOnce(Result<VerifiedBulk, String>) + Send>;
+/// Receives the verified message, or the offender and the reason. It runs under the pool's lock, so it must not block.
+type MessageCallback = Box<dyn FnOnce(Result<VerifiedBulk, (PublicKey, String)>) + Send>;
 
 #[expect(clippy::large_enum_variant, reason = "a job covers many transactions")]
 enum Work {
@@ -37,9 +37,8 @@ enum Work {
 impl Work {
     fn get_transactions(&self) -> &[Transaction] {
         match self {
-            Self::Message { message: Message::Batch(batch), .. } => batch.get_transactions(),
             Self::Message { message: Message::Forward(transactions), .. } => transactions,
-            Self::Message { .. } => &[],
+            Self::Message { message, .. } => message.get_batch().map_or(&[], |batch| batch.get_transactions()),
             Self::Intake { transactions, range, .. } => &transactions[range.clone()],
         }
     }
@@ -49,6 +48,8 @@ impl Work {
 enum CheckResult {
     Valid,
     InvalidMessage(String),
+    /// The transactions of a relayed batch are invalid, and this key has signed them.
+    InvalidPayload(PublicKey, String),
     InvalidIntake,
 }
 
@@ -86,13 +87,13 @@ impl VerificationPool {
         self.shared.queue.lock().is_penalized(Some(*peer))
     }
 
-    /// Checks a `Batch` or `Forward`. One peer's callbacks run in order, except that a copy of a queued batch waits for
+    /// Checks a batch or forward. One peer's callbacks run in order, except that a copy of a queued batch waits for
     /// it. `callback` is dropped uncalled if the peer is penalized. The caller bounds the number of queued messages.
     pub fn verify_message(
         &self,
         peer: PublicKey,
         message: Message,
-        callback: impl FnOnce(Result<VerifiedBulk, String>) + Send + 'static,
+        callback: impl FnOnce(Result<VerifiedBulk, (PublicKey, String)>) + Send + 'static,
     ) {
         self.push_work(Some(peer), Work::Message { message, callback: Box::new(callback) });
     }

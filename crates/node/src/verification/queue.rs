@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Hash, Message, PublicKey, Signature};
+use qledger_types::{Hash, PublicKey, Signature};
 
 use super::{CheckResult, Work};
 
@@ -68,8 +68,8 @@ impl Queue {
 
     pub fn push_work(&mut self, source: Source, work: Work) {
         let key = match &work {
-            Work::Message { message: Message::Batch(batch), .. } => {
-                Some((batch.compute_hash(), batch.get_header().signature))
+            Work::Message { message, .. } => {
+                message.get_batch().map(|batch| (batch.compute_hash(), batch.get_header().signature))
             }
             _ => None,
         };
@@ -126,7 +126,9 @@ impl Queue {
     pub fn finish_group(&mut self, group: Group, results: Vec<CheckResult>) {
         self.is_small_group_running &= !group.is_small;
         for (job, result) in group.jobs.into_iter().zip(results) {
-            if result != CheckResult::Valid {
+            if let CheckResult::InvalidPayload(signer, _) = result {
+                self.penalize_source(Some(signer));
+            } else if result != CheckResult::Valid {
                 self.penalize_source(job.source);
             } else if let Some(key) = job.key {
                 if self.verified_batches[0].len() == VERIFIED_GENERATION_SIZE {
@@ -153,24 +155,29 @@ impl Queue {
     fn finish_job(&mut self, job: Job, result: Option<CheckResult>) {
         let copies = job.key.and_then(|key| self.queued_batches.remove(&key)).unwrap_or_default();
         if job.source.is_none() {
-            return deliver_result(job.work, result);
+            return deliver_result(None, job.work, result);
         }
         let queue = self.sources.entry(job.source).or_default();
         queue.finished.insert(job.sequence, (job.work, result));
         while let Some((work, result)) = queue.finished.remove(&queue.next_delivery) {
             queue.next_delivery += 1;
-            deliver_result(work, result);
+            deliver_result(job.source, work, result);
         }
         copies.into_iter().for_each(|(source, work)| self.push_work(source, work));
     }
 }
 
-fn deliver_result(work: Work, result: Option<CheckResult>) {
+fn deliver_result(source: Source, work: Work, result: Option<CheckResult>) {
     match (work, result) {
         (Work::Message { message, callback }, Some(CheckResult::Valid)) => {
             callback(Ok(VerifiedBulk::assume_verified(message)))
         }
-        (Work::Message { callback, .. }, Some(CheckResult::InvalidMessage(reason))) => callback(Err(reason)),
+        (Work::Message { callback, .. }, Some(CheckResult::InvalidMessage(reason))) => {
+            callback(Err((source.unwrap_or(PublicKey::ZERO), reason)))
+        }
+        (Work::Message { callback, .. }, Some(CheckResult::InvalidPayload(signer, reason))) => {
+            callback(Err((signer, reason)))
+        }
         // Sending fails only if the client has disconnected.
         (Work::Intake { reply, .. }, Some(result)) => _ = reply.send(result == CheckResult::Valid),
         _ => {}

@@ -1,68 +1,185 @@
-//! Requests missing batches, and answers such requests (C27, C29).
+//! Fetches missing batches, headers newest first and then payloads oldest first, and serves such requests (C30).
 
 use std::collections::BTreeMap;
 
-use qledger_mempool::{Ancestry, Lane};
-use qledger_types::{BatchHeader, BatchRequest, Hash, LaneCut, LaneTip, Message, PublicKey, ValidatorId};
+use qledger_mempool::{Ancestry, Lane, Lanes, MAX_LANE_BATCHES, REGION_GAP_MS};
+use qledger_types::{
+    BatchHeader, BatchRequest, Hash, LaneCut, LaneMessage, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_REQUESTED_BATCHES,
+    MAX_REQUESTED_HEADERS, Message, PublicKey, ValidatorId,
+};
 
-use super::Mempool;
-use crate::context::{Context, RoundView};
+use super::View;
+use crate::context::RoundView;
 use crate::outbox::Outbox;
 use crate::{Effect, Timer};
 
-/// A missing batch is usually on its way, or being verified.
-const PROPOSAL_FETCH_DELAY_MS: u64 = 60;
-const GAP_FETCH_DELAY_MS: u64 = 300;
-const FETCH_TIMEOUT_MS: u64 = 400;
-/// A gap that nobody can fill is requested once in this many timeouts.
-const MAX_BACKOFF_FACTOR: u32 = 16;
-/// The owner may be the only holder of a gap, so it is asked once in this many requests.
-const OWNER_REQUEST_PERIOD: u32 = 4;
-const MAX_REQUESTED_BATCHES: u64 = 32;
+/// About 6 MB per reply.
+const MAX_REQUESTED_TRANSACTIONS: u64 = 8 * MAX_BATCH_TRANSACTIONS as u64;
+/// A reply's timeout allows for this rate, about 9 MB/s.
+const MIN_TRANSACTIONS_PER_MS: u64 = 50;
+/// The timeout doubles with each unanswered request up to these limits.
+const MAX_BLOCK_TIMEOUT_MS: u64 = 400;
+const MAX_GAP_TIMEOUT_MS: u64 = 3200;
 /// A request for a gap walks the lane's detached batches outside any work budget, so it is delayed in proportion.
 const WALK_STEPS_PER_DELAY_MS: u64 = 1024;
-
-#[derive(Clone, Copy)]
-struct Request {
-    peer: PublicKey,
-    lowest_sequence: u64,
-    highest_sequence: u64,
-    /// The reply starts with the lowest sequence number.
-    is_ascending: bool,
-}
-
-impl Request {
-    fn is_in_reply(&self, peer: PublicKey, sequence: u64) -> bool {
-        peer == self.peer && (self.lowest_sequence..=self.highest_sequence).contains(&sequence)
-    }
-
-    fn is_last_in_reply(&self, peer: PublicKey, sequence: u64) -> bool {
-        peer == self.peer && sequence == if self.is_ascending { self.highest_sequence } else { self.lowest_sequence }
-    }
-}
-
-/// The search for the ancestors of one batch.
-struct Fetch {
-    target: LaneTip,
-    next_request_ms: u64,
-    attempt_count: u32,
-    request: Option<Request>,
-    /// The hash of the next ancestor in the reply. Other batches with these sequence numbers are forks.
-    expected_hash: Hash,
-    /// The last peer asked in rotation.
-    fallback_peer: Option<PublicKey>,
-    /// The lane's quota has refused a batch since the last request. Only the oldest missing batches can be finalized
-    /// without the rest, so the next request ascends.
-    is_over_quota: bool,
-    /// From the reply to an ascending request: the preferred branch equals the owner's up to this sequence number.
-    matched_sequence: Option<u64>,
-}
 
 /// Why a batch is fetched. A block's batches are exempt from quotas.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Purpose {
     Block,
     Gap,
+}
+
+/// The search for the ancestors of one batch.
+struct Fetch {
+    target: LaneTip,
+    /// Consecutive ancestors of a target, newest first, each with its transaction count, or 0 without its header.
+    chain: Vec<(LaneTip, u32)>,
+    /// A header has shown that the parent of the chain's oldest batch is in the preferred branch.
+    is_linked: bool,
+    /// The payloads of the latest request that are still missing.
+    requested: Vec<LaneTip>,
+    next_request_ms: u64,
+    /// The requests since the last complete reply.
+    unanswered_count: u32,
+    asked_peer: Option<ValidatorId>,
+    /// The last peer asked in rotation. With a shared one, concurrent fetches could each repeat a subset of the peers.
+    fallback_peer: Option<ValidatorId>,
+}
+
+impl Fetch {
+    /// Drops what has arrived from the chain, and returns its oldest batch, unless nothing can be fetched.
+    fn update_chain(&mut self, lane: &Lane) -> Option<LaneTip> {
+        let finalized_sequence = lane.get_finalized().sequence;
+        while self.chain.pop_if(|(batch, _)| batch.sequence <= finalized_sequence || lane.is_held(batch)).is_some() {}
+        if self.chain.is_empty() {
+            let Ancestry::Missing { batch, .. } = lane.trace_ancestry(self.target) else { return None };
+            if batch.sequence.saturating_sub(finalized_sequence) > MAX_LANE_BATCHES as u64 {
+                return None;
+            }
+            (self.chain, self.is_linked) = (vec![(batch, 0)], false);
+        }
+        self.chain.last().map(|(batch, _)| *batch)
+    }
+
+    /// Returns the next request, and the number of transactions in its reply as far as that is known.
+    fn build_request(&mut self, id: ValidatorId, lane: &Lane, oldest: LaneTip) -> (Message, u64) {
+        self.requested.clear();
+        // A missing batch at or below the head is on another branch.
+        let base = if oldest.sequence > lane.get_head().sequence { lane.get_head() } else { lane.get_finalized() };
+        let missing_count = oldest.sequence.saturating_sub(base.sequence);
+        // One missing batch needs no header, unless its payload was refused for being on another branch.
+        if !self.is_linked && (missing_count > 1 || self.unanswered_count > 2) {
+            let header_count = missing_count.min(MAX_REQUESTED_HEADERS as u64) as u32;
+            return (Message::Lane(LaneMessage::HeaderRequest { lane: id, tip: oldest, header_count }), 0);
+        }
+        let mut transaction_count = 0_u64;
+        for (batch, count) in self.chain.iter().rev().take(MAX_REQUESTED_BATCHES) {
+            if transaction_count < MAX_REQUESTED_TRANSACTIONS && !lane.is_held(batch) {
+                transaction_count = transaction_count.saturating_add(u64::from(*count));
+                self.requested.push(*batch);
+            }
+        }
+        (Message::BatchRequest(BatchRequest { lane: id, batches: self.requested.clone() }), transaction_count)
+    }
+
+    /// Extends the chain by the `headers` that continue it, and returns whether any did.
+    fn extend_chain(&mut self, lane: &Lane, headers: &[BatchHeader]) -> bool {
+        let mut is_extended = false;
+        for header in headers.iter().take_while(|header| header.sequence > lane.get_finalized().sequence) {
+            let tip = LaneTip { sequence: header.sequence, hash: header.compute_hash() };
+            let Some(oldest) = self.chain.last_mut().filter(|(batch, _)| !self.is_linked && *batch == tip) else {
+                break;
+            };
+            let parent = header.get_parent_tip();
+            self.is_linked = lane.is_preferred(&parent);
+            if !self.is_linked && parent.sequence <= lane.get_finalized().sequence {
+                // The branch conflicts with the finalized tip.
+                (self.chain, self.target) = (Vec::new(), lane.get_finalized());
+                return true;
+            }
+            (oldest.1, is_extended) = (header.transaction_count, true);
+            self.chain.extend((!self.is_linked).then_some((parent, 0)));
+        }
+        is_extended
+    }
+
+    /// The peer that last answered, or a near one. After it come the two `likely_holders` and any validator, in turn.
+    fn select_peer(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+        likely_holders: [ValidatorId; 2],
+    ) -> Option<ValidatorId> {
+        let peers = &view.context.peers;
+        let preferred = match (self.unanswered_count, self.unanswered_count % 4) {
+            (0, _) => self.asked_peer.or_else(|| select_near_peer(view, outbox)),
+            (_, 1) => Some(likely_holders[0]),
+            (_, 2) => Some(likely_holders[1]),
+            _ => None,
+        };
+        preferred.filter(|id| view.get_round_trip_ms(*id).is_some()).or_else(|| {
+            let previous = self.fallback_peer.or(view.context.validator)?;
+            let ids = peers.list_validators().map(|(_, id, _)| id);
+            self.fallback_peer = ids.min_by_key(|id| id.wrapping_sub(previous).wrapping_sub(1));
+            self.fallback_peer
+        })
+    }
+
+    /// Sends the next request, and returns `None` if the fetch has ended.
+    fn send_request(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+        (purpose, id): (Purpose, ValidatorId),
+        proposer: ValidatorId,
+    ) -> Option<()> {
+        let membership = view.context.get_membership();
+        let lane = membership.get_active(id).and(view.lanes.get_lane(id))?;
+        // The owner may have abandoned the chain's branch.
+        if self.unanswered_count % 4 == 3 {
+            self.chain.clear();
+        }
+        let oldest = self.update_chain(lane)?;
+        let (likely_holders, max_timeout_ms) = match purpose {
+            Purpose::Block if self.count_transactions(lane) > membership.get_block_limit() => return None,
+            Purpose::Block => ([proposer, id], MAX_BLOCK_TIMEOUT_MS),
+            Purpose::Gap => ([id, proposer], MAX_GAP_TIMEOUT_MS),
+        };
+        let (request, transaction_count) = self.build_request(id, lane, oldest);
+        self.asked_peer = self.select_peer(view, outbox, likely_holders);
+        if let Some(peer) = self.asked_peer {
+            outbox.send_message(view.context.get_key(peer), request);
+        }
+        let wait_ms = view.pacing.fetch_delay_ms.saturating_mul(2 << self.unanswered_count.min(8)).min(max_timeout_ms);
+        let round_trip_ms = self.asked_peer.and_then(|peer| view.get_round_trip_ms(peer)).unwrap_or(0);
+        let transfer_ms = round_trip_ms.saturating_add(transaction_count / MIN_TRANSACTIONS_PER_MS);
+        self.next_request_ms = view.context.now.monotonic_ms.saturating_add(wait_ms).saturating_add(transfer_ms);
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
+        Some(())
+    }
+
+    /// A lower bound of the transactions between the preferred branch and the target.
+    fn count_transactions(&self, lane: &Lane) -> u64 {
+        let Ancestry::Missing { transaction_count, .. } = lane.trace_ancestry(self.target) else { return 0 };
+        transaction_count.max(self.chain.iter().map(|(_, count)| u64::from(*count)).sum())
+    }
+
+    /// A complete reply is followed by the next request without a timeout. Returns that request's time.
+    fn complete_request(&mut self, view: View, lane: &Lane) -> u64 {
+        let walk_length = lane.count_detached_batches().saturating_add(self.chain.len() / 16) as u64;
+        self.unanswered_count = 0;
+        self.next_request_ms = view.context.now.monotonic_ms.saturating_add(walk_length / WALK_STEPS_PER_DELAY_MS);
+        self.next_request_ms
+    }
+}
+
+fn select_near_peer(view: View, outbox: &mut Outbox) -> Option<ValidatorId> {
+    let peers = &view.context.peers;
+    let list_peers = || peers.list_validators().map(|(key, _, peer)| (peer.round_trip_ms.unwrap_or(u64::MAX), key));
+    let limit_ms = list_peers().min()?.0.saturating_add(REGION_GAP_MS);
+    let near: Vec<_> = list_peers().filter(|(time_ms, _)| *time_ms <= limit_ms).map(|(_, key)| key).collect();
+    peers.get_validator_id(&outbox.select_peer(&near)?)
 }
 
 #[derive(Default)]
@@ -81,215 +198,117 @@ impl Fetches {
         }
     }
 
-    fn start_fetch(&mut self, purpose: Purpose, lane: ValidatorId, target: LaneTip, start_ms: u64) -> &mut Fetch {
+    fn start_fetch(&mut self, view: View, purpose: Purpose, lane: ValidatorId, target: LaneTip) -> &mut Fetch {
+        let start_ms = view.context.now.monotonic_ms.saturating_add(view.pacing.fetch_delay_ms);
         self.next_request_ms = self.next_request_ms.min(start_ms);
-        self.active.entry((purpose, lane)).or_insert(Fetch {
+        self.active.entry((purpose, lane)).or_insert_with(|| Fetch {
             target,
+            chain: Vec::new(),
+            is_linked: false,
+            requested: Vec::new(),
             next_request_ms: start_ms,
-            attempt_count: 0,
-            request: None,
-            expected_hash: target.hash,
+            unanswered_count: 0,
+            asked_peer: None,
             fallback_peer: None,
-            is_over_quota: false,
-            matched_sequence: None,
         })
     }
 
-    /// Returns whether the batch is the next one in the reply to a block's request, and then expects its parent.
-    pub fn follow_block_reply(&mut self, peer: PublicKey, header: &BatchHeader, hash: Hash) -> bool {
-        let Some(fetch) = self.active.get_mut(&(Purpose::Block, header.lane)) else { return false };
-        let is_expected = fetch.expected_hash == hash
-            && fetch.request.is_some_and(|request| request.is_in_reply(peer, header.sequence));
-        if is_expected {
-            fetch.expected_hash = header.parent;
+    pub fn require_batches(&mut self, view: View, block_hash: Hash, missing: &[LaneCut]) {
+        self.select_block(Some(block_hash));
+        for cut in missing {
+            self.start_fetch(view, Purpose::Block, cut.lane, cut.tip);
         }
-        is_expected
     }
 
-    pub fn is_in_ascending_reply(&self, peer: PublicKey, header: &BatchHeader) -> bool {
-        let request = self.active.get(&(Purpose::Gap, header.lane)).and_then(|fetch| fetch.request);
-        request.is_some_and(|request| request.is_ascending && request.is_in_reply(peer, header.sequence))
+    /// Fetches the missing ancestors of `head`. `is_current` is false for a batch that anyone could have replayed.
+    pub fn record_head(&mut self, view: View, id: ValidatorId, head: LaneTip, is_current: bool) {
+        let Some(lane) = view.context.validator.and(view.lanes.get_lane(id)) else { return };
+        // A gap that has closed must not pass its deadline on to the next one.
+        if self.active.get(&(Purpose::Gap, id)).is_some_and(|fetch| lane.is_preferred(&fetch.target)) {
+            self.active.remove(&(Purpose::Gap, id));
+        }
+        if matches!(lane.trace_ancestry(head), Ancestry::Missing { .. }) {
+            let fetch = self.start_fetch(view, Purpose::Gap, id, head);
+            // The owner may have abandoned a target that nobody answers for.
+            if head.sequence > fetch.target.sequence || (is_current && fetch.unanswered_count > 1) {
+                fetch.target = head;
+            }
+        }
+    }
+
+    pub fn is_needed_by_block(&self, lane: ValidatorId, batch: &LaneTip) -> bool {
+        let fetch = self.active.get(&(Purpose::Block, lane));
+        fetch.is_some_and(|fetch| fetch.target == *batch || fetch.requested.contains(batch))
+    }
+
+    /// Notes that `batch` is held, and returns whether it was requested.
+    pub fn record_batch(&mut self, view: View, id: ValidatorId, batch: &LaneTip) -> bool {
+        let mut was_requested = false;
+        for purpose in [Purpose::Block, Purpose::Gap] {
+            if let Some((fetch, lane)) = self.active.get_mut(&(purpose, id)).zip(view.lanes.get_lane(id))
+                && fetch.requested.contains(batch)
+            {
+                // The timeout must not grow while the quota admits a part of each reply.
+                (was_requested, fetch.unanswered_count) = (true, fetch.unanswered_count.min(1));
+                fetch.requested.retain(|requested| requested != batch);
+                if fetch.requested.is_empty() {
+                    self.next_request_ms = self.next_request_ms.min(fetch.complete_request(view, lane));
+                }
+            }
+        }
+        was_requested
+    }
+
+    pub fn receive_headers(&mut self, view: View, sender: ValidatorId, headers: &[BatchHeader]) {
+        let Some(id) = headers.first().map(|header| header.lane) else { return };
+        for purpose in [Purpose::Block, Purpose::Gap] {
+            if let Some((fetch, lane)) = self.active.get_mut(&(purpose, id)).zip(view.lanes.get_lane(id))
+                && fetch.extend_chain(lane, headers)
+            {
+                // A peer that sends a few headers at a time must not keep the fetch to itself.
+                let is_at_head = fetch.chain.last().is_none_or(|(batch, _)| batch.sequence == lane.get_head().sequence);
+                if fetch.is_linked || is_at_head || headers.len() == MAX_REQUESTED_HEADERS {
+                    fetch.asked_peer = Some(sender);
+                    self.next_request_ms = self.next_request_ms.min(fetch.complete_request(view, lane));
+                }
+            }
+        }
+    }
+
+    /// Sends the requests that are due. Returns the lanes for which a block's request has timed out.
+    pub fn send_requests(&mut self, view: View, outbox: &mut Outbox, round: &RoundView) -> Vec<ValidatorId> {
+        let mut unavailable_lanes = Vec::new();
+        if self.active.is_empty() || !outbox.timers.poll_timer(Timer::BatchFetch, self.next_request_ms) {
+            return unavailable_lanes;
+        }
+        self.active.retain(|&(purpose, lane), fetch| {
+            if fetch.next_request_ms > view.context.now.monotonic_ms {
+                return true;
+            }
+            let is_active = fetch.send_request(view, outbox, (purpose, lane), round.proposers[0]).is_some();
+            if is_active && purpose == Purpose::Block && fetch.unanswered_count > 1 {
+                unavailable_lanes.push(lane);
+            }
+            is_active
+        });
+        self.next_request_ms = self.active.values().map(|fetch| fetch.next_request_ms).min().unwrap_or(u64::MAX);
+        outbox.timers.set_timer(Timer::BatchFetch, self.next_request_ms);
+        unavailable_lanes
     }
 }
 
-impl Mempool {
-    /// Fetches the ancestors of `head` that are missing.
-    pub fn record_lane_head(&mut self, context: &Context, lane: ValidatorId, head: LaneTip) {
-        let is_incomplete = |lane: &Lane| matches!(lane.trace_ancestry(head), Ancestry::Missing { .. });
-        if context.validator.is_none() || !self.lanes.get_lane(lane).is_some_and(is_incomplete) {
-            return;
-        }
-        let start_ms = context.now.monotonic_ms.saturating_add(GAP_FETCH_DELAY_MS);
-        let fetch = self.fetches.start_fetch(Purpose::Gap, lane, head, start_ms);
-        // The owner may have abandoned the target, unless it has just answered a request by hash.
-        let is_ascending = fetch.request.is_some_and(|request| request.is_ascending);
-        if head.sequence > fetch.target.sequence || fetch.attempt_count > 1 || is_ascending {
-            fetch.target = head;
-        }
+pub(super) fn serve_headers(view: View, outbox: &mut Outbox, peer: ValidatorId, newest: LaneCut, header_count: u32) {
+    let headers = view.lanes.list_headers(newest, (header_count as usize).min(MAX_REQUESTED_HEADERS));
+    if !headers.is_empty() {
+        outbox.send_message(view.context.get_key(peer), Message::Lane(LaneMessage::Headers(headers)));
     }
+}
 
-    /// A complete reply is followed by the next request without a timeout, unless the quota would refuse that too.
-    pub(super) fn record_batch(&mut self, context: &Context, peer: PublicKey, header: &BatchHeader, is_refused: bool) {
-        let fetches = &mut self.fetches;
-        if let Some(fetch) = fetches.active.get_mut(&(Purpose::Block, header.lane))
-            && fetch.request.is_some_and(|request| request.is_last_in_reply(peer, header.sequence))
-        {
-            (fetch.next_request_ms, fetches.next_request_ms) = (0, 0);
-        }
-        let Some(fetch) = fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
-        fetch.is_over_quota |= is_refused;
-        let Some(request) = fetch.request.filter(|request| request.is_last_in_reply(peer, header.sequence)) else {
-            return;
-        };
-        // The last batch may have been held already, although earlier ones were refused.
-        let is_complete =
-            if request.is_ascending { fetch.matched_sequence == Some(header.sequence) } else { !fetch.is_over_quota };
-        if is_complete {
-            let detached_count = self.lanes.get_lane(header.lane).map_or(0, Lane::count_detached_batches);
-            let request_ms = context.now.monotonic_ms.saturating_add(detached_count as u64 / WALK_STEPS_PER_DELAY_MS);
-            fetch.next_request_ms = fetch.next_request_ms.min(request_ms);
-            fetches.next_request_ms = fetches.next_request_ms.min(request_ms);
-        }
-    }
-
-    pub(super) fn is_parent_preferred(&self, header: &BatchHeader) -> bool {
-        let parent = LaneTip { sequence: header.sequence.saturating_sub(1), hash: header.parent };
-        self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_preferred(&parent))
-    }
-
-    /// Follows the owner's branch through `batch`, and notes where the next request starts.
-    pub(super) fn follow_ascending_reply(&mut self, header: &BatchHeader, batch: LaneTip) {
-        let is_linked = self.is_parent_preferred(header);
-        self.lanes.prefer_branch(header.lane, batch);
-        let is_held = self.lanes.get_lane(header.lane).is_some_and(|lane| lane.is_preferred(&batch));
-        let Some(fetch) = self.fetches.active.get_mut(&(Purpose::Gap, header.lane)) else { return };
-        if is_held || is_linked {
-            fetch.matched_sequence = Some(batch.sequence.saturating_sub(u64::from(!is_held)));
-        } else if fetch.request.is_some_and(|request| request.lowest_sequence == batch.sequence) {
-            // The branches diverge somewhere below the request.
-            fetch.matched_sequence = Some(0);
-        }
-    }
-
-    pub fn require_batches(&mut self, context: &Context, block_hash: Hash, missing: &[LaneCut]) {
-        let (fetches, start_ms) = (&mut self.fetches, context.now.monotonic_ms.saturating_add(PROPOSAL_FETCH_DELAY_MS));
-        fetches.select_block(Some(block_hash));
-        for cut in missing {
-            fetches.start_fetch(Purpose::Block, cut.lane, cut.tip, start_ms);
-        }
-    }
-
-    pub fn serve_batches(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey, request: BatchRequest) {
-        let Some(lane) = self.lanes.get_lane(request.lane) else { return };
-        let (tip, count) = (request.tip, u64::from(request.batch_count).min(MAX_REQUESTED_BATCHES));
-        let batches: Vec<Hash> = if tip.hash == Hash::ZERO && context.validator == Some(request.lane) {
-            let parent_sequences = tip.sequence.saturating_sub(count).max(lane.get_finalized().sequence)..tip.sequence;
-            parent_sequences
-                .map_while(|sequence| lane.get_preferred(sequence.saturating_add(1)))
-                .map(|batch| batch.hash)
-                .collect()
-        } else {
-            lane.walk_back(tip).take(count as usize).map(|(batch, _)| batch.hash).collect()
-        };
-        if !batches.is_empty() {
-            outbox.push_effect(Effect::SendBatches { peer, batches });
-        }
-    }
-
-    pub(super) fn request_batches(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView) {
-        let fetches = &mut self.fetches;
-        if fetches.active.is_empty() || !outbox.timers.poll_timer(Timer::BatchFetch, fetches.next_request_ms) {
-            return;
-        }
-        let mut active = std::mem::take(&mut fetches.active);
-        active.retain(|(purpose, lane), fetch| {
-            fetch.next_request_ms > context.now.monotonic_ms
-                || self.continue_fetch(context, outbox, round, *purpose, *lane, fetch)
-        });
-        let fetches = &mut self.fetches;
-        fetches.next_request_ms = active.values().map(|fetch| fetch.next_request_ms).min().unwrap_or(u64::MAX);
-        fetches.active = active;
-        outbox.timers.set_timer(Timer::BatchFetch, fetches.next_request_ms);
-    }
-
-    /// Each fetch has its own rotation. With a shared one, concurrent fetches could each repeat a subset of the peers.
-    /// `connected` is in ascending order.
-    fn select_fallback_peer(
-        &mut self,
-        outbox: &mut Outbox,
-        fetch: &mut Fetch,
-        connected: &[PublicKey],
-    ) -> Option<PublicKey> {
-        let peer = match fetch.fallback_peer {
-            Some(previous) => *connected.iter().find(|peer| **peer > previous).or(connected.first())?,
-            None => outbox.select_peer(connected)?,
-        };
-        Some(*fetch.fallback_peer.insert(peer))
-    }
-
-    /// Requests missing ancestors of the target, and returns whether any is missing.
-    fn continue_fetch(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        round: &RoundView,
-        purpose: Purpose,
-        id: ValidatorId,
-        fetch: &mut Fetch,
-    ) -> bool {
-        let Some(lane) = self.lanes.get_lane(id).filter(|_| context.get_membership().get_active(id).is_some()) else {
-            return false;
-        };
-        let Ancestry::Missing { batch: missing, transaction_count } = lane.trace_ancestry(fetch.target) else {
-            return false;
-        };
-        // No batch has a zero hash, and a request for it would be answered by sequence number.
-        if missing.hash == Hash::ZERO {
-            return false;
-        }
-        if purpose == Purpose::Block && transaction_count > context.get_membership().get_block_limit() {
-            return false;
-        }
-        let (head_sequence, finalized_sequence) = (lane.get_head().sequence, lane.get_finalized().sequence);
-        let answered = fetch.request.filter(|request| match request.is_ascending {
-            true => fetch.matched_sequence >= Some(request.lowest_sequence),
-            false => missing.sequence < request.highest_sequence,
-        });
-        fetch.attempt_count = if answered.is_some() { 1 } else { fetch.attempt_count.saturating_add(1) };
-        let known_sequence = if head_sequence < missing.sequence { head_sequence } else { finalized_sequence };
-
-        let connected: Vec<PublicKey> = context.peers.list_validators().map(|(key, _, _)| key).collect();
-        let owner = context.get_key(id);
-        // Only the owner knows its branch without a hash. If it does not answer, the next request descends again.
-        let is_over_quota = std::mem::take(&mut fetch.is_over_quota);
-        let ascent_start = (fetch.matched_sequence.take().or(is_over_quota.then_some(known_sequence)))
-            .map(|sequence| sequence.max(finalized_sequence))
-            .filter(|sequence| *sequence < missing.sequence && connected.contains(&owner));
-        let count = missing.sequence.saturating_sub(ascent_start.unwrap_or(known_sequence)).min(MAX_REQUESTED_BATCHES);
-        let tip =
-            ascent_start.map_or(missing, |start| LaneTip { sequence: start.saturating_add(count), hash: Hash::ZERO });
-        let is_ascending = ascent_start.is_some();
-        // The owner holds an honest lane and the proposer holds its block. After them, any validator may.
-        let likely_holder = match (answered, fetch.attempt_count, purpose) {
-            _ if is_ascending => Some(owner),
-            (Some(request), _, _) => Some(request.peer),
-            (None, 1, _) => Some(owner),
-            (None, count, Purpose::Gap) if count % OWNER_REQUEST_PERIOD == 1 => Some(owner),
-            (None, 2, Purpose::Block) => Some(context.get_key(round.proposers[0])),
-            _ => None,
-        };
-        let preferred = likely_holder.filter(|peer| connected.contains(peer));
-        if let Some(peer) = preferred.or_else(|| self.select_fallback_peer(outbox, fetch, &connected)) {
-            let (lowest_sequence, highest_sequence) =
-                (tip.sequence.saturating_sub(count).saturating_add(1), tip.sequence);
-            fetch.request = Some(Request { peer, lowest_sequence, highest_sequence, is_ascending });
-            fetch.expected_hash = tip.hash;
-            let request = BatchRequest { lane: id, tip, batch_count: count as u32 };
-            outbox.send_message(peer, Message::BatchRequest(request));
-        }
-        let backoff_factor = if purpose == Purpose::Gap { fetch.attempt_count.min(MAX_BACKOFF_FACTOR) } else { 1 };
-        fetch.next_request_ms =
-            context.now.monotonic_ms.saturating_add(FETCH_TIMEOUT_MS.saturating_mul(backoff_factor.into()));
-        true
+pub(super) fn serve_batches(lanes: &Lanes, outbox: &mut Outbox, peer: PublicKey, request: &BatchRequest) {
+    let Some(lane) = lanes.get_lane(request.lane) else { return };
+    let held = request.batches.iter().take(MAX_REQUESTED_BATCHES).filter(|batch| lane.is_held(batch));
+    let batches: Vec<Hash> = held.map(|batch| batch.hash).collect();
+    if !batches.is_empty() {
+        outbox.push_effect(Effect::SendBatches { peer, batches });
     }
 }

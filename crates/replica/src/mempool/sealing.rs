@@ -1,150 +1,235 @@
-//! Seals intake into the own lane, and forwards what exceeds that lane's rate (C26, C32).
+//! The own lane: what it accepts, when it seals, and how its batches leave (C26, C28).
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qledger_mempool::ForwardRole;
+use qledger_mempool::{
+    Lanes, Quota, ROTATION_STEP_MS, RelayGroup, SealQueue, TokenBucket, build_relay_groups, compute_group_size,
+};
 use qledger_types::{
-    Batch, MAX_BATCH_TRANSACTIONS, Message, PublicKey, Transaction, ValidatorId, count_unit_prefix, pack_units,
+    Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Message, RelayedBatch, SigningKey, Transaction, ValidatorId,
 };
 
-use super::{ANNOUNCE_INTERVAL_MS, Mempool};
+use super::View;
+use super::pacing::{MAX_SEAL_INTERVAL_MS, Pacing, compute_next_due_ms};
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
 use crate::{Effect, Timer};
 
-/// A proposal counts as imminent from this long before the block is due: enough for a forward, a batch and a report.
-const SEAL_LEAD_MS: u64 = 240;
-/// The seal interval at other times. It also keeps a long halt's batch headers few.
-const RELAXED_SEAL_INTERVAL_MS: u64 = 250;
-/// Forwarding smaller parts would cost the receivers more messages than it saves.
-const MIN_FORWARD_COUNT: usize = 32;
-/// A validator that is more heights behind than this receives no forwards.
-const MAX_RECEIVER_LAG: u64 = 2;
+/// A proposal counts as imminent from this long before the block is due: enough for a sync and a batch's two hops.
+const SEAL_LEAD_MS: u64 = 160;
+/// An owner whose lane has unfinalized batches and has been idle this long announces its head again.
+const ANNOUNCE_INTERVAL_MS: u64 = 3000;
+/// Unused bandwidth accumulates for this long, so that a short burst stays in one lane.
+const BANDWIDTH_BURST_MS: u64 = 250;
+const MIN_SENDER_BURST_MS: u64 = 60_000;
 
-impl Mempool {
-    pub fn compute_intake_capacity(&self, context: &Context) -> u64 {
-        let capacity = match context.validator {
-            Some(lane) => self.lanes.compute_intake_capacity(lane),
-            None => self.compute_relay_capacity(context),
-        };
-        capacity.saturating_sub(self.intake.get_count())
-    }
+pub(super) fn build_bandwidth_quota(rate_per_second: u64) -> Quota {
+    let quota = Quota::from_duration(rate_per_second.max(1), BANDWIDTH_BURST_MS);
+    Quota { burst_count: quota.burst_count.max(1), ..quota }
+}
 
-    pub fn receive_forward(&mut self, context: &Context, sender: ValidatorId, transactions: &[Transaction]) {
-        let unsealed_count = self.intake.get_count();
-        if context
-            .validator
-            .is_some_and(|lane| self.lanes.accepts_forwards(ForwardRole::Receiver, lane, unsealed_count))
-            && self.try_charge_forward(context, ForwardRole::Receiver, sender, transactions.len())
-        {
-            self.intake.add_forwarded(transactions);
+pub(super) struct Sealer {
+    key: Arc<dyn SigningKey>,
+    pub is_caught_up: bool,
+    pub is_stopping: bool,
+    queue: SealQueue,
+    /// Sealed batches that wait for the log's sync, each with its ordinal.
+    unsent: VecDeque<(u64, Arc<Batch>)>,
+    requested_ordinal: u64,
+    synced_ordinal: u64,
+    bandwidth_bucket: TokenBucket,
+    /// What each validator has forwarded. A reconnection does not reset it.
+    sender_buckets: BTreeMap<ValidatorId, TokenBucket>,
+    last_seal_ms: u64,
+    /// The earliest time of the next seal after a failed one.
+    retry_ms: u64,
+    next_announcement_ms: u64,
+}
+
+impl Sealer {
+    pub fn new(key: Arc<dyn SigningKey>) -> Self {
+        Self {
+            key,
+            is_caught_up: false,
+            is_stopping: false,
+            queue: SealQueue::default(),
+            unsent: VecDeque::new(),
+            requested_ordinal: 0,
+            synced_ordinal: 0,
+            bandwidth_bucket: TokenBucket::default(),
+            sender_buckets: BTreeMap::new(),
+            last_seal_ms: 0,
+            retry_ms: 0,
+            next_announcement_ms: 0,
         }
     }
 
-    pub(super) fn seal_intake(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView, lane: ValidatorId) {
-        if self.intake.get_count() == 0 {
-            return;
-        }
-        let interval_ms = self.poll_seal_interval_ms(context, outbox, round);
-        if !outbox.timers.poll_timer(Timer::Seal, self.intake.get_seal_time_ms(interval_ms)) {
-            return;
-        }
-        let broadcast_bytes = self.count_peers().saturating_mul(size_of::<Transaction>() as u64);
-        let bandwidth_rate = context.settings.lane_bytes_per_second.checked_div(broadcast_bytes).unwrap_or(u64::MAX);
-        let lane_rate = bandwidth_rate.min(self.lanes.get_lane_rate());
-        let kept_rate = lane_rate.min(self.compute_max_kept_rate(context, lane));
-        let mut drained = self.intake.drain_transactions(context.now.monotonic_ms, kept_rate);
-
-        // Half of what a lane may seal in one interval.
-        let part_count = (lane_rate.saturating_mul(interval_ms) / 2000) as usize;
-        let part_count = part_count.clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS);
-        drained.to_seal.extend_from_slice(self.forward_transactions(context, outbox, &drained.to_forward, part_count));
-        pack_units(&drained.to_seal, MAX_BATCH_TRANSACTIONS)
-            .for_each(|transactions| self.seal_batch(context, outbox, lane, transactions));
+    pub fn count_queued(&self) -> u64 {
+        self.queue.get_count()
     }
 
-    /// The local transactions per second that the own lane's headroom allows it to keep.
-    fn compute_max_kept_rate(&self, context: &Context, lane: ValidatorId) -> u64 {
-        let lane_rate = self.lanes.get_lane_rate();
-        if self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0) {
-            lane_rate
-        } else if context.is_halted() {
-            // Headroom cannot recover during a halt, so the rest is reserved for what cannot be forwarded.
-            0
-        } else {
-            // Below `lane_rate`, so that headroom recovers. Not 0: after a flood of all honest lanes, only Byzantine
-            // lanes pass the sender's test, and their owners could drop every local transaction.
-            lane_rate.saturating_sub(lane_rate / 4)
+    pub fn count_unsynced(&self) -> u64 {
+        self.unsent.iter().map(|(_, batch)| batch.get_transactions().len() as u64).sum()
+    }
+
+    pub fn get_unsent_parent(&self) -> Option<LaneTip> {
+        self.unsent.front().map(|(_, batch)| batch.get_header().get_parent_tip())
+    }
+
+    pub fn record_synced(&mut self, ordinal: u64) {
+        self.synced_ordinal = self.synced_ordinal.max(ordinal);
+    }
+
+    /// Queues `transactions` regardless of any limit.
+    pub fn push_transactions(&mut self, transactions: &[Transaction]) {
+        self.queue.push_transactions(transactions);
+    }
+
+    /// Empties the queue of a node that has no lane.
+    pub fn take_queued(&mut self) -> Vec<Transaction> {
+        self.unsent.clear();
+        let mut transactions = Vec::new();
+        while let Some(payload) = self.queue.get_first_payload() {
+            transactions.extend_from_slice(payload);
+            self.queue.remove_first_payload();
         }
+        transactions
     }
 
-    /// Every seal costs one message per validator, and only the last one before a proposal affects latency. So the
-    /// lane seals often only while a proposal is imminent, and less often the more validators there are.
-    fn poll_seal_interval_ms(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView) -> u64 {
-        let default_ms = (context.get_membership().validators.len() as u64 / 5).clamp(10, 60);
-        let interval_ms = context.settings.seal_interval_ms.unwrap_or(default_ms);
-        let is_imminent = !round.has_proposal
-            && !context.is_halted()
-            && outbox.timers.poll_timer(Timer::SealWindow, round.due_ms.saturating_sub(SEAL_LEAD_MS));
-        if is_imminent { interval_ms } else { interval_ms.max(RELAXED_SEAL_INTERVAL_MS) }
+    /// Whether the lane, with `reserved_count` more transactions, has capacity beyond what it keeps for local clients.
+    pub fn is_open(&self, view: View, reserved_count: u64) -> bool {
+        let unsealed_count = self.queue.get_count().saturating_add(reserved_count);
+        !self.is_stopping
+            && view.context.validator.is_some_and(|lane| view.lanes.accepts_forwards(lane, unsealed_count))
     }
 
-    fn seal_batch(&mut self, context: &Context, outbox: &mut Outbox, lane: ValidatorId, transactions: &[Transaction]) {
-        let head = self.lanes.get_lane(lane).expect("every validator has a lane").get_head();
-        let Ok(batch) = Batch::try_seal(&context.chain_id, &self.key, lane, head, transactions.into()).map(Arc::new)
-        else {
-            // The remote signer or the token is unavailable.
-            return self
-                .intake
-                .defer_transactions(transactions, context.now.monotonic_ms.saturating_add(RELAXED_SEAL_INTERVAL_MS));
-        };
-        // `None` means that this very batch is already held from before a restart.
-        if let Some(ordinal) = self.lanes.admit_batch(batch.get_header(), true) {
-            outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
+    /// How many transactions the lane takes now, if others could take them instead.
+    pub fn compute_credit(&self, view: View) -> u64 {
+        let quota = build_bandwidth_quota(view.pacing.bandwidth_rate);
+        let credit = self.bandwidth_bucket.compute_credit(quota, view.context.now.monotonic_ms);
+        if self.is_caught_up && self.is_open(view, 0) { credit } else { 0 }
+    }
+
+    /// Queues `transactions`, and charges them to the lane's bandwidth.
+    pub fn accept_transactions(&mut self, view: View, transactions: &[Transaction]) {
+        let quota = build_bandwidth_quota(view.pacing.bandwidth_rate);
+        self.bandwidth_bucket.charge_count(quota, view.context.now.monotonic_ms, transactions.len() as u64);
+        self.queue.push_transactions(transactions);
+    }
+
+    pub fn try_accept_forward(&mut self, view: View, sender: ValidatorId, forward: &[Transaction]) -> bool {
+        let View { context, lanes, .. } = view;
+        let total_rate = context.settings.forward_transactions_per_second.max(lanes.get_lane_rate());
+        let sender_rate = total_rate.div_ceil(lanes.get_active_count().saturating_sub(1).max(1));
+        // A sender uses the quota of a whole rotation while this lane is active.
+        let burst_ms = lanes.get_active_count().saturating_mul(ROTATION_STEP_MS).max(MIN_SENDER_BURST_MS);
+        let (quota, count) = (Quota::from_duration(sender_rate, burst_ms), forward.len() as u64);
+        let is_accepted = self.compute_credit(view) > 0
+            && self.sender_buckets.entry(sender).or_default().try_charge_count(quota, context.now.monotonic_ms, count);
+        if is_accepted {
+            self.accept_transactions(view, forward);
         }
-        outbox.broadcast_message(Message::Batch(batch));
-        self.next_announcement_ms = context.now.monotonic_ms.saturating_add(ANNOUNCE_INTERVAL_MS);
+        is_accepted
     }
 
-    /// Forwards up to `part_count` transactions to each receiver in turn, and returns those that no quota allows.
-    fn forward_transactions<'a>(
+    /// Every seal costs one message per validator, and only the last one before a proposal affects latency.
+    fn poll_seal_timer(&self, context: &Context, outbox: &mut Outbox, pacing: Pacing, round: &RoundView) -> bool {
+        let due_ms = compute_next_due_ms(context, round);
+        let lead_ms = SEAL_LEAD_MS.saturating_add(pacing.min_batch_age_ms.saturating_mul(2));
+        let is_imminent =
+            !context.is_halted() && outbox.timers.poll_timer(Timer::SealWindow, due_ms.saturating_sub(lead_ms));
+        let interval_ms = if is_imminent { pacing.seal_interval_ms } else { pacing.relaxed_seal_interval_ms };
+        self.is_stopping || outbox.timers.poll_timer(Timer::Seal, self.last_seal_ms.saturating_add(interval_ms))
+    }
+
+    /// Seals the full batches, and the rest once per interval. Returns the number of sealed transactions.
+    pub fn seal_batches(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        mut remaining: &'a [Transaction],
-        part_count: usize,
-    ) -> &'a [Transaction] {
-        let mut receivers = if remaining.is_empty() { Vec::new() } else { self.list_receivers(context) };
-        while !remaining.is_empty()
-            && let Some(receiver) = outbox.select_peer(&receivers)
+        pacing: Pacing,
+        round: &RoundView,
+        lanes: &mut Lanes,
+    ) -> u64 {
+        let (queued_count, now_ms) = (self.queue.get_count(), context.now.monotonic_ms);
+        if queued_count == 0 || !self.is_caught_up || !outbox.timers.poll_timer(Timer::Seal, self.retry_ms) {
+            return 0;
+        }
+        let is_due = self.poll_seal_timer(context, outbox, pacing, round);
+        while let Some((lane, payload)) = context.validator.zip(self.queue.get_first_payload())
+            && (is_due || self.queue.get_count() >= MAX_BATCH_TRANSACTIONS as u64)
         {
-            let (part, rest) = remaining.split_at(count_unit_prefix(remaining, part_count));
-            let id = context.peers.get_validator_id(&receiver).expect("receivers are validators");
-            if self.try_charge_forward(context, ForwardRole::Sender, id, part.len()) {
-                outbox.send_message(receiver, Message::Forward(part.into()));
-                remaining = rest;
-            } else {
-                receivers.retain(|other| *other != receiver);
+            let head = lanes.get_lane(lane).expect("every validator has a lane").get_head();
+            let Ok(batch) = Batch::try_seal(&context.chain_id, &self.key, lane, head, payload.clone()) else {
+                // The remote signer or the token is unavailable.
+                self.retry_ms = outbox.timers.start_timer(Timer::Seal, MAX_SEAL_INTERVAL_MS);
+                break;
+            };
+            self.queue.remove_first_payload();
+            // `None` means that this very batch is already held from before a restart.
+            if let Some(ordinal) = lanes.admit_batch(batch.get_header(), true) {
+                let batch = Arc::new(batch);
+                outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
+                self.unsent.push_back((ordinal, batch));
             }
         }
-        remaining
+        if is_due {
+            self.last_seal_ms = now_ms;
+        }
+        queued_count.saturating_sub(self.queue.get_count())
     }
 
-    pub(super) fn list_receivers(&self, context: &Context) -> Vec<PublicKey> {
-        (context.peers.list_validators())
-            .filter(|(_, _, peer)| peer.finalized_height.saturating_add(MAX_RECEIVER_LAG) >= context.tip.height)
-            .filter_map(|(key, lane, _)| self.lanes.accepts_forwards(ForwardRole::Sender, lane, 0).then_some(key))
-            .collect()
+    /// Sends the batches that are durable, so that a crash cannot fork the lane, and starts one sync for the others.
+    pub fn send_batches(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+        proposer: ValidatorId,
+        can_relay: impl Fn(ValidatorId) -> bool,
+    ) {
+        while let Some((_, batch)) = self.unsent.pop_front_if(|(ordinal, _)| *ordinal <= self.synced_ordinal) {
+            self.next_announcement_ms = view.context.now.monotonic_ms.saturating_add(ANNOUNCE_INTERVAL_MS);
+            if view.pacing.is_direct {
+                outbox.broadcast_message(Message::Batch(batch));
+            } else {
+                send_through_relays(view, outbox, &batch, proposer, &can_relay);
+            }
+        }
+        if let Some((ordinal, _)) = self.unsent.back().filter(|_| self.requested_ordinal <= self.synced_ordinal) {
+            self.requested_ordinal = *ordinal;
+            outbox.push_effect(Effect::SyncBatches { ordinal: *ordinal });
+        }
     }
 
-    fn try_charge_forward(&mut self, context: &Context, role: ForwardRole, peer: ValidatorId, count: usize) -> bool {
-        let total_rate = context.settings.forward_transactions_per_second.max(self.lanes.get_lane_rate());
-        let pair_rate = total_rate.div_ceil(self.count_peers());
-        self.forward_buckets.try_charge_forward(role, peer, pair_rate, context.now.monotonic_ms, count as u64)
+    pub fn poll_announcement(&mut self, outbox: &mut Outbox) -> bool {
+        let is_due = outbox.timers.poll_timer(Timer::LaneAnnouncement, self.next_announcement_ms);
+        if is_due {
+            self.next_announcement_ms = outbox.timers.start_timer(Timer::LaneAnnouncement, ANNOUNCE_INTERVAL_MS);
+        }
+        is_due
     }
+}
 
-    /// The other active validators, but at least 1.
-    fn count_peers(&self) -> u64 {
-        self.lanes.get_active_count().saturating_sub(1).max(1)
+/// `proposer` receives its copy directly, so that no relay can keep the batch out of the next block.
+fn send_through_relays(
+    view: View,
+    outbox: &mut Outbox,
+    batch: &Arc<Batch>,
+    proposer: ValidatorId,
+    can_relay: impl Fn(ValidatorId) -> bool,
+) {
+    let header = batch.get_header();
+    let others = view.lanes.get_active_ids().iter().filter(|id| **id != proposer);
+    let peers = others.filter_map(|id| Some((view.get_round_trip_ms(*id)?, *id))).collect();
+    let group_size = compute_group_size(view.lanes.get_active_count()) as usize;
+    let groups = build_relay_groups(peers, group_size, header.sequence.wrapping_add(header.lane.into()), can_relay);
+    if proposer != header.lane {
+        outbox.send_message(view.context.get_key(proposer), Message::Batch(Arc::clone(batch)));
+    }
+    // The farthest group is first, because it decides when the batch has arrived everywhere.
+    for RelayGroup { relay, targets } in groups.into_iter().rev() {
+        let relayed = RelayedBatch { targets, batch: Arc::clone(batch) };
+        outbox.send_message(view.context.get_key(relay), Message::RelayedBatch(relayed));
     }
 }

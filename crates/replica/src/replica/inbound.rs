@@ -15,6 +15,7 @@ impl Replica {
     pub(super) fn connect_peer(&mut self, peer: PublicKey) {
         self.context.peers.connect_peer(peer);
         self.block_sync.reset_peer(&peer);
+        crate::round_trips::send_probe(&mut self.context, &mut self.outbox, peer);
         self.fork_detector.send_chain(&self.context, &mut self.outbox, peer);
         let mut messages = vec![self.build_status_message()];
         messages.extend(self.upgrades.build_message(&self.context));
@@ -111,15 +112,16 @@ impl Replica {
                 }
             }
             (Message::CertificateRequest { height }, _) => self.consensus.send_certificates(outbox, peer, height),
-            (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, peer, batch),
+            (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, batch),
+            (Message::RelayedBatch(relayed), _) => self.mempool.receive_relayed_batch(context, outbox, relayed.batch),
             (Message::Operation(operation), _) => self.evidence.receive_operation(context, outbox, operation),
             // The sender may have rotated its key or left in the block that it voted on.
             (Message::Vote { proposal: Some(proposal), .. } | Message::LateProposal(proposal), None) => {
                 self.evidence.compare_known_proposal(context, outbox, proposal);
             }
-            (Message::Forward(transactions), None) => self.mempool.receive_relay(context, &transactions),
+            (Message::Forward(transactions), _) => self.mempool.receive_forward(context, outbox, peer, &transactions),
             // The rest needs a validator. An honest sender may be one in a membership that this node has not reached.
-            (_, None) => {}
+            (_, None) | (Message::Probe(_), _) => {}
             (Message::Proposal { proposal, .. }, _) if self.consensus.is_past_slot(proposal.height, proposal.round) => {
                 self.evidence.receive_late_proposal(context, outbox, round, proposal)?;
             }
@@ -141,10 +143,8 @@ impl Replica {
             (Message::HeldTips(tips), Some(sender)) => {
                 self.mempool.receive_held_tips(context, sender, tips).map_err(InvalidInput::Lane)?;
             }
-            (Message::BatchRequest(request), _) => self.mempool.serve_batches(context, outbox, peer, request),
-            (Message::Forward(transactions), Some(sender)) => {
-                self.mempool.receive_forward(context, sender, &transactions)
-            }
+            (Message::BatchRequest(request), _) => self.mempool.serve_batches(outbox, peer, &request),
+            (Message::Lane(message), Some(sender)) => self.mempool.receive_message(context, outbox, sender, message),
         }
         Ok(())
     }

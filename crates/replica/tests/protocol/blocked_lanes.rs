@@ -1,17 +1,19 @@
-//! A holder obtains the start of an owner's branch, whatever else uses up that lane's backlog quota (C29).
+//! A holder obtains the start of an owner's branch, whatever else uses up that lane's backlog quota (C30, C31).
 
 use std::sync::Arc;
 
-use qledger_mempool::RESERVE_RENEWAL_HEIGHTS;
 use qledger_replica::{Effect, Event, Settings};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Batch, BatchRequest, Body, Hash, LaneCut, LaneTip, Message, Records, Transaction, ValidatorId};
+use qledger_types::{
+    Batch, BatchHeader, BatchRequest, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Records, Transaction,
+    ValidatorId,
+};
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block, get_validator_key};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, get_validator_key};
 
 const HOLDER: ValidatorId = 0;
 const OWNER: ValidatorId = 1;
-/// With its slack, the holder's quota admits three batches, and its reserve one more.
+/// With its slack, the holder's quota admits three batches, and one more beside abandoned branches.
 const BACKLOG_LIMIT: u64 = 1000;
 const BATCH_TRANSACTION_COUNT: usize = 2000;
 
@@ -87,6 +89,15 @@ impl Pair {
                         self.holder.deliver_event(Event::from_trusted_message(peer, Message::Batch(batch.clone())));
                     }
                 }
+                Effect::Send { peer, message: request @ Message::Lane(LaneMessage::HeaderRequest { .. }) } => {
+                    self.request_count += 1;
+                    self.owner.deliver_message(HOLDER, request);
+                    for effect in self.owner.take_effects(Some) {
+                        if let Effect::Send { message: reply @ Message::Lane(_), .. } = effect {
+                            self.holder.deliver_event(Event::from_trusted_message(peer, reply));
+                        }
+                    }
+                }
                 _ => {}
             }
         }
@@ -99,63 +110,36 @@ impl Pair {
             self.apply_holder_effects();
         }
     }
-
-    /// Finalizes blocks that include no batch, 250 ms apart.
-    fn finalize_blocks(&mut self, block_count: u64) {
-        for _ in 0..block_count {
-            self.holder.fetch_block(build_empty_block(&self.holder.tip, 0, self.holder.now.unix_ms));
-            self.apply_holder_effects();
-        }
-    }
 }
 
 fn seal_abandoned_branches() -> Vec<Arc<Batch>> {
     (2..5).flat_map(|payload_byte| seal_branch(payload_byte, 1)).collect()
 }
 
+/// Any proposer may cut the branch that it holds, so abandoned branches block a lane only until the next block.
 #[test]
-fn announced_branch_is_admitted_beside_abandoned_ones() {
-    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
-    pair.advance_time(2000);
-    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
+fn block_frees_the_quota_that_abandoned_branches_use_up() {
+    let abandoned = seal_abandoned_branches();
+    let mut pair = Pair::boot_validators(seal_branch(1, 40), &abandoned);
+    pair.advance_time(10_000);
+    assert_eq!(pair.held_hashes, list_hashes(&abandoned));
+
+    let tip = get_tip(&abandoned[2]);
+    let body = Body { cut: vec![LaneCut { lane: OWNER, tip }], operations: Vec::new() };
+    pair.holder.fetch_block(build_block(&pair.holder.tip, 0, pair.holder.now.unix_ms, body));
+    pair.holder.deliver_message(OWNER, Message::Batch(seal_descendants(tip, 1, 1, 7).remove(0)));
+    assert_eq!(pair.holder.get_status().backlog_count, 7);
 }
 
+/// If a replayed batch became the fetch's target, the fetch would end with it.
 #[test]
-fn used_up_reserve_admits_one_batch_per_renewal() {
-    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
-    pair.advance_time(2000);
-    pair.announce_branch(seal_branch(5, 40));
-    pair.finalize_blocks(RESERVE_RENEWAL_HEIGHTS - 1);
-    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches[..1]));
-    pair.finalize_blocks(1);
-    pair.advance_time(60_000);
-    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches[..2]));
-}
-
-#[test]
-fn only_the_owner_can_use_the_reserve() {
-    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
-    let relayed = Message::Batch(seal_branch(5, 1).remove(0));
-    for _ in 0..100 {
-        pair.holder.advance_time(100);
-        pair.holder.deliver_message(2, relayed.clone());
-        pair.apply_holder_effects();
-    }
-    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
-}
-
-/// If a relayed batch became the fetch's target, each fetch would end after one batch.
-#[test]
-fn relayed_batch_that_is_refused_does_not_shorten_the_fetch() {
-    let mut pair = Pair::boot_validators(seal_descendants(LaneTip::EMPTY, 1, 100, 1), &seal_abandoned_branches());
-    pair.advance_time(600);
-    // The first ascending request starts above an abandoned head, and the second follows at 1,500 ms.
+fn replayed_batch_that_is_refused_does_not_shorten_the_fetch() {
+    let mut pair = Pair::boot_validators(seal_descendants(LaneTip::EMPTY, 1, 100, 1), &seal_branch(2, 2)[1..]);
     for _ in 0..20 {
-        let Some(next) = pair.owner_batches.get(pair.held_hashes.len() - 3) else { break };
-        pair.holder.deliver_message(2, Message::Batch(next.clone()));
+        pair.holder.deliver_message(2, Message::Batch(pair.owner_batches[50].clone()));
         pair.advance_time(100);
     }
-    assert_eq!(pair.held_hashes.len() - 3, 100);
+    assert_eq!(pair.held_hashes.len() - 1, 100);
 }
 
 /// The common prefix is longer than one reply.
@@ -164,7 +148,7 @@ fn fork_below_the_preferred_head_is_found() {
     let prefix = seal_descendants(LaneTip::EMPTY, 1, 70, 1);
     let seal_suffix =
         |payload_byte, count| seal_descendants(get_tip(&prefix[69]), payload_byte, count, BATCH_TRANSACTION_COUNT);
-    let held = [prefix.clone(), seal_suffix(2, 3)].concat();
+    let held = [prefix.clone(), seal_suffix(2, 2)].concat();
     let mut pair = Pair::boot_validators([prefix.clone(), seal_suffix(3, 40)].concat(), &held);
     pair.advance_time(5000);
     assert_eq!(pair.held_hashes[held.len()..], list_hashes(&pair.owner_batches[70..71]));
@@ -175,7 +159,7 @@ fn fork_below_the_preferred_head_is_found() {
 fn gap_beyond_the_quota_is_fetched_oldest_first() {
     let mut pair = Pair::boot_validators(seal_branch(1, 40), &[]);
     pair.advance_time(1000);
-    assert_eq!(pair.held_hashes, list_hashes(&[39, 38, 37, 0].map(|index| pair.owner_batches[index].clone())));
+    assert_eq!(pair.held_hashes, list_hashes(&pair.owner_batches[..3]));
 
     // Each finalized batch makes room for the next.
     for index in 0..37 {
@@ -183,7 +167,7 @@ fn gap_beyond_the_quota_is_fetched_oldest_first() {
             cut: vec![LaneCut { lane: OWNER, tip: get_tip(&pair.owner_batches[index]) }],
             operations: Vec::new(),
         };
-        assert_eq!(pair.held_hashes.last(), Some(&pair.owner_batches[index].compute_hash()));
+        assert!(pair.held_hashes.contains(&pair.owner_batches[index].compute_hash()), "batch {index}");
         pair.holder.fetch_block(build_block(&pair.holder.tip, 0, pair.holder.now.unix_ms, body));
         pair.advance_time(1000);
     }
@@ -191,67 +175,44 @@ fn gap_beyond_the_quota_is_fetched_oldest_first() {
 }
 
 #[test]
+fn batches_above_a_gap_do_not_block_those_below_it() {
+    let branch = seal_branch(1, 40);
+    let mut pair = Pair::boot_validators(branch.clone(), &branch[30..]);
+    // Another lane uses up the shared part of the backlog.
+    let transactions = Records::from_bytes(vec![1; 4000 * size_of::<Transaction>()]).unwrap();
+    let other = Batch::seal(&CHAIN_ID, &derive_validator_key(2), 2, LaneTip::EMPTY, transactions);
+    pair.holder.deliver_message(2, Message::Batch(other.into()));
+    pair.advance_time(1000);
+    assert_eq!(pair.held_hashes[2..], list_hashes(&branch[..1]));
+}
+
+/// The first request is for headers, and the second for more payloads than the quota admits.
+#[test]
 fn refused_reply_is_not_requested_again_before_the_timeout() {
-    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_branch(2, 3));
-    pair.holder.advance_time(300);
+    let mut pair = Pair::boot_validators(seal_branch(1, 36), &[]);
+    pair.holder.advance_time(100);
     (0..10).for_each(|_| pair.apply_holder_effects());
-    assert_eq!(pair.request_count, 1);
-}
-
-/// The second request covers the sequence numbers 2 to 33. The last is already held, so it is not refused.
-#[test]
-fn ascending_reply_that_ends_with_a_held_batch_is_not_requested_again_before_the_timeout() {
-    let branch = seal_branch(1, 36);
-    let mut pair = Pair::boot_validators(branch.clone(), &branch[32..35]);
-    pair.holder.deliver_message(OWNER, Message::Batch(branch[35].clone()));
-    for expected_count in 1..=2 {
-        pair.holder.advance_time(400);
-        (0..10).for_each(|_| pair.apply_holder_effects());
-        assert_eq!(pair.request_count, expected_count);
-    }
-}
-
-/// Without the owner, the request is by hash, for the sequence numbers 36 down to 5.
-#[test]
-fn descending_reply_that_ends_with_a_held_batch_is_not_requested_again_before_the_timeout() {
-    let branch = seal_branch(1, 36);
-    let mut pair = Pair::boot_validators(branch.clone(), &branch[2..5]);
-    pair.holder.deliver_event(Event::PeerDisconnected(get_validator_key(OWNER)));
-    pair.holder.advance_time(300);
-    (0..10).for_each(|_| pair.apply_holder_effects());
-    assert_eq!(pair.request_count, 1);
+    assert_eq!(pair.request_count, 2);
 }
 
 #[test]
-fn request_without_a_hash_returns_the_held_part_of_its_range() {
-    let mut pair = Pair::boot_validators(seal_branch(1, 40), &[]);
-    let hashes = list_hashes(&pair.owner_batches);
-    let cases = [(5, 2, 3..5), (2, 9, 0..2), (42, 4, 38..40), (40, u32::MAX, 8..40), (0, 1, 0..0), (u64::MAX, 1, 0..0)];
-    for (sequence, batch_count, expected) in cases {
-        let request = BatchRequest { lane: OWNER, tip: LaneTip { sequence, hash: Hash::ZERO }, batch_count };
-        assert_eq!(pair.request_hashes(request), hashes[expected], "{request:?}");
-    }
+fn header_that_does_not_match_its_hash_names_no_payload() {
+    let mut pair = Pair::boot_validators(seal_branch(1, 2), &[]);
+    pair.holder.advance_time(100);
+    let [parent, head] = [0, 1].map(|index| pair.owner_batches[index].get_header().content);
+    let forged = BatchHeader { payload_hash: Hash::ZERO, ..parent };
+    let headers = vec![BatchHeader { parent: forged.compute_hash(), ..head }, forged];
+    pair.holder.deliver_message(2, Message::Lane(LaneMessage::Headers(headers)));
+    let is_request = |effect| matches!(effect, Effect::Send { message: Message::BatchRequest(_), .. }).then_some(());
+    assert_eq!(pair.holder.take_effects(is_request), []);
 }
 
-/// That request would be answered by sequence number, with batches that are already held, and repeated at once.
 #[test]
-fn announced_head_with_a_zero_hash_is_not_requested() {
-    let branch = seal_branch(1, 2);
-    let mut pair = Pair::boot_validators(branch.clone(), &branch);
-    pair.holder.deliver_lane_head(OWNER, LaneTip { sequence: 2, hash: Hash::ZERO });
-    pair.holder.advance_time(300);
-    pair.apply_holder_effects();
-    assert_eq!(pair.request_count, 0);
-}
-
-/// A 0.1.0 node sends this request if the owner announces a zero hash, and repeats it after every reply.
-#[test]
-fn request_without_a_hash_is_ignored_for_another_owners_lane() {
-    let branch = seal_branch(1, 2);
-    let mut holder = Pair::boot_validators(branch.clone(), &branch).holder;
-    let request = BatchRequest { lane: OWNER, tip: LaneTip { sequence: 2, hash: Hash::ZERO }, batch_count: 2 };
-    holder.deliver_message(2, Message::BatchRequest(request));
-    assert_eq!(holder.take_effects(|effect| matches!(effect, Effect::SendBatches { .. }).then_some(())), []);
+fn request_returns_only_held_batches() {
+    let mut pair = Pair::boot_validators(seal_branch(1, 2), &[]);
+    let held = get_tip(&pair.owner_batches[1]);
+    let request = BatchRequest { lane: OWNER, batches: vec![LaneTip { sequence: 1, ..held }, held] };
+    assert_eq!(pair.request_hashes(request), [held.hash]);
 }
 
 #[test]

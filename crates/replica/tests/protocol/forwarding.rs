@@ -1,67 +1,236 @@
-//! Which local transactions an owner seals itself, and which it forwards (C32).
+//! Where a validator's intake goes, and how the own lane's batches leave (C26 to C28).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use qledger_replica::{Effect, Event, Settings};
-use qledger_types::testing::build_genesis;
-use qledger_types::{Hash, Message, Records, Transaction};
+use qledger_types::testing::{build_genesis, derive_validator_key};
+use qledger_types::{
+    Batch, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Probe, PublicKey, Records, Transaction, ValidatorId,
+};
 
-use crate::fixture::{Fixture, Options};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block};
+
+const VALIDATOR_COUNT: u16 = 64;
+/// From validator 0 to each region. Validator `id` is in region `id % 4`.
+const ROUND_TRIPS_MS: [u64; 4] = [0, 20, 60, 80];
 
 fn build_transactions(transaction_count: usize) -> Records<Transaction> {
     Records::from_bytes(vec![1; transaction_count * size_of::<Transaction>()]).unwrap()
 }
 
-/// Validator 0 with a lane rate of 400/s and a bucket of 1,000, of which a peer's forward has used 600.
-fn boot_with_low_headroom() -> Fixture {
-    let settings = Settings { network_transactions_per_second: 1600, backlog_limit: 1000, ..Settings::default() };
-    let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
+fn find_id(fixture: &Fixture, key: &PublicKey) -> ValidatorId {
+    fixture.tip.registry.membership.find_by_key(key).unwrap()
+}
+
+/// Boots validator 0 at a time when its own lane is not active, and answers its probes.
+fn boot_entry_node(validator_count: u16) -> Fixture {
+    let stakes: Vec<_> = (0..validator_count).map(|id| ((id % 4) as u8, 1)).collect();
+    let tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
+    let unix_ms = u64::from(validator_count) * 1_000_000 + 1000;
+    let mut fixture = Fixture::boot_validator(0, Options { tip, unix_ms, ..Options::default() });
+    let pings = fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::Probe(Probe::Ping { sent_ms }) } => Some((peer, sent_ms)),
+        _ => None,
+    });
+    for (region, round_trip_ms) in (0..).zip(ROUND_TRIPS_MS) {
+        fixture.advance_time(round_trip_ms - fixture.now.monotonic_ms);
+        for (peer, sent_ms) in pings.iter().copied() {
+            let id = find_id(&fixture, &peer);
+            if id % 4 == region {
+                fixture.deliver_message(id, Message::Probe(Probe::Pong { sent_ms }));
+            }
+        }
+    }
     fixture.complete_recovery();
-    fixture.deliver_message(1, Message::Forward(build_transactions(600)));
-    assert_eq!(count_sealed_and_forwarded(&mut fixture), (600, 0));
     fixture
 }
 
-/// Waits for the next seal, and counts the transactions since the previous call.
-fn count_sealed_and_forwarded(fixture: &mut Fixture) -> (usize, usize) {
+/// What left the intake since the previous call.
+#[derive(Debug, Default, PartialEq)]
+struct Routed {
+    sealed_count: usize,
+    forwards: Vec<(ValidatorId, usize)>,
+}
+
+fn take_routed(fixture: &mut Fixture) -> Routed {
+    let mut routed = Routed::default();
+    for effect in fixture.take_effects(Some) {
+        match effect {
+            Effect::StoreBatch { batch, .. } if batch.get_header().lane == 0 => {
+                routed.sealed_count += batch.get_transactions().len()
+            }
+            Effect::Send { peer, message: Message::Forward(transactions) } => {
+                routed.forwards.push((find_id(fixture, &peer), transactions.len()))
+            }
+            _ => {}
+        }
+    }
+    routed
+}
+
+/// Submits 10 transactions, and returns the lane that they are forwarded to without a delay.
+fn submit_and_forward(fixture: &mut Fixture) -> ValidatorId {
+    fixture.deliver_event(Event::Intake(build_transactions(10)));
+    let routed = take_routed(fixture);
+    let (0, &[(lane, 10)]) = (routed.sealed_count, &routed.forwards[..]) else { panic!("{routed:?}") };
+    lane
+}
+
+/// Delivers the first batch of `lane`, in which the forward follows 3 other transactions.
+fn deliver_sealed_forward(fixture: &mut Fixture, lane: ValidatorId) -> LaneTip {
+    let mut transactions = Records::from_bytes(vec![2; 3 * size_of::<Transaction>()]).unwrap();
+    transactions.extend_from_slice(&build_transactions(10));
+    let batch = Arc::new(Batch::seal(&CHAIN_ID, &derive_validator_key(lane), lane, LaneTip::EMPTY, transactions));
+    fixture.deliver_message(lane, Message::Batch(batch.clone()));
+    LaneTip { sequence: 1, hash: batch.compute_hash() }
+}
+
+/// Finalizes three blocks, of which the first includes `cut`, and returns the resubmitted ranges.
+fn finalize_blocks(fixture: &mut Fixture, cut: Vec<LaneCut>) -> Vec<(Hash, std::ops::Range<usize>)> {
+    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, Body { cut, operations: Vec::new() }));
+    for _ in 0..2 {
+        fixture.advance_time(750);
+        fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+    }
+    fixture.take_effects(|effect| match effect {
+        Effect::ResubmitTransactions { batch, range } => Some((batch, range)),
+        _ => None,
+    })
+}
+
+#[test]
+fn intake_is_forwarded_at_once_to_a_lane_in_the_own_region() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    assert_eq!(submit_and_forward(&mut fixture) % 4, 0);
+}
+
+#[test]
+fn forward_that_appears_in_no_batch_is_sealed_in_the_own_lane() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let failed_lane = submit_and_forward(&mut fixture);
+    fixture.advance_time(300);
+    assert_eq!(take_routed(&mut fixture), Routed { sealed_count: 10, forwards: Vec::new() });
+    assert_ne!(submit_and_forward(&mut fixture), failed_lane);
+}
+
+#[test]
+fn refused_forward_tries_three_lanes_and_then_the_own() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let refusal = Message::Lane(LaneMessage::ForwardRefusal(build_transactions(1)[0].body.compute_id(&CHAIN_ID)));
+    let mut lanes = vec![submit_and_forward(&mut fixture)];
+    for expected_sealed_count in [0, 0, 10] {
+        fixture.deliver_message(*lanes.last().unwrap(), refusal.clone());
+        let routed = take_routed(&mut fixture);
+        assert_eq!(routed.sealed_count, expected_sealed_count);
+        lanes.extend(routed.forwards.iter().map(|(lane, _)| lane));
+    }
+    assert_eq!(BTreeSet::from_iter(lanes).len(), 3);
+}
+
+#[test]
+fn finalized_forward_is_not_repeated() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let lane = submit_and_forward(&mut fixture);
+    let tip = deliver_sealed_forward(&mut fixture, lane);
+    fixture.advance_time(1000);
+    assert_eq!(take_routed(&mut fixture), Routed::default());
+    assert_eq!(finalize_blocks(&mut fixture, vec![LaneCut { lane, tip }]), []);
+}
+
+/// The owner sends the batch only to the entry node, or gets another branch finalized.
+#[test]
+fn forward_in_a_skipped_or_orphaned_batch_is_resubmitted_once() {
+    for is_orphaned in [false, true] {
+        let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+        let lane = submit_and_forward(&mut fixture);
+        let tip = deliver_sealed_forward(&mut fixture, lane);
+        let cut = is_orphaned.then_some(LaneCut { lane, tip: LaneTip { hash: Hash([9; 32]), ..tip } });
+        assert_eq!(finalize_blocks(&mut fixture, Vec::from_iter(cut)), [(tip.hash, 3..13)]);
+    }
+}
+
+#[test]
+fn stopping_validator_refuses_forwards_and_sends_its_intake() {
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_event(Event::Stopping);
+    fixture.deliver_message(1, Message::Forward(build_transactions(5)));
+    fixture.deliver_event(Event::Intake(build_transactions(10)));
+    assert_eq!(fixture.replica.count_unsent_transactions(), 10);
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    assert_eq!(fixture.replica.count_unsent_transactions(), 0);
+}
+
+/// Otherwise a crash would lose a batch that peers hold, and the next one would fork the lane.
+#[test]
+fn own_batch_is_sent_only_after_its_sync() {
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_event(Event::Intake(build_transactions(10)));
     fixture.advance_time(250);
-    let counts = fixture.take_effects(|effect| match effect {
-        Effect::Broadcast(Message::Batch(batch)) => Some((batch.get_transactions().len(), 0)),
-        Effect::Send { message: Message::Forward(transactions), .. } => Some((0, transactions.len())),
+    let is_batch = |effect| matches!(effect, Effect::Broadcast(Message::Batch(_))).then_some(());
+    assert_eq!(fixture.take_effects(is_batch).len(), 0);
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    assert_eq!(fixture.take_effects(is_batch).len(), 1);
+}
+
+#[test]
+fn batch_reaches_every_validator_once_through_a_relay_in_its_region() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    fixture.deliver_message(1, Message::Forward(build_transactions(10)));
+    fixture.advance_time(250);
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    let copies = fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::RelayedBatch(relayed) } => Some((peer, relayed.targets)),
+        Effect::Send { peer, message: Message::Batch(_) } => Some((peer, Vec::new())),
         _ => None,
     });
-    counts.into_iter().fold((0, 0), |total, count| (total.0 + count.0, total.1 + count.1))
-}
-
-/// Otherwise validators that flood all honest lanes would receive every local transaction, and could drop it.
-#[test]
-fn lane_with_low_headroom_keeps_three_quarters_of_its_rate() {
-    let mut fixture = boot_with_low_headroom();
-    // The intake's bucket holds 250 ms of 300/s.
-    fixture.deliver_event(Event::Intake(build_transactions(100)));
-    assert_eq!(count_sealed_and_forwarded(&mut fixture), (75, 25));
-}
-
-#[test]
-fn lane_with_low_headroom_forwards_everything_during_a_halt() {
-    let mut fixture = boot_with_low_headroom();
-    fixture.advance_time(5000);
-    fixture.deliver_event(Event::Intake(build_transactions(100)));
-    assert_eq!(count_sealed_and_forwarded(&mut fixture), (0, 100));
-}
-
-/// 100,000/s for 40 s with default settings. Each of the 319 pairs allows 157/s, after a burst of 30 s.
-#[test]
-fn entry_node_of_320_validators_uses_its_forward_quota_and_seals_the_rest() {
-    let stakes: Vec<_> = (0..320).map(|id| ((id % 4) as u8, 1)).collect();
-    let tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
-    let mut fixture = Fixture::boot_validator(0, Options { tip, ..Options::default() });
-    fixture.complete_recovery();
-    let mut total_forwarded_count = 0;
-    for _ in 0..160 {
-        fixture.deliver_event(Event::Intake(build_transactions(25_000)));
-        let (sealed_count, forwarded_count) = count_sealed_and_forwarded(&mut fixture);
-        assert_eq!(sealed_count + forwarded_count, 25_000);
-        total_forwarded_count += forwarded_count;
+    assert_eq!(copies.len(), 9);
+    let mut receivers = Vec::new();
+    for (peer, targets) in copies {
+        let relay = find_id(&fixture, &peer);
+        assert!(targets.iter().all(|target| target % 4 == relay % 4), "{relay} relays to {targets:?}");
+        receivers.extend(targets.into_iter().chain([relay]));
     }
-    let quota_count = 319 * 157 * (30 + 40);
-    assert!((quota_count / 100 * 97..=quota_count).contains(&total_forwarded_count), "{total_forwarded_count}");
+    receivers.sort_unstable();
+    assert_eq!(receivers, fixture.peer_ids);
+}
+
+/// The lane's bucket holds 1,000 transactions, and a quarter of it is kept for what no other lane takes.
+#[test]
+fn lane_with_low_headroom_refuses_forwards_and_forwards_its_intake() {
+    let settings = Settings { network_transactions_per_second: 1600, backlog_limit: 1000, ..Settings::default() };
+    let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
+    fixture.complete_recovery();
+    [800, 1].into_iter().for_each(|count| fixture.deliver_message(1, Message::Forward(build_transactions(count))));
+    fixture.advance_time(250);
+    assert_eq!(take_routed(&mut fixture).sealed_count, 800);
+    submit_and_forward(&mut fixture);
+    assert_eq!(fixture.get_status().intake_capacity, 190);
+}
+
+#[test]
+fn burst_is_spread_over_lanes_within_their_bandwidth() {
+    let mut fixture = boot_entry_node(320);
+    fixture.deliver_event(Event::Intake(build_transactions(50_000)));
+    let Routed { sealed_count, forwards } = take_routed(&mut fixture);
+    assert_eq!((sealed_count, forwards.iter().map(|(_, count)| count).sum()), (0, 50_000));
+    // Half of 60 MB/s to 18 relays, for 250 ms, is 2,367 transactions.
+    assert_eq!(BTreeSet::from_iter(forwards.iter().map(|(lane, _)| lane)).len(), 50_000_usize.div_ceil(2367));
+}
+
+#[test]
+fn forwards_are_limited_for_each_sender() {
+    // Each of the three peers may forward 10 transactions per second, and 600 at once.
+    let settings =
+        Settings { network_transactions_per_second: 40, forward_transactions_per_second: 30, ..Settings::default() };
+    let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
+    fixture.complete_recovery();
+    let mut count_accepted = |sender| {
+        let capacity = fixture.get_status().intake_capacity;
+        fixture.deliver_message(sender, Message::Forward(build_transactions(300)));
+        capacity - fixture.get_status().intake_capacity
+    };
+    assert_eq!([1, 1, 1, 2].map(&mut count_accepted), [300, 300, 0, 300]);
 }

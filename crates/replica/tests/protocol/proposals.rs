@@ -10,7 +10,6 @@ use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_empty_block, build_ge
 
 /// The round in which `Fixture::complete_recovery` leaves a replica.
 const FIRST_ROUND: Round = 2;
-const REPORT_WAIT_MS: u64 = 200;
 /// Three times `base_timeout_ms`.
 const EXECUTION_TIMEOUT_MS: u64 = 1500;
 const MAX_CLOCK_LEAD_MS: u64 = 250;
@@ -102,21 +101,8 @@ fn prevote_quorum_overrides_the_clock() {
 }
 
 #[test]
-fn proposer_waits_for_tip_reports_of_a_supermajority() {
-    let mut fixture = boot_caught_up(get_proposer());
-    assert_ne!(get_proposer(), 0, "without validator 0, no set of reporters is a supermajority");
-    for reporter in fixture.peer_ids.clone().into_iter().rev() {
-        assert_eq!(fixture.take_proposed_blocks(), []);
-        fixture.deliver_message(reporter, Message::HeldTips(Vec::new()));
-    }
-    assert_eq!(fixture.take_proposed_blocks().len(), 1);
-}
-
-#[test]
-fn proposer_without_tip_reports_proposes_at_the_timeout() {
-    let mut fixture = boot_caught_up(get_proposer());
-    fixture.advance_time(REPORT_WAIT_MS - 1);
-    assert_eq!(fixture.take_proposed_blocks(), []);
-    fixture.advance_time(1);
+fn due_block_is_proposed_without_tip_reports() {
+    let mut fixture = Fixture::boot_validator(get_proposer(), Options::default());
+    fixture.complete_recovery();
     assert_eq!(fixture.take_proposed_blocks().len(), 1);
 }

@@ -13,7 +13,8 @@ use crate::fixture::{
 
 #[test]
 fn holder_reports_the_announced_branch() {
-    let mut fixture = Fixture::boot_validator(0, Options::default());
+    let settings = qledger_replica::Settings { optimistic_tips: false, ..Default::default() };
+    let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
     let (lane, owner_key) = (1, derive_validator_key(1));
     let branches = [1, 2].map(|byte| {
         let transactions = Records::from_bytes(vec![byte; size_of::<Transaction>()]).unwrap();
@@ -27,19 +28,20 @@ fn holder_reports_the_announced_branch() {
         // A new connection prompts a report.
         let effects = fixture.replica.step(fixture.now, Event::PeerConnected(owner_key.get_public_key()));
         let reported = effects.into_iter().find_map(|effect| match effect {
-            Effect::Send { message: Message::HeldTips(tips), .. } => Some(tips),
+            Effect::Send { message: Message::HeldTips(tips), .. } => Some(tips[usize::from(lane)]),
             _ => None,
         });
-        assert_eq!(reported, Some(vec![HeldTip::new(lane, lane_head)]));
+        assert_eq!(reported, Some(HeldTip::new(lane, lane_head)));
     }
 }
 
 #[test]
 fn proposer_does_not_repropose_a_block_of_a_later_round() {
     let tip = build_genesis_tip();
-    let mut fixture = Fixture::boot_validator(select_proposer(&tip.registry, 1, 2), Options::default());
+    let options = Options { unix_ms: tip.time_ms + 800, ..Options::default() };
+    let mut fixture = Fixture::boot_validator(select_proposer(&tip.registry, 1, 2), options);
     fixture.complete_recovery();
-    // The prevote quorum arrives while the replica waits for tip reports.
+    // The prevote quorum arrives 200 ms before the block is due.
     let valid = build_valid_block(&build_empty_block(&tip, 3, BOOT_UNIX_MS), 3, &fixture.peer_ids);
     fixture.deliver_message(0, Message::Valid(valid));
     fixture.advance_time(300);

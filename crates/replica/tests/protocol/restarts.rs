@@ -99,6 +99,8 @@ fn lock_survives_a_restart() {
 fn signer_reset_repeats_the_recovery_while_clients_are_served() {
     let mut fixture = Fixture::boot_validator(3, Options::default());
     fixture.complete_recovery();
+    // It has proposed in round 2, and prevoted.
+    fixture.take_votes();
     fixture.deliver_event(Event::SignerReset);
     assert_eq!((fixture.signer.get_status().state, fixture.get_status().is_caught_up), (State::Recovering, true));
     (0..3).for_each(|peer_id| fixture.deliver_answer(peer_id, build_answer(0, 2)));

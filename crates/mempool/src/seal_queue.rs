@@ -1,0 +1,40 @@
+//! Transactions that wait to be sealed into the own lane.
+
+use std::collections::VecDeque;
+
+use qledger_types::{MAX_BATCH_TRANSACTIONS, Records, Transaction, pack_units};
+
+/// The payloads of the next batches, oldest first.
+#[derive(Debug, Default)]
+pub struct SealQueue {
+    payloads: VecDeque<Records<Transaction>>,
+    transaction_count: u64,
+}
+
+impl SealQueue {
+    /// A list that fits one batch stays contiguous in one, where the sender of a forward searches for it (C27).
+    pub fn push_transactions(&mut self, transactions: &[Transaction]) {
+        self.transaction_count = self.transaction_count.saturating_add(transactions.len() as u64);
+        for part in pack_units(transactions, MAX_BATCH_TRANSACTIONS) {
+            match self.payloads.back_mut() {
+                Some(last) if last.len().saturating_add(part.len()) <= MAX_BATCH_TRANSACTIONS => {
+                    last.extend_from_slice(part)
+                }
+                _ => self.payloads.push_back(part.into()),
+            }
+        }
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.transaction_count
+    }
+
+    pub fn get_first_payload(&self) -> Option<&Records<Transaction>> {
+        self.payloads.front()
+    }
+
+    pub fn remove_first_payload(&mut self) {
+        let removed_count = self.payloads.pop_front().map_or(0, |payload| payload.len() as u64);
+        self.transaction_count = self.transaction_count.saturating_sub(removed_count);
+    }
+}

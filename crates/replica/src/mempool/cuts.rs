@@ -1,0 +1,123 @@
+//! When a proposer cuts the lanes, and what a validator reports about lanes that it suspects (C29).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_mempool::{CutLimits, TipReports};
+use qledger_types::{Height, HeldTip, LaneCut, MAX_VALIDATORS, Message, ValidatorId};
+
+use super::View;
+use super::pacing::compute_next_due_ms;
+use crate::Timer;
+use crate::context::{Context, RoundView};
+use crate::outbox::Outbox;
+
+/// Changed tips are reported from this long before the block is due.
+const REPORT_LEAD_MS: u64 = 180;
+/// How often a proposer with a large backlog checks whether a block is full.
+const FULL_CUT_INTERVAL_MS: u64 = 10;
+/// A suspicion lasts twice as long as the previous one, unless that ended [`MAX_SUSPICION_MS`] ago.
+const MIN_SUSPICION_MS: u64 = 30_000;
+const MAX_SUSPICION_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+struct Suspicion {
+    end_ms: u64,
+    duration_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Cuts {
+    reports: TipReports,
+    suspicions: BTreeMap<ValidatorId, Suspicion>,
+    /// The latest end of any suspicion.
+    suspicion_end_ms: u64,
+    /// The latest report of this round, with the lanes' last ordinal when it was last found current.
+    sent_report: Option<(u64, Vec<HeldTip>)>,
+    next_report_ms: u64,
+    next_cut_check_ms: u64,
+    /// A height, and the earliest time at which a block for it that is not full can have been cut.
+    cut_time: (Height, u64),
+}
+
+impl Cuts {
+    pub fn get_cut_ms(&self) -> u64 {
+        self.cut_time.1
+    }
+
+    pub fn receive_report(&mut self, context: &Context, sender: ValidatorId, tips: Vec<HeldTip>) -> Result<(), String> {
+        if tips.len() > MAX_VALIDATORS || !tips.is_sorted_by(|left, right| left.lane < right.lane) {
+            return Err(format!(
+                "{} held tips, expected at most {MAX_VALIDATORS} in strictly ascending lane order",
+                tips.len()
+            ));
+        }
+        self.reports.set_report(sender, context.get_height(), tips);
+        Ok(())
+    }
+
+    pub fn poll_cut(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+        round: &RoundView,
+        own_head: LaneCut,
+    ) -> Option<Vec<LaneCut>> {
+        let View { context, lanes, pacing } = view;
+        let is_due = outbox.timers.poll_timer(Timer::BlockDue, round.due_ms);
+        if !is_due {
+            if !lanes.may_fill_block() || !outbox.timers.poll_timer(Timer::FullCutCheck, self.next_cut_check_ms) {
+                return None;
+            }
+            self.next_cut_check_ms = outbox.timers.start_timer(Timer::FullCutCheck, FULL_CUT_INTERVAL_MS);
+        }
+        // A proposer is sent reports from one height ahead.
+        self.reports.remove_reports_below(context.tip.height);
+        let max_arrival_ms = context.now.monotonic_ms.saturating_sub(pacing.min_batch_age_ms);
+        let cut = self.reports.build_cut(context.get_membership(), lanes, CutLimits { max_arrival_ms, own_head });
+        (is_due || cut.is_full).then_some(cut.lanes)
+    }
+
+    /// A block needed batches of `lane` that neither this node nor the first peer that it asked had.
+    pub fn suspect_lane(&mut self, context: &Context, lane: ValidatorId) {
+        let (now_ms, suspicion) = (context.now.monotonic_ms, self.suspicions.entry(lane).or_default());
+        if now_ms >= suspicion.end_ms {
+            let is_repeated = now_ms < suspicion.end_ms.saturating_add(MAX_SUSPICION_MS);
+            let doubled_ms = if is_repeated { suspicion.duration_ms.saturating_mul(2) } else { 0 };
+            suspicion.duration_ms = doubled_ms.clamp(MIN_SUSPICION_MS, MAX_SUSPICION_MS);
+            suspicion.end_ms = now_ms.saturating_add(suspicion.duration_ms);
+            self.suspicion_end_ms = self.suspicion_end_ms.max(suspicion.end_ms);
+            self.require_report();
+        }
+    }
+
+    pub fn require_report(&mut self) {
+        self.sent_report = None;
+    }
+
+    /// Reports once per round, and again after a change while a proposal is imminent.
+    pub fn send_report(&mut self, view: View, outbox: &mut Outbox, round: &RoundView, proposers: [ValidatorId; 3]) {
+        let (View { context, lanes, .. }, now_ms) = (view, view.context.now.monotonic_ms);
+        if self.cut_time.0 != context.get_height() {
+            self.cut_time = (context.get_height(), round.due_ms);
+        }
+        let is_optimistic = context.settings.optimistic_tips;
+        if is_optimistic && now_ms >= self.suspicion_end_ms {
+            return;
+        }
+        let update_ms = compute_next_due_ms(context, round).saturating_sub(REPORT_LEAD_MS).max(self.next_report_ms);
+        if let Some((ordinal, _)) = &self.sent_report
+            && (*ordinal == lanes.get_last_ordinal() || !outbox.timers.poll_timer(Timer::TipReport, update_ms))
+        {
+            return;
+        }
+        let is_suspected = |lane| self.suspicions.get(&lane).is_some_and(|suspicion| now_ms < suspicion.end_ms);
+        let tips = lanes.list_held_tips(|lane| !is_optimistic || is_suspected(lane));
+        if self.sent_report.as_ref().is_none_or(|(_, sent)| *sent != tips) {
+            self.next_report_ms = now_ms.saturating_add((lanes.get_active_count() / 8).clamp(4, 40));
+            for proposer in BTreeSet::from(proposers).into_iter().filter(|id| Some(*id) != context.validator) {
+                outbox.send_message(context.get_key(proposer), Message::HeldTips(tips.clone()));
+            }
+        }
+        self.sent_report = Some((lanes.get_last_ordinal(), tips));
+    }
+}

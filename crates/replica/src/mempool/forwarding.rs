@@ -1,0 +1,202 @@
+//! Routes local intake to a near active lane, and takes it back if that lane fails (C27).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_mempool::{Lanes, PendingForwards, REGION_GAP_MS, SealedForward, SentForward, TokenBucket, list_rotation};
+use qledger_types::{
+    Hash, MAX_BATCH_TRANSACTIONS, Message, Transaction, TransactionId, ValidatorId, count_unit_prefix,
+};
+
+use super::View;
+use super::sealing::{Sealer, build_bandwidth_quota};
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Timer};
+
+/// Intake after an idle period leaves at once. A busy entry node collects it for this long.
+const FORWARD_INTERVAL_MS: u64 = 4;
+/// Forwarding smaller parts would cost the receivers more messages than it saves.
+const MIN_FORWARD_COUNT: u64 = 32;
+/// Transactions that were refused this often go to the own lane.
+const MAX_REFUSAL_COUNT: u8 = 3;
+/// How long a lane is avoided after a refusal, and after a timeout or a skipped batch.
+const REFUSAL_AVOIDANCE_MS: u64 = 1000;
+const FAILURE_AVOIDANCE_MS: u64 = 15_000;
+/// Each timeout doubles the next ones, so that an overloaded network is not sent everything twice.
+const MAX_BACKOFF_EXPONENT: u64 = 4;
+const BACKOFF_HALF_LIFE_MS: u64 = 4000;
+/// Bounds the duplicates that a proposer causes by leaving lanes out.
+const MAX_RESUBMITTED_PER_BLOCK: usize = 4 * MAX_BATCH_TRANSACTIONS;
+
+#[derive(Default, Clone, Copy)]
+struct Receiver {
+    avoided_until_ms: u64,
+    /// Limits this node to half of the lane's bandwidth.
+    bucket: TokenBucket,
+}
+
+#[derive(Default)]
+pub(super) struct Forwarder {
+    intake: Vec<Transaction>,
+    pub pending: PendingForwards,
+    receivers: BTreeMap<ValidatorId, Receiver>,
+    next_forward_ms: u64,
+    /// Timeouts are doubled for each started [`BACKOFF_HALF_LIFE_MS`] until this time.
+    backoff_end_ms: u64,
+}
+
+fn resubmit_forward(outbox: &mut Outbox, forward: SealedForward) {
+    outbox.push_effect(Effect::ResubmitTransactions { batch: forward.batch.hash, range: forward.range });
+}
+
+impl Forwarder {
+    pub fn add_intake(&mut self, transactions: &[Transaction]) {
+        self.intake.extend_from_slice(transactions);
+    }
+
+    pub fn count_unsealed(&self) -> u64 {
+        self.pending.count_unsealed().saturating_add(self.intake.len() as u64)
+    }
+
+    pub fn is_avoided(&self, context: &Context, lane: ValidatorId) -> bool {
+        self.receivers.get(&lane).is_some_and(|receiver| context.now.monotonic_ms < receiver.avoided_until_ms)
+    }
+
+    fn avoid_lane(&mut self, context: &Context, lane: ValidatorId, duration_ms: u64) {
+        let until_ms = &mut self.receivers.entry(lane).or_default().avoided_until_ms;
+        *until_ms = context.now.monotonic_ms.saturating_add(duration_ms).max(*until_ms);
+    }
+
+    fn compute_timeout_ms(&self, view: View) -> u64 {
+        let backoff_ms = self.backoff_end_ms.saturating_sub(view.context.now.monotonic_ms);
+        view.pacing.compute_forward_timeout_ms().saturating_mul(1 << backoff_ms.div_ceil(BACKOFF_HALF_LIFE_MS))
+    }
+
+    pub fn advance_forwards(&mut self, view: View, outbox: &mut Outbox, sealer: &mut Sealer) {
+        let (context, now_ms) = (view.context, view.context.now.monotonic_ms);
+        while let Some((deadline_ms, lane)) = self.pending.find_next_deadline()
+            && outbox.timers.poll_timer(Timer::ForwardTimeout, deadline_ms)
+        {
+            let forwards = self.pending.take_unsealed(lane);
+            // An observer receives no batches. A connected validator that has not refused has taken over.
+            if context.validator.is_none() && view.get_round_trip_ms(lane).is_some() {
+                continue;
+            }
+            forwards.iter().for_each(|forward| sealer.push_transactions(&forward.transactions));
+            self.avoid_lane(context, lane, FAILURE_AVOIDANCE_MS);
+            let max_end_ms = now_ms.saturating_add(MAX_BACKOFF_EXPONENT * BACKOFF_HALF_LIFE_MS);
+            self.backoff_end_ms = self.backoff_end_ms.max(now_ms).saturating_add(BACKOFF_HALF_LIFE_MS).min(max_end_ms);
+        }
+        if context.validator.is_none() {
+            self.intake.extend(sealer.take_queued());
+        }
+        if !self.intake.is_empty() && outbox.timers.poll_timer(Timer::Forward, self.next_forward_ms) {
+            self.next_forward_ms = now_ms.saturating_add(FORWARD_INTERVAL_MS);
+            let intake = std::mem::take(&mut self.intake);
+            self.route_transactions(view, outbox, sealer, &intake, 0);
+        }
+    }
+
+    pub fn receive_refusal(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+        sealer: &mut Sealer,
+        lane: ValidatorId,
+        first_id: TransactionId,
+    ) {
+        let is_first = |first: &Transaction| first.body.compute_id(&view.context.chain_id) == first_id;
+        if let Some(SentForward { transactions, refusal_count, .. }) = self.pending.take_refused(lane, is_first) {
+            self.avoid_lane(view.context, lane, REFUSAL_AVOIDANCE_MS);
+            self.route_transactions(view, outbox, sealer, &transactions, refusal_count.saturating_add(1));
+        }
+    }
+
+    fn route_transactions(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+        sealer: &mut Sealer,
+        mut remaining: &[Transaction],
+        refusal_count: u8,
+    ) {
+        let (context, now_ms) = (view.context, view.context.now.monotonic_ms);
+        while !remaining.is_empty()
+            && !sealer.is_stopping
+            && refusal_count < MAX_REFUSAL_COUNT
+            && let Some((lane, credit)) = self.select_lane(view, sealer)
+        {
+            let limit = credit.clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS as u64) as usize;
+            let part;
+            (part, remaining) = remaining.split_at(count_unit_prefix(remaining, limit));
+            if Some(lane) == context.validator {
+                sealer.accept_transactions(view, part);
+                continue;
+            }
+            let quota = build_bandwidth_quota(view.pacing.bandwidth_rate / 2);
+            self.receivers.entry(lane).or_default().bucket.charge_count(quota, now_ms, part.len() as u64);
+            let timeout_ms = self.compute_timeout_ms(view).saturating_add(view.get_round_trip_ms(lane).unwrap_or(0));
+            let deadline_ms = outbox.timers.start_timer(Timer::ForwardTimeout, timeout_ms);
+            self.pending.add_forward(lane, SentForward { transactions: part.into(), deadline_ms, refusal_count });
+            outbox.send_message(context.get_key(lane), Message::Forward(part.into()));
+        }
+        if context.validator.is_some() {
+            sealer.accept_transactions(view, remaining);
+        } else if !remaining.is_empty() {
+            self.intake.extend_from_slice(remaining);
+            self.next_forward_ms = outbox.timers.start_timer(Timer::Forward, view.pacing.relaxed_seal_interval_ms);
+        }
+    }
+
+    /// The nearest active lane with credit, or else the next one of the rotation that has any. Returns its credit too.
+    fn select_lane(&self, view: View, sealer: &Sealer) -> Option<(ValidatorId, u64)> {
+        let View { context, lanes, pacing } = view;
+        let mut usable = list_rotation(lanes.get_active_count(), context.now.unix_ms).filter_map(|index| {
+            let lane = *lanes.get_active_ids().get(index)?;
+            if Some(lane) == context.validator {
+                return Some((None, lane, sealer.compute_credit(view)));
+            }
+            let round_trip_ms = view.get_round_trip_ms(lane).filter(|_| !self.is_avoided(context, lane))?;
+            let bucket = self.receivers.get(&lane).copied().unwrap_or_default().bucket;
+            let quota = build_bandwidth_quota(pacing.bandwidth_rate / 2);
+            // What an observer sends is routed again, so the receiver's lane does not limit it.
+            let credit = context.validator.map_or(u64::MAX, |_| bucket.compute_credit(quota, context.now.monotonic_ms));
+            // Each sender ranks equally near lanes differently, which spreads the load over them.
+            let rank = context.public_key.0.get(usize::from(lane) % 31).copied();
+            Some((Some((round_trip_ms / REGION_GAP_MS, rank)), lane, credit))
+        });
+        let nearest = usable.by_ref().take(pacing.active_lane_count as usize).filter(|(.., credit)| *credit > 0).min();
+        nearest.or_else(|| usable.find(|(.., credit)| *credit > 0)).map(|(_, lane, credit)| (lane, credit))
+    }
+
+    /// Takes back the forwards in lanes that the block just finalized left out, although they had arrived here a
+    /// timeout before its cut at `cut_ms`: their owners may have sent them to nobody else. `view.lanes` must still be
+    /// at the parent block.
+    pub fn resubmit_skipped(&mut self, view: View, outbox: &mut Outbox, cut_ms: u64) {
+        if view.lanes.may_fill_block() {
+            return;
+        }
+        let (timeout_ms, mut budget) = (self.compute_timeout_ms(view), MAX_RESUBMITTED_PER_BLOCK);
+        let lane_tips = &view.context.tip.registry.progress.lane_tips;
+        let skipped = self.pending.take_sealed(|lane, forward| {
+            let parent_tip = view.lanes.get_lane(lane).map(|lane| lane.get_finalized());
+            let is_skipped = budget > 0
+                && parent_tip.as_ref() == lane_tips.get(usize::from(lane))
+                && forward.arrival_ms.saturating_add(timeout_ms) <= cut_ms;
+            budget = budget.saturating_sub(if is_skipped { forward.range.len() } else { 0 });
+            is_skipped
+        });
+        for (lane, forward) in skipped {
+            self.avoid_lane(view.context, lane, FAILURE_AVOIDANCE_MS);
+            resubmit_forward(outbox, forward);
+        }
+    }
+
+    pub fn resubmit_orphaned(&mut self, outbox: &mut Outbox, lane: ValidatorId, orphans: &BTreeSet<Hash>) {
+        self.pending.take_orphaned(lane, orphans).into_iter().for_each(|forward| resubmit_forward(outbox, forward));
+    }
+
+    pub fn forget_finalized(&mut self, lanes: &Lanes) {
+        self.pending.take_sealed(|lane, forward| lanes.get_lane(lane).is_none_or(|lane| !lane.is_held(&forward.batch)));
+    }
+}
