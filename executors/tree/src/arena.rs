@@ -81,11 +81,12 @@ impl<T: Pod + Send + Sync> Arena<T> {
     fn add_mapping(&mut self, mode: WriteMode) -> Result<()> {
         let byte_count = NODES_PER_MAPPING * size_of::<T>();
         let mut mapping = MmapMut::map_anon(byte_count).with_context(|| format!("cannot map {byte_count} bytes"))?;
-        // The first mapping uses 4 KiB pages, so that a small state has a small RSS.
         #[cfg(target_os = "linux")]
-        if !self.mappings.is_empty() {
+        {
+            // The first nodes use 4 KiB pages, so that a small state has a small RSS.
+            let offset = if self.mappings.is_empty() { 2 * HUGE_PAGE_BYTES } else { 0 };
             // Huge pages affect only speed, so a kernel without them is not an error.
-            let _ = mapping.advise(memmap2::Advice::HugePage);
+            let _ = mapping.advise_range(memmap2::Advice::HugePage, offset, byte_count - offset);
         }
         // Bulk appends fill the whole mapping. Faulting each huge page from one thread avoids duplicate zeroing.
         if !self.mappings.is_empty() && mode == WriteMode::InPlace {

@@ -17,6 +17,15 @@ use crate::working_set::WorkingSet;
 use anyhow::Result;
 use std::io::Read;
 
+/// Bodies that an oversized block executes between two deallocations.
+const BODIES_PER_SEGMENT: usize = 1 << 16;
+
+/// Such a block stays within the memory limit only if its bodies and receipts are not resident together. It has
+/// rule version 1, so no group crosses a segment boundary.
+fn is_oversized(block: &Block) -> bool {
+    block.body_count > RuleVersion::Two.get_max_body_count()
+}
+
 pub struct Outputs<'a> {
     /// `state_root`, `receipts_root` and `write_set_digest`.
     pub execution_result: [Digest; 3],
@@ -42,14 +51,14 @@ impl BlockExecutor {
 
     /// Reads the bodies of `block` from `input` and executes them into a pending version of `state`.
     pub fn execute_block(&mut self, state: &mut State, block: &Block, input: &mut impl Read) -> Result<Outputs<'_>> {
+        if is_oversized(block) {
+            self.receipts = Vec::new();
+        }
         self.prepared.read_bodies(&self.chain_id, block, state.committed.payments_after, input)?;
         self.prepared.exclude_skipped_legs(&state.replay_window);
+        self.prepared.resolve_holds(&state.holds);
         let mut pending = Snapshot { version: block.version, height: block.height, ..state.committed.clone() };
         let (additions, payments) = self.execute_bodies(state, block, &mut pending.totals)?;
-        if block.body_count > RuleVersion::Two.get_max_body_count() {
-            // Within the memory limit, the copied tree nodes of such a block need this space.
-            self.prepared = PreparedBodies::default();
-        }
         let mut summary = None;
         if block.version == RuleVersion::Two {
             pending.payments_after =
@@ -61,10 +70,11 @@ impl BlockExecutor {
             fill_release_ids(&mut self.receipts);
         }
 
-        let State { account_tree, slot_tree, replay_window, payment_window, .. } = state;
+        let State { account_tree, slot_tree, holds, replay_window, payment_window, .. } = state;
         let (receipts, receipt_count) = (self.receipts.as_slice(), self.receipts.len());
         let write_accounts = || account_tree.write_changes(pending.accounts, changes, WriteMode::CopyOnWrite);
         let write_slots = || slot_tree.write_changes(pending.slots, &hold_changes, WriteMode::CopyOnWrite);
+        let update_holds = || join_tasks(hold_changes.len(), || holds.finish_block(&hold_changes), write_slots).1;
         let compute_window_root = || {
             replay_window.roots.append_hashes(&additions);
             replay_window.roots.finish_version(block.height)
@@ -75,9 +85,9 @@ impl BlockExecutor {
         };
         let compute_window_roots = || join_tasks(receipt_count, compute_window_root, compute_payments_root);
         let compute_digests = || commit_outputs(summary.as_ref(), receipts, changes, &hold_changes);
-        let ((accounts, slots), ((window_root, payments_root), (receipts_root, write_set_digest))) = join_tasks(
+        let ((slots, accounts), ((window_root, payments_root), (receipts_root, write_set_digest))) = join_tasks(
             receipt_count,
-            || join_tasks(hold_changes.len(), write_accounts, write_slots),
+            || join_tasks(hold_changes.len(), update_holds, write_accounts),
             || join_tasks(receipt_count, compute_window_roots, compute_digests),
         );
         (pending.accounts, pending.slots) = (accounts?, slots?);
@@ -109,7 +119,17 @@ impl BlockExecutor {
         receipts.reserve(block.body_count);
         let mut ledger = Ledger { block, accounts: working_set, holds, payments: &mut payments, totals, receipts };
         release_expired_holds(&mut ledger, &expired_slots)?;
-        process_transactions(&mut ledger, TransactionCursor::new(prepared, &is_executed, &payment_handles))?;
+        let segment_length = if is_oversized(block) { BODIES_PER_SEGMENT } else { block.body_count.max(1) };
+        for start in (0..block.body_count).step_by(segment_length) {
+            let end = block.body_count.min(start + segment_length);
+            process_transactions(
+                &mut ledger,
+                TransactionCursor::new(prepared, start..end, &is_executed, &payment_handles),
+            )?;
+            if is_oversized(block) {
+                prepared.deallocate_bodies(end);
+            }
+        }
         Ok((additions, payments))
     }
 }

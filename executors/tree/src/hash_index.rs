@@ -67,7 +67,7 @@ impl Shard {
 
     /// Keeps only the live values. A resize chooses a random load factor, so that shards fill up in different blocks.
     #[cold]
-    fn rebuild_table(&mut self, random_bits: u64, is_live: impl Fn(u64) -> bool) {
+    fn rebuild_table(&mut self, reserved_count: usize, random_bits: u64, is_live: impl Fn(u64) -> bool) {
         let mut live_count = 0;
         for index in 0..self.entries.len() {
             let entry = self.entries[index];
@@ -75,10 +75,10 @@ impl Shard {
             live_count += usize::from((entry != 0) & is_live(entry & VALUE_MASK));
         }
         let live_entries = self.entries[..live_count].to_vec();
-        if (560..740).contains(&(live_count * 1000 / self.entries.len())) {
+        if (620..770).contains(&((live_count + reserved_count.max(1)) * 1000 / self.entries.len())) {
             self.entries.fill(0);
         } else {
-            *self = Self::new(live_count * 1000 / (580 + random_bits as usize % 120));
+            *self = Self::new((live_count + reserved_count) * 1000 / (640 + random_bits as usize % 110));
         }
         self.entry_count = live_count;
         for entry in live_entries {
@@ -114,8 +114,19 @@ pub struct HashIndex {
 impl HashIndex {
     /// `shard_count` must be a power of two. About `entry_count` entries fit without a rebuild.
     pub fn new(shard_count: usize, entry_count: usize) -> Self {
-        let create_shard = |index| Shard::new(entry_count / shard_count * 1000 / (600 + 200 * index / shard_count));
+        let create_shard = |index| Shard::new(entry_count / shard_count * 1000 / (640 + 160 * index / shard_count));
         Self { shards: (0..shard_count).map(create_shard).collect() }
+    }
+
+    /// Replaces the several rebuilds that `insertion_count` further entries would cause with one.
+    pub fn reserve_entries(&mut self, insertion_count: usize, is_live: impl Fn(u64) -> bool) {
+        let reserved_count = insertion_count / self.shards.len();
+        let Shard { entries, entry_count } = &self.shards[0];
+        if reserved_count * 4 > entries.len() && (entry_count + reserved_count) * 8 > entries.len() * 7 {
+            for (shard_index, shard) in self.shards.iter_mut().enumerate() {
+                shard.rebuild_table(reserved_count, HASHER.hash_one(shard_index), &is_live);
+            }
+        }
     }
 
     pub fn count_shards(&self) -> usize {
@@ -153,7 +164,7 @@ impl HashIndex {
         let shard_index = self.get_shard_index(fingerprint);
         let shard = &mut self.shards[shard_index];
         if (shard.entry_count + 1) * 8 > shard.entries.len() * 7 {
-            shard.rebuild_table(fingerprint.0 >> 16, is_live);
+            shard.rebuild_table(0, fingerprint.0 >> 16, is_live);
         }
         let index = shard.find_entry(fingerprint.0, is_match);
         if shard.entries[index] != 0 {
@@ -167,5 +178,24 @@ impl HashIndex {
     pub fn remove_value(&mut self, fingerprint: Fingerprint, value: u64) {
         let shard_index = self.get_shard_index(fingerprint);
         self.shards[shard_index].remove_entry(fingerprint.encode_entry(value));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_shards_keep_a_vacant_entry() {
+        for initial_count in 0..20 {
+            for live_count in 1..40 {
+                let mut index = HashIndex::new(1, initial_count);
+                for value in 0..100u64 {
+                    let is_live = |other| other + live_count > value;
+                    index.find_or_insert_value(Fingerprint::new(&value.to_le_bytes()), value, |_| false, is_live);
+                    assert!(index.shards[0].entries.contains(&0), "a probe for an absent key would never end");
+                }
+            }
+        }
     }
 }

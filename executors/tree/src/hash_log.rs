@@ -8,16 +8,12 @@ use std::collections::VecDeque;
 const HASHES_PER_CHUNK: usize = 256;
 /// Bounds the deallocation time of one removal. It is above the growth of a maximum-size block.
 const MAX_FREED_CHUNKS: usize = 2048;
-/// Covers a maximum-size block.
-const MAX_SPARE_CHUNKS: usize = 1024;
 /// Hashes whose index entries are prefetched together.
 const PROBE_BATCH: usize = 32;
 
 #[derive(Default)]
 struct HashQueue {
     chunks: VecDeque<Vec<ShortHash>>,
-    /// Empty chunks. The allocator would return each to its thread's arena, where other threads cannot reuse it.
-    spare_chunks: Vec<Vec<ShortHash>>,
     /// The position of the first hash of the first chunk.
     chunk_base: u64,
     start: u64,
@@ -48,7 +44,7 @@ impl HashQueue {
     fn push_hash(&mut self, hash: &ShortHash, upcoming_count: usize) {
         let chunk_index = (self.end - self.chunk_base) as usize / HASHES_PER_CHUNK;
         if chunk_index == self.chunks.len() {
-            self.chunks.push_back(self.spare_chunks.pop().unwrap_or_default());
+            self.chunks.push_back(Vec::new());
         }
         let chunk = &mut self.chunks[chunk_index];
         if chunk.len() == chunk.capacity() {
@@ -101,6 +97,7 @@ impl HashLog {
     /// Appends each of `hashes` that is absent, and calls `visit(index, position, is_new)` for all of them.
     pub fn insert_hashes(&mut self, hashes: &[ShortHash], mut visit: impl FnMut(usize, u64, bool)) {
         let Self { queue, index } = self;
+        index.reserve_entries(hashes.len(), |value| queue.is_live(value));
         let mut fingerprints = [Fingerprint::default(); PROBE_BATCH];
         for (batch_start, batch) in (0..).step_by(PROBE_BATCH).zip(hashes.chunks(PROBE_BATCH)) {
             for (fingerprint, hash) in fingerprints.iter_mut().zip(batch) {
@@ -142,10 +139,7 @@ impl HashLog {
         let queue = &mut self.queue;
         queue.start = start;
         let chunk_count = MAX_FREED_CHUNKS.min((start - queue.chunk_base) as usize / HASHES_PER_CHUNK);
-        for mut chunk in queue.chunks.drain(..chunk_count).take(MAX_SPARE_CHUNKS - queue.spare_chunks.len()) {
-            chunk.clear();
-            queue.spare_chunks.push(chunk);
-        }
+        queue.chunks.drain(..chunk_count);
         queue.chunk_base += (chunk_count * HASHES_PER_CHUNK) as u64;
     }
 }

@@ -2,21 +2,26 @@
 
 use crate::hash_index::{Fingerprint, HashIndex};
 use crate::hashing::concatenate_parts;
+use crate::parallel::join_tasks;
 use crate::prefetch::prefetch_value;
 use crate::records::{Change, Hold, MAX_MEMBERS, Reference, U32};
+use crate::slot_set::SlotSet;
 use anyhow::{Result, ensure};
 use bytemuck::{Zeroable, bytes_of};
 use std::collections::BTreeSet;
 
 const MAX_BLOCK_EXPIRIES: usize = 32_768;
 const SHARD_COUNT: usize = 256;
+/// Holds whose index entries are prefetched together.
+const REMOVAL_BATCH: usize = 32;
 
 pub struct HoldTable {
     slots: Vec<Hold>,
-    /// Maps `(from, reference)` to the slot index.
+    /// Maps `(from, reference)` to the slot index. Keeps released holds until `finish_block`.
     index: HashIndex,
-    free_slots: BTreeSet<u32>,
-    /// `(expires_ms, slot index)` of each hold that can expire.
+    free_slots: SlotSet,
+    hold_count: u32,
+    /// `(expires_ms, slot index)` of each hold that can expire. A block changes it only in `finish_block`.
     expiries: BTreeSet<(u64, u32)>,
     /// By hold pool (V5).
     hold_counts: Vec<u32>,
@@ -30,12 +35,17 @@ fn compute_fingerprint(from: u32, reference: &Reference) -> Fingerprint {
     Fingerprint::new(&key)
 }
 
+fn get_expiry_key(slot_index: u32, hold: &Hold) -> Option<(u64, u32)> {
+    (hold.expires_ms.get() != 0).then_some((hold.expires_ms.get(), slot_index))
+}
+
 impl HoldTable {
     pub fn new() -> Self {
         Self {
             slots: Vec::new(),
             index: HashIndex::new(SHARD_COUNT, 0),
-            free_slots: BTreeSet::new(),
+            free_slots: SlotSet::new(),
+            hold_count: 0,
             expiries: BTreeSet::new(),
             hold_counts: vec![0; usize::from(MAX_MEMBERS) + 1],
             undo_log: Vec::new(),
@@ -47,7 +57,7 @@ impl HoldTable {
     }
 
     pub fn count_holds(&self) -> u32 {
-        (self.slots.len() - self.free_slots.len()) as u32
+        self.hold_count
     }
 
     pub fn count_pool_holds(&self, pool: u16) -> u32 {
@@ -58,18 +68,23 @@ impl HoldTable {
         self.index.prefetch_entry(compute_fingerprint(from, reference));
     }
 
-    pub fn prefetch_slot(&self, from: u32, reference: &Reference) {
+    /// Prefetches the slot that `find_slot` would most probably return.
+    pub fn prefetch_candidate(&self, from: u32, reference: &Reference) {
         if let Some(slot_index) = self.index.find_value(compute_fingerprint(from, reference), |_| true) {
             prefetch_value(self.get_hold(slot_index as u32));
         }
     }
 
-    pub fn find_slot(&self, from: u32, reference: &Reference) -> Option<u32> {
-        let is_match = |slot_index| {
-            let hold = self.get_hold(slot_index as u32);
-            hold.from.get() == from && hold.reference == *reference
+    /// `hint` affects only speed.
+    pub fn find_slot(&self, from: u32, reference: &Reference, hint: Option<u32>) -> Option<u32> {
+        let is_match = |slot_index: &u32| {
+            let hold = self.get_hold(*slot_index);
+            !hold.is_free() && hold.from.get() == from && hold.reference == *reference
         };
-        self.index.find_value(compute_fingerprint(from, reference), is_match).map(|slot_index| slot_index as u32)
+        hint.filter(is_match).or_else(|| {
+            let value = self.index.find_value(compute_fingerprint(from, reference), |value| is_match(&(value as u32)));
+            value.map(|slot_index| slot_index as u32)
+        })
     }
 
     /// Returns the slots that a block at `time_ms` releases, in order (V11.1).
@@ -79,13 +94,14 @@ impl HoldTable {
 
     /// V15.
     pub fn store_hold(&mut self, hold: Hold) {
-        let slot_index = self.free_slots.first().copied().unwrap_or(self.slots.len() as u32);
-        let previous = self.replace_slot(slot_index, hold);
+        let slot_index = self.free_slots.find_lowest().unwrap_or(self.slots.len() as u32);
+        let previous = self.write_slot(slot_index, hold);
+        self.index_hold(slot_index, &hold);
         self.undo_log.push((slot_index, previous));
     }
 
     pub fn remove_hold(&mut self, slot_index: u32) -> Hold {
-        let previous = self.replace_slot(slot_index, Hold::zeroed());
+        let previous = self.write_slot(slot_index, Hold::zeroed());
         self.undo_log.push((slot_index, previous));
         previous
     }
@@ -102,31 +118,62 @@ impl HoldTable {
         Ok(self.replace_slot(slot_index, hold))
     }
 
-    /// Replaces or appends a slot, updates every index, and returns the previous content.
-    fn replace_slot(&mut self, slot_index: u32, hold: Hold) -> Hold {
+    /// Replaces or appends a slot, and returns the previous content. Leaves `index` and `expiries` to the caller.
+    fn write_slot(&mut self, slot_index: u32, hold: Hold) -> Hold {
         if slot_index as usize == self.slots.len() {
             self.slots.push(Hold::zeroed());
         }
         let previous = std::mem::replace(&mut self.slots[slot_index as usize], hold);
-        if previous.is_free() {
-            self.free_slots.remove(&slot_index);
-        } else {
+        let (removed_count, added_count) = (u32::from(!previous.is_free()), u32::from(!hold.is_free()));
+        self.hold_counts[usize::from(previous.member.get())] -= removed_count;
+        self.hold_counts[usize::from(hold.member.get())] += added_count;
+        self.hold_count = self.hold_count - removed_count + added_count;
+        self.free_slots.set_membership(slot_index, hold.is_free());
+        previous
+    }
+
+    /// Adds an entry even if the key has one: during an apply, a hold can briefly be in two slots (V23).
+    fn index_hold(&mut self, slot_index: u32, hold: &Hold) {
+        let fingerprint = compute_fingerprint(hold.from.get(), &hold.reference);
+        self.index.find_or_insert_value(fingerprint, slot_index.into(), |_| false, |_| true);
+    }
+
+    /// Like `write_slot`, but updates every index at once.
+    fn replace_slot(&mut self, slot_index: u32, hold: Hold) -> Hold {
+        let previous = self.write_slot(slot_index, hold);
+        if !previous.is_free() {
             self.index.remove_value(compute_fingerprint(previous.from.get(), &previous.reference), slot_index.into());
-            self.hold_counts[usize::from(previous.member.get())] -= 1;
             self.expiries.remove(&(previous.expires_ms.get(), slot_index));
         }
-        if hold.is_free() {
-            self.free_slots.insert(slot_index);
-        } else {
-            // During an apply, a hold that moves to a lower slot is briefly indexed twice (V23).
-            let fingerprint = compute_fingerprint(hold.from.get(), &hold.reference);
-            self.index.find_or_insert_value(fingerprint, slot_index.into(), |_| false, |_| true);
-            self.hold_counts[usize::from(hold.member.get())] += 1;
-            if hold.expires_ms.get() != 0 {
-                self.expiries.insert((hold.expires_ms.get(), slot_index));
-            }
+        if !hold.is_free() {
+            self.index_hold(slot_index, &hold);
+            self.expiries.extend(get_expiry_key(slot_index, &hold));
         }
         previous
+    }
+
+    /// Makes the index updates that the rules deferred. `changes` is the result of `list_changes`.
+    pub fn finish_block(&mut self, changes: &[Change<Hold>]) {
+        let released: Vec<_> = self.undo_log.iter().filter(|(_, hold)| !hold.is_free()).collect();
+        let update_index = || {
+            let get_fingerprint = |hold: &Hold| compute_fingerprint(hold.from.get(), &hold.reference);
+            for batch in released.chunks(REMOVAL_BATCH) {
+                batch.iter().for_each(|(_, hold)| self.index.prefetch_entry(get_fingerprint(hold)));
+                batch.iter().for_each(|(index, hold)| self.index.remove_value(get_fingerprint(hold), (*index).into()));
+            }
+        };
+        let update_expiries = || {
+            // Sorted keys share most of their B-tree paths.
+            let mut keys: Vec<_> = released.iter().filter_map(|(index, hold)| get_expiry_key(*index, hold)).collect();
+            keys.sort_unstable();
+            for key in keys.drain(..) {
+                self.expiries.remove(&key);
+            }
+            keys.extend(changes.iter().filter_map(|change| get_expiry_key(change.id.get(), &change.record)));
+            keys.sort_unstable();
+            self.expiries.extend(keys);
+        };
+        join_tasks(released.len(), update_expiries, update_index);
     }
 
     /// Returns the hold changes of the pending block (V20).
@@ -146,7 +193,7 @@ impl HoldTable {
         while let Some((slot_index, previous)) = self.undo_log.pop() {
             self.replace_slot(slot_index, previous);
         }
+        (slot_count..self.slots.len() as u32).for_each(|slot_index| self.free_slots.set_membership(slot_index, false));
         self.slots.truncate(slot_count as usize);
-        self.free_slots.split_off(&slot_count);
     }
 }

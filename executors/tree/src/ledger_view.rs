@@ -57,6 +57,8 @@ pub struct Transaction<'a> {
     /// Hints for `WorkingSet::find_account`.
     pub sender_hint: AccountHandle,
     pub recipient_hint: AccountHandle,
+    /// The hint for `HoldTable::find_slot`.
+    pub slot_hint: Option<u32>,
 }
 
 /// An account as it stands before a transaction.

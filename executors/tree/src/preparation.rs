@@ -3,10 +3,12 @@
 use crate::applier::RELEASE_KIND;
 use crate::body::{Action, Body};
 use crate::hashing::{LANE_COUNT, Tag, concatenate_parts, hash_chunks, truncate_digest};
+use crate::holds::HoldTable;
 use crate::keys::is_usable_key;
 use crate::ledger_view::{Block, LedgerView, Transaction};
 use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
 use crate::payment_window::PaymentHandle;
+use crate::prefetch::prefetch_value;
 use crate::records::{
     NO_ACCOUNT, Receipt, Reference, RuleVersion, ShortHash, TransactionId, U32, read_records, reserve_prefix,
 };
@@ -16,8 +18,11 @@ use anyhow::Result;
 use arrayvec::ArrayVec;
 use bytemuck::{Zeroable, bytes_of};
 use std::io::Read;
+use std::ops::Range;
 
 const BODIES_PER_TASK: usize = 512;
+/// Bodies whose hold lookups proceed together, so that their cache misses overlap.
+const LOOKUP_BATCH: usize = 128;
 const PREFETCH_DISTANCE: usize = 8;
 
 /// What later stages need from a body, so that they do not scan the bodies again.
@@ -26,8 +31,11 @@ pub struct BodyMetadata {
     /// `from` and `to`, or `NO_ACCOUNT`.
     pub account_ids: [u32; 2],
     /// Set for a post or a void.
-    pub releases_hold: bool,
-    uses_hold_table: bool,
+    releases_hold: bool,
+    /// The slot that held the released hold before the block. Valid only if `has_slot`.
+    slot_index: u32,
+    has_slot: bool,
+    creates_hold: bool,
     is_leg: bool,
     is_unique: bool,
     has_unusable_key: bool,
@@ -37,7 +45,9 @@ pub struct BodyMetadata {
 #[derive(Default)]
 pub struct PreparedBodies {
     body_count: usize,
+    /// Starts at body `deallocated_count`.
     bodies: Vec<Body>,
+    deallocated_count: usize,
     /// An ineligible body has expiry 0, which is below every block height.
     ids: Vec<TransactionId>,
     payment_hashes: Vec<ShortHash>,
@@ -45,7 +55,7 @@ pub struct PreparedBodies {
 }
 
 impl PreparedBodies {
-    pub fn get_bodies(&self) -> &[Body] {
+    fn get_bodies(&self) -> &[Body] {
         &self.bodies[..self.body_count]
     }
 
@@ -65,13 +75,15 @@ impl PreparedBodies {
         payments_after: u64,
         input: &mut impl Read,
     ) -> Result<()> {
-        self.body_count = block.body_count;
+        (self.body_count, self.deallocated_count) = (block.body_count, 0);
+        let payment_count = if block.version == RuleVersion::One { 0 } else { block.body_count };
         let bodies = reserve_prefix(&mut self.bodies, block.body_count).chunks_mut(BODIES_PER_TASK);
         let ids = reserve_prefix(&mut self.ids, block.body_count).chunks_mut(BODIES_PER_TASK);
-        let payment_hashes = reserve_prefix(&mut self.payment_hashes, block.body_count).chunks_mut(BODIES_PER_TASK);
+        let mut payment_hashes = reserve_prefix(&mut self.payment_hashes, payment_count).chunks_mut(BODIES_PER_TASK);
         let metadata = reserve_prefix(&mut self.metadata, block.body_count).chunks_mut(BODIES_PER_TASK);
         rayon::in_place_scope(|scope| {
-            for (((bodies, ids), payment_hashes), metadata) in bodies.zip(ids).zip(payment_hashes).zip(metadata) {
+            for ((bodies, ids), metadata) in bodies.zip(ids).zip(metadata) {
+                let payment_hashes = payment_hashes.next().unwrap_or_default();
                 read_records(input, bodies, "transaction bodies")?;
                 let is_parallel = bodies.len() >= MIN_PARALLEL_RECORDS;
                 let mut process_bodies = move || {
@@ -115,6 +127,44 @@ impl PreparedBodies {
         }
     }
 
+    /// Finds the slot and the recipient of each post and void whose hold existed before the block.
+    pub fn resolve_holds(&mut self, holds: &HoldTable) {
+        let release_count = self.get_metadata().iter().filter(|metadata| metadata.releases_hold).count();
+        if release_count == 0 {
+            return;
+        }
+        let is_parallel = release_count >= MIN_PARALLEL_RECORDS;
+        process_chunks(&mut self.metadata[..self.body_count], LOOKUP_BATCH, is_parallel, |start_index, metadata| {
+            let mut lookups = ArrayVec::<_, LOOKUP_BATCH>::new();
+            for (metadata, body) in metadata.iter_mut().zip(&self.bodies[start_index..]) {
+                if metadata.releases_hold
+                    && let Some(reference) = body.decode_action().and_then(Action::get_hold_reference)
+                {
+                    holds.prefetch_index_entry(body.from.get(), reference);
+                    lookups.push((body.from.get(), reference, metadata));
+                }
+            }
+            lookups.iter().for_each(|(from, reference, _)| holds.prefetch_candidate(*from, reference));
+            for (from, reference, metadata) in lookups {
+                if let Some(slot_index) = holds.find_slot(from, reference, None) {
+                    (metadata.slot_index, metadata.has_slot) = (slot_index, true);
+                    metadata.account_ids = [from, holds.get_hold(slot_index).to.get()];
+                }
+            }
+        });
+    }
+
+    /// Deallocates the bodies before `end_index`. Only a `TransactionCursor` may read the others afterwards.
+    pub fn deallocate_bodies(&mut self, end_index: usize) {
+        self.bodies.drain(..end_index - self.deallocated_count);
+        self.bodies.shrink_to_fit();
+        self.deallocated_count = end_index;
+    }
+
+    fn get_body(&self, index: usize) -> &Body {
+        &self.bodies[index - self.deallocated_count]
+    }
+
     fn has_payment(&self, index: usize) -> bool {
         self.metadata[index].is_unique && self.ids[index].get_expiry() != 0
     }
@@ -133,11 +183,12 @@ impl PreparedBodies {
 #[inline]
 fn derive_metadata(body: &Body, block: &Block, payments_after: u64) -> Option<BodyMetadata> {
     let action = body.decode_action().filter(|_| is_eligible(body, block, payments_after))?;
-    let releases_hold = action.get_hold_reference().is_some();
     Some(BodyMetadata {
         account_ids: [body.from.get(), action.get_recipient_id().unwrap_or(NO_ACCOUNT)],
-        releases_hold,
-        uses_hold_table: releases_hold || matches!(action, Action::Hold { .. }),
+        releases_hold: action.get_hold_reference().is_some(),
+        slot_index: 0,
+        has_slot: false,
+        creates_hold: matches!(action, Action::Hold { .. }),
         is_leg: action.get_leg().is_some(),
         is_unique: body.is_unique(),
         has_unusable_key: block.version == RuleVersion::Two
@@ -145,7 +196,7 @@ fn derive_metadata(body: &Body, block: &Block, payments_after: u64) -> Option<Bo
     })
 }
 
-/// E5, V8.
+/// E5, V8. `payment_hashes` is empty under rule version 1.
 fn hash_bodies(chain_id: &[u8; 32], bodies: &[Body], ids: &mut [TransactionId], payment_hashes: &mut [ShortHash]) {
     let (mut payloads, mut digests) = ([[0; 144]; LANE_COUNT], [[0; 32]; LANE_COUNT]);
     for (start_index, bodies) in (0..).step_by(LANE_COUNT).zip(bodies.chunks(LANE_COUNT)) {
@@ -156,7 +207,7 @@ fn hash_bodies(chain_id: &[u8; 32], bodies: &[Body], ids: &mut [TransactionId], 
         for ((id, body), digest) in ids[start_index..].iter_mut().zip(bodies).zip(&digests) {
             *id = TransactionId::new(body.expiry_height.get(), truncate_digest(*digest));
         }
-        if bodies.iter().any(Body::is_unique) {
+        if !payment_hashes.is_empty() && bodies.iter().any(Body::is_unique) {
             let payment_ids = bodies.iter().map(|body| (body.from, &body.reference));
             hash_payment_ids(payment_ids, &mut payment_hashes[start_index..][..bodies.len()]);
         }
@@ -194,13 +245,18 @@ pub struct TransactionCursor<'a> {
     prepared: &'a PreparedBodies,
     is_executed: &'a [bool],
     payments: std::slice::Iter<'a, PaymentHandle>,
-    indexes: std::ops::Range<usize>,
+    indexes: Range<usize>,
 }
 
 impl<'a> TransactionCursor<'a> {
     /// `payments` has one handle for each hash of `list_payment_hashes`.
-    pub fn new(prepared: &'a PreparedBodies, is_executed: &'a [bool], payments: &'a [PaymentHandle]) -> Self {
-        Self { prepared, is_executed, payments: payments.iter(), indexes: 0..prepared.body_count }
+    pub fn new(
+        prepared: &'a PreparedBodies,
+        indexes: Range<usize>,
+        is_executed: &'a [bool],
+        payments: &'a [PaymentHandle],
+    ) -> Self {
+        Self { prepared, is_executed, payments: payments.iter(), indexes }
     }
 
     #[inline(always)]
@@ -212,13 +268,23 @@ impl<'a> TransactionCursor<'a> {
                 self.prefetch_state(ledger, index + PREFETCH_DISTANCE);
             }
             let payment = if prepared.has_payment(index) { self.payments.next().copied() } else { None };
-            let (id, body) = (&prepared.ids[index], &prepared.bodies[index]);
+            let (id, body) = (&prepared.ids[index], prepared.get_body(index));
             if self.is_executed[index]
                 && let Some(action) = body.decode_action()
             {
                 let [sender_hint, recipient_hint] = ledger.accounts.get_body_hints(index);
-                let has_unusable_key = prepared.metadata[index].has_unusable_key;
-                return Some(Transaction { id, body, action, payment, has_unusable_key, sender_hint, recipient_hint });
+                let BodyMetadata { has_unusable_key, has_slot, slot_index, .. } = prepared.metadata[index];
+                let slot_hint = has_slot.then_some(slot_index);
+                return Some(Transaction {
+                    id,
+                    body,
+                    action,
+                    payment,
+                    has_unusable_key,
+                    sender_hint,
+                    recipient_hint,
+                    slot_hint,
+                });
             }
         }
     }
@@ -226,10 +292,11 @@ impl<'a> TransactionCursor<'a> {
     #[inline(always)]
     fn prefetch_state(&self, ledger: &LedgerView, index: usize) {
         ledger.accounts.prefetch_accounts(index);
-        if self.prepared.metadata[index].uses_hold_table {
-            let body = &self.prepared.bodies[index];
-            let reference = body.decode_action().and_then(Action::get_hold_reference).unwrap_or(&body.reference);
-            ledger.holds.prefetch_index_entry(body.from.get(), reference);
+        let (metadata, body) = (&self.prepared.metadata[index], self.prepared.get_body(index));
+        if metadata.has_slot {
+            prefetch_value(ledger.holds.get_hold(metadata.slot_index));
+        } else if metadata.creates_hold {
+            ledger.holds.prefetch_index_entry(body.from.get(), &body.reference);
         }
     }
 }

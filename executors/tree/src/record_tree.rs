@@ -23,6 +23,7 @@ const LOOKUP_BATCH: usize = 64;
 const LOOKUPS_PER_TASK: usize = 512;
 /// Branches that are rewritten together. They fit in the L1 cache.
 const BRANCH_BATCH: usize = 2 * LANE_COUNT;
+const PREFETCH_DISTANCE: usize = 8;
 /// Bounds the nodes that an update reserves.
 pub const CHANGES_PER_BATCH: usize = 1 << 16;
 
@@ -69,7 +70,7 @@ impl BranchUpdate<'_> {
 }
 
 /// Recomputes the ancestors of the changed children, one binary level of all `updates` at a time.
-fn rehash_branches(updates: &mut [BranchUpdate]) {
+fn rehash_branches(updates: &mut [BranchUpdate], level_writer: &mut LevelWriter<Branch>) {
     for height in 1..=FAN_OUT_BITS {
         let mut jobs = ArrayVec::<(usize, usize), { BRANCH_BATCH * FAN_OUT / 2 }>::new();
         for (update_index, update) in updates.iter_mut().enumerate() {
@@ -91,6 +92,7 @@ fn rehash_branches(updates: &mut [BranchUpdate]) {
             for (pair, &(update_index, heap_index)) in pairs.iter_mut().zip(jobs) {
                 *pair = updates[update_index].get_pair(heap_index).as_flattened();
             }
+            level_writer.prefetch_nodes(jobs.len().div_ceil(FAN_OUT_BITS), BRANCH_BATCH);
             hash_batch(Tag::Pair, &pairs[..jobs.len()], &mut digests);
             for (&(update_index, heap_index), digest) in jobs.iter().zip(&digests) {
                 updates[update_index].set_digest(heap_index, *digest);
@@ -239,6 +241,52 @@ impl<T: Pod + Send + Sync> RecordTree<T> {
     }
 }
 
+/// Yields the writable versions of one task's dirty nodes at one level.
+struct LevelWriter<'a, Node> {
+    arena: &'a Arena<Node>,
+    sources: Vec<NodeId>,
+    targets: Vec<NodeId>,
+    opened_count: usize,
+    prefetched_count: usize,
+}
+
+impl<'a, Node: Pod + Send + Sync> LevelWriter<'a, Node> {
+    /// Records the nodes to be written in the paths of `nodes`, which must have distinct positions at `level`.
+    fn new(arena: &'a Arena<Node>, nodes: &mut [DirtyNode], level: usize, mode: WriteMode) -> Self {
+        let sources: Vec<_> = nodes.iter().map(|node| node.path[level]).collect();
+        let targets = arena.allocate_targets(sources.iter().copied(), mode);
+        nodes.iter_mut().zip(&targets).for_each(|(node, &target)| node.path[level] = target);
+        let mut writer = Self { arena, sources, targets, opened_count: 0, prefetched_count: 0 };
+        writer.prefetch_nodes(PREFETCH_DISTANCE, PREFETCH_DISTANCE);
+        writer
+    }
+
+    /// Prefetches up to `node_count` further nodes, at most `max_distance` ahead of the opened ones.
+    #[inline]
+    fn prefetch_nodes(&mut self, node_count: usize, max_distance: usize) {
+        let end = (self.prefetched_count + node_count).min(self.opened_count + max_distance).min(self.sources.len());
+        while self.prefetched_count < end {
+            prefetch_value(self.arena.get_pointer(self.sources[self.prefetched_count]));
+            prefetch_value(self.arena.get_pointer(self.targets[self.prefetched_count]));
+            self.prefetched_count += 1;
+        }
+    }
+
+    #[inline]
+    fn open_node(&mut self) -> &'a mut Node {
+        let (source, target) = (self.sources[self.opened_count], self.targets[self.opened_count]);
+        self.opened_count += 1;
+        self.prefetch_nodes(1, PREFETCH_DISTANCE);
+        // SAFETY: the target is newly allocated, or is a dirty node that only this task accesses (see `Writer`).
+        // The nodes have distinct positions, so each target is returned once.
+        let node = unsafe { &mut *self.arena.get_pointer(target) };
+        if source != target {
+            *node = *self.arena.get_node(source);
+        }
+        node
+    }
+}
+
 /// One call of `write_records`, which borrows the tree mutably and assigns each dirty node to exactly one task. No
 /// other task has an entry below that node, so none reads it either.
 struct Writer<'a, T> {
@@ -250,33 +298,6 @@ struct Writer<'a, T> {
 }
 
 impl<T: Pod + Send + Sync> Writer<'_, T> {
-    /// Yields a writable version of each of `nodes` with its digest, and records the written node in its path.
-    fn open_nodes<'a, Node: Pod + Send + Sync>(
-        &self,
-        arena: &'a Arena<Node>,
-        nodes: &'a mut [DirtyNode],
-        level: usize,
-    ) -> impl Iterator<Item = (&'a mut Node, &'a mut Digest)> + use<'a, Node, T> {
-        let sources: Vec<_> = nodes.iter().map(|node| node.path[level]).collect();
-        let targets = arena.allocate_targets(sources.iter().copied(), self.mode);
-        let mut prefetched_count = 0;
-        nodes.iter_mut().enumerate().map(move |(index, node)| {
-            while prefetched_count < sources.len().min(index + LANE_COUNT) {
-                prefetch_value(arena.get_pointer(sources[prefetched_count]));
-                prefetch_value(arena.get_pointer(targets[prefetched_count]));
-                prefetched_count += 1;
-            }
-            node.path[level] = targets[index];
-            // SAFETY: the target is newly allocated, or is a dirty node that only this task accesses (see `Writer`).
-            // `nodes` have distinct positions, so each target is yielded once.
-            let target = unsafe { &mut *arena.get_pointer(targets[index]) };
-            if sources[index] != targets[index] {
-                *target = *arena.get_node(sources[index]);
-            }
-            (target, &mut node.digest)
-        })
-    }
-
     /// Lists the leaves that contain the entries at `range`, with their paths.
     fn find_leaves(&self, range: Range<usize>, get_id: impl Fn(usize) -> u32) -> Vec<DirtyNode> {
         let (path, common_level) = self.tree.find_common_path(self.version, get_id(range.start), get_id(range.end - 1));
@@ -307,7 +328,9 @@ impl<T: Pod + Send + Sync> Writer<'_, T> {
         let mut index = range.start;
         let mut payloads = ArrayVec::<&[u8], LANE_COUNT>::new();
         let mut outputs = ArrayVec::<&mut Digest, LANE_COUNT>::new();
-        for (leaf, digest) in self.open_nodes(&self.tree.leaves, &mut nodes, 0) {
+        let mut level_writer = LevelWriter::new(&self.tree.leaves, &mut nodes, 0, self.mode);
+        for DirtyNode { digest, .. } in &mut nodes {
+            let leaf = level_writer.open_node();
             let position = get_position(get_id(index), 0);
             while index < range.end && get_position(get_id(index), 0) == position {
                 leaf[get_id(index) as usize % GROUP_SIZE] = get_record(index);
@@ -337,9 +360,9 @@ impl<T: Pod + Send + Sync> Writer<'_, T> {
             children.chunk_by(|left, right| get_position(left.record_id ^ right.record_id, level) == 0).collect();
         let mut parents: Vec<_> = sibling_groups.iter().map(|siblings| siblings[0]).collect();
         let mut updates = ArrayVec::<_, BRANCH_BATCH>::new();
-        for ((branch, digest), siblings) in
-            self.open_nodes(&self.tree.branches, &mut parents, level).zip(sibling_groups)
-        {
+        let mut level_writer = LevelWriter::new(&self.tree.branches, &mut parents, level, self.mode);
+        for (DirtyNode { digest, .. }, siblings) in parents.iter_mut().zip(sibling_groups) {
+            let branch = level_writer.open_node();
             let mut child_mask = 0;
             for sibling in siblings {
                 let child = get_position(sibling.record_id, level - 1) % FAN_OUT;
@@ -349,11 +372,11 @@ impl<T: Pod + Send + Sync> Writer<'_, T> {
             }
             updates.push(BranchUpdate { branch, child_mask, digest });
             if updates.is_full() {
-                rehash_branches(&mut updates);
+                rehash_branches(&mut updates, &mut level_writer);
                 updates.clear();
             }
         }
-        rehash_branches(&mut updates);
+        rehash_branches(&mut updates, &mut level_writer);
         drop(updates);
         parents
     }

@@ -130,6 +130,11 @@ impl<'a> Context<'_, 'a> {
         self.ledger.find_party(to, self.transaction.recipient_hint).ok_or(Rejection::UnknownRecipient)
     }
 
+    fn find_hold_slot(&self, hold_reference: &Reference) -> Check<u32> {
+        let slot_index = self.ledger.holds.find_slot(self.sender.id, hold_reference, self.transaction.slot_hint);
+        slot_index.ok_or(Rejection::UnknownHold)
+    }
+
     fn check_new_key(&self) -> Check {
         require_that(!self.transaction.has_unusable_key, Rejection::UnusableKey)
     }
@@ -240,7 +245,7 @@ impl<'a> Context<'_, 'a> {
         let (holds, from, reference) = (self.ledger.holds, self.sender.id, &self.transaction.body.reference);
         check_payment(self.sender, self.find_recipient(to)?, amount)?;
         require_that(!self.ledger.is_after(expires_ms), Rejection::HoldExpired)?;
-        require_that(holds.find_slot(from, reference).is_none(), Rejection::HoldExists)?;
+        require_that(holds.find_slot(from, reference, None).is_none(), Rejection::HoldExists)?;
         let pool = self.sender.attributes.get_hold_pool();
         require_that(holds.count_pool_holds(pool) < self.ledger.block.settings.hold_quota, Rejection::HoldQuota)?;
         require_that(holds.count_holds() < MAX_HOLDS, Rejection::HoldQuota)?;
@@ -251,7 +256,7 @@ impl<'a> Context<'_, 'a> {
     }
 
     fn decide_post(&self, hold_reference: &Reference, amount: u64) -> Decision<'a> {
-        let slot_index = self.ledger.holds.find_slot(self.sender.id, hold_reference).ok_or(Rejection::UnknownHold)?;
+        let slot_index = self.find_hold_slot(hold_reference)?;
         let (hold, owner) = (self.ledger.holds.get_hold(slot_index), self.sender.handle);
         require_that(!self.ledger.is_after(hold.expires_ms.get()), Rejection::HoldExpired)?;
         require_that(amount > 0, Rejection::ZeroAmount)?;
@@ -267,7 +272,7 @@ impl<'a> Context<'_, 'a> {
     }
 
     fn decide_void(&self, hold_reference: &Reference) -> Decision<'a> {
-        let slot_index = self.ledger.holds.find_slot(self.sender.id, hold_reference).ok_or(Rejection::UnknownHold)?;
+        let slot_index = self.find_hold_slot(hold_reference)?;
         let owner = self.sender.handle;
         list_postings([Release { slot_index, owner, cause: ReleaseCause::Void }, Sender(owner, CountOnly)])
     }

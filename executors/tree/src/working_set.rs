@@ -1,15 +1,11 @@
 //! The accounts that a block references, copied out of the tree in ascending id order.
 
-use crate::body::Action;
 use crate::holds::HoldTable;
-use crate::parallel::process_chunks;
 use crate::prefetch::prefetch_value;
 use crate::preparation::PreparedBodies;
 use crate::record_tree::{RecordTree, Version};
-use crate::records::{Account, Change, NO_ACCOUNT, U32, U64};
+use crate::records::{Account, Change, U32, U64};
 use bytemuck::Zeroable;
-
-const HOLD_LOOKUPS_PER_TASK: usize = 512;
 
 /// The index of an account in the working set.
 #[derive(Clone, Copy)]
@@ -34,26 +30,12 @@ impl WorkingSet {
     /// Lists the accounts that the block can access. The recipient of a hold that the block itself creates is listed
     /// for the body that creates it.
     pub fn collect_references(&mut self, prepared: &PreparedBodies, holds: &HoldTable, expired_slots: &[u32]) {
-        self.body_count = prepared.get_bodies().len();
+        self.body_count = prepared.get_metadata().len();
         self.references.clear();
-        let mut lookups = Vec::new();
-        for ((hint_index, metadata), body) in (0..).step_by(2).zip(prepared.get_metadata()).zip(prepared.get_bodies()) {
+        for (hint_index, metadata) in (0..).step_by(2).zip(prepared.get_metadata()) {
             let [from, to] = metadata.account_ids;
             self.references.extend([(from, hint_index), (to, hint_index + 1)]);
-            if metadata.releases_hold
-                && let Some(Action::Post { hold_reference, .. }) = body.decode_action()
-            {
-                lookups.push((from, hold_reference, (NO_ACCOUNT, hint_index + 1)));
-            }
         }
-        process_chunks(&mut lookups, HOLD_LOOKUPS_PER_TASK, true, |_, lookups| {
-            lookups.iter().for_each(|&(from, reference, _)| holds.prefetch_index_entry(from, reference));
-            lookups.iter().for_each(|&(from, reference, _)| holds.prefetch_slot(from, reference));
-            for (from, reference, (to, _)) in lookups {
-                *to = holds.find_slot(*from, reference).map_or(NO_ACCOUNT, |index| holds.get_hold(index).to.get());
-            }
-        });
-        self.references.extend(lookups.iter().map(|&(_, _, account_reference)| account_reference));
         let owner_ids = expired_slots.iter().map(|&slot_index| holds.get_hold(slot_index).from.get());
         self.references.extend(owner_ids.zip(2 * self.body_count as u32..));
         self.hints.resize(2 * self.body_count + expired_slots.len(), AccountHandle(0));

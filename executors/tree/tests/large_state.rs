@@ -163,3 +163,22 @@ fn large_blocks_match_model_after_discard_commit_and_apply() {
         process.assert_exit(true);
     }
 }
+
+#[test]
+fn oversized_block_matches_model_across_segments() {
+    let mut model = Model { height: 0, accounts: vec![[1000, 0]; 100], buckets: BTreeMap::new() };
+    let mut executor = Executor::start_process(1, &CHAIN_ID, 2);
+    executor.import_checkpoint(&model.encode_checkpoint()).unwrap();
+    for (height, references) in (1..).zip([0..250_000, 250_000..250_100]) {
+        let generate_transaction = |reference| {
+            let from = reference as u32 % 100;
+            Transaction { from, to: Some((from + 1) % 100), expiry: 9, reference }
+        };
+        let transactions: Vec<_> = references.map(generate_transaction).collect();
+        model.settle_block(&transactions);
+        let reply = executor.send_request(EXECUTE, &encode_execute(height, &transactions)).unwrap();
+        check_reply(&reply, &model, transactions.len());
+        executor.send_request(COMMIT, &[]).unwrap();
+    }
+    executor.assert_exit(true);
+}
