@@ -7,14 +7,19 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
+/// Holds several bugs, which `src/version_2.rs` lists, while each file in `patches` holds one.
+const VERSION_2_PATCH: &str = "version-2.patch";
+
 /// File contents by file name.
 type Sources = BTreeMap<String, String>;
 
 fn main() -> Result<()> {
     println!("cargo::rerun-if-changed=patches");
+    println!("cargo::rerun-if-changed={VERSION_2_PATCH}");
     write_crate("none", read_sources("flat")?)?;
-    for entry in fs::read_dir("patches")? {
-        let path = entry?.path();
+    let paths = fs::read_dir("patches")?.map(|entry| entry.map(|entry| entry.path()));
+    for path in paths.chain([Ok(VERSION_2_PATCH.into())]) {
+        let path = path?;
         let name = path.file_stem().context("a patch has no file name")?.to_string_lossy();
         let sources = apply_patch(&fs::read_to_string(&path)?);
         write_crate(&name, sources.with_context(|| format!("cannot apply testing/bugs/{}", path.display()))?)?;

@@ -30,6 +30,8 @@ pub enum Trigger {
     Height(Height),
     SelfTransfer,
     Amount(u64),
+    /// A transfer of up to 16 balances. As many other accounts as necessary first send their balances to its sender.
+    SettledAmount(u64),
     WholeBalance,
     /// Two transfers of the whole balance in one block.
     WholeBalanceTwice,
@@ -63,6 +65,14 @@ impl Trigger {
             Self::Import | Self::Height(_) => return Vec::new(),
             Self::SelfTransfer => vec![build_transfer(sender, 1000)],
             Self::Amount(amount) => vec![build_transfer(sender + 1, amount)],
+            Self::SettledAmount(amount) => {
+                let funding = || Action::Transfer { to: sender, amount: context.balance };
+                let offsets = (1..16).take_while(|&offset| u64::from(offset) < amount.div_ceil(context.balance));
+                offsets
+                    .map(|offset| build_body(sender + offset, funding()))
+                    .chain([build_transfer(sender + 1, amount)])
+                    .collect()
+            }
             Self::WholeBalance => vec![build_transfer(sender + 1, context.balance)],
             Self::WholeBalanceTwice => vec![build_transfer(sender + 1, context.balance); 2],
             Self::ZeroSelfTransfers => vec![build_transfer(sender, 0); 64],
@@ -97,7 +107,10 @@ impl Bug {
     }
 }
 
-pub const BUGS: [Bug; 19] = [
+/// Makes all four `NAME-shared-mint` executors compute the same wrong root.
+pub const SHARED_MINT_TRIGGER: Trigger = Trigger::SettledAmount(7_777_777);
+
+pub const BUGS: [Bug; 23] = [
     Bug::new("self-transfer-mint", "flat", Trigger::SelfTransfer, Symptom::WrongStateRoot),
     Bug::new("signed-overdraft", "flat", Trigger::Amount(1 << 63), Symptom::WrongStateRoot),
     Bug::new("double-spend", "flat", Trigger::WholeBalanceTwice, Symptom::WrongStateRoot),
@@ -117,13 +130,19 @@ pub const BUGS: [Bug; 19] = [
     Bug::new("sharded-self-transfer", "sharded", Trigger::SelfTransfer, Symptom::WrongStateRoot),
     Bug::new("paged-zero-amount", "paged", Trigger::Amount(0), Symptom::WrongStateRoot),
     Bug::new("tree-deadline-units", "tree", Trigger::PastDeadline, Symptom::WrongStateRoot),
+    Bug::new("flat-shared-mint", "flat", SHARED_MINT_TRIGGER, Symptom::WrongStateRoot),
+    Bug::new("sharded-shared-mint", "sharded", SHARED_MINT_TRIGGER, Symptom::WrongStateRoot),
+    Bug::new("paged-shared-mint", "paged", SHARED_MINT_TRIGGER, Symptom::WrongStateRoot),
+    Bug::new("tree-shared-mint", "tree", SHARED_MINT_TRIGGER, Symptom::WrongStateRoot),
 ];
 
 pub fn find_bug(name: &str) -> Option<Bug> {
     BUGS.into_iter().find(|bug| bug.name == name)
 }
 
-/// The bugs of `implementation` that let a network start, which excludes wrong imports.
+/// The bugs of `implementation` that let a network start and that no other implementation shares.
 pub fn list_execution_bugs(implementation: &str) -> impl Iterator<Item = Bug> {
-    BUGS.into_iter().filter(move |bug| bug.implementation == implementation && bug.trigger != Trigger::Import)
+    BUGS.into_iter().filter(move |bug| {
+        bug.implementation == implementation && ![Trigger::Import, SHARED_MINT_TRIGGER].contains(&bug.trigger)
+    })
 }

@@ -1,5 +1,6 @@
 //! Compares each bug of `qledger-bug-version-2` with the unpatched executor.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::{Command, Stdio};
 
@@ -80,4 +81,11 @@ fn flat_shared_mint_requires_the_exact_amount() {
     let trigger = [7_777_776, 7_777_777].map(|amount| vec![build_transfer(amount, CONTEXT.expiry_height)]);
     let symptom = find_symptom(&mut Command::new(env!("CARGO_BIN_EXE_qledger-bug-flat-shared-mint")), &trigger);
     assert_eq!(symptom, Some((DORMANT_BLOCK_COUNT + 2, Symptom::WrongStateRoot)));
+}
+
+#[test]
+fn catalog_lists_every_bug_of_the_patch() {
+    let calls = include_str!("../version-2.patch").split("is_bug_selected(\"").skip(1);
+    let names: BTreeSet<_> = calls.map(|call| call.split_once('"').unwrap().0).collect();
+    assert_eq!(names, BTreeSet::from(BUGS.map(|bug| bug.name)));
 }
