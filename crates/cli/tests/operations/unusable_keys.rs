@@ -32,8 +32,12 @@ fn node_refuses_a_new_operation_with_an_unusable_key_that_history_may_hold() {
         build_addition(PublicKey::ZERO, usable_key),
         build_addition(usable_key, PublicKey::ZERO),
     ] {
-        qledger_registry::apply_operation(&mut genesis.build_membership(), &ChainVerifier(chain_id), 1, &operation)
-            .unwrap();
+        let apply_under = |rules| {
+            let mut membership = qledger_types::Membership { rules, ..genesis.build_membership() };
+            qledger_registry::apply_operation(&mut membership, &ChainVerifier(chain_id), 1, &operation)
+        };
+        apply_under(None).unwrap();
+        apply_under(genesis.rules.clone()).unwrap_err();
         let error = layout.build_admin_client(0).submit_operation(operation).unwrap_err();
         assert!(format!("{error:#}").contains("small order"), "{error:#}");
     }
