@@ -18,16 +18,35 @@ Only the last was built; the others were rejected by counterexample, without mea
 | A transaction derived from the row, without a journal | Its id includes the expiry height, which differs between runs. |
 | **The parsed values, matched as a multiset against a journal** | An edited row looks new. So a journaled payment that may have settled must still be in the file, or nothing is sent. |
 
-"Save as" defeats any journal that is found by the file's name. A new journal is therefore compared with the others in its
-directory. The cost is that a recurring payroll without distinct references needs `--new-batch`.
+"Save as" defeats any journal that is found by the file's name. The first release compared a new journal with the others in its
+directory. That missed a copy elsewhere, a label that a spreadsheet had rewritten, and a copy after a failed first run, and it took
+next month's file for this month's. It was deleted.
 
-The on-chain reference is random, not the file's. Two equal rows that are signed for one expiry height would otherwise be one
-transaction, reported as settled twice.
+## Batch ids
+
+Under rule version 2 the reference derives from a batch id and the row's values, so the ledger recognizes a copy. An edited row still
+looks new, so the batch id has to be bound to its rows. These options were also decided by counterexample.
+
+| Binding | Fails when |
+|---|---|
+| The journal alone | The changed file is on another machine |
+| The file's digest in every reference | One edit pays every row again |
+| Two cancels, for the id and for the digest | They are not atomic, and each adds a statement entry |
+| **A transfer to oneself, with the digest as its amount** | The new file shares no row and none of the 16 lowest senders with the first. It is then a different batch |
+
+The marker is rejected, so it changes no account, and it costs one block. One for every sender would exhaust the budget for rejections.
+
+Skipping the rows' lookups when no marker exists would halve a new batch's requests. It pays twice for a file that has lost its 16
+lowest senders, so it was not built. A copy must also look up the successor of each rejected row, or it reports a retried row as unpaid.
+
+A journal from the first release has no batch id, so it cannot tell a rerun from next month's equal file. It is adopted only if the
+payment file's inode has not changed since the journal's last write. The fixture test found one mistake: the empty journal of a refused copy
+took precedence over the journal that had paid.
 
 ## The journal's tail
 
 Dropping a last frame that fails its checksum is the usual recovery, and is wrong here: that frame may have been synced, sent
-and damaged later. The header holds a committed length instead, at the cost of a second sync per 8,192 rows. The test that
+and damaged later. The header holds a committed length instead, at the cost of a second sync per append. The test that
 flips each byte found one gap in the first version: a damaged length of the last frame went unnoticed.
 
 ## Commas, quotes and truncation

@@ -93,9 +93,8 @@ def test_pay_and_bench_work_behind_nginx(devnet: Devnet, proxy_url: str, tmp_pat
     key.write_file(tmp_path / "account.key")
     rows = "".join(f"2,{amount}\n" for amount in range(1, TRANSFER_COUNT + 1))
     (tmp_path / "batch.csv").write_text(f"to,amount\n{rows}")
-    run_qledger(
-        "pay", "batch.csv", f"--from={account}", "--key=account.key", f"--total={sum(range(TRANSFER_COUNT + 1))}"
-    )
+    total = sum(range(TRANSFER_COUNT + 1))
+    run_qledger("pay", "batch.csv", "--batch-id=b", f"--from={account}", "--key=account.key", f"--total={total}")
     (tmp_path / "trace.csv").write_text("0,0,3,4,1,\n" * TRANSFER_COUNT)
     assert json.loads(run_qledger("bench", "--trace=trace.csv", "--json"))["settled"] == TRANSFER_COUNT
 

@@ -8,6 +8,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from devnet_process import find_program, run_devnet
 
 CALL_PATTERN = re.compile(r"^\d+ +(\w+)\(\d+<([^>]*)>(.*)", re.MULTILINE)
@@ -23,13 +25,15 @@ def classify_call(name: str, path: str, arguments: str, journal_path: Path) -> s
     return "send" if "POST /v1/transactions" in arguments else None
 
 
-def test_journal_is_synced_before_sending(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("rule_version", "entry_count"), [(1, 2), (2, 3)])
+def test_journal_is_synced_before_sending(tmp_path: Path, rule_version: int, entry_count: int) -> None:
     assert shutil.which("strace"), "this test needs strace"
     payment_path, trace_path = tmp_path.resolve() / "batch.csv", tmp_path / "calls.txt"
     payment_path.write_text("from,to,amount\n1,2,10\n3,4,20\n")
     calls = "trace=pwrite64,write,writev,sendto,sendmsg,fsync,fdatasync"
-    with run_devnet(tmp_path / "devnet", "--block-interval-ms=200", account_count=10) as devnet:
-        pay_options = ["--total=30", f"--devnet={devnet.directory}"]
+    devnet_options = ["--block-interval-ms=200", f"--rule-version={rule_version}"]
+    with run_devnet(tmp_path / "devnet", *devnet_options, account_count=10) as devnet:
+        pay_options = ["--batch-id=b", "--total=30", f"--devnet={devnet.directory}"]
         pay_command = [str(find_program("qledger")), "pay", str(payment_path), *pay_options]
         subprocess.run(["strace", "-f", "-y", "-e", calls, "-o", trace_path, *pay_command], check=True, timeout=120)
 
@@ -38,4 +42,4 @@ def test_journal_is_synced_before_sending(tmp_path: Path) -> None:
     events = [classify_call(name, path, arguments, journal_path) for name, path, arguments in traced_calls]
     creation_events = ["write header", "sync", "sync directory"]
     append_events = ["write frame", "sync", "write header", "sync"]
-    assert [event for event in events[: events.index("send")] if event] == creation_events + append_events
+    assert [event for event in events[: events.index("send")] if event] == creation_events + append_events * entry_count

@@ -30,6 +30,11 @@ enum Destination {
     },
 }
 
+pub fn has_csv_header(file: File, header: &str) -> bool {
+    let expected = format!("{header}\n");
+    std::io::read_to_string(file.take(expected.len() as u64)).is_ok_and(|actual| actual == expected)
+}
+
 impl OutputFile {
     /// Accepts only a missing or empty file.
     pub fn prepare_new(path: &Path) -> Result<Self> {
@@ -46,10 +51,8 @@ impl OutputFile {
 
     /// Also accepts a file whose first line is `header`.
     pub fn prepare_csv(path: &Path, header: &str) -> Result<Self> {
-        let expected = format!("{header}\n");
-        Self::prepare(path, move |file| {
-            std::io::read_to_string(file.take(expected.len() as u64)).is_ok_and(|actual| actual == expected)
-        })
+        let header = header.to_owned();
+        Self::prepare(path, move |file| has_csv_header(file, &header))
     }
 
     fn prepare(path: &Path, is_replaceable: impl Fn(File) -> bool + Send + Sync + 'static) -> Result<Self> {

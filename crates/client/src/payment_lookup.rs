@@ -55,13 +55,31 @@ impl Client {
         self.compare_results(payments, &receipts, HashMap::new()).await
     }
 
+    /// Like [`Self::refresh_payments`], but looks up every payment.
+    pub async fn find_payments(
+        &self,
+        payments: &mut [Payment],
+    ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
+        let receipts = self.search_selected(payments, |_| true).await?;
+        self.compare_results(payments, &receipts, HashMap::new()).await
+    }
+
     pub(crate) async fn find_earlier_results(&self, payments: &mut [Payment]) -> Result<PaymentResults, ClientError> {
+        let is_stale =
+            |payment: &Payment| payment.unused_through.and_then(|known| self.select_lifetime(known)).is_none();
+        self.search_selected(payments, is_stale).await
+    }
+
+    async fn search_selected(
+        &self,
+        payments: &mut [Payment],
+        is_selected: impl Fn(&Payment) -> bool,
+    ) -> Result<PaymentResults, ClientError> {
         let height = self.get_signing_height().await?;
         self.get_max_lifetime()?;
-        let is_stale =
-            |payment: &&mut Payment| payment.unused_through.and_then(|known| self.select_lifetime(known)).is_none();
-        let (mut stale, mut receipts) = (Vec::from_iter(payments.iter_mut().filter(is_stale)), HashMap::new());
-        for chunk in stale.chunks_mut(MAX_PAYMENT_LOOKUPS) {
+        let mut selected = Vec::from_iter(payments.iter_mut().filter(|payment| is_selected(payment)));
+        let mut receipts = HashMap::new();
+        for chunk in selected.chunks_mut(MAX_PAYMENT_LOOKUPS) {
             let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
             receipts.extend(self.search_indexes(&queries).await?);
             for payment in chunk {

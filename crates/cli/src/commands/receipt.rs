@@ -34,6 +34,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     run_async(async {
         let receipt = match client.get_transaction(&arguments.id).await {
             Ok(TransactionOutcome::Executed(receipt)) => Ok(receipt),
+            Ok(TransactionOutcome::Mismatch(receipt) | TransactionOutcome::Cancelled(receipt)) => {
+                print_line!("This transaction had no effect. Its reference was first used with other fields:");
+                Ok(receipt)
+            }
             Ok(TransactionOutcome::Unknown { reason }) => Err(anyhow!(reason)),
             Ok(outcome) => Err(anyhow!("the lookup gave {outcome:?}")),
             Err(error) => Err(error.into()),

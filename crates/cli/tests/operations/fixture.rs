@@ -3,7 +3,7 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use qledger_devnet::{Devnet, LaunchOptions, NetworkOptions};
-use qledger_types::Parameters;
+use qledger_types::{Parameters, Rules};
 use serde_json::Value;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_qledger");
@@ -18,8 +18,13 @@ impl Workspace {
     }
 
     pub fn start_devnet(&self) -> Devnet {
+        self.start_devnet_with_rules(NetworkOptions::default().rules)
+    }
+
+    pub fn start_devnet_with_rules(&self, rules: Option<Rules>) -> Devnet {
         let parameters = Parameters { block_interval_ms: 100, ..Parameters::default() };
-        let options = NetworkOptions { account_count: 100, parameters, cores_per_node: Some(1), ..Default::default() };
+        let options =
+            NetworkOptions { account_count: 100, parameters, rules, cores_per_node: Some(1), ..Default::default() };
         let mut devnet = Devnet::create(&self.get_path("devnet"), &options, LaunchOptions::new(PROGRAM)).unwrap();
         devnet.start_all().unwrap();
         devnet.wait_until_ready(TIMEOUT).unwrap();
@@ -58,6 +63,18 @@ impl Workspace {
     #[track_caller]
     pub fn run_for_json(&self, command_line: &str) -> Value {
         serde_json::from_str(&self.run_command(&format!("{command_line} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_received(&self, account: u32, expected_amount: u64) {
+        let expected = (1_000_000_000 + expected_amount).to_string();
+        assert_eq!(self.run_for_json(&format!("balance {account}"))["balance"], expected);
+    }
+
+    pub fn wait_for_blocks(&self, block_count: u64) {
+        let read_height = || self.run_for_json("balance 2")["height"].as_u64().unwrap();
+        let height = read_height() + block_count;
+        wait_until(|| read_height() > height);
     }
 
     /// Returns standard output and standard error.

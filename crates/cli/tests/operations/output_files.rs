@@ -5,7 +5,7 @@ use std::fs::File;
 use crate::fixture::Workspace;
 
 const TRANSFER: &str = "transfer --from 1 --to 2 --amount 5";
-const PAY: &str = "pay batch.csv --total 5";
+const PAY: &str = "pay batch.csv --batch-id b --total 5";
 const BATCH: &str = "from,to,amount\n1,2,5\n";
 
 #[track_caller]

@@ -1,20 +1,20 @@
 use std::process::Stdio;
 
+use qledger_types::Rules;
+
 use crate::fixture::{Workspace, wait_until};
 
 /// More than two chunks.
 const ROW_COUNT: u64 = 17_000;
 
-#[track_caller]
-fn assert_received(workspace: &Workspace, account: u32, expected_amount: u64) {
-    let expected = (1_000_000_000 + expected_amount).to_string();
-    assert_eq!(workspace.run_for_json(&format!("balance {account}"))["balance"], expected);
-}
-
 #[test]
 fn killed_runs_and_a_resaved_file_pay_each_row_once() {
+    [None, Some(Rules::default())].into_iter().for_each(check_killed_runs);
+}
+
+fn check_killed_runs(rules: Option<Rules>) {
     let workspace = Workspace::create();
-    let _devnet = workspace.start_devnet();
+    let _devnet = workspace.start_devnet_with_rules(rules);
     // Every row has 1,700 equal ones.
     let amounts = (0..ROW_COUNT).map(|index| 1 + index % 10);
     let rows: String = amounts.clone().map(|amount| format!("1,2,{amount}\n")).collect();
@@ -25,7 +25,8 @@ fn killed_runs_and_a_resaved_file_pay_each_row_once() {
     let crash_points: [&dyn Fn() -> bool; 3] =
         [&|| get_journal_length() > 0, &|| get_journal_length() > 1000, &|| get_entry_count() > 0];
     for is_reached in crash_points {
-        let mut process = workspace.build_command("pay batch.csv --total 93500").stdout(Stdio::null()).spawn().unwrap();
+        let mut process =
+            workspace.build_command("pay batch.csv --batch-id b --total 93500").stdout(Stdio::null()).spawn().unwrap();
         wait_until(is_reached);
         process.kill().unwrap();
         process.wait().unwrap();
@@ -34,64 +35,67 @@ fn killed_runs_and_a_resaved_file_pay_each_row_once() {
     let rows: String = amounts.clone().rev().map(|amount| format!("\"{amount}\";2;1\r\n")).collect();
     workspace.write_file("batch.csv", &format!("\u{feff}Amount;To;From\r\n{rows};;\r\n77;3;1\r\n"));
     for _ in 0..2 {
-        assert!(workspace.run_command("pay batch.csv --total 93577").contains("17001 settled;"));
-        assert_received(&workspace, 2, amounts.clone().sum());
-        assert_received(&workspace, 3, 77);
+        assert!(workspace.run_command("pay batch.csv --batch-id b --total 93577").contains("17001 settled;"));
+        workspace.assert_received(2, amounts.clone().sum());
+        workspace.assert_received(3, 77);
     }
     assert_eq!(workspace.run_command("statement 2").lines().count() as u64, 1 + ROW_COUNT);
 }
 
 #[test]
 fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
+    [None, Some(Rules::default())].into_iter().for_each(check_halted_run);
+}
+
+fn check_halted_run(rules: Option<Rules>) {
     let workspace = Workspace::create();
-    let mut devnet = workspace.start_devnet();
+    let mut devnet = workspace.start_devnet_with_rules(rules.clone());
     let original = "from,to,amount,reference\n1,2,10,=A1\n1,500,20,\n";
     workspace.write_file("batch.csv", original);
     devnet.kill_nodes(&[2, 3]).unwrap();
     let read_height = || workspace.run_for_json("balance 2")["height"].as_u64().unwrap();
     // Votes that were sent before the kill can still finalize one block.
     workspace.assert_failure("transfer --from 8 --to 9 --amount 1 --timeout 1", 3, "outcome unknown");
-    workspace.assert_failure("pay batch.csv --total 30 --timeout 2", 3, "2 unknown;");
+    workspace.assert_failure("pay batch.csv --batch-id b --total 30 --timeout 2", 3, "2 unknown;");
     let halted_height = read_height();
 
     workspace.write_file("batch.csv", &original.replace(",10,", ",11,"));
-    workspace.assert_failure("pay batch.csv --total 31", 3, "The first is: from 1, to 2, amount 10");
+    workspace.assert_failure("pay batch.csv --batch-id b --total 31", 3, "The first is: from 1, to 2, amount 10");
     workspace.write_file("copy.csv", original);
-    workspace.assert_failure("pay copy.csv --total 30", 1, "line 2 equals a payment in");
-    workspace.assert_failure("pay batch.csv.result.csv --total 30", 1, "already sent");
+    workspace.assert_failure("pay copy.csv --batch-id b --total 30 --timeout 2", 3, "2 unknown;");
+    workspace.assert_failure("pay batch.csv.result.csv --batch-id b --total 30", 1, "already sent");
 
     devnet.start_all().unwrap();
     wait_until(|| read_height() > halted_height);
     workspace.write_file("batch.csv", original);
-    workspace.assert_failure("pay batch.csv --total 30", 1, "1 settled, 1 rejected;");
+    workspace.assert_failure("pay batch.csv --batch-id b --total 30", 1, "1 settled, 1 rejected;");
     let results = workspace.read_file("batch.csv.result.csv");
     assert!(results.contains("2,1,2,10,'=A1,settled,") && results.contains("rejected,unknown_recipient"), "{results}");
     workspace.write_file("batch.csv", &original.replace("500", "3"));
-    workspace.run_command("pay batch.csv --total 30");
+    workspace.run_command("pay batch.csv --batch-id b --total 30");
 
+    let expected = if rules.is_some() { "already used for other rows" } else { "Restore the journal" };
     workspace.write_file("batch.csv.pay-journal", "");
-    workspace.assert_failure("pay batch.csv --total 30", 3, "Restore the journal");
+    workspace.assert_failure("pay batch.csv --batch-id b --total 30", 3, expected);
     std::fs::remove_file(workspace.get_path("batch.csv.pay-journal")).unwrap();
-    workspace.assert_failure("pay batch.csv --total 30", 3, "Restore the journal");
-    assert_received(&workspace, 2, 10);
-    assert_received(&workspace, 3, 20);
+    workspace.assert_failure("pay batch.csv --batch-id b --total 30", 3, expected);
+    workspace.assert_received(2, 10);
+    workspace.assert_received(3, 20);
 }
 
 #[test]
 fn expired_row_is_signed_again() {
     let workspace = Workspace::create();
-    let _devnet = workspace.start_devnet();
+    let _devnet = workspace.start_devnet_with_rules(None);
     workspace.run_command("key generate new.key");
     workspace.run_command("account rotate-key 1 --new-key new.key");
     // Only the highest sender's test key is checked in advance, so account 1's row is signed, and nodes refuse it.
     workspace.write_file("batch.csv", "from,to,amount\n1,2,10\n5,2,20\n");
-    workspace.assert_failure("pay batch.csv --total 30 --lifetime 50", 3, "1 settled, 1 unknown;");
+    workspace.assert_failure("pay batch.csv --batch-id b --total 30 --lifetime 50", 3, "1 settled, 1 unknown;");
 
-    let read_height = || workspace.run_for_json("balance 2")["height"].as_u64().unwrap();
-    let expiry_height = read_height() + 50;
-    wait_until(|| read_height() > expiry_height);
-    assert!(workspace.run_command("pay batch.csv --total 30 --key new.key").contains("2 settled;"));
-    assert_received(&workspace, 2, 30);
+    workspace.wait_for_blocks(50);
+    assert!(workspace.run_command("pay batch.csv --batch-id b --total 30 --key new.key").contains("2 settled;"));
+    workspace.assert_received(2, 30);
 }
 
 /// The row `7,{amount},{suffix}` is refused, and is read as `amount` once `suffix` is quoted.
@@ -132,7 +136,7 @@ fn malformed_and_ambiguous_rows_are_refused() {
 fn truncated_file_pays_nothing() {
     let workspace = Workspace::create();
     let _devnet = workspace.start_devnet();
-    let command = "pay batch.csv --from 9 --total 980020";
+    let command = "pay batch.csv --from 9 --batch-id b --total 980020";
     workspace.write_file("batch.csv", "to,amount\n8,20\n11,98");
     workspace.assert_failure("pay batch.csv --from 9", 2, "--total");
     workspace.assert_failure(command, 1, "sum to 118, but --total is 980020. The file may be truncated");
@@ -145,5 +149,5 @@ fn truncated_file_pays_nothing() {
     assert!(!workspace.get_path("batch.csv.pay-journal").exists());
     workspace.write_file("batch.csv", "to,amount\n8,20\n11,980000");
     workspace.run_command(command);
-    assert_received(&workspace, 11, 980_000);
+    workspace.assert_received(11, 980_000);
 }

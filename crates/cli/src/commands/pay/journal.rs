@@ -1,4 +1,4 @@
-//! The durable record of every transaction that `pay` signed, and of its result.
+//! The durable record of every attempt of one batch, and of its result.
 //!
 //! The file is a [`Header`], then frames: a `u32` length, a `u32` CRC-32 and a Borsh [`Entry`]. An append syncs its
 //! frame, then syncs the header's `committed_length`. Bytes beyond that length were never acted on and are
@@ -11,12 +11,15 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_types::{Hash, Height, Transaction, encode};
+use qledger_types::{Hash, TransactionId, encode};
 
+use super::attempt::{Attempt, Request, Resolution};
+use super::batch::{Order, Registration};
 use super::input::Payment;
 
 const MAGIC: [u8; 8] = *b"QLEDGERP";
-const VERSION: u32 = 1;
+/// Version 1 has only the first two kinds of [`Entry`].
+const VERSION: u32 = 2;
 const HEADER_BYTES: u64 = 60;
 const FRAME_PREFIX_BYTES: u64 = 8;
 
@@ -30,39 +33,26 @@ struct Header {
     length_complement: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Resolution {
-    Settled { height: Height, index: u32 },
-    Rejected { height: Height, index: u32, reason: String },
-    Expired,
-}
-
-/// One signed transaction for one payment.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Attempt {
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SignedRow {
     pub payment: Payment,
-    pub transaction_bytes: [u8; size_of::<Transaction>()],
-    /// The index of the rejected or expired attempt that this one replaces.
+    pub transaction_bytes: [u8; 176],
     pub replaced_index: Option<usize>,
-    #[borsh(skip)]
-    pub resolution: Option<Resolution>,
-}
-
-impl Attempt {
-    pub fn get_transaction(&self) -> Transaction {
-        zerocopy::transmute!(self.transaction_bytes)
-    }
-
-    pub fn may_have_settled(&self) -> bool {
-        matches!(self.resolution, None | Some(Resolution::Settled { .. }))
-    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    Signed(Vec<Attempt>),
-    /// By attempt index.
+    Signed(Vec<SignedRow>),
+    /// The form of `Decided` in version 1.
     Resolved(Vec<(usize, Resolution)>),
+    BatchId(String),
+    /// Each with its [`Attempt::replaced_index`].
+    Ordered(Vec<(Order, Option<usize>)>),
+    /// By attempt index.
+    Decided(Vec<(usize, Resolution, Option<TransactionId>)>),
+    Registration(Registration),
+    /// The ledger has every marker of the registration.
+    Registered,
 }
 
 pub struct Journal {
@@ -70,6 +60,9 @@ pub struct Journal {
     chain_id: Hash,
     committed_length: u64,
     attempts: Vec<Attempt>,
+    batch_id: Option<String>,
+    registration: Option<Registration>,
+    is_registered: bool,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -82,19 +75,25 @@ pub fn may_hold_attempts(path: &Path) -> bool {
 }
 
 impl Journal {
+    fn new(file: File, chain_id: Hash, committed_length: u64) -> Self {
+        let (attempts, batch_id, registration, is_registered) = Default::default();
+        Self { file, chain_id, committed_length, attempts, batch_id, registration, is_registered }
+    }
+
     /// Creates the journal if it does not exist, and locks it until it is dropped. `path` must be absolute.
-    pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
+    pub fn open(path: &Path, chain_id: Hash, batch_id: &str) -> Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         file.try_lock().context("cannot lock it; is another `qledger pay` using it?")?;
-        let journal = if file.metadata()?.len() == 0 {
-            Self { file, chain_id, committed_length: HEADER_BYTES, attempts: Vec::new() }
-        } else {
-            Self::read_file(file)?
-        };
+        let mut journal =
+            if file.metadata()?.len() == 0 { Self::new(file, chain_id, HEADER_BYTES) } else { Self::read_file(file)? };
         ensure!(journal.chain_id == chain_id, "it is for chain {}, expected {chain_id}", journal.chain_id);
         // A killed run may have written its last header without syncing it.
         journal.write_header(journal.committed_length)?;
         qledger_files::sync_parent(path)?;
+        match &journal.batch_id {
+            Some(actual) => ensure!(actual == batch_id, "it is for batch id {actual:?}, expected {batch_id:?}"),
+            None => journal.append_entry(Entry::BatchId(batch_id.into()))?,
+        }
         Ok(journal)
     }
 
@@ -104,9 +103,9 @@ impl Journal {
         let header = Header::deserialize_reader(&mut reader).ok().filter(|header| header.magic == MAGIC);
         let Header { version, chain_id, committed_length, length_complement, .. } =
             header.context("it is no payment journal")?;
-        ensure!(version == VERSION, "its version is {version}, expected {VERSION}");
+        ensure!((1..=VERSION).contains(&version), "its version is {version}, expected 1 to {VERSION}");
         ensure!(committed_length == !length_complement, "its header is damaged");
-        let mut journal = Self { file, chain_id, committed_length, attempts: Vec::new() };
+        let mut journal = Self::new(file, chain_id, committed_length);
         let mut offset = HEADER_BYTES;
         while offset < committed_length {
             let length = journal.replay_frame(&mut reader);
@@ -130,13 +129,27 @@ impl Journal {
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {
         match entry {
-            Entry::Signed(attempts) => self.attempts.extend(attempts),
-            Entry::Resolved(resolutions) => {
-                for (index, resolution) in resolutions {
+            Entry::Signed(rows) => self.attempts.extend(rows.into_iter().map(|row| {
+                let transaction = Box::new(zerocopy::transmute!(row.transaction_bytes));
+                Attempt::new(Request::Version1((&row.payment).into(), transaction), row.replaced_index)
+            })),
+            Entry::Ordered(orders) => {
+                self.attempts
+                    .extend(orders.into_iter().map(|(order, index)| Attempt::new(Request::Unique(order), index)));
+            }
+            Entry::Resolved(results) => {
+                let results = results.into_iter().map(|(index, resolution)| (index, resolution, None));
+                self.apply_entry(Entry::Decided(results.collect()))?;
+            }
+            Entry::Decided(results) => {
+                for (index, resolution, receipt_id) in results {
                     let attempt = self.attempts.get_mut(index).with_context(|| format!("no attempt {index}"))?;
-                    attempt.resolution = Some(resolution);
+                    (attempt.resolution, attempt.receipt_id) = (Some(resolution), receipt_id);
                 }
             }
+            Entry::BatchId(batch_id) => self.batch_id = Some(batch_id),
+            Entry::Registration(registration) => self.registration = Some(registration),
+            Entry::Registered => self.is_registered = true,
         }
         Ok(())
     }
@@ -164,6 +177,15 @@ impl Journal {
         self.chain_id
     }
 
+    pub fn get_batch_id(&self) -> Option<&str> {
+        self.batch_id.as_deref()
+    }
+
+    /// Also returns whether the ledger has every marker.
+    pub fn get_registration(&self) -> (Option<Registration>, bool) {
+        (self.registration.clone(), self.is_registered)
+    }
+
     pub fn get_attempts(&self) -> &[Attempt] {
         &self.attempts
     }
@@ -178,25 +200,27 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("journal");
         let payment = Payment { from: 1, to: 2, amount: 3, reference: "a".into() };
-        let attempt = Attempt { payment, transaction_bytes: [7; 176], replaced_index: None, resolution: None };
-        let mut journal = Journal::open(&path, Hash::ZERO).unwrap();
-        journal.append_entry(Entry::Signed(vec![attempt.clone()])).unwrap();
-        assert!(Journal::open(&path, Hash::ZERO).is_err(), "the journal is locked");
+        let attempt =
+            Attempt::new(Request::Version1((&payment).into(), Box::new(zerocopy::transmute!([7u8; 176]))), None);
+        let row = SignedRow { payment, transaction_bytes: [7; 176], replaced_index: None };
+        let mut journal = Journal::open(&path, Hash::ZERO, "batch").unwrap();
+        journal.append_entry(Entry::Signed(vec![row])).unwrap();
+        assert!(Journal::open(&path, Hash::ZERO, "batch").is_err(), "the journal is locked");
         drop(journal);
         let bytes = std::fs::read(&path).unwrap();
 
         std::fs::write(&path, [&bytes, &b"torn frame"[..]].concat()).unwrap();
         let entry = Entry::Resolved(vec![(0, Resolution::Expired)]);
-        Journal::open(&path, Hash::ZERO).unwrap().append_entry(entry).unwrap();
+        Journal::open(&path, Hash::ZERO, "batch").unwrap().append_entry(entry).unwrap();
         let expected = [Attempt { resolution: Some(Resolution::Expired), ..attempt }];
-        assert_eq!(Journal::open(&path, Hash::ZERO).unwrap().get_attempts(), expected);
+        assert_eq!(Journal::open(&path, Hash::ZERO, "batch").unwrap().get_attempts(), expected);
 
         for offset in 1..bytes.len() {
             let mut damaged = bytes.clone();
             damaged[offset] ^= 1;
             for content in [&damaged, &bytes[..offset]] {
                 std::fs::write(&path, content).unwrap();
-                assert!(Journal::open(&path, Hash::ZERO).is_err(), "offset {offset}");
+                assert!(Journal::open(&path, Hash::ZERO, "batch").is_err(), "offset {offset}");
             }
         }
     }

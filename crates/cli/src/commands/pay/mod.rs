@@ -1,40 +1,51 @@
 //! `qledger pay`. `journal/payment-files.md` explains the design.
 
+mod attempt;
+mod batch;
 mod input;
 mod journal;
+mod location;
 mod matching;
 mod report;
 mod sender;
+mod unique;
+mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::{Client, DEFAULT_LIFETIME};
-use qledger_types::{AccountId, MAX_LIFETIME};
+use qledger_client::DEFAULT_LIFETIME;
+use qledger_types::{AccountId, Height, MAX_LIFETIME};
 
+use self::attempt::{Attempt, Resolution};
+use self::batch::{list_row_ids, parse_batch_id};
 pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
-use self::journal::{Journal, Resolution, may_hold_attempts};
-use self::matching::{JOURNAL_SUFFIX, check_sibling_journals, match_attempts};
-use self::report::{RESULT_HEADER, Status, write_results};
+use self::journal::{Journal, may_hold_attempts};
+use self::location::{find_journal, get_default_path, has_journal, link_journal};
+use self::matching::match_attempts;
+use self::report::{Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
 use crate::connection::NetworkArguments;
 use crate::output::{
     ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress,
 };
 use crate::output_file::OutputFile;
-use crate::sending::SenderKeys;
+use crate::sending::{mark_unknown, parse_time_ms};
 
 const MAY_HAVE_PAID_MESSAGE: &str = "rows of this file may already have settled";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Arguments {
     /// A CSV file with the columns from, to, amount and, optionally, reference
     file: PathBuf,
+    /// Your own id for this batch, such as payroll-2027-01. Its rows are paid once, from any copy of the file
+    #[arg(long, value_name = "TEXT", value_parser = parse_batch_id, required_unless_present = "dry_run")]
+    batch_id: Option<String>,
     /// The sum of the amounts, from the system that produced the file. Nothing is sent if the file's sum differs
     #[arg(long, value_name = "AMOUNT", required_unless_present = "dry_run")]
     total: Option<u128>,
@@ -47,19 +58,25 @@ pub struct Arguments {
     /// Where each row's result is written [default: FILE.result.csv]
     #[arg(long, value_name = "FILE")]
     result: Option<PathBuf>,
-    /// Where signed transactions are stored. It is what prevents a second payment [default: FILE.pay-journal]
+    /// Where the progress of the batch is stored [default: FILE.pay-journal]
     #[arg(long, value_name = "FILE")]
     journal: Option<PathBuf>,
-    /// Start a journal although another one in its directory holds equal payments
-    #[arg(long)]
-    new_batch: bool,
+    /// Cancel every row that has no result, instead of paying it
+    #[arg(long, conflicts_with = "retry_rejected")]
+    cancel: bool,
+    /// The latest block time at which a row can settle, such as 2027-01-31T16:00:00Z
+    #[arg(long = "deadline", value_name = "TIME", value_parser = parse_time_ms)]
+    deadline_ms: Option<u64>,
+    /// A height before the batch was first sent, for nodes without the whole history. A later one can pay twice
+    #[arg(long, value_name = "HEIGHT")]
+    unused_through: Option<Height>,
     /// Sign new transactions for rows that were rejected, such as for insufficient funds
     #[arg(long)]
     retry_rejected: bool,
     /// Check the file and print its totals, without a network
     #[arg(long)]
     dry_run: bool,
-    /// Heights from signing to expiry. A row with an unknown outcome can settle for that long
+    /// Under rule version 1: the heights for which a row with an unknown outcome can settle
     #[arg(long, value_name = "HEIGHTS", default_value_t = DEFAULT_LIFETIME)]
     #[arg(value_parser = clap::value_parser!(u64).range(10..MAX_LIFETIME))]
     lifetime: u64,
@@ -71,68 +88,71 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let result = pay_file(&arguments);
-    let may_have_paid = || {
-        let input_path = arguments.file.canonicalize().unwrap_or_else(|_| arguments.file.clone());
-        resolve_path(arguments.journal.as_deref(), &input_path, JOURNAL_SUFFIX)
-            .is_ok_and(|path| may_hold_attempts(&path))
-    };
-    if result.is_err() && !arguments.dry_run && may_have_paid() {
+    let input_path = arguments.file.canonicalize().unwrap_or_else(|_| arguments.file.clone());
+    let mut journal_path = arguments.journal.clone().unwrap_or_else(|| get_default_path(&input_path));
+    let result = pay_file(&arguments, &input_path, &mut journal_path);
+    if result.is_err() && !arguments.dry_run && may_hold_attempts(&journal_path) {
         return result.with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE);
     }
     result
 }
 
-fn pay_file(arguments: &Arguments) -> Result<ExitCode> {
+/// Sets `journal_path` to the batch's journal as soon as that is known.
+fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf) -> Result<ExitCode> {
     let rows = read_payments(&arguments.file, arguments.from, arguments.total);
     let rows = rows.with_context(|| format!("cannot use {}, so nothing was sent", arguments.file.display()))?;
     print_totals(&rows);
-    if arguments.dry_run {
+    let Some(batch_id) = arguments.batch_id.clone().filter(|_| !arguments.dry_run) else {
         return Ok(ExitCode::SUCCESS);
-    }
-    let input_path = arguments.file.canonicalize()?;
-    let journal_path = resolve_path(arguments.journal.as_deref(), &input_path, JOURNAL_SUFFIX)?;
-    let result_path = resolve_path(arguments.result.as_deref(), &input_path, ".result.csv")?;
-    let distinct_paths = BTreeSet::from([&input_path, &journal_path, &result_path]);
-    ensure!(distinct_paths.len() == 3, "the payment file, --journal and --result must be three different files");
-    // An empty file, such as a failed copy, is a lost journal.
-    let has_journal = journal_path.metadata().is_ok_and(|metadata| metadata.len() > 0);
-    if !has_journal && result_path.is_file() {
-        print_progress!(
-            "error: {MAY_HAVE_PAID_MESSAGE}: {} exists, but its journal {} is missing or empty. Nothing was sent. \
-             Restore the journal, or, to pay every row as new, name another --result",
-            result_path.display(),
-            journal_path.display()
-        );
-        return Ok(UNKNOWN_OUTCOME_STATUS.into());
-    }
-    let result_file = OutputFile::prepare_csv(&result_path, RESULT_HEADER).context("nothing was sent")?;
+    };
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
-    if !arguments.new_batch && !has_journal {
-        check_sibling_journals(&journal_path, client.get_chain_id(), &rows)?;
+    let state_directory = client.get_state_directory().context("the client has no state directory")?;
+    let had_journal = has_journal(journal_path);
+    if arguments.journal.is_none() {
+        *journal_path = find_journal(input_path, state_directory, &batch_id)?;
     }
-    let journal = Journal::open(&journal_path, client.get_chain_id());
-    let journal = journal.with_context(|| format!("cannot use journal {}", journal_path.display()))?;
-    let matches = match_attempts(&rows, journal.get_attempts())?;
-    let signed_count =
-        matches.iter().flatten().filter(|index| journal.get_attempts()[**index].may_have_settled()).count();
-    if signed_count > 0 {
-        print_line!("{signed_count} of them were signed in an earlier run, and are not paid again");
+    let journal_path = &resolve_path(journal_path)?;
+    let result_path =
+        resolve_path(&arguments.result.clone().unwrap_or_else(|| input_path.with_added_extension("result.csv")))?;
+    let distinct_paths = BTreeSet::from([input_path, journal_path, &result_path]);
+    ensure!(distinct_paths.len() == 3, "the payment file, --journal and --result must be three different files");
+    if !had_journal && !has_journal(journal_path) {
+        check_lost_journal(journal_path, &result_path)
+            .with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE)?;
     }
+    let result_file = prepare_result_file(&result_path).context("nothing was sent")?;
+    let journal = Journal::open(journal_path, client.get_chain_id(), &batch_id)
+        .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))
+        .with_context(|| format!("cannot use journal {}", journal_path.display()))?;
 
-    let sender = Sender::new(client.clone(), rows, journal);
-    tokio::runtime::Runtime::new()?.block_on(send_payments(arguments, &client, &sender, matches))?;
+    let (arguments, journal, stop_reason) = (arguments.clone(), journal.into(), OnceLock::new());
+    let sender = Arc::new(Sender { client, arguments, batch_id, rows: list_row_ids(&rows), journal, stop_reason });
+    tokio::runtime::Runtime::new()?.block_on(send_payments(&sender))?;
+    report_results(&sender, &rows, &result_file)
+}
 
+fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
+    ensure!(
+        !has_version_1_results(result_path),
+        "{} exists, but its journal {} is missing or empty. Nothing was sent. Restore the journal, or, to pay every \
+         row as new, name another --result",
+        result_path.display(),
+        journal_path.display()
+    );
+    Ok(())
+}
+
+fn report_results(sender: &Sender, rows: &[PaymentRow], result_file: &OutputFile) -> Result<ExitCode> {
     let journal = sender.journal.lock();
     let matches = match_attempts(&sender.rows, journal.get_attempts())?;
     let mut counts = BTreeMap::new();
     let write_result = result_file.write_content(|writer| {
-        counts = write_results(writer, &sender.rows, &matches, &journal)?;
+        counts = write_results(writer, rows, &matches, &journal, sender.client.has_unique_payments())?;
         Ok(())
     });
     write_result.context("run the same command again, which writes the results and pays nobody twice")?;
     let summary: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
-    print_line!("{}; see {}", summary.join(", "), result_path.display());
+    print_line!("{}; see {}", summary.join(", "), result_file.get_path().display());
     if counts.keys().any(|status| !matches!(status, Status::Settled | Status::Rejected)) {
         sender.stop_reason.get().iter().for_each(|reason| print_progress!("{reason}"));
         print_progress!("Run the same command again to finish. It pays nobody twice.");
@@ -153,36 +173,36 @@ fn print_totals(rows: &[PaymentRow]) {
 }
 
 /// Resolves symbolic links, so that two names of one file compare equal.
-fn resolve_path(requested: Option<&Path>, input_path: &Path, suffix: &str) -> Result<PathBuf> {
-    let mut default_path = input_path.as_os_str().to_owned();
-    default_path.push(suffix);
-    let path = std::path::absolute(requested.unwrap_or(default_path.as_ref()))?;
+fn resolve_path(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
     let (directory, name) = path.parent().zip(path.file_name()).context("a path does not name a file")?;
     let resolved = path.canonicalize().or_else(|_| directory.canonicalize().map(|directory| directory.join(name)));
     resolved.with_context(|| format!("cannot use directory {}", directory.display()))
 }
 
-async fn send_payments(
-    arguments: &Arguments,
-    client: &Client,
-    sender: &Arc<Sender>,
-    matches: Vec<Option<usize>>,
-) -> Result<()> {
-    sender.resend_unresolved().await?;
-    let work: Vec<_> = {
-        let journal = sender.journal.lock();
-        let is_replaceable = |index: usize| match journal.get_attempts()[index].resolution {
-            Some(Resolution::Expired) => true,
-            Some(Resolution::Rejected { .. }) => arguments.retry_rejected,
-            Some(Resolution::Settled { .. }) | None => false,
-        };
-        matches.into_iter().enumerate().filter(|(_, attempt_index)| attempt_index.is_none_or(is_replaceable)).collect()
+async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
+    let matches = match_attempts(&sender.rows, sender.journal.lock().get_attempts())?;
+    let is_settled = |index: &Option<usize>| {
+        index.is_some_and(|index| {
+            matches!(sender.journal.lock().get_attempts()[index].resolution, Some(Resolution::Settled { .. }))
+        })
     };
-    if sender.stop_reason.get().is_some() {
+    // Without its markers, a copy of a batch from rule version 1 would be paid again.
+    let is_registered = sender.journal.lock().get_registration().1;
+    if is_registered && matches.iter().all(is_settled) {
+        sender.print_earlier_count();
         return Ok(());
     }
-    let senders = work.iter().map(|(row_index, _)| sender.rows[*row_index].payment.from).collect();
-    sender
-        .send_rows(SenderKeys::load_keys(client, &arguments.key_paths, senders).await?, arguments.lifetime, &work)
-        .await
+    mark_unknown(sender.client.get_signing_height().await.map_err(Into::into))?;
+    let is_unique = sender.client.has_unique_payments();
+    ensure!(
+        !sender.arguments.cancel || (is_unique && sender.list_unresolved(Attempt::get_transaction).is_empty()),
+        "nothing was sent: rows that are signed under rule version 1 cannot be cancelled"
+    );
+    sender.resend_transactions().await?;
+    match sender.stop_reason.get() {
+        Some(_) => Ok(()),
+        None if is_unique => sender.send_orders(matches).await,
+        None => sender.send_transactions(matches).await,
+    }
 }

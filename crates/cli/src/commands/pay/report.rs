@@ -1,14 +1,18 @@
 //! The result file.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 
 use anyhow::Result;
 use qledger_types::{AccountId, Height};
 use serde::Serialize;
 
+use super::attempt::Resolution;
 use super::input::{Payment, PaymentRow};
-use super::journal::{Journal, Resolution};
+use super::journal::Journal;
+use crate::output_file::{OutputFile, has_csv_header};
 use crate::table::escape_formulas;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -21,8 +25,18 @@ pub enum Status {
     NotSent,
 }
 
-/// The field names of [`ResultRow`].
-pub const RESULT_HEADER: &str = "line,from,to,amount,reference,status,reason,height,index,transaction_id";
+/// The field names of [`ResultRow`] under rule version 1.
+const VERSION_1_HEADER: &str = "line,from,to,amount,reference,status,reason,height,index,transaction_id";
+
+/// Whether `path` holds the results of rows that only a journal protects.
+pub fn has_version_1_results(path: &Path) -> bool {
+    path.is_file() && File::open(path).is_ok_and(|file| has_csv_header(file, VERSION_1_HEADER))
+}
+
+pub fn prepare_result_file(path: &Path) -> Result<OutputFile> {
+    let suffix = if has_version_1_results(path) { "" } else { ",payment_reference" };
+    OutputFile::prepare_csv(path, &format!("{VERSION_1_HEADER}{suffix}"))
+}
 
 #[derive(Serialize)]
 struct ResultRow<'a> {
@@ -36,6 +50,9 @@ struct ResultRow<'a> {
     height: Option<Height>,
     index: Option<u32>,
     transaction_id: Option<String>,
+    /// The column is omitted under rule version 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payment_reference: Option<String>,
 }
 
 /// Returns the row count of each status.
@@ -44,6 +61,7 @@ pub fn write_results(
     rows: &[PaymentRow],
     matches: &[Option<usize>],
     journal: &Journal,
+    has_references: bool,
 ) -> Result<BTreeMap<Status, usize>> {
     let (mut writer, mut counts) = (csv::Writer::from_writer(output), BTreeMap::new());
     for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(matches) {
@@ -58,7 +76,10 @@ pub fn write_results(
             }
         };
         *counts.entry(status).or_default() += 1;
-        let id = attempt.map(|attempt| attempt.get_transaction().body.compute_id(&journal.get_chain_id()));
+        let compute_id = || Some(attempt?.get_transaction()?.body.compute_id(&journal.get_chain_id()));
+        let id = attempt.and_then(|attempt| attempt.receipt_id).or_else(compute_id);
+        let format_reference = || Some(attempt?.get_order()?.derive_reference(journal.get_batch_id()?).to_string());
+        let payment_reference = has_references.then(|| format_reference().unwrap_or_default());
         let (&Payment { from, to, amount, .. }, (height, index)) = (payment, position.unzip());
         let (reference, transaction_id) = (escape_formulas(&payment.reference), id.map(|id| id.to_string()));
         let line = *line;
@@ -73,6 +94,7 @@ pub fn write_results(
             height,
             index,
             transaction_id,
+            payment_reference,
         })?;
     }
     writer.flush()?;

@@ -1,0 +1,74 @@
+//! One attempt to pay a row, and its result.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_client::TransactionOutcome;
+use qledger_schema::ReceiptView;
+use qledger_types::{Height, Transaction, TransactionId};
+
+use super::batch::{Order, RowId};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Resolution {
+    Settled { height: Height, index: u32 },
+    Rejected { height: Height, index: u32, reason: String },
+    Expired,
+}
+
+impl Resolution {
+    /// Returns the receipt's id too, or else why the outcome is unknown.
+    pub fn from_outcome(outcome: TransactionOutcome) -> Result<(Self, Option<TransactionId>), String> {
+        let (ReceiptView { id, height, index, reason, .. }, cause) = match outcome {
+            TransactionOutcome::Executed(receipt) => (receipt, None),
+            TransactionOutcome::Cancelled(receipt) => (receipt, Some("cancelled".into())),
+            TransactionOutcome::Mismatch(receipt) => (receipt, Some("reference_used".into())),
+            TransactionOutcome::Expired => return Ok((Self::Expired, None)),
+            // A refusal is no proof: an earlier copy can execute until the expiry height.
+            TransactionOutcome::Refused(detail) => {
+                return Err(format!("refused, and replaced only after it expires: {detail}"));
+            }
+            TransactionOutcome::Unknown { reason } => return Err(reason),
+        };
+        let build_rejection = |reason| Self::Rejected { height, index, reason };
+        Ok((cause.or(reason).map_or(Self::Settled { height, index }, build_rejection), Some(id)))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Request {
+    /// Only these bytes may be sent again. The `occurrence` is not recorded, and is 0.
+    Version1(RowId, Box<Transaction>),
+    Unique(Order),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Attempt {
+    pub request: Request,
+    /// The index of the rejected or expired attempt that this one replaces.
+    pub replaced_index: Option<usize>,
+    pub resolution: Option<Resolution>,
+    pub receipt_id: Option<TransactionId>,
+}
+
+impl Attempt {
+    pub fn new(request: Request, replaced_index: Option<usize>) -> Self {
+        Self { request, replaced_index, resolution: None, receipt_id: None }
+    }
+
+    pub fn get_row(&self) -> RowId {
+        match self.request {
+            Request::Version1(row, _) | Request::Unique(Order { row, .. }) => row,
+        }
+    }
+
+    pub fn get_order(&self) -> Option<Order> {
+        if let Request::Unique(order) = self.request { Some(order) } else { None }
+    }
+
+    pub fn get_transaction(&self) -> Option<Transaction> {
+        if let Request::Version1(_, transaction) = &self.request { Some(**transaction) } else { None }
+    }
+
+    pub fn may_have_settled(&self) -> bool {
+        matches!(self.resolution, None | Some(Resolution::Settled { .. }))
+    }
+}

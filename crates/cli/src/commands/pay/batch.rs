@@ -1,0 +1,106 @@
+//! What a batch id determines: each row's reference, and the markers that bind the id to one file (K22, K23).
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_client::Payment;
+use qledger_types::{AccountId, Action, Hash, HashTag, Height, Reference};
+
+use super::input::PaymentRow;
+
+const MAX_BATCH_ID_BYTES: usize = 256;
+const MAX_MARKERS: usize = 16;
+
+pub fn parse_batch_id(text: &str) -> Result<String> {
+    let id = text.trim();
+    ensure!((1..=MAX_BATCH_ID_BYTES).contains(&id.len()), "expected 1 to {MAX_BATCH_ID_BYTES} bytes of text");
+    Ok(id.into())
+}
+
+/// What identifies a row in any copy of a file. Its line, its label and the file's formatting do not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RowId {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+    /// The number of earlier rows with the same three fields.
+    pub occurrence: u32,
+}
+
+impl From<&super::input::Payment> for RowId {
+    fn from(payment: &super::input::Payment) -> Self {
+        Self { from: payment.from, to: payment.to, amount: payment.amount, occurrence: 0 }
+    }
+}
+
+pub fn list_row_ids(rows: &[PaymentRow]) -> Vec<RowId> {
+    let mut counts = HashMap::<RowId, u32>::with_capacity(rows.len());
+    let number_row = |id| RowId { occurrence: *counts.entry(id).and_modify(|count| *count += 1).or_default(), ..id };
+    rows.iter().map(|row| RowId::from(&row.payment)).map(number_row).collect()
+}
+
+/// One unique payment for a row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub row: RowId,
+    /// The number of rejected orders for this row. A rejected payment needs a new reference.
+    pub generation: u32,
+    pub unused_through: Option<Height>,
+}
+
+impl Order {
+    pub fn derive_reference(&self, batch_id: &str) -> Reference {
+        Hash::from_value(HashTag::RowReference, &(batch_id, self.row, self.generation)).into()
+    }
+
+    pub fn build_payment(&self, batch_id: &str) -> Payment {
+        let RowId { from, to, amount, .. } = self.row;
+        let payment = Payment::new(from, self.derive_reference(batch_id), Action::Transfer { to, amount });
+        Payment { unused_through: self.unused_through, ..payment }
+    }
+}
+
+/// Describes the first file of a batch.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Registration {
+    digest: u64,
+    senders: Vec<AccountId>,
+}
+
+impl Registration {
+    /// Transactions of version 1 consume no reference. With `has_version_1_rows` the digest therefore differs from that
+    /// of any run without this journal, which is then refused.
+    pub fn new(rows: &[RowId], has_version_1_rows: bool) -> Self {
+        let mut rows = rows.to_vec();
+        rows.sort_unstable();
+        let hash = Hash::from_value(HashTag::BatchContent, &(&rows, has_version_1_rows));
+        let digest = u64::from_le_bytes(*hash.0.first_chunk().expect("a digest has 32 bytes"));
+        let senders = BTreeSet::from_iter(rows.iter().map(|row| row.from));
+        Self { digest, senders: senders.into_iter().take(MAX_MARKERS).collect() }
+    }
+
+    /// A transfer to its own sender is rejected, so it changes no account. Its receipt keeps the digest as the amount.
+    pub fn list_markers(&self, batch_id: &str) -> Vec<Payment> {
+        let reference = Hash::from_value(HashTag::BatchReference, &batch_id).into();
+        let build_marker =
+            |&from: &AccountId| Payment::new(from, reference, Action::Transfer { to: from, amount: self.digest });
+        self.senders.iter().map(build_marker).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Another derivation would pay every earlier batch again. The values were computed from K22 and K23 with hashlib.
+    #[test]
+    fn references_and_digest_match_the_specification() {
+        let row = RowId { from: 1, to: 2, amount: 3, occurrence: 4 };
+        let reference = Order { row, generation: 5, unused_through: None }.derive_reference("2027-01");
+        assert_eq!(reference.to_string(), "9360663743501385ca0dc0c372121362");
+        let marker = Registration::new(&[row], false).list_markers("2027-01")[0];
+        assert_eq!(marker.id.reference.to_string(), "841607b8b035f888a61c6b83ea47983c");
+        assert_eq!(marker.action, Action::Transfer { to: 1, amount: 8_088_733_953_811_504_292 });
+    }
+}

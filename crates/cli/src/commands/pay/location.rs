@@ -1,0 +1,78 @@
+//! Finds the journal of a batch.
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use qledger_types::{Hash, HashTag, Reference};
+
+use super::journal::Journal;
+
+const EXTENSION: &str = "pay-journal";
+
+pub fn get_default_path(input_path: &Path) -> PathBuf {
+    input_path.with_added_extension(EXTENSION)
+}
+
+/// An empty file, such as a failed copy, is a lost journal.
+pub fn has_journal(path: &Path) -> bool {
+    path.metadata().is_ok_and(|metadata| metadata.len() > 0)
+}
+
+fn format_batch_name(batch_id: &str) -> String {
+    format!("{}.{EXTENSION}", Reference::from(Hash::from_value(HashTag::BatchReference, &batch_id)))
+}
+
+/// `FILE.pay-journal` belongs to the first batch of that file name. Each later one has its own journal beside it.
+pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str) -> Result<PathBuf> {
+    let (default_path, name) = (get_default_path(input_path), format_batch_name(batch_id));
+    let batch_path = input_path.with_added_extension(&name);
+    let own_path = match read_journal(&default_path)? {
+        _ if has_journal(&batch_path) => batch_path,
+        Some(journal) if journal.get_batch_id().is_some_and(|other_id| other_id != batch_id) => batch_path,
+        Some(journal) if !journal.get_attempts().is_empty() => {
+            if journal.get_batch_id().is_none() {
+                check_unchanged(input_path, &default_path)?;
+            }
+            return Ok(default_path);
+        }
+        _ => default_path,
+    };
+    // A run that was refused leaves a journal without attempts, which must not hide the one that paid.
+    let has_attempts = |path: &Path| {
+        let journal = read_journal(path)?.filter(|journal| journal.get_batch_id() == Some(batch_id));
+        anyhow::Ok(journal.is_some_and(|journal| !journal.get_attempts().is_empty()))
+    };
+    match state_directory.join(&name).canonicalize() {
+        Ok(path) if path != own_path && !has_attempts(&own_path)? && has_attempts(&path)? => Ok(path),
+        _ => Ok(own_path),
+    }
+}
+
+fn read_journal(path: &Path) -> Result<Option<Journal>> {
+    let journal = has_journal(path).then(|| Journal::read_file(File::open(path)?));
+    journal.transpose().with_context(|| format!("cannot use journal {}", path.display()))
+}
+
+/// A journal without a batch id describes only the file that its last run read. A newer one may be the next batch.
+fn check_unchanged(input_path: &Path, journal_path: &Path) -> Result<()> {
+    let (input, journal, name) = (input_path.metadata()?, journal_path.metadata()?, journal_path.display());
+    ensure!(
+        (input.ctime(), input.ctime_nsec()) <= (journal.mtime(), journal.mtime_nsec()),
+        "{name} has no batch id, and the payment file was written after it. Nothing was sent. If this is the batch \
+         of that journal, add --journal {name}. If it is a new batch, move that journal and its result file away"
+    );
+    Ok(())
+}
+
+/// Lets a copy of the file elsewhere on this machine find the journal.
+pub fn link_journal(journal_path: &Path, state_directory: &Path, batch_id: &str) -> Result<()> {
+    let link_path = state_directory.join(format_batch_name(batch_id));
+    if link_path.read_link().is_ok_and(|target| target == journal_path) {
+        return Ok(());
+    }
+    let create_link = |path: &Path| std::os::unix::fs::symlink(journal_path, path);
+    tempfile::Builder::new().make_in(state_directory, create_link)?.persist(&link_path)?;
+    Ok(qledger_files::sync_parent(&link_path)?)
+}
