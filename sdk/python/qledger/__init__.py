@@ -1,5 +1,21 @@
 """A client for qledger that verifies every answer against the genesis."""
 
+from .actions import (
+    Action,
+    Cancel,
+    Defund,
+    Freeze,
+    Fund,
+    Hold,
+    JoinMember,
+    OpenAccount,
+    OpenMemberAccount,
+    Post,
+    ReplaceKey,
+    RotateKey,
+    Transfer,
+    Void,
+)
 from .chain import VerifiedHeader
 from .client import Client
 from .errors import (
@@ -12,14 +28,31 @@ from .errors import (
     VerificationError,
     WrongChainError,
 )
+from .groups import Group, Leg
 from .keys import SecretKey
-from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled
+from .outcomes import Cancelled, Expired, Mismatch, Outcome, OutcomeUnknown, Refused, Rejected, Settled
+from .payments import Payment
 from .records import Account, Receipt, StatementEntry
 from .schema import Genesis, read_genesis
 from .stream import BlockEnd, Cursor
-from .transactions import Action, OpenAccount, RotateKey, Transaction, Transfer, sign_transaction
+from .transactions import Transaction, sign_transaction
 
 __all__ = [
+    "Cancel",
+    "Defund",
+    "Freeze",
+    "Fund",
+    "Hold",
+    "JoinMember",
+    "OpenMemberAccount",
+    "Post",
+    "ReplaceKey",
+    "Void",
+    "Group",
+    "Leg",
+    "Payment",
+    "Cancelled",
+    "Mismatch",
     "Account",
     "Action",
     "ApiError",

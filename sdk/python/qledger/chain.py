@@ -75,6 +75,18 @@ class VerifiedChain:
     def get_latest_epoch(self) -> int:
         return len(self._transitions)
 
+    def get_max_lifetime(self) -> int | None:
+        """Return the longest lifetime of a unique body, or None under rule version 1."""
+        membership = self._get_membership(self.get_latest_epoch())
+        if membership.rules is None:
+            return None
+        return min(0xFFFF, max(1, -(-membership.rules.max_lifetime_ms // membership.parameters.block_interval_ms)))
+
+    def find_last_version_1_height(self) -> int:
+        """No block up to this height consumed a reference."""
+        epochs = (epoch for epoch in range(self.get_latest_epoch() + 1) if self._get_membership(epoch).rules)
+        return next((self._get_first_height(epoch) - 1 for epoch in epochs), self.head.height)
+
     def get_transition(self, ended_epoch: int) -> Transition:
         return self._transitions[ended_epoch]
 

@@ -1,18 +1,24 @@
 """The client: the public operations over a set of nodes."""
 
-from collections.abc import Generator, Iterable, Iterator, Sequence
+import os
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
+from .actions import Action, Cancel
+from .arguments import Reference, check_bytes, check_integer
 from .chain import VerifiedChain, VerifiedHeader
 from .errors import ApiError, VerificationError
+from .groups import Group, build_group_bodies
 from .headers import HeaderReader
 from .hedging import DOWNLOAD
 from .keys import SecretKey
 from .nodes import NodeSet
 from .outcomes import Outcome
+from .payer import Keys, Payer, select_keys
+from .payments import Payment, PaymentIndex
 from .reader import Reader
 from .records import Account, Receipt, StatementEntry
 from .schema import Genesis, StatementPage
@@ -20,7 +26,7 @@ from .session import Session
 from .state import ChainState
 from .stream import BlockEnd, Cursor, iterate_receipts
 from .submission import Submitter
-from .transactions import MAX_LIFETIME, Action, Transaction, check_bytes, check_integer, sign_transaction
+from .transactions import MAX_LIFETIME, Order, Transaction, pack_units, sign_bulk, sign_transaction
 from .transport import Node, create_http_client, normalize_urls
 
 # In blocks. Well below MAX_LIFETIME, so that a lagging node still admits the transaction.
@@ -31,6 +37,15 @@ MAX_CONCURRENT_CHUNKS = 16
 STATEMENT_PAGE_SIZE = 10_000
 # Bounds the proof requests that must complete within one timeout.
 MAX_STATEMENT_PAGE_BLOCKS = 16
+
+T = TypeVar("T")
+
+
+def run_chunks(decide_chunk: Callable[[T], list[Outcome]], chunks: list[T]) -> list[Outcome]:
+    if len(chunks) == 1:
+        return decide_chunk(chunks[0])
+    with ThreadPoolExecutor(MAX_CONCURRENT_CHUNKS) as pool:
+        return [outcome for outcomes in pool.map(decide_chunk, chunks) for outcome in outcomes]
 
 
 class Client:
@@ -70,8 +85,10 @@ class Client:
         self._nodes = NodeSet(genesis, urls, http, request_timeout_s, state.directory)
         self._session = Session(HeaderReader(self._chain, self._nodes), state, timeout_s, min_height, trusted_header)
         self._reader = Reader(self._session)
-        self._submitter = Submitter(self._session, self._reader, expiry_confirmation_count)
+        self._index = PaymentIndex(self._session, self._reader)
+        self._submitter = Submitter(self._session, self._reader, self._index, expiry_confirmation_count)
         self.chain_id = self._chain.chain_id
+        self._payer = Payer(self.chain_id, self._index, self._submitter)
 
     def __enter__(self) -> Self:
         return self
@@ -109,19 +126,76 @@ class Client:
             raise ValueError(f"lifetime is {lifetime}, expected 1 to {MAX_LIFETIME}")
         return self.get_latest_header().height + lifetime
 
+    def send_payment(self, key: SecretKey, payment: Payment) -> Outcome:
+        """Safe to repeat: a retry returns the first receipt. After OutcomeUnknown, call it again or cancel."""
+        return self.send_payments(key, [payment])[0]
+
+    def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
+        """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""
+        return self._decide_orders(keys, [payment.encode_order() for payment in payments], is_cancel=False)
+
+    def cancel_payment(
+        self, key: SecretKey, sender: int, reference: Reference, *, unused_through: int | None = None
+    ) -> Outcome:
+        """Decide a payment in doubt. Return Cancelled, or the result that it already has."""
+        return self.send_payment(key, Payment(sender, reference, Cancel(), unused_through=unused_through))
+
+    def cancel_transaction(self, key: SecretKey, transaction: Transaction) -> Outcome:
+        """Like `cancel_payment`, for the payment of a signed transaction."""
+        if (order := transaction.decode_order()) is None or transaction.chain_id != self.chain_id:
+            raise ValueError("transaction is not a unique transaction of this chain, so it cannot be cancelled")
+        return self._decide_orders(key, [order], is_cancel=True)[0]
+
+    def _decide_orders(self, keys: Keys, orders: list[Order], *, is_cancel: bool) -> list[Outcome]:
+        chunks = [orders[start : start + CHUNK_SIZE] for start in range(0, len(orders), CHUNK_SIZE)]
+        return run_chunks(partial(self._payer.decide_chunk, select_keys(keys, orders), is_cancel), chunks)
+
+    def find_payment(self, sender: int, reference: Reference, *, unused_through: int | None = None) -> Receipt | None:
+        """Return the proved receipt that consumed `reference`, which may be a cancel's. None proves nothing."""
+        order = Payment(sender, reference, Cancel(), unused_through=unused_through).encode_order()
+        self.get_latest_header()
+        return self._index.search_indexes([order]).get(order.id)
+
+    def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
+        """Like `send_payment`, with one outcome for each leg."""
+        return self._payer.send_group(keys, group)
+
+    def prepare_group(self, group: Group) -> list[Transaction]:
+        """Return the unsigned legs. Pass them through each sender's `Group.sign_legs` to `submit_transactions`."""
+        orders, results = self._index.refresh_orders(group.list_orders())
+        if results:
+            raise ValueError(f"sender {min(results)[0]} has already used reference {min(results)[1].hex()}")
+        public_keys = {sender: self.get_account(sender).public_key for sender in {order.id[0] for order in orders}}
+        return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
+
     def sign_transaction(
-        self, key: SecretKey, sender: int, action: Action, *, reference: bytes | None = None, deadline_ms: int = 0
+        self, key: SecretKey, sender: int, action: Action, *, reference: Reference | None = None, deadline_ms: int = 0
     ) -> Transaction:
-        """Sign with the default lifetime. Store the result before submitting it."""
-        expiry_height = self.compute_expiry_height()
-        return sign_transaction(
-            self.chain_id, key, sender, action, expiry_height, reference=reference, deadline_ms=deadline_ms
-        )
+        """Sign a unique transaction, or one of version 1 under rule version 1. Store it before submitting it."""
+        return self._sign_actions(key, sender, [action], reference, deadline_ms)[0]
 
     def sign_transactions(self, key: SecretKey, sender: int, actions: Iterable[Action]) -> list[Transaction]:
-        """Sign each action with a random reference and one shared expiry height."""
-        expiry_height = self.compute_expiry_height()
-        return [sign_transaction(self.chain_id, key, sender, action, expiry_height) for action in actions]
+        """Sign each action separately, with a random reference. `send_payments` signs in bulks."""
+        return self._sign_actions(key, sender, actions, None, 0)
+
+    def _sign_actions(
+        self, key: SecretKey, sender: int, actions: Iterable[Action], reference: Reference | None, deadline_ms: int
+    ) -> list[Transaction]:
+        height = self._session.get_signing_height()
+        if self._chain.get_max_lifetime() is None:
+            sign = partial(sign_transaction, self.chain_id, key, sender, reference=reference, deadline_ms=deadline_ms)
+            return [sign(action, height + DEFAULT_LIFETIME) for action in actions]
+        orders = [
+            Payment(
+                sender, os.urandom(16) if reference is None else reference, action, deadline_ms=deadline_ms
+            ).encode_order()
+            for action in actions
+        ]
+        if reference is None and (lifetime := self._index.select_lifetime(height)):
+            orders = [Order(order.id, order.action, deadline_ms, height, lifetime) for order in orders]
+        else:
+            orders, _ = self._index.refresh_orders(orders)
+        return [sign_bulk(self.chain_id, key, [order.encode_body(key.public_key)])[0] for order in orders]
 
     def submit_transaction(self, transaction: Transaction) -> Outcome:
         """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown."""
@@ -133,11 +207,7 @@ class Client:
             if transaction.chain_id != self.chain_id:
                 actual, expected = transaction.chain_id.hex(), self.chain_id.hex()
                 raise ValueError(f"transactions[{index}].chain_id is {actual}, expected {expected}")
-        chunks = [transactions[start : start + CHUNK_SIZE] for start in range(0, len(transactions), CHUNK_SIZE)]
-        if len(chunks) == 1:
-            return self._submitter.submit_chunk(transactions)
-        with ThreadPoolExecutor(MAX_CONCURRENT_CHUNKS) as pool:
-            return [outcome for outcomes in pool.map(self._submitter.submit_chunk, chunks) for outcome in outcomes]
+        return run_chunks(self._submitter.submit_chunk, pack_units(transactions, CHUNK_SIZE))
 
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         """Wait for a transaction's receipt without sending it.

@@ -20,6 +20,20 @@ class Rejected:
 
 
 @dataclass(frozen=True, slots=True)
+class Cancelled:
+    """The proved cancel in `receipt` consumed the reference, so the payment did not settle and never will."""
+
+    receipt: Receipt
+
+
+@dataclass(frozen=True, slots=True)
+class Mismatch:
+    """The caller's error: a payment with other fields consumed the reference. `receipt` is its proved result."""
+
+    receipt: Receipt
+
+
+@dataclass(frozen=True, slots=True)
 class Expired:
     """Never executed, and can no longer execute. Signing a replacement is safe."""
 
@@ -34,7 +48,7 @@ class Refused:
 
 @dataclass(frozen=True, slots=True)
 class OutcomeUnknown:
-    """It may have settled, or may settle later. Send the same bytes again; do not sign a replacement.
+    """It may have settled, or may settle later. Send the same bytes or reference again, or cancel the reference.
 
     A node's refusal has no proof, so it appears only as the `reason`.
     """
@@ -42,7 +56,7 @@ class OutcomeUnknown:
     reason: str
 
 
-Outcome = Settled | Rejected | Expired | Refused | OutcomeUnknown
+Outcome = Settled | Rejected | Cancelled | Mismatch | Expired | Refused | OutcomeUnknown
 
 
 def convert_receipt(receipt: Receipt) -> Settled | Rejected:

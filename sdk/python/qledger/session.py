@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from typing import TypeVar
 
 from .errors import NODE_ERRORS, UnavailableError, WrongChainError
@@ -55,6 +56,18 @@ class Session:
         self.state.save_head()
         return max(answers.values(), key=get_height)
 
+    def ask_every_node(self, kind: RequestKind, attempt: Callable[[Node], T]) -> dict[str, T]:
+        self.prepare_call()
+        return self._collect_answers(kind, MAX_FANOUT, attempt)
+
+    def get_signing_height(self) -> int:
+        """Return a recent height, without the read barrier, which a halt can block."""
+        if not self.prepare_call(is_local=True):
+            self.read_highest(self.headers.fetch_latest_header, lambda header: header.height)
+        height = self.chain.head.height
+        self.state.save_head()
+        return height
+
     def _collect_answers(self, kind: RequestKind, fanout: int, attempt: Callable[[Node], T]) -> dict[str, T]:
         min_height = self.get_verified_height()
 
@@ -64,7 +77,7 @@ class Session:
 
         return Call(self.nodes, kind, fanout, self.timeout_s, run_attempt).collect_answers()
 
-    def prepare_call(self) -> bool:
+    def prepare_call(self, *, is_local: bool = False) -> bool:
         """Adopt the stored head, and survey the nodes if that is due. Return whether it did survey them."""
         self.state.load_head()
         # Every call waits for the first survey. A later survey delays only the call that runs it.
@@ -77,16 +90,18 @@ class Session:
                 return False
             if self._survey_time is None and self._trusted_header:
                 self._fetch_trusted_header(*self._trusted_header)
-            self._survey_nodes()
+            self._survey_nodes(is_local)
             self._survey_time = time.monotonic()
             return True
         finally:
             self._survey_lock.release()
 
-    def _survey_nodes(self) -> None:
+    def _survey_nodes(self, is_local: bool) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
         previous_height = self.chain.head.height
-        tips = self._collect_answers(READ, MAX_FANOUT, self.headers.fetch_latest_header)
+        tips = self._collect_answers(
+            READ, MAX_FANOUT, lambda node: self.headers.fetch_latest_header(replace(node, is_local=is_local))
+        )
         # A header that a later answer's transition has discarded counts as height 0.
         heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
         self.nodes.record_heights(heights)

@@ -8,11 +8,12 @@ from functools import partial
 
 from .errors import ApiError, QledgerError, VerificationError
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
-from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, convert_receipt
+from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled, convert_receipt
+from .payments import PaymentIndex, Results
 from .reader import Reader
 from .schema import ReceiptPosition, TransactionStatus
 from .session import Session
-from .transactions import MAX_LIFETIME, Transaction, get_expiry_height
+from .transactions import Order, Transaction, get_expiry_height, split_units
 from .transport import Node, decode_records, encode_records, sanitize_text
 
 # How long one request waits at a node for the results.
@@ -23,13 +24,15 @@ PENDING, SETTLED, REJECTED, EXPIRED, UNKNOWN, REFUSED = range(6)
 REFUSALS = {
     1: (400, "malformed_transaction", "the transaction is malformed"),
     2: (422, "invalid_signature", "the signature is not valid for this transaction, key and chain"),
-    3: (422, "expiry_too_far", f"expiry_height is more than {MAX_LIFETIME} above the finalized height"),
+    3: (422, "expiry_too_far", "expiry_height or the lifetime exceeds the chain's limit"),
     4: (422, "unknown_sender", "the sender's account does not exist"),
     5: (422, "wrong_key", "the signing key does not own the sender's account"),
     6: (503, "backlog_full", "the backlog is full"),
     7: (429, "rate_limited", "the budget of rejected transactions is used up"),
     8: (429, "rate_limited", "the budget of new accounts is used up"),
+    9: (400, "malformed_transaction", "the chain runs rule version 1, which has no unique transactions"),
 }
+MISSING_RESULT_MESSAGE = "the payment has an earlier result, which no listed node supplies"
 
 
 @dataclass(slots=True)
@@ -38,27 +41,56 @@ class Tracker:
 
     id: bytes
     transaction: Transaction
+    # False in a bulk or group, where a refusal may be due to another transaction.
+    is_single: bool
     outcome: Outcome | None = None
     # One entry for each report of `expired` after the expiry height was certified.
     expiry_urls: list[str] = field(default_factory=list)
     # No node supplies a receipt, so the blocks of the transaction's lifetime must decide.
     needs_scan: bool = False
+    # A node has answered with something other than `pending`.
+    has_answer: bool = False
+
+    def copy_reports(self) -> "Tracker":
+        reports = self.outcome, self.expiry_urls, self.needs_scan, self.has_answer
+        return Tracker(self.id, self.transaction, self.is_single, *reports)
+
+    def get_undecided_order(self) -> Order | None:
+        """Return the order, if other bytes may have given it a result."""
+        has_result = isinstance(self.outcome, Settled | Rejected) and self.outcome.receipt.has_consumed_reference()
+        is_undecided = self.has_answer and not has_result and not isinstance(self.outcome, Refused)
+        return self.transaction.decode_order() if is_undecided else None
+
+
+def is_duplicate(outcome: Outcome | None) -> bool:
+    return isinstance(outcome, Rejected) and outcome.receipt.reason == "duplicate"
+
+
+def is_unit_open(unit: list[Tracker]) -> bool:
+    return any(tracker.outcome is None and not tracker.needs_scan for tracker in unit)
 
 
 @dataclass(frozen=True)
 class Submitter:
     session: Session
     reader: Reader
+    index: PaymentIndex
     expiry_confirmation_count: int | None
 
-    def submit_chunk(self, transactions: Sequence[Transaction]) -> list[Outcome]:
-        trackers = [Tracker(transaction.id, transaction) for transaction in transactions]
-        kind, reason = RequestKind.from_block_interval(self.session.nodes.block_interval_s, len(trackers)), ""
-        submit = partial(self.session.run_call, kind, partial(self._submit_to_node, trackers))
+    def submit_chunk(self, transactions: Sequence[Transaction], *, scans_lifetimes: bool = True) -> list[Outcome]:
+        """A caller that has the key needs no scan: sending or cancelling the reference decides it in one block."""
+        units = [[Tracker(item.id, item, len(unit) == 1) for item in unit] for unit in split_units(transactions)]
+        reason = MISSING_RESULT_MESSAGE
+        try:
+            self._submit_units(units)
+        except QledgerError as error:
+            reason = str(error)
+        # Copies, because the thread of a hedged request may still write to the originals.
+        trackers = [tracker.copy_reports() for unit in units for tracker in unit]
         # The scan is exempt from the call's timeout: it keeps no progress, so one that exceeded it would never finish.
-        for run_step in (submit, partial(self._decide_expiries, trackers)):
+        for run_step in [self._adopt_payment_results, *([self._decide_expiries] if scans_lifetimes else [])]:
             try:
-                run_step()
+                run_step(trackers)
             except QledgerError as error:
                 reason = str(error)
         outcomes = [tracker.outcome or OutcomeUnknown(f"outcome unknown: {reason}") for tracker in trackers]
@@ -68,17 +100,37 @@ class Submitter:
             return [OutcomeUnknown(f"outcome unknown: {error}")] * len(trackers)
         return outcomes
 
+    def _submit_units(self, units: list[list[Tracker]]) -> None:
+        kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s, sum(map(len, units)))
+        self.session.prepare_call(is_local=True)
+        self.session.run_call(kind, partial(self._submit_to_node, units))
+
+    def _adopt_payment_results(self, trackers: list[Tracker]) -> None:
+        """Give each unique transaction that did not consume its reference the result of the one that did."""
+        undecided = [(item, item.outcome, order) for item in trackers if (order := item.get_undecided_order())]
+        # Without the lookup, `wrong_key` could hide a settlement under the former key.
+        for tracker, _, _ in undecided:
+            tracker.outcome = None
+        outcomes = self.index.find_outcomes([order for _, _, order in undecided]) if undecided else []
+        for (tracker, own_outcome, _), outcome in zip(undecided, outcomes, strict=True):
+            tracker.outcome = outcome or (None if is_duplicate(own_outcome) else own_outcome)
+
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s)
         try:
-            return self.session.run_call(kind, partial(self._wait_at_node, transaction_id))
+            outcome = self.session.run_call(kind, partial(self._wait_at_node, transaction_id))
+            if not is_duplicate(outcome):
+                return outcome
+            receipt = outcome.receipt
+            order = Order((receipt.sender, receipt.reference), self.index.read_actions([receipt])[receipt.id])
+            return self.index.find_outcomes([order])[0] or OutcomeUnknown(f"outcome unknown: {MISSING_RESULT_MESSAGE}")
         except QledgerError as error:
             return OutcomeUnknown(f"outcome unknown: no receipt has this id, which may be mistyped: {error}")
 
     def _build_wait_query(self, node: Node) -> dict[str, int]:
         return {"wait_ms": int(1000 * min(REQUEST_WAIT_S, self.session.timeout_s / 2, node.request_timeout_s / 2))}
 
-    def _wait_at_node(self, transaction_id: bytes, node: Node) -> Outcome:
+    def _wait_at_node(self, transaction_id: bytes, node: Node) -> Settled | Rejected:
         while True:
             next_request_time = time.monotonic() + RETRY_DELAY_S
             path = f"transactions/{transaction_id.hex()}"
@@ -92,10 +144,10 @@ class Submitter:
                 raise ApiError(404, "not_found", sanitize_text(message, 512))
             time.sleep(max(0, next_request_time - time.monotonic()))
 
-    def _submit_to_node(self, trackers: list[Tracker], node: Node) -> None:
+    def _submit_to_node(self, units: list[list[Tracker]], node: Node) -> None:
         """Return when no tracker is open. Keep a request open while `node` reports a transaction as pending."""
         chain_id, next_request_time, refusal = self.session.chain.chain_id, time.monotonic(), None
-        while trackers := [tracker for tracker in trackers if tracker.outcome is None and not tracker.needs_scan]:
+        while trackers := [tracker for unit in units if is_unit_open(unit) for tracker in unit]:
             if refusal:
                 raise refusal
             time.sleep(max(0, next_request_time - time.monotonic()))
@@ -114,6 +166,7 @@ class Submitter:
         claims: list[tuple[ReceiptPosition, Tracker]] = []
         errors: list[ApiError] = []
         for tracker, (state, reason, index, height) in zip(trackers, results, strict=True):
+            tracker.has_answer |= state != PENDING
             if state in (SETTLED, REJECTED):
                 # Former keys must not place a new transaction in a block that is too old for a hash chain.
                 if height not in tracker.transaction.list_heights():
@@ -124,7 +177,11 @@ class Submitter:
                 errors.append(ApiError(503, "expired", "the transaction has expired, which is not proved yet"))
             elif state == REFUSED:
                 error = ApiError(*REFUSALS.get(reason, (422, "refused", f"refusal {reason}")), MAX_RETRY_DELAY_S)
-                if error.code == "invalid_signature" and not tracker.transaction.has_valid_signature():
+                if (
+                    error.code == "invalid_signature"
+                    and tracker.is_single
+                    and not tracker.transaction.has_valid_signature()
+                ):
                     tracker.outcome = Refused(error.code, error.message)
                 else:
                     errors.append(error)
@@ -153,11 +210,20 @@ class Submitter:
         reported = [tracker for tracker in trackers if tracker.outcome is None and tracker.expiry_urls]
         outcomes: dict[bytes, Outcome] = {tracker.id: Expired() for tracker in reported}
         lifetimes = {tracker.transaction.list_heights() for tracker in reported}
+        orders = {tracker.id: order for tracker in reported if (order := tracker.transaction.decode_order())}
+        senders, results = frozenset(order.id[0] for order in orders.values()), Results()
+        payment_ids = {order.id for order in orders.values()}
         # In descending order each header is verified by its child's hash, without signature checks.
         for height in sorted({height for lifetime in lifetimes for height in lifetime}, reverse=True):
             block = self.reader.get_block_receipts(height)
             for index in range(block.receipt_count):
                 if block.get_id(index) in outcomes:
                     outcomes[block.get_id(index)] = convert_receipt(block.get_receipt(index))
+            for receipt in block.select_receipts(senders) if senders else []:
+                if receipt.has_consumed_reference() and (receipt.sender, receipt.reference) in payment_ids:
+                    results[receipt.sender, receipt.reference] = receipt
+        # Other bytes may have paid the same reference.
+        compared = zip(orders, self.index.compare_results(list(orders.values()), results, {}), strict=True)
+        outcomes |= {transaction_id: outcome for transaction_id, outcome in compared if outcome}
         for tracker in reported:
             tracker.outcome = outcomes[tracker.id]

@@ -1,56 +1,40 @@
-"""Transaction bodies, ids and signatures (E4 and E5 of spec/execution.md)."""
+"""Transaction bodies, ids and signatures (E4, E5 and V7 in spec/)."""
 
 import os
 import struct
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
+from .actions import CANCEL_KIND, LEG_KIND, Action, EncodedAction, encode_action
+from .arguments import Reference, check_bytes, check_integer, parse_reference
 from .commitments import compute_hash
-from .keys import SecretKey, build_message, is_usable_key, verify_signature
+from .keys import SecretKey, build_message, verify_signature
 
 MAX_LIFETIME = 1024
-BODY = struct.Struct("<BB2xIQQQ16s32s32s")
+BODY = struct.Struct("<BBHIQQQ16s32s32s")
 TRANSACTION_SIZE = BODY.size + 64
 SIGNATURE_LABEL = b"qledger-tx"
+# The signature of every row of a bulk but the last.
+CONTINUED = b"\xff" * 64
+
+# A sender and a reference.
+PaymentId = tuple[int, bytes]
 
 
-@dataclass(frozen=True, slots=True)
-class Transfer:
-    recipient: int
-    amount: int
+class Order(NamedTuple):
+    """The checked fields of a unique body. `lifetime` is 0 until the order is ready for signing."""
 
+    id: PaymentId
+    action: EncodedAction
+    deadline_ms: int = 0
+    unused_through: int | None = None
+    lifetime: int = 0
 
-@dataclass(frozen=True, slots=True)
-class OpenAccount:
-    """The receipt's `recipient` is the new account's id."""
-
-    public_key: bytes
-    amount: int
-
-
-@dataclass(frozen=True, slots=True)
-class RotateKey:
-    public_key: bytes
-
-
-Action = Transfer | OpenAccount | RotateKey
-
-
-def check_integer(name: str, value: int, bit_count: int) -> int:
-    if type(value) is not int or not 0 <= value < 1 << bit_count:
-        raise ValueError(f"{name} is {value!r}, expected an int from 0 to {(1 << bit_count) - 1}")
-    return value
-
-
-def check_bytes(name: str, value: bytes, length: int) -> bytes:
-    if not isinstance(value, bytes) or len(value) != length:
-        raise ValueError(f"{name} is {value!r:.80}, expected a bytes object of length {length}")
-    return value
-
-
-def check_new_key(public_key: bytes) -> bytes:
-    if not is_usable_key(check_bytes("public_key", public_key, 32)):
-        raise ValueError(f"public_key {public_key.hex()} is no canonical curve point, or has small order")
-    return public_key
+    def encode_body(self, public_key: bytes) -> bytes:
+        (sender, reference), (kind, value, target), deadline_ms, unused_through, lifetime = self
+        expiry_height = (unused_through or 0) + lifetime
+        return BODY.pack(2, kind, lifetime, sender, value, expiry_height, deadline_ms, reference, public_key, target)
 
 
 def get_expiry_height(transaction_id: bytes) -> int:
@@ -73,6 +57,24 @@ class Transaction:
         expiry_big_endian = self.data[16:24][::-1]
         return expiry_big_endian + compute_hash(0x08, self.chain_id + self.data[: BODY.size])[:24]
 
+    @property
+    def public_key(self) -> bytes:
+        return self.data[48:80]
+
+    def decode_action(self) -> EncodedAction:
+        return EncodedAction(self.data[1], int.from_bytes(self.data[8:16], "little"), self.data[80 : BODY.size])
+
+    def decode_order(self) -> Order | None:
+        """Return None unless the body is unique."""
+        version, kind, lifetime, sender, _, expiry_height, deadline_ms, reference, _, _ = BODY.unpack_from(self.data)
+        order = Order((sender, reference), self.decode_action(), deadline_ms, expiry_height - lifetime, lifetime)
+        return order if version == 2 and 1 <= kind <= LEG_KIND else None
+
+    def is_linked(self) -> bool:
+        """Whether the next transaction belongs to the same bulk or group."""
+        leg_index, leg_count = struct.unpack_from("<HH", self.data, 84)
+        return self.data.endswith(CONTINUED) or (self.data[1] == LEG_KIND and leg_index + 1 < leg_count)
+
     def list_heights(self) -> range:
         """Return the heights that can execute it. A body of version 2 has its own lifetime (V7)."""
         expiry_height = int.from_bytes(self.data[16:24], "little")
@@ -81,7 +83,40 @@ class Transaction:
 
     def has_valid_signature(self) -> bool:
         message = build_message(SIGNATURE_LABEL, self.chain_id, self.data[: BODY.size])
-        return verify_signature(self.data[48:80], message, self.data[BODY.size :])
+        return verify_signature(self.public_key, message, self.data[BODY.size :])
+
+
+def split_units(transactions: Sequence[Transaction]) -> Iterator[list[Transaction]]:
+    """Yield each bulk, group and single transaction."""
+    unit = []
+    for transaction in transactions:
+        unit.append(transaction)
+        if not transaction.is_linked():
+            yield unit
+            unit = []
+    if unit:
+        raise ValueError("transactions ends inside a bulk or a group; send all of its transactions together, in order")
+
+
+def pack_units(transactions: Sequence[Transaction], limit: int) -> list[list[Transaction]]:
+    """Split whole units into lists of at most `limit` transactions, or of one longer unit."""
+    chunks: list[list[Transaction]] = []
+    for unit in split_units(transactions):
+        if chunks and len(chunks[-1]) + len(unit) <= limit:
+            chunks[-1] += unit
+        else:
+            chunks.append(unit)
+    return chunks
+
+
+def sign_bulk(chain_id: bytes, key: SecretKey, bodies: Sequence[bytes]) -> list[Transaction]:
+    """Cover distinct bodies with one signature."""
+    if len(bodies) == 1:
+        message = build_message(SIGNATURE_LABEL, chain_id, bodies[0])
+    else:
+        message = build_message(b"qledger-bulk", chain_id, compute_hash(0x21, b"".join(bodies)))
+    rows = [Transaction(chain_id, body + CONTINUED) for body in bodies[:-1]]
+    return [*rows, Transaction(chain_id, bodies[-1] + key.sign_message(message))]
 
 
 def sign_transaction(
@@ -91,28 +126,23 @@ def sign_transaction(
     action: Action,
     expiry_height: int,
     *,
-    reference: bytes | None = None,
+    reference: Reference | None = None,
     deadline_ms: int = 0,
 ) -> Transaction:
-    """Sign offline. `reference` is 16 bytes, random by default so that equal payments get distinct ids."""
-    match action:
-        case Transfer(recipient, amount):
-            kind, target = 1, check_integer("recipient", recipient, 32).to_bytes(32, "little")
-        case OpenAccount(public_key, amount):
-            kind, target = 2, check_new_key(public_key)
-        case RotateKey(public_key):
-            kind, amount, target = 3, 0, check_new_key(public_key)
-        case _:
-            raise ValueError(f"action is {action!r:.80}, expected Transfer, OpenAccount or RotateKey")
+    """Sign a body of version 1 offline. It is not unique: each signing of one `reference` can settle."""
+    kind, amount, target = encode_action(action)
+    if kind >= CANCEL_KIND:
+        raise ValueError(f"action is {action!r:.80}, expected Transfer, OpenAccount or RotateKey in version 1")
     body = BODY.pack(
         1,
         kind,
+        0,
         check_integer("sender", sender, 32),
-        check_integer("amount", amount, 64),
+        amount,
         check_integer("expiry_height", expiry_height, 64),
         check_integer("deadline_ms", deadline_ms, 64),
-        os.urandom(16) if reference is None else check_bytes("reference", reference, 16),
+        os.urandom(16) if reference is None else parse_reference(reference),
         key.public_key,
         target,
     )
-    return Transaction(chain_id, body + key.sign_message(build_message(SIGNATURE_LABEL, chain_id, body)))
+    return sign_bulk(chain_id, key, [body])[0]

@@ -68,6 +68,8 @@ class Node:
     call_ended: threading.Event | None = None
     # Sent with every request that names no other.
     min_height: int = 0
+    # Whether `min_height` is sent even if it is 0, which exempts a read from the barrier.
+    is_local: bool = False
 
     def replace_min_height(self, min_height: int) -> Self:
         return replace(self, min_height=min_height)
@@ -80,14 +82,16 @@ class Node:
         if self.http.is_closed or (self.call_ended and self.call_ended.is_set()):
             raise TransportError("the call has ended, or the client is closed")
 
-    def fetch_bytes(self, path: str, query: Query, body: bytes | None = None) -> bytes:
+    def fetch_bytes(
+        self, path: str, query: Query, body: bytes | None = None, content_type: str = "application/octet-stream"
+    ) -> bytes:
         self._check_call_is_open()
         if (timeout_s := min(self.deadline - time.monotonic(), self.request_timeout_s)) <= 0:
             raise TransportError("the timeout passed before the request")
-        method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": "application/octet-stream"})
+        method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": content_type})
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CONNECT_TIMEOUT_S))
         url, deadline = f"{self.url}/v1/{path}", time.monotonic() + timeout_s
-        query = {"min_height": self.min_height, **query} if self.min_height else query
+        query = {"min_height": self.min_height, **query} if self.min_height or self.is_local else query
         try:
             with self.http.stream(
                 method, url, params=query, content=body, headers=headers, timeout=timeout
@@ -102,6 +106,16 @@ class Node:
 
     def fetch_json(self, path: str, query: Query, schema: type[T]) -> T:
         return decode_json(self.fetch_bytes(path, query), schema)
+
+    def post_json(self, path: str, body: bytes, schema: type[T]) -> T:
+        """Wait out a rate limit, because a call that has another node's answer does not ask a failed node again."""
+        while True:
+            try:
+                return decode_json(self.fetch_bytes(path, {}, body, "application/json"), schema)
+            except ApiError as error:
+                if error.code not in ("rate_limited", "overloaded"):
+                    raise
+                time.sleep(min(max(error.retry_after_s, 0.25), 1))
 
 
 def read_body(response: httpx.Response, max_bytes: int, deadline: float) -> bytes:

@@ -1,0 +1,38 @@
+"""Checks of callers' arguments."""
+
+import re
+from uuid import UUID
+
+from .keys import is_usable_key
+
+Reference = bytes | UUID | str
+REFERENCE_PATTERN = re.compile(r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
+
+
+def parse_reference(reference: Reference) -> bytes:
+    """Accept 16 bytes, a UUID, or the text of either."""
+    if isinstance(reference, UUID):
+        return reference.bytes
+    if not isinstance(reference, str):
+        return check_bytes("reference", reference, 16)
+    if not REFERENCE_PATTERN.fullmatch(reference):
+        raise ValueError(f"reference is {reference!r:.80}, expected 32 hexadecimal digits or a UUID")
+    return UUID(reference).bytes
+
+
+def check_integer(name: str, value: int, bit_count: int) -> int:
+    if type(value) is not int or not 0 <= value < 1 << bit_count:
+        raise ValueError(f"{name} is {value!r}, expected an int from 0 to {(1 << bit_count) - 1}")
+    return value
+
+
+def check_bytes(name: str, value: bytes, length: int) -> bytes:
+    if not isinstance(value, bytes) or len(value) != length:
+        raise ValueError(f"{name} is {value!r:.80}, expected a bytes object of length {length}")
+    return value
+
+
+def check_new_key(public_key: bytes) -> bytes:
+    if not is_usable_key(check_bytes("public_key", public_key, 32)):
+        raise ValueError(f"public_key {public_key.hex()} is no canonical curve point, or has small order")
+    return public_key
