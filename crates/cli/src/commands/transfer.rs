@@ -47,9 +47,10 @@ async fn resend_transaction(path: &Path, options: &SendOptions) -> Result<ExitCo
     let report = Report::prepare_output(&options.result)?;
     let client = mark_unknown(options.result.build_client())?;
     let transaction = mark_unknown(load_transaction(&client, path))?;
-    let outcome = match mark_unknown(cancel_if_expired(&client, &transaction, options.payment.key.as_slice()).await)? {
-        Some(outcome) => outcome,
-        None => wait_for_outcome(client.submit_transaction(&transaction)).await,
+    let outcome = match cancel_if_expired(&client, &transaction, options.payment.key.as_slice()).await {
+        Ok(Some(outcome)) => outcome,
+        Ok(None) => wait_for_outcome(client.submit_transaction(&transaction)).await,
+        Err(error) => TransactionOutcome::from_error(error),
     };
     report.write_outcome(&client, &outcome, &describe_next_step(&transaction.body, path)).await
 }
@@ -60,7 +61,7 @@ async fn cancel_if_expired(
     key_paths: &[PathBuf],
 ) -> Result<Option<TransactionOutcome>> {
     let Some(payment) = Payment::from_body(&transaction.body) else { return Ok(None) };
-    if client.get_latest_header().await?.height < transaction.body.expiry_height.get() {
+    if client.get_signing_height().await? < transaction.body.expiry_height.get() {
         return Ok(None);
     }
     let warn =

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use qledger_client::{Client, ClientOptions, Payment, StateLocation, TransactionOutcome};
 use qledger_devnet::Devnet;
 use qledger_load::keys::TestKey;
-use qledger_types::{Action, Reference, Rules, SigningKey};
+use qledger_schema::TransactionRequest;
+use qledger_types::{Action, Reference, Rules, SigningKey, TransactionBody};
 
 use crate::fixture::{TIMEOUT, Workspace};
 
@@ -100,6 +101,18 @@ async fn other_bytes_of_one_payment_never_read_as_unpaid() {
     assert!(transactions.iter().all(|transaction| transaction.body.is_unique()));
     assert!(client.submit_transactions(&transactions).await.iter().all(TransactionOutcome::is_settled));
     assert_eq!(client.get_account(2).await.unwrap().balance.0, 1_000_000_015);
+}
+
+#[tokio::test]
+async fn resend_of_an_expired_payment_cancels_it() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet_with_rules(Some(Rules::default()));
+    let (chain_id, key, payment) = (build_client(&devnet).get_chain_id(), TestKey::new(1), build_payment(1, 5));
+    let body = TransactionBody::new_unique(payment.id, key.get_public_key(), payment.action, 0, 1);
+    let request = TransactionRequest::from_transaction(chain_id, &body.try_sign(&chain_id, &key).unwrap()).unwrap();
+    workspace.write_file("transfer.json", &serde_json::to_string(&request).unwrap());
+    workspace.wait_for_blocks(0);
+    workspace.assert_failure("transfer --resend transfer.json", 1, "cancelled reference");
 }
 
 #[tokio::test]
