@@ -30,6 +30,8 @@ pub(crate) struct Delta {
     changes: Vec<AccountChange>,
     /// From the leaves up to the shard roots.
     levels: Vec<Level>,
+    /// The new balances less the replaced ones.
+    pub balance_change: i128,
 }
 
 pub(crate) fn get_id(change: &AccountChange) -> usize {
@@ -85,12 +87,13 @@ impl Delta {
         account_count: usize,
     ) -> Self {
         let shards = LockedShards::new(shards, changes);
-        let mut levels = vec![hash_changed_leaves(checkpoint, &shards, changes, account_count)];
+        let (leaves, balance_change) = hash_changed_leaves(checkpoint, &shards, changes, account_count);
+        let mut levels = vec![leaves];
         for level in 0..SHARD_DEPTH {
             let node_count = account_count.div_ceil(GROUP_SIZE << level);
             levels.push(hash_parents(&shards, level, node_count, &levels[level]));
         }
-        Self { changes: changes.to_vec(), levels }
+        Self { changes: changes.to_vec(), levels, balance_change }
     }
 
     /// The only one of the ascending `deltas` that can touch the shard of account `id`.
@@ -132,17 +135,18 @@ impl Delta {
     }
 }
 
+/// Also returns [`Delta::balance_change`].
 fn hash_changed_leaves(
     checkpoint: &Checkpoint,
     shards: &LockedShards,
     changes: &[AccountChange],
     account_count: usize,
-) -> Level {
+) -> (Level, i128) {
     let get_leaf_index = |change: &AccountChange| get_id(change) / GROUP_SIZE;
     let mut indexes: Vec<usize> = changes.iter().map(get_leaf_index).collect();
     indexes.dedup();
     let get_batch = |batch_index: usize| indexes.chunks(LEAF_BATCH_SIZE).nth(batch_index).unwrap_or_default();
-    let mut changes = changes.iter().peekable();
+    let (mut changes, mut balance_change) = (changes.iter().peekable(), 0);
     let (mut digests, mut groups) = (Vec::with_capacity(indexes.len()), Vec::with_capacity(LEAF_BATCH_SIZE));
     for (batch_index, batch) in indexes.chunks(LEAF_BATCH_SIZE).enumerate() {
         // A pipeline of three stages, because the address of a changed account depends on its slot.
@@ -160,7 +164,8 @@ fn hash_changed_leaves(
             let mut group = checkpoint.read_unverified_group(*leaf_index);
             shards.get_shard(0, *leaf_index).update_group(*leaf_index, &mut group);
             while let Some(change) = changes.next_if(|change| get_leaf_index(change) == *leaf_index) {
-                group[get_id(change) % GROUP_SIZE] = change.account;
+                let replaced = std::mem::replace(&mut group[get_id(change) % GROUP_SIZE], change.account);
+                balance_change += i128::from(change.account.balance.get()) - i128::from(replaced.balance.get());
             }
             groups.push(group);
         }
@@ -168,7 +173,7 @@ fn hash_changed_leaves(
             .map(|(group, leaf_index)| group[..GROUP_SIZE.min(account_count - leaf_index * GROUP_SIZE)].as_bytes());
         merkle::hash_many(HashTag::Leaf, inputs, &mut digests);
     }
-    Level { indexes, digests }
+    (Level { indexes, digests }, balance_change)
 }
 
 /// `node_count` is the length of the children's level in the whole tree.

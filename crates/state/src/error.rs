@@ -13,6 +13,8 @@ pub enum StateError {
     RootMismatch { height: Height, actual: Hash, expected: Hash },
     #[error("the write set of height {height} is invalid: {reason}")]
     InvalidWriteSet { height: Height, reason: String },
+    #[error("the outputs of height {height} break an invariant: {violation}")]
+    Violation { height: Height, violation: crate::Violation },
     #[error("the manifest is invalid: {0}")]
     InvalidManifest(String),
     #[error("chunk {index} is invalid: {reason}")]

@@ -8,15 +8,13 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
-use qledger_types::{
-    Account, AccountChange, AccountId, AuxiliaryState, Hash, HashTag, Height, LIFETIME_LIMIT, MAX_HOLDS, MAX_LIFETIME,
-    Outputs, WriteSet,
-};
+use qledger_types::{Account, AccountChange, AccountId, Hash, Height, WriteSet};
 
-use crate::delta::{Delta, SharedShard, get_id, split_changes};
-use crate::layout::{ChunkKind, ChunkRange, MAX_ACCOUNTS};
+use crate::delta::{Delta, SharedShard};
+use crate::layout::{ChunkKind, ChunkRange};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
-use crate::window::{FrozenBucket, Window, WindowKind, Windows, group_by_expiry};
+use crate::update::Update;
+use crate::window::{FrozenBucket, Window, WindowKind, Windows};
 use crate::workers::Workers;
 use crate::{Checkpoint, CheckpointJob, HoldTable, StateError, StateSummary};
 
@@ -48,9 +46,9 @@ pub(crate) struct Head {
     pub shards: Arc<Vec<SharedShard>>,
     pub holds: HoldTable,
     /// From the shard roots up to the root.
-    top_levels: Vec<Vec<Hash>>,
+    pub top_levels: Vec<Vec<Hash>>,
     /// The last block's changes, until all are merged into the shards.
-    deltas: Arc<Vec<Delta>>,
+    pub deltas: Arc<Vec<Delta>>,
 }
 
 pub(crate) struct Shared {
@@ -60,8 +58,10 @@ pub(crate) struct Shared {
 }
 
 pub struct CertifiedState {
-    shared: Arc<Shared>,
-    workers: Workers,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) workers: Workers,
+    /// The update of the last outputs that passed [`Self::check_outputs`]. Locked after `windows`.
+    pub(crate) prepared: Mutex<Option<Update>>,
 }
 
 impl CertifiedState {
@@ -89,75 +89,11 @@ impl CertifiedState {
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
         });
-        Ok(Self { shared: Arc::new(Shared { windows, head, has_checkpoint_job: AtomicBool::new(false) }), workers })
-    }
-
-    /// Applies the outputs of the next block, if they lead to `state_root`. An error leaves the state unchanged.
-    pub fn apply_outputs(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
-        let mut windows = self.shared.windows.lock();
-        let (previous, checkpoint, mut shards, mut shard_roots, mut holds) = {
-            let head = self.shared.head.read();
-            (
-                head.summary,
-                Arc::clone(&head.checkpoint),
-                Arc::clone(&head.shards),
-                head.top_levels[0].clone(),
-                head.holds.clone(),
-            )
-        };
-        let reject = |reason| StateError::InvalidWriteSet { height, reason };
-        if height != previous.height + 1 || height >= 1 << 63 {
-            return Err(reject(format!("the state is at height {}", previous.height)));
-        }
-        let account_ids = outputs.get_changes().iter().map(|change| change.id.get());
-        let account_count =
-            count_records_after("account id", previous.account_count, MAX_ACCOUNTS, account_ids).map_err(reject)?;
-        let slot_indexes = outputs.get_hold_changes().iter().map(|change| change.slot_index.get());
-        count_records_after("slot index", holds.get_slot_count(), MAX_HOLDS, slot_indexes).map_err(reject)?;
-        holds.apply_changes(outputs.get_hold_changes());
-        let payments_after = outputs.get_summary().map(|summary| summary.payments_after);
-        let allowed = previous.auxiliary.map(|auxiliary| auxiliary.payments_after)..=Some(height);
-        if !allowed.contains(&payments_after) {
-            return Err(reject(format!("payments_after is {payments_after:?}, expected {allowed:?}")));
-        }
-        let max_lifetime = if payments_after.is_some() { LIFETIME_LIMIT } else { MAX_LIFETIME };
-        let additions = group_by_expiry(outputs.get_receipts(), height, max_lifetime).map_err(reject)?;
-        let window_update = windows.replay.prepare_update(height, additions);
-        let payments = [(height, outputs.compute_payment_hashes())].into();
-        let payments_update = windows.payments.prepare_update(payments_after.unwrap_or(0), payments);
-        let auxiliary = outputs.get_summary().map(|summary| AuxiliaryState {
-            window_root: window_update.window_root,
-            payments_root: payments_update.window_root,
-            holds_root: holds.compute_root(),
-            supply: summary.supply,
-            payments_after: summary.payments_after,
-        });
-        let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
-        if shard_count > shards.len() {
-            Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
-            shard_roots.resize(shard_count, Hash::ZERO);
-        }
-        let compute_delta = |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize);
-        let deltas = Arc::new(self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta));
-        deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
-        let top_levels = build_top_levels(shard_roots);
-        let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
-        let summary = StateSummary::new(height, account_count, accounts_root, window_update.window_root, auxiliary)
-            .check_root(state_root);
-        if summary.is_err() {
-            // The root covers every byte that the deltas read, so only a mismatch needs the checksums.
-            let mut leaf_indexes = outputs.get_changes().iter().map(|change| get_id(change) / GROUP_SIZE);
-            leaf_indexes.try_for_each(|leaf_index| checkpoint.read_group(leaf_index).map(drop))?;
-        }
-        let summary = summary?;
-
-        *self.shared.head.write() =
-            Head { summary, checkpoint, shards: Arc::clone(&shards), holds, top_levels, deltas: Arc::clone(&deltas) };
-        self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
-        self.shared.head.write().deltas = Arc::default();
-        windows.replay.commit_update(window_update);
-        windows.payments.commit_update(payments_update);
-        Ok(())
+        Ok(Self {
+            shared: Arc::new(Shared { windows, head, has_checkpoint_job: AtomicBool::new(false) }),
+            workers,
+            prepared: Mutex::default(),
+        })
     }
 
     pub fn get_summary(&self) -> StateSummary {
@@ -300,26 +236,7 @@ fn load_chunk(chunk: &ChunkRange, leaves: Vec<Hash>) -> (Hash, LoadedChunk) {
     (root, LoadedChunk::Accounts(shard))
 }
 
-/// Checks the indexes of a list's changes as E17 and V23 require.
-fn count_records_after(
-    name: &str,
-    mut record_count: u64,
-    limit: u64,
-    indexes: impl Iterator<Item = u32>,
-) -> Result<u64, String> {
-    let mut lowest_index = 0;
-    for index in indexes.map(u64::from) {
-        let allowed = lowest_index..=record_count.min(limit - 1);
-        if !allowed.contains(&index) {
-            return Err(format!("a change has {name} {index}, expected {allowed:?}"));
-        }
-        lowest_index = index + 1;
-        record_count = record_count.max(lowest_index);
-    }
-    Ok(record_count)
-}
-
-fn build_top_levels(shard_roots: Vec<Hash>) -> Vec<Vec<Hash>> {
+pub(crate) fn build_top_levels(shard_roots: Vec<Hash>) -> Vec<Vec<Hash>> {
     let build_next = |level: &Vec<Hash>| (level.len() > 1).then(|| merkle::build_parent_level(level));
     std::iter::successors(Some(shard_roots), build_next).collect()
 }

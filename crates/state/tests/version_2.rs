@@ -4,8 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 
-use qledger_state::{CertifiedState, PartialCheckpoint};
-use qledger_types::{ExecutionResult, OutputExtension, OutputSummary, Outputs, ReceiptTree, Record, Records, WriteSet};
+use qledger_state::{BlockInput, CertifiedState, PartialCheckpoint};
+use qledger_types::{
+    BlockSettings, ExecutionResult, OutputExtension, OutputSummary, Outputs, ReceiptTree, Record, Records, Signature,
+    Transaction, TransactionBody, WriteSet,
+};
 use serde_json::Value;
 
 const COMMIT: u64 = 5;
@@ -22,6 +25,18 @@ fn decode_reply(mut bytes: &[u8]) -> (ExecutionResult, Outputs) {
     let (receipts, changes) = (take_records(&mut bytes, counts[0]), take_records(&mut bytes, counts[1]));
     let extension = OutputExtension { summary, hold_changes: take_records(&mut bytes, counts[2]) };
     (result, Outputs::with_extension(receipts, changes, Some(extension)))
+}
+
+fn check_invariants(state: &CertifiedState, vector: &Value, step: &Value, result: &ExecutionResult, outputs: &Outputs) {
+    let request = hex::decode(step["request"].as_str().unwrap()).unwrap();
+    let mut bytes = request.as_slice();
+    let (height, time_ms, _, body_count, settings): (u64, u64, bool, u32, BlockSettings) =
+        borsh::BorshDeserialize::deserialize(&mut bytes).unwrap();
+    let bodies: Records<TransactionBody> = take_records(&mut bytes, body_count);
+    let transactions: Vec<_> = bodies.iter().map(|&body| Transaction { body, signature: Signature::ZERO }).collect();
+    let chain_id = vector["chain_id"].as_str().unwrap().parse().unwrap();
+    let block = BlockInput { chain_id, height, time_ms, settings: Some(&settings), batches: &[&transactions] };
+    state.check_outputs(&block, outputs, &result.state_root).unwrap();
 }
 
 fn check_receipt_proofs(result: &ExecutionResult, outputs: &Outputs) {
@@ -55,7 +70,9 @@ fn follow_vector(vector: &Value) -> Vec<Outputs> {
     for step in vector["steps"].as_array().unwrap() {
         match (step["type"].as_u64().unwrap(), step["reply"].as_str()) {
             (EXECUTE, Some(reply)) if reply.len() > 2 * size_of::<ExecutionResult>() => {
-                pending = Some(decode_reply(&hex::decode(reply).unwrap()));
+                let (result, outputs) = decode_reply(&hex::decode(reply).unwrap());
+                check_invariants(&state, vector, step, &result, &outputs);
+                pending = Some((result, outputs));
             }
             (DISCARD, Some(_)) => {}
             (COMMIT, Some(_)) => {

@@ -5,19 +5,19 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use qledger_execution::ExecutorProcess;
 use qledger_quorum::verify_finality;
 use qledger_registry::{build_tip, check_block};
+use qledger_state::{BlockInput, CertifiedState};
 use qledger_storage::Archive;
 use qledger_types::{
-    AccountChange, Batch, Block, CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Genesis, Height, LaneTip,
-    Registry, SignatureLibrary,
+    Batch, Block, CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Genesis, Height, LaneTip, Registry,
+    SignatureLibrary,
 };
 use rayon::prelude::*;
 
 use super::executor::{BuiltInExecutor, resolve_program};
-use super::genesis::accounts::{read_opening_balances, sum_balances};
 use super::genesis::locate_checkpoint;
 use crate::connection::NetworkArguments;
 use crate::output::{print_line, print_progress};
@@ -54,8 +54,8 @@ struct Audit {
     verifier: ChainVerifier,
     executor: ExecutorProcess,
     tip: ChainTip,
-    /// Kept apart from the executor, so that the supply check does not depend on it.
-    balances: Vec<u64>,
+    /// Kept apart from the executor, so that the invariant check does not depend on it.
+    state: CertifiedState,
     signature_count: usize,
     settled_count: usize,
     rejected_count: usize,
@@ -70,19 +70,19 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let last_height = arguments.to_height.or(stored_height).context("the archive holds no block")?;
     let genesis_path = arguments.network.genesis.as_deref().context("--genesis FILE is required")?;
     let checkpoint_path = arguments.checkpoint.unwrap_or_else(|| locate_checkpoint(genesis_path));
-    let balances = read_opening_balances(&genesis, &checkpoint_path)?;
+    let thread_count = rayon::current_num_threads().min(MAX_EXECUTOR_THREADS);
+    let state = CertifiedState::open(&checkpoint_path, &genesis.state_root, thread_count)
+        .context("the checkpoint is not the state of this genesis")?;
     let program = match &arguments.program {
         Some(path) => resolve_program(path, Vec::new())?,
         None => arguments.executor.build_program()?,
     };
-    let thread_count = rayon::current_num_threads().min(MAX_EXECUTOR_THREADS);
     let mut executor = ExecutorProcess::start(&program, &chain_id, thread_count, Some(&checkpoint_path))?;
     let root = executor.import_checkpoint(&std::path::absolute(checkpoint_path)?)?;
     ensure!(root == genesis.state_root, "the executor imports state root {root}, expected {}", genesis.state_root);
 
     let (verifier, tip) = (ChainVerifier(chain_id), genesis.build_tip());
-    let mut audit =
-        Audit { verifier, executor, tip, balances, signature_count: 0, settled_count: 0, rejected_count: 0 };
+    let mut audit = Audit { verifier, executor, tip, state, signature_count: 0, settled_count: 0, rejected_count: 0 };
     let mut next_report = Instant::now() + PROGRESS_INTERVAL;
     for height in 1..=last_height {
         let deadline = Instant::now() + Duration::from_secs(arguments.wait.into());
@@ -102,11 +102,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     }
     let trusted_header = confirm_tip(&arguments.network, &genesis, &archive, &audit.tip)
         .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
-    let Audit { tip, balances, signature_count, settled_count, rejected_count, executor, .. } = audit;
+    let Audit { tip, state, signature_count, settled_count, rejected_count, executor, .. } = audit;
     print_line!("The audit passed: heights 1 to {last_height}, re-executed with {}", executor.get_name());
     print_line!("  certificates  {last_height}, over {} membership changes", tip.registry.membership.epoch);
     print_line!("  transactions  {signature_count} signatures; {settled_count} settled, {rejected_count} rejected");
-    print_line!("  supply        {} in {} accounts, equal at every height", sum_balances(&balances), balances.len());
+    let (supply, account_count) = (state.compute_supply()?, state.get_summary().account_count);
+    print_line!("  supply        {supply} in {account_count} accounts, changed only by the issuer");
     print_line!("  block hash    {}\n  state root    {}", tip.block_hash, tip.result.state_root);
     print_line!("  trusted header {trusted_header}");
     Ok(ExitCode::SUCCESS)
@@ -166,7 +167,10 @@ impl Audit {
         ensure!(result == certified, "the executor gives {result:?}, but the certificate has {certified:?}");
         ensure!(stored_outputs.matches_result(&certified), "the stored receipts or changes are not the certified ones");
         self.executor.commit_block()?;
-        apply_changes(&mut self.balances, stored_outputs.get_changes())?;
+        let (chain_id, height, time_ms) = (self.verifier.0, block.header.height, block.header.time_ms);
+        let input = BlockInput { chain_id, height, time_ms, settings: settings.as_ref(), batches: &transactions };
+        self.state.check_outputs(&input, &stored_outputs, &certified.state_root)?;
+        self.state.apply_outputs(height, &stored_outputs, &certified.state_root)?;
 
         let settled_count = stored_outputs.get_receipts().iter().filter(|receipt| receipt.is_settled()).count();
         self.settled_count += settled_count;
@@ -207,38 +211,12 @@ fn check_signatures(verifier: &ChainVerifier, batch: &Batch) -> Result<()> {
     Ok(())
 }
 
-fn apply_changes(balances: &mut Vec<u64>, changes: &[AccountChange]) -> Result<()> {
-    let mut difference = 0_i128;
-    for change in changes {
-        let (id, balance) = (change.id.get() as usize, change.account.balance.get());
-        if id == balances.len() {
-            balances.push(0);
-        }
-        let Some(stored) = balances.get_mut(id) else { bail!("the changed account {id} does not exist") };
-        difference += i128::from(balance) - i128::from(std::mem::replace(stored, balance));
-    }
-    ensure!(difference == 0, "the total supply changes by {difference}");
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
-    use qledger_types::{Account, Action, Body, Hash, LaneCut, PublicKey, Reference, TransactionBody};
+    use qledger_types::{Action, Body, Hash, LaneCut, Reference, TransactionBody};
 
     use super::*;
-
-    #[test]
-    fn minted_unit_fails_the_supply_check() {
-        let build_changes = |balances: [(u32, u64); 2]| {
-            balances
-                .map(|(id, balance)| AccountChange { id: id.into(), account: Account::new(PublicKey::ZERO, balance) })
-        };
-        let mut balances = vec![10, 10];
-        apply_changes(&mut balances, &build_changes([(0, 7), (2, 3)])).unwrap();
-        let error = apply_changes(&mut balances, &build_changes([(1, 9), (2, 5)])).unwrap_err();
-        assert_eq!(error.to_string(), "the total supply changes by 1");
-    }
 
     #[test]
     fn substituted_batch_and_forged_transaction_are_detected() {

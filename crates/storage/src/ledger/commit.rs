@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
-use crossbeam_channel::Receiver;
-use qledger_types::{CertifiedHeader, ChainTip, FinalizedBlock};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use qledger_state::{BlockInput, StateError};
+use qledger_types::{Batch, BlockSettings, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Height, Outputs};
 
 use super::{Ledger, Shared};
 use crate::checkpoints::{Head, Schedule};
@@ -15,12 +17,43 @@ use crate::monitor::{StorageEvent, join_scoped};
 
 pub const MAX_QUEUED_COMMITS: usize = 8;
 
+/// How often a caller that waits for the commit thread checks that the thread still runs.
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A block that the primary executor has executed, and that is not final yet.
+pub struct CandidateBlock {
+    pub height: Height,
+    pub time_ms: u64,
+    pub settings: Option<BlockSettings>,
+    pub batches: Vec<Arc<Batch>>,
+    pub outputs: Arc<Outputs>,
+    pub state_root: Hash,
+}
+
+/// `None` if the height is already final or the state is damaged. The error says why the outputs are wrong.
+pub type Verdict = Option<std::result::Result<(), String>>;
+
 pub enum Task {
+    Prepare(CandidateBlock, Sender<Result<Verdict>>),
     Commit(Arc<FinalizedBlock>, Arc<ChainTip>),
     Stop,
 }
 
 impl Ledger {
+    /// Checks the root and the invariants of `candidate`, and keeps the state's update for its commit. The parent's
+    /// commit must be queued. Blocks until the check has ended.
+    pub fn prepare_commit(&self, candidate: CandidateBlock) -> Result<Verdict> {
+        let (monitor, (sender, receiver)) = (&self.shared.stores.monitor, crossbeam_channel::bounded(1));
+        self.tasks.send(Task::Prepare(candidate, sender)).map_err(|_| monitor.build_stop_error())?;
+        loop {
+            match receiver.recv_timeout(FAILURE_POLL_INTERVAL) {
+                Ok(verdict) => return verdict,
+                Err(RecvTimeoutError::Timeout) => drop(monitor.begin_write()?),
+                Err(RecvTimeoutError::Disconnected) => return Err(monitor.build_stop_error()),
+            }
+        }
+    }
+
     /// Queues the next block, and blocks only while the queue is full. [`StorageEvent::Committed`] follows.
     pub fn queue_commit(&self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
         let monitor = &self.shared.stores.monitor;
@@ -99,13 +132,35 @@ impl Committer {
     }
 
     fn process_tasks(&mut self, tasks: &Receiver<Task>) -> Result<()> {
-        while let Ok(Task::Commit(finalized, tip)) = tasks.recv() {
-            if !self.shared.is_state_damaged.load(Ordering::Relaxed) {
-                let result = self.commit_block(finalized, tip);
-                result.or_else(|error| self.shared.record_state_damage(error))?;
+        loop {
+            match tasks.recv() {
+                Ok(Task::Prepare(candidate, reply)) => _ = reply.send(self.prepare_block(&candidate)),
+                Ok(Task::Commit(..)) if self.shared.is_state_damaged.load(Ordering::Relaxed) => {}
+                Ok(Task::Commit(finalized, tip)) => {
+                    self.commit_block(finalized, tip).or_else(|error| self.shared.record_state_damage(error))?;
+                }
+                Ok(Task::Stop) | Err(_) => return Ok(()),
             }
         }
-        Ok(())
+    }
+
+    fn prepare_block(&self, candidate: &CandidateBlock) -> Result<Verdict> {
+        let CandidateBlock { height, time_ms, ref settings, ref outputs, ref state_root, .. } = *candidate;
+        if height != self.shared.get_height() + 1 {
+            return Ok(None);
+        }
+        let chain_id = self.shared.stores.options.directory.get_chain_id();
+        let batches: Vec<_> = candidate.batches.iter().map(|batch| batch.get_transactions()).collect();
+        let block = BlockInput { chain_id, height, time_ms, settings: settings.as_ref(), batches: &batches };
+        match self.shared.state.check_outputs(&block, outputs, state_root) {
+            Ok(()) => Ok(Some(Ok(()))),
+            Err(
+                error @ (StateError::Violation { .. }
+                | StateError::RootMismatch { .. }
+                | StateError::InvalidWriteSet { .. }),
+            ) => Ok(Some(Err(error.to_string()))),
+            Err(error) => self.shared.record_state_damage(error.into()).map(|()| None),
+        }
     }
 
     fn commit_block(&mut self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {

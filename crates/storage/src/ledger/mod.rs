@@ -24,6 +24,7 @@ use qledger_types::{
 use rangemap::RangeSet;
 use tokio::sync::watch;
 
+pub use self::commit::CandidateBlock;
 use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
 pub use self::payments::{PaymentLookup, PaymentRecord};

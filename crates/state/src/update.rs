@@ -1,0 +1,179 @@
+//! Advances the certified state by one block. The update is computed first, usually before the block is final.
+
+use std::sync::Arc;
+
+use qledger_types::merkle::{self, GROUP_SIZE};
+use qledger_types::{
+    Account, AccountChange, AuxiliaryState, ExecutionResult, Hash, HashTag, Height, HoldChange, LIFETIME_LIMIT,
+    MAX_HOLDS, MAX_LIFETIME, Outputs,
+};
+
+use crate::delta::{Delta, SharedShard, get_id, split_changes};
+use crate::invariants::{Baseline, check_invariants};
+use crate::layout::MAX_ACCOUNTS;
+use crate::shard::SHARD_ACCOUNTS;
+use crate::state::{Head, build_top_levels};
+use crate::window::{WindowUpdate, Windows, group_by_expiry};
+use crate::{BlockInput, CertifiedState, Checkpoint, HoldTable, StateError, StateSummary};
+
+/// Stays valid while the state keeps its height, also if a new checkpoint becomes the base.
+pub(crate) struct Update {
+    result: ExecutionResult,
+    summary: StateSummary,
+    shards: Arc<Vec<SharedShard>>,
+    holds: HoldTable,
+    top_levels: Vec<Vec<Hash>>,
+    deltas: Arc<Vec<Delta>>,
+    window_update: WindowUpdate,
+    payments_update: WindowUpdate,
+}
+
+impl CertifiedState {
+    /// Checks that the outputs of a candidate for the next block lead to `state_root` and keep the invariants (V26).
+    /// Changes nothing that readers see, but saves [`Self::apply_outputs`] its hashing.
+    pub fn check_outputs(&self, block: &BlockInput, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+        let windows = self.shared.windows.lock();
+        let update = self.prepare_update(&windows, block.height, outputs, state_root)?;
+        let (previous, holds) = self.get_holds();
+        let get_replaced = |change: &HoldChange| holds.get_slot(change.slot_index.get() as usize).copied();
+        let baseline = Baseline {
+            account_count: previous.account_count,
+            supply: block.settings.map(|_| self.compute_supply()).transpose()?,
+            issuer_key: self.read_account(block.get_issuer(), false)?.account.map(|account| account.key),
+            replaced_holds: outputs.get_hold_changes().iter().filter_map(get_replaced).collect(),
+            balance_change: update.deltas.iter().map(|delta| delta.balance_change).sum(),
+        };
+        if let Err(violation) = check_invariants(block, outputs, &baseline) {
+            // The new root does not cover the replaced balances, so damage to them would look like a violation.
+            verify_changed_leaves(&self.get_checkpoint(), outputs)?;
+            return Err(StateError::Violation { height: block.height, violation });
+        }
+        *self.prepared.lock() = Some(update);
+        Ok(())
+    }
+
+    /// Applies the outputs of the next block, if they lead to `state_root`. An error leaves the state unchanged.
+    pub fn apply_outputs(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+        let mut windows = self.shared.windows.lock();
+        let prepared = self.prepared.lock().take();
+        let is_match =
+            |update: &Update| update.summary.height == height && update.result == outputs.build_result(*state_root);
+        let Update { summary, shards, holds, top_levels, deltas, window_update, payments_update, .. } =
+            prepared.filter(is_match).map_or_else(|| self.prepare_update(&windows, height, outputs, state_root), Ok)?;
+        let checkpoint = self.get_checkpoint();
+        *self.shared.head.write() =
+            Head { summary, checkpoint, shards: Arc::clone(&shards), holds, top_levels, deltas: Arc::clone(&deltas) };
+        self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
+        self.shared.head.write().deltas = Arc::default();
+        windows.replay.commit_update(window_update);
+        windows.payments.commit_update(payments_update);
+        Ok(())
+    }
+
+    /// The sum of all balances and holds. A state of version 1 does not record it, so every account is read, and no
+    /// block may be applied meanwhile.
+    pub fn compute_supply(&self) -> Result<u128, StateError> {
+        let (summary, checkpoint) = (self.get_summary(), self.get_checkpoint());
+        if let Some(auxiliary) = summary.auxiliary {
+            return Ok(auxiliary.supply.into());
+        }
+        let shards = Arc::clone(&self.shared.head.read().shards);
+        let sum_shard = |index: &usize| {
+            let shard = shards[*index].read();
+            let ids = index * SHARD_ACCOUNTS..(summary.account_count as usize).min((index + 1) * SHARD_ACCOUNTS);
+            ids.step_by(GROUP_SIZE).try_fold(0, |sum, id| {
+                let mut group = checkpoint.read_group(id / GROUP_SIZE)?;
+                shard.update_group(id / GROUP_SIZE, &mut group);
+                Ok(sum + group.iter().map(|account: &Account| u128::from(account.balance.get())).sum::<u128>())
+            })
+        };
+        self.workers.map_items(&Vec::from_iter(0..shards.len()), sum_shard).into_iter().sum()
+    }
+
+    fn prepare_update(
+        &self,
+        windows: &Windows,
+        height: Height,
+        outputs: &Outputs,
+        state_root: &Hash,
+    ) -> Result<Update, StateError> {
+        let (previous, checkpoint, mut shards, mut shard_roots, mut holds) = {
+            let head = self.shared.head.read();
+            (
+                head.summary,
+                Arc::clone(&head.checkpoint),
+                Arc::clone(&head.shards),
+                head.top_levels[0].clone(),
+                head.holds.clone(),
+            )
+        };
+        let reject = |reason| StateError::InvalidWriteSet { height, reason };
+        if height != previous.height + 1 || height >= 1 << 63 {
+            return Err(reject(format!("the state is at height {}", previous.height)));
+        }
+        let account_ids = outputs.get_changes().iter().map(|change| change.id.get());
+        let account_count =
+            count_records_after("account id", previous.account_count, MAX_ACCOUNTS, account_ids).map_err(reject)?;
+        let slot_indexes = outputs.get_hold_changes().iter().map(|change| change.slot_index.get());
+        count_records_after("slot index", holds.get_slot_count(), MAX_HOLDS, slot_indexes).map_err(reject)?;
+        holds.apply_changes(outputs.get_hold_changes());
+        let payments_after = outputs.get_summary().map(|summary| summary.payments_after);
+        let allowed = previous.auxiliary.map(|auxiliary| auxiliary.payments_after)..=Some(height);
+        if !allowed.contains(&payments_after) {
+            return Err(reject(format!("payments_after is {payments_after:?}, expected {allowed:?}")));
+        }
+        let max_lifetime = if payments_after.is_some() { LIFETIME_LIMIT } else { MAX_LIFETIME };
+        let additions = group_by_expiry(outputs.get_receipts(), height, max_lifetime).map_err(reject)?;
+        let window_update = windows.replay.prepare_update(height, additions);
+        let payments = [(height, outputs.compute_payment_hashes())].into();
+        let payments_update = windows.payments.prepare_update(payments_after.unwrap_or(0), payments);
+        let auxiliary = outputs.get_summary().map(|summary| AuxiliaryState {
+            window_root: window_update.window_root,
+            payments_root: payments_update.window_root,
+            holds_root: holds.compute_root(),
+            supply: summary.supply,
+            payments_after: summary.payments_after,
+        });
+        let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
+        if shard_count > shards.len() {
+            Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
+            shard_roots.resize(shard_count, Hash::ZERO);
+        }
+        let compute_delta = |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize);
+        let deltas = Arc::new(self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta));
+        deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
+        let top_levels = build_top_levels(shard_roots);
+        let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
+        let summary = StateSummary::new(height, account_count, accounts_root, window_update.window_root, auxiliary)
+            .check_root(state_root);
+        if summary.is_err() {
+            // The root covers every byte that the deltas read, so only a mismatch needs the checksums.
+            verify_changed_leaves(&checkpoint, outputs)?;
+        }
+        let result = outputs.build_result(*state_root);
+        Ok(Update { result, summary: summary?, shards, holds, top_levels, deltas, window_update, payments_update })
+    }
+}
+
+fn verify_changed_leaves(checkpoint: &Checkpoint, outputs: &Outputs) -> Result<(), StateError> {
+    outputs.get_changes().iter().try_for_each(|change| checkpoint.read_group(get_id(change) / GROUP_SIZE).map(drop))
+}
+
+/// Checks the indexes of a list's changes as E17 and V23 require.
+fn count_records_after(
+    name: &str,
+    mut record_count: u64,
+    limit: u64,
+    indexes: impl Iterator<Item = u32>,
+) -> Result<u64, String> {
+    let mut lowest_index = 0;
+    for index in indexes.map(u64::from) {
+        let allowed = lowest_index..=record_count.min(limit - 1);
+        if !allowed.contains(&index) {
+            return Err(format!("a change has {name} {index}, expected {allowed:?}"));
+        }
+        lowest_index = index + 1;
+        record_count = record_count.max(lowest_index);
+    }
+    Ok(record_count)
+}
