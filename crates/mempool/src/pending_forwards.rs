@@ -9,6 +9,7 @@ use qledger_types::{Hash, LaneTip, Records, Transaction, ValidatorId};
 #[derive(Debug)]
 pub struct SentForward {
     pub transactions: Records<Transaction>,
+    pub sent_ms: u64,
     pub deadline_ms: u64,
     pub refusal_count: u8,
 }
@@ -18,7 +19,7 @@ pub struct SentForward {
 pub struct SealedForward {
     pub batch: LaneTip,
     pub range: Range<usize>,
-    pub arrival_ms: u64,
+    pub sent_ms: u64,
 }
 
 /// By lane, oldest first. No queue is empty.
@@ -66,13 +67,13 @@ impl PendingForwards {
     }
 
     /// Finds the forwards to `lane` among the `transactions` of its stored `batch`.
-    pub fn record_batch(&mut self, lane: ValidatorId, batch: LaneTip, transactions: &[Transaction], now_ms: u64) {
+    pub fn record_batch(&mut self, lane: ValidatorId, batch: LaneTip, transactions: &[Transaction]) {
         let Some(forwards) = self.sent.get_mut(&lane) else { return };
         forwards.retain(|forward| {
             let Some(range) = find_range(transactions, &forward.transactions) else { return true };
             let sealed = self.sealed.entry(lane).or_default();
             let index = sealed.partition_point(|other| other.batch.sequence <= batch.sequence);
-            sealed.insert(index, SealedForward { batch, range, arrival_ms: now_ms });
+            sealed.insert(index, SealedForward { batch, range, sent_ms: forward.sent_ms });
             false
         });
         self.sent.retain(|_, forwards| !forwards.is_empty());

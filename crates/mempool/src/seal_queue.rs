@@ -29,12 +29,9 @@ impl SealQueue {
         self.transaction_count
     }
 
-    pub fn get_first_payload(&self) -> Option<&Records<Transaction>> {
-        self.payloads.front()
-    }
-
-    pub fn remove_first_payload(&mut self) {
-        let removed_count = self.payloads.pop_front().map_or(0, |payload| payload.len() as u64);
-        self.transaction_count = self.transaction_count.saturating_sub(removed_count);
+    pub fn pop_payload(&mut self) -> Option<Records<Transaction>> {
+        let payload = self.payloads.pop_front()?;
+        self.transaction_count = self.transaction_count.saturating_sub(payload.len() as u64);
+        Some(payload)
     }
 }

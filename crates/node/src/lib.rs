@@ -9,6 +9,7 @@ mod access;
 pub mod admin;
 mod api_handle;
 mod batch_relay;
+mod batch_sealer;
 mod batch_sender;
 mod chain_source;
 pub mod config;

@@ -15,6 +15,7 @@ use qledger_types::{
     ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed, encode,
 };
 
+use crate::batch_sealer::start_sealer;
 use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
 use crate::fork_file::{read_fork, write_fork};
@@ -38,6 +39,7 @@ pub struct ReplicaSession {
     operations: RecordFile<Vec<Operation>>,
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
+    seal_requests: Sender<qledger_replica::SealRequest>,
     tip: Arc<ChainTip>,
     sync_commands: SyncCommandSender,
     /// The replica has asked for its replacement, so it must finalize nothing more.
@@ -109,6 +111,7 @@ impl ReplicaSession {
         let (replica, effects) = Replica::new(boot, read_clocks(start_time));
         let effects = node.interceptor.rewrite_initial_effects(effects);
         let mut session = Self {
+            seal_requests: start_sealer(node.chain_id, node.key.clone(), local_events.clone())?,
             batch_sender: BatchSender::new(&node, ledger.clone()),
             node,
             replica,
@@ -203,6 +206,7 @@ impl ReplicaSession {
                 let (channel, bytes) = encode_message(&message);
                 self.node.network.broadcast_message(channel, bytes);
             }
+            Effect::SealBatch(request) => self.seal_requests.send(request).context("the sealer thread has ended")?,
             Effect::StoreBatch { batch, .. } => self.ledger.store_batch(batch),
             Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
             Effect::SendBatches { peer, batches } => self.batch_sender.send_batches(peer, batches),

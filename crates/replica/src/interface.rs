@@ -110,6 +110,22 @@ pub struct ExecutionRequest {
     pub batches: Vec<Hash>,
 }
 
+/// The own lane's next batch, before it is hashed and signed.
+#[derive(Debug, Clone)]
+pub struct SealRequest {
+    pub lane: qledger_types::ValidatorId,
+    pub parent: qledger_types::LaneTip,
+    pub transactions: Arc<Records<Transaction>>,
+}
+
+impl SealRequest {
+    /// Blocks for a round trip if `key` is on another host.
+    pub fn seal_batch(&self, chain_id: &Hash, key: &dyn SigningKey) -> Event {
+        let batch = Batch::try_seal(chain_id, key, self.lane, self.parent, Records::clone(&self.transactions));
+        Event::BatchSealed(batch.ok().map(Arc::new))
+    }
+}
+
 /// The certificate of a finalized block, with the membership of its height.
 #[derive(Debug, Clone)]
 pub struct StoredCertificate {
@@ -136,6 +152,8 @@ pub enum Event {
     },
     /// Admitted transactions of clients, with form and signatures verified.
     Intake(Records<Transaction>),
+    /// The reply to [`Effect::SealBatch`]. `None` if the key is unavailable.
+    BatchSealed(Option<Arc<Batch>>),
     /// The reply to [`Effect::ResubmitTransactions`].
     Resubmitted(Records<Transaction>),
     /// The node shuts down once [`crate::Replica::count_unsent_transactions`] is 0.
@@ -221,6 +239,8 @@ pub enum Effect {
     },
     /// Send to every connected validator.
     Broadcast(Message),
+    /// Must be answered by the event of [`SealRequest::seal_batch`].
+    SealBatch(SealRequest),
     /// Append to the batch log. The batch must be loadable by hash at once. Ordinals ascend from 1.
     /// Blocks while the log's write queue is full.
     StoreBatch {

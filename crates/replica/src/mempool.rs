@@ -12,8 +12,8 @@ use std::sync::Arc;
 use qledger_mempool::{CutError, Lane, Lanes, LoadMeter, ResolvedCut};
 use qledger_registry::select_proposer;
 use qledger_types::{
-    Batch, BatchHeader, BatchRequest, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, SigningKey,
-    Transaction, ValidatorId,
+    Batch, BatchHeader, BatchRequest, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, Transaction,
+    ValidatorId,
 };
 
 use self::cuts::Cuts;
@@ -74,12 +74,12 @@ fn predict_next_proposer(context: &Context) -> ValidatorId {
 
 impl Mempool {
     /// `batches` are the stored ones beyond the tip.
-    pub fn new(context: &Context, key: Arc<dyn SigningKey>, batches: &[BatchHeader]) -> Self {
+    pub fn new(context: &Context, batches: &[BatchHeader]) -> Self {
         Self {
             lanes: Lanes::new(&context.tip.registry, context.settings.backlog_limit, batches),
             load: LoadMeter::default(),
             forwarder: Forwarder::default(),
-            sealer: Sealer::new(key),
+            sealer: Sealer::default(),
             fetches: Fetches::default(),
             cuts: Cuts::default(),
             next_proposer: predict_next_proposer(context),
@@ -146,6 +146,13 @@ impl Mempool {
     /// Takes back forwarded transactions that their lane did not get finalized.
     pub fn add_resubmitted(&mut self, transactions: &[Transaction]) {
         self.sealer.push_transactions(transactions);
+    }
+
+    pub fn store_own_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Option<Arc<Batch>>) {
+        self.set_clock(context);
+        if let Some(transaction_count) = self.sealer.store_batch(context, outbox, &mut self.lanes, batch) {
+            self.load.record_transactions(context.now.monotonic_ms, transaction_count.into());
+        }
     }
 
     pub fn record_synced(&mut self, ordinal: u64) {
@@ -257,7 +264,7 @@ impl Mempool {
         if !self.fetches.record_batch(view, header.lane, &tip) {
             self.load.record_transactions(now_ms, header.transaction_count.into());
         }
-        self.forwarder.pending.record_batch(header.lane, tip, batch.get_transactions(), now_ms);
+        self.forwarder.pending.record_batch(header.lane, tip, batch.get_transactions());
         outbox.push_effect(Effect::StoreBatch { batch, ordinal });
     }
 
@@ -304,10 +311,7 @@ impl Mempool {
             self.forwarder.advance_forwards(view, outbox, &mut self.sealer);
         }
         let Some(lane) = context.validator else { return false };
-        let sealed_count = self.sealer.seal_batches(context, outbox, view.pacing, round, &mut self.lanes);
-        self.load.record_transactions(context.now.monotonic_ms, sealed_count);
-
-        let view = View::new(context, &self.lanes, &self.load);
+        self.sealer.request_seal(view, outbox, round, lane);
         let upcoming_proposer = if round.has_proposal { self.next_proposer } else { round.proposers[0] };
         self.sealer.send_batches(view, outbox, upcoming_proposer, |id| !self.forwarder.is_avoided(context, id));
         for unavailable_lane in self.fetches.send_requests(view, outbox, round) {

@@ -74,7 +74,7 @@ impl Replica {
             signer: SignerClient::new(&context, &mut outbox, boot.tip_header),
             consensus: Consensus::new(&context, boot.disputed),
             recovery: Recovery::default(),
-            mempool: Mempool::new(&context, boot.key, &boot.batches),
+            mempool: Mempool::new(&context, &boot.batches),
             execution: Execution::default(),
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, boot.operations),
@@ -182,6 +182,7 @@ impl Replica {
             }
             Event::Intake(transactions) => self.mempool.add_intake(&transactions),
             Event::Resubmitted(transactions) => self.mempool.add_resubmitted(&transactions),
+            Event::BatchSealed(batch) => self.mempool.store_own_batch(context, outbox, batch),
             Event::Stopping => self.mempool.begin_shutdown(),
             Event::ReadRequested => self.read_barrier.request_barrier(),
             Event::BlockFetched { peer, height, finalized } => {

@@ -175,6 +175,7 @@ impl Network {
                 let Ok(response) = self.signers[index].handle_request(*request, |_| Ok::<_, Infallible>(()));
                 Event::Signer(Box::new(response))
             }
+            Effect::SealBatch(request) => request.seal_batch(&CHAIN_ID, &KEYS[index]),
             Effect::SyncBatches { ordinal } => Event::BatchesSynced { ordinal },
             Effect::StartExecutor { executor, .. } => Event::ExecutorReady(executor),
             Effect::Execute { executor, request, with_outputs } => {

@@ -158,6 +158,16 @@ impl World {
     }
 
     pub fn send_byzantine_message(&mut self, node: NodeIndex, receivers: &[NodeIndex], message: &Rc<Message>) {
+        if let Some(batch) = message.get_batch()
+            && (self.adversary.has_behavior(Behavior::SendToFew) || self.adversary.has_behavior(Behavior::SendToNobody))
+        {
+            self.coverage.increment_count(Counter::WithheldBatch);
+            if self.adversary.has_behavior(Behavior::SendToFew) {
+                let direct = Rc::new(Message::Batch(Arc::clone(batch)));
+                (1..self.nodes.len()).step_by(3).for_each(|receiver| self.transmit_message(node, receiver, &direct));
+            }
+            return;
+        }
         let is_colluding_vote =
             matches!(**message, Message::Vote { .. }) && self.adversary.has_behavior(Behavior::Collude);
         let altered = self.alter_message(node, message);

@@ -96,12 +96,14 @@ impl World {
         let (height, stored_height) = (block.header.height, self.nodes[node].disk.get_height());
         require!(height == stored_height + 1, "P3: node {node} commits height {height} after {stored_height}");
         let (value, parent) = (certificate.value, self.checker.get_tip_at(stored_height));
+        let is_shared_execution = (self.executions.get(&value.block_hash))
+            .is_some_and(|(result, shared)| *result == value.result && Arc::ptr_eq(shared, outputs));
         require!(
             (certificate.height, certificate.phase, value.block_hash)
                 == (height, Phase::Precommit, block.header.compute_hash())
                 && (tip.height, tip.block_hash, tip.result) == (height, value.block_hash, value.result)
                 && (block.header.parent_hash, block.header.body_hash) == (parent.block_hash, block.body.compute_hash())
-                && outputs.matches_result(&value.result),
+                && (is_shared_execution || outputs.matches_result(&value.result)),
             "P1: the block, certificate, outputs and tip of node {node} at height {height} do not match"
         );
         let membership = &parent.registry.membership;

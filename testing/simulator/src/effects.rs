@@ -59,6 +59,10 @@ impl World {
             }
             Effect::Send { peer, message } => self.emit_message(node, Some(peer), message)?,
             Effect::Broadcast(message) => self.emit_message(node, None, message)?,
+            Effect::SealBatch(request) => {
+                let event = request.seal_batch(&self.chain_id, &self.nodes[node].key);
+                self.schedule_event(node, self.scenario.signer_round_trip_ms, event);
+            }
             Effect::StoreBatch { batch, ordinal } => {
                 let hash = self.checker.record_batch(&batch);
                 self.nodes[node].disk.store_batch(hash, batch);
@@ -91,6 +95,7 @@ impl World {
             }
             Effect::Commit { finalized, tip } => {
                 self.check_commit(node, &finalized, &tip)?;
+                self.load_recorder.record_commit(node, tip.height, &finalized.outputs, self.now_ms);
                 let delay_ms = self.draw_sync_delay_ms(node);
                 self.schedule_input(node, delay_ms, Input::BlockSynced(tip.height));
                 self.nodes[node].disk.blocks.push((Arc::clone(&finalized), tip));

@@ -104,7 +104,11 @@ impl World {
         let Some(model) = self.get_executor(node, executor).filter(|model| model.completion.is_none()) else { return };
         let Some(Job { request, batches, with_outputs }) = model.queued.take() else { return };
         let bug_kind = model.bug.filter(|bug| request.time_ms >= START_UNIX_MS + bug.start_ms).map(|bug| bug.kind);
-        let (mut result, mut outputs) = self.execute_block(request.height, request.time_ms, &batches);
+        if !self.executions.contains_key(&request.block_hash) || self.scenario.load.is_none() {
+            let (result, outputs) = self.execute_block(request.height, request.time_ms, &batches);
+            self.executions.insert(request.block_hash, (result, Arc::new(outputs)));
+        }
+        let (mut result, mut outputs) = self.executions[&request.block_hash].clone();
         let correct_result = result;
         // Bugs in two implementations never give the same wrong result.
         let error_mask = executor.implementation + 1;
@@ -116,13 +120,17 @@ impl World {
             Some(BugKind::WrongReceipts) => {
                 let alter_receipt =
                     |receipt: &Receipt| Receipt { from_balance: u64::from(error_mask).into(), ..*receipt };
-                outputs = Outputs::new(outputs.get_receipts().iter().map(alter_receipt).collect(), Records::default());
+                outputs =
+                    Outputs::new(outputs.get_receipts().iter().map(alter_receipt).collect(), Records::default()).into();
                 result = outputs.build_result(result.state_root);
             }
             _ => {}
         }
         self.coverage.add_count(Counter::WrongResult, result != correct_result);
         let mut delay_ms = self.rng.u64(1..=self.scenario.max_execution_ms);
+        if let Some(model) = &self.scenario.cost_model {
+            delay_ms += outputs.get_receipts().len() as u64 * model.execution_ns_per_transaction / 1_000_000;
+        }
         let block_hash = request.block_hash;
         let completion = match bug_kind {
             Some(BugKind::Crash) => {
@@ -134,7 +142,7 @@ impl World {
                 delay_ms = HANG_TIMEOUT_MS;
                 Event::ExecutorFailed { executor, reason: "timed out".into() }
             }
-            _ => Event::Executed { executor, block_hash, result, outputs: with_outputs.then(|| Arc::new(outputs)) },
+            _ => Event::Executed { executor, block_hash, result, outputs: with_outputs.then_some(outputs) },
         };
         let model = self.get_executor(node, executor).expect("the executor exists above");
         model.pending = matches!(completion, Event::Executed { .. }).then_some(Value { block_hash, result });

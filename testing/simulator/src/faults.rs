@@ -101,6 +101,11 @@ impl World {
             ScriptedFault::SetClocks { nodes, skew_ms } => {
                 nodes.into_iter().for_each(|node| self.nodes[node].clock_skew_ms = skew_ms)
             }
+            ScriptedFault::Pause { node, duration_ms } => self.pause_node(node, duration_ms),
+            ScriptedFault::SlowDisk { node } => self.nodes[node].slow_disk_until_ms = self.scenario.heal_ms,
+            ScriptedFault::SetLink { node, bytes_per_second } => {
+                self.nodes[node].resources.link_bytes_per_second = bytes_per_second
+            }
             ScriptedFault::BackUp => (0..self.nodes.len()).for_each(|node| self.back_up_disk(node)),
             ScriptedFault::Restore { nodes, downtime_ms } => self.restore_copies(&nodes, downtime_ms),
             ScriptedFault::ReplaceBug(bug) => self.replace_bug(bug),

@@ -6,11 +6,13 @@
 mod adversary;
 mod checker;
 mod clients;
+mod cost_model;
 mod coverage;
 mod disk;
 mod effects;
 mod executor;
 mod faults;
+mod load;
 mod network;
 mod node;
 mod operator;
@@ -27,7 +29,9 @@ mod world;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use cost_model::CostModel;
 pub use coverage::{Counter, Coverage};
+pub use load::{Load, LoadReport};
 use rayon::prelude::*;
 pub use scenario::{Behavior, BugKind, ExecutorBug, Fault, Scenario, ScriptedFault};
 
@@ -52,6 +56,8 @@ pub struct Outcome {
     /// The most by which a block's time was ahead of the true time when it was finalized, and the most behind.
     pub max_time_lead_ms: u64,
     pub max_time_lag_ms: u64,
+    /// All zero without [`Scenario::load`].
+    pub load_report: LoadReport,
     pub violation: Option<String>,
 }
 
@@ -65,6 +71,7 @@ pub fn run_scenario(scenario: &Scenario, is_traced: bool) -> Outcome {
         coverage: world.coverage,
         max_time_lead_ms: world.checker.max_time_lead_ms,
         max_time_lag_ms: world.checker.max_time_lag_ms,
+        load_report: scenario.load.as_ref().map(|load| world.load_recorder.build_report(load)).unwrap_or_default(),
         violation,
     }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use qledger_replica::Event;
 use qledger_types::{Height, Message, Phase, PublicKey};
 
+use crate::cost_model::MessageCost;
 use crate::node::{Input, Node, NodeIndex};
 use crate::world::{Task, World};
 use crate::{Checked, Counter};
@@ -165,12 +166,18 @@ impl World {
 
     pub fn transmit_message(&mut self, sender: NodeIndex, receiver: NodeIndex, message: &Rc<Message>) {
         let Some(id) = self.network.links[sender][receiver].connection_id else { return };
-        let Some(latency_ms) = self.draw_latency_ms(sender, receiver, Some(message)) else { return };
+        let Some(mut latency_ms) = self.draw_latency_ms(sender, receiver, Some(message)) else { return };
+        let (peer, connection) = (self.nodes[sender].public_key, Connection { node: sender, id });
+        let mut input = Input::Message { peer, connection, message: Rc::clone(message) };
+        if let Some(model) = &self.scenario.cost_model {
+            let cost = MessageCost::new(message);
+            latency_ms += model.charge_sender(&mut self.nodes[sender].resources, self.now_ms, [sender, receiver], cost);
+            input = Input::Arrived(cost, Box::new(input));
+        }
         let arrival_ms = &mut self.network.links[sender][receiver].arrival_ms[usize::from(message.is_bulk())];
         *arrival_ms = (self.now_ms + latency_ms).max(*arrival_ms);
         let delay_ms = *arrival_ms - self.now_ms;
-        let (peer, connection) = (self.nodes[sender].public_key, Connection { node: sender, id });
-        self.schedule_input(receiver, delay_ms, Input::Message { peer, connection, message: Rc::clone(message) });
+        self.schedule_input(receiver, delay_ms, input);
     }
 
     pub fn fetch_block(&mut self, node: NodeIndex, peer: PublicKey, height: Height) {

@@ -27,6 +27,8 @@ pub enum Input {
         connection: Connection,
         message: Rc<Message>,
     },
+    /// A message that has yet to use the receiver's resources.
+    Arrived(crate::cost_model::MessageCost, Box<Input>),
     Disconnected {
         peer: PublicKey,
         connection: Connection,
@@ -86,6 +88,7 @@ pub struct Node {
     pub backup: Option<Disk>,
     pub clock_skew_ms: i64,
     pub slow_disk_until_ms: u64,
+    pub resources: crate::cost_model::Resources,
     pub has_patched_program: bool,
     pub incarnation: u64,
     pub process: Option<Process>,
@@ -106,6 +109,7 @@ impl Node {
             backup: None,
             clock_skew_ms: 0,
             slow_disk_until_ms: 0,
+            resources: Default::default(),
             has_patched_program: false,
             incarnation: 0,
             process: None,
@@ -229,6 +233,12 @@ impl World {
         }
         let event = match input {
             Input::Event(event) => *event,
+            Input::Arrived(cost, input) => {
+                let model = self.scenario.cost_model.as_ref().expect("only a cost model schedules Input::Arrived");
+                let delay_ms = model.charge_receiver(&mut machine.resources, self.now_ms, cost);
+                self.schedule_input(node, delay_ms, *input);
+                return Ok(());
+            }
             Input::Tick if process.tick_ms > self.now_ms => return Ok(()),
             Input::Tick => {
                 process.tick_ms = u64::MAX;

@@ -6,6 +6,10 @@ use fastrand::Rng;
 use qledger_replica::Settings;
 use qledger_types::{ImplementationId, ValidatorId};
 
+use crate::{CostModel, Load};
+
+/// A load starts once the network has started and measured its round trips.
+const LOAD_START_MS: u64 = 3000;
 pub const IMPLEMENTATION_COUNT: ImplementationId = 4;
 /// Every seed with this remainder modulo this period has 320 validators.
 const FULL_SIZE_PERIOD: u64 = 10_000;
@@ -65,6 +69,10 @@ pub enum Behavior {
     ForkLane,
     /// Only one side receives batches, requests for them are ignored, and proposals include them anyway.
     WithholdLane,
+    /// Batches go to every third validator, without relays.
+    SendToFew,
+    /// Forwards are accepted, and no batch is sent or relayed.
+    SendToNobody,
     Flood,
     /// Transactions beyond every quota enter the own lane and are forwarded to all others.
     FloodLanes,
@@ -111,6 +119,19 @@ pub enum ScriptedFault {
         nodes: Vec<usize>,
         skew_ms: i64,
     },
+    Pause {
+        node: usize,
+        duration_ms: u64,
+    },
+    /// Until the heal time.
+    SlowDisk {
+        node: usize,
+    },
+    /// Overrides the cost model's bandwidth for one node.
+    SetLink {
+        node: usize,
+        bytes_per_second: Option<u64>,
+    },
     /// Copies the files of every node.
     BackUp,
     /// Stops all nodes, starts `nodes` at once from their copies, and starts the others after `downtime_ms`.
@@ -129,6 +150,9 @@ pub struct Scenario {
     pub settings: Settings,
     pub block_interval_ms: u32,
     pub max_latency_ms: u64,
+    /// Adds to the random latencies and execution times.
+    pub cost_model: Option<CostModel>,
+    pub load: Option<Load>,
     pub max_sync_ms: u64,
     pub max_execution_ms: u64,
     /// 0 for a signer inside the node.
@@ -166,6 +190,8 @@ impl Scenario {
             settings: Settings::default(),
             block_interval_ms: 1000,
             max_latency_ms: 5,
+            cost_model: None,
+            load: None,
             max_sync_ms: 5,
             max_execution_ms: 5,
             signer_round_trip_ms: 0,
@@ -178,6 +204,20 @@ impl Scenario {
             byzantine_implementation: None,
             bug: None,
             has_permanent_faults: false,
+        }
+    }
+
+    /// Equal stakes in the 62/20/11/7 split, under the default cost model, with a load through every validator.
+    pub fn build_loaded(seed: u64, validator_count: usize, transfers_per_second: u64, duration_ms: u64) -> Self {
+        let find_implementation = |id| [62, 82, 93].partition_point(|percent| percent * validator_count <= id * 100);
+        let stakes = (0..validator_count).map(|id| (find_implementation(id) as ImplementationId, 1000));
+        let period_ms = LOAD_START_MS..LOAD_START_MS + duration_ms;
+        Self {
+            max_latency_ms: 1,
+            heal_ms: period_ms.end,
+            cost_model: Some(CostModel::default()),
+            load: Some(Load { transfers_per_second, period_ms, entry_nodes: (0..validator_count).collect() }),
+            ..Self::build_fault_free(seed, stakes.collect())
         }
     }
 

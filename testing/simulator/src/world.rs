@@ -40,6 +40,7 @@ pub enum Task {
     InjectFault,
     InjectScriptedFault(ScriptedFault),
     SubmitTransactions,
+    SubmitLoad,
     RequestRead,
     Supervise,
 }
@@ -57,6 +58,9 @@ pub struct World {
     pub adversary: Adversary,
     pub operator: Operator,
     pub clients: Clients,
+    pub load_recorder: crate::load::LoadRecorder,
+    /// The correct execution of each block, by its hash. Under a load, all executors share it.
+    pub executions: rustc_hash::FxHashMap<Hash, (qledger_types::ExecutionResult, Arc<qledger_types::Outputs>)>,
     pub checker: Checker,
     pub vote_checker: VoteChecker,
     pub coverage: Coverage,
@@ -102,6 +106,8 @@ impl World {
             adversary: Adversary::new(&scenario),
             operator: Operator::default(),
             clients: Clients::default(),
+            load_recorder: Default::default(),
+            executions: Default::default(),
             checker: Checker::new(genesis.build_tip()),
             vote_checker: VoteChecker::default(),
             coverage: Coverage::default(),
@@ -142,6 +148,7 @@ impl World {
             self.schedule_task(time_ms, Task::InjectScriptedFault(fault));
         }
         self.schedule_task(0, Task::SubmitTransactions);
+        self.schedule_task(self.scenario.load.as_ref().map_or(0, |load| load.period_ms.start), Task::SubmitLoad);
         self.schedule_task(0, Task::RequestRead);
         self.schedule_task(0, Task::Supervise);
         let mut task_count = 0;
@@ -159,6 +166,7 @@ impl World {
                     Task::InjectFault => self.inject_fault()?,
                     Task::InjectScriptedFault(fault) => self.inject_scripted_fault(fault),
                     Task::SubmitTransactions => self.submit_transactions()?,
+                    Task::SubmitLoad => self.submit_load()?,
                     Task::RequestRead => self.request_read()?,
                     Task::Supervise => {
                         self.schedule_task(SUPERVISION_INTERVAL_MS, Task::Supervise);

@@ -22,6 +22,8 @@ const MAX_REFUSAL_COUNT: u8 = 3;
 /// How long a lane is avoided after a refusal, and after a timeout or a skipped batch.
 const REFUSAL_AVOIDANCE_MS: u64 = 1000;
 const FAILURE_AVOIDANCE_MS: u64 = 15_000;
+/// Covers the owner's sync, the flight to a far region and scheduling delays.
+const TIMEOUT_MARGIN_MS: u64 = 120;
 /// Each timeout doubles the next ones, so that an overloaded network is not sent everything twice.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
 const BACKOFF_HALF_LIFE_MS: u64 = 4000;
@@ -67,9 +69,16 @@ impl Forwarder {
         *until_ms = context.now.monotonic_ms.saturating_add(duration_ms).max(*until_ms);
     }
 
-    fn compute_timeout_ms(&self, view: View) -> u64 {
+    /// The time that a forward may take to reach every validator in a batch, if the lane seals every `interval_ms`.
+    fn compute_timeout_ms(&self, view: View, interval_ms: u64) -> u64 {
         let backoff_ms = self.backoff_end_ms.saturating_sub(view.context.now.monotonic_ms);
-        view.pacing.compute_forward_timeout_ms().saturating_mul(1 << backoff_ms.div_ceil(BACKOFF_HALF_LIFE_MS))
+        let queue_ms = view.pacing.fetch_delay_ms.saturating_mul(2).saturating_add(TIMEOUT_MARGIN_MS);
+        interval_ms.saturating_add(queue_ms).saturating_mul(1 << backoff_ms.div_ceil(BACKOFF_HALF_LIFE_MS))
+    }
+
+    fn double_timeout(&mut self, now_ms: u64) {
+        let max_end_ms = now_ms.saturating_add(MAX_BACKOFF_EXPONENT * BACKOFF_HALF_LIFE_MS);
+        self.backoff_end_ms = self.backoff_end_ms.max(now_ms).saturating_add(BACKOFF_HALF_LIFE_MS).min(max_end_ms);
     }
 
     pub fn advance_forwards(&mut self, view: View, outbox: &mut Outbox, sealer: &mut Sealer) {
@@ -84,8 +93,7 @@ impl Forwarder {
             }
             forwards.iter().for_each(|forward| sealer.push_transactions(&forward.transactions));
             self.avoid_lane(context, lane, FAILURE_AVOIDANCE_MS);
-            let max_end_ms = now_ms.saturating_add(MAX_BACKOFF_EXPONENT * BACKOFF_HALF_LIFE_MS);
-            self.backoff_end_ms = self.backoff_end_ms.max(now_ms).saturating_add(BACKOFF_HALF_LIFE_MS).min(max_end_ms);
+            self.double_timeout(now_ms);
         }
         if context.validator.is_none() {
             self.intake.extend(sealer.take_queued());
@@ -135,9 +143,13 @@ impl Forwarder {
             }
             let quota = build_bandwidth_quota(view.pacing.bandwidth_rate / 2);
             self.receivers.entry(lane).or_default().bucket.charge_count(quota, now_ms, part.len() as u64);
-            let timeout_ms = self.compute_timeout_ms(view).saturating_add(view.get_round_trip_ms(lane).unwrap_or(0));
+            let timeout_ms = self.compute_timeout_ms(view, view.pacing.relaxed_seal_interval_ms);
+            let timeout_ms = timeout_ms.saturating_add(view.get_round_trip_ms(lane).unwrap_or(0));
             let deadline_ms = outbox.timers.start_timer(Timer::ForwardTimeout, timeout_ms);
-            self.pending.add_forward(lane, SentForward { transactions: part.into(), deadline_ms, refusal_count });
+            self.pending.add_forward(
+                lane,
+                SentForward { transactions: part.into(), sent_ms: now_ms, deadline_ms, refusal_count },
+            );
             outbox.send_message(context.get_key(lane), Message::Forward(part.into()));
         }
         if context.validator.is_some() {
@@ -169,23 +181,31 @@ impl Forwarder {
         nearest.or_else(|| usable.find(|(.., credit)| *credit > 0)).map(|(_, lane, credit)| (lane, credit))
     }
 
-    /// Takes back the forwards in lanes that the block just finalized left out, although they had arrived here a
-    /// timeout before its cut at `cut_ms`: their owners may have sent them to nobody else. `view.lanes` must still be
-    /// at the parent block.
+    /// Takes back the forwards that the block just finalized left out, although they were sent a timeout before it was
+    /// due at `cut_ms`: an owner may have sent the batch to nobody else. `view.lanes` must still be at the parent block.
     pub fn resubmit_skipped(&mut self, view: View, outbox: &mut Outbox, cut_ms: u64) {
         if view.lanes.may_fill_block() {
             return;
         }
-        let (timeout_ms, mut budget) = (self.compute_timeout_ms(view), MAX_RESUBMITTED_PER_BLOCK);
+        let (timeout_ms, mut budget) =
+            (self.compute_timeout_ms(view, view.pacing.seal_interval_ms), MAX_RESUBMITTED_PER_BLOCK);
         let lane_tips = &view.context.tip.registry.progress.lane_tips;
+        // These are final, unless the block has taken another branch.
+        self.pending.take_sealed(|id, forward| {
+            view.lanes.get_lane(id).zip(lane_tips.get(usize::from(id))).is_some_and(|(lane, tip)| {
+                forward.batch.sequence <= tip.sequence && lane.is_preferred(tip) && lane.is_preferred(&forward.batch)
+            })
+        });
         let skipped = self.pending.take_sealed(|lane, forward| {
-            let parent_tip = view.lanes.get_lane(lane).map(|lane| lane.get_finalized());
             let is_skipped = budget > 0
-                && parent_tip.as_ref() == lane_tips.get(usize::from(lane))
-                && forward.arrival_ms.saturating_add(timeout_ms) <= cut_ms;
+                && lane_tips.get(usize::from(lane)).is_some_and(|tip| forward.batch.sequence > tip.sequence)
+                && forward.sent_ms.saturating_add(timeout_ms) <= cut_ms;
             budget = budget.saturating_sub(if is_skipped { forward.range.len() } else { 0 });
             is_skipped
         });
+        if !skipped.is_empty() {
+            self.double_timeout(view.context.now.monotonic_ms);
+        }
         for (lane, forward) in skipped {
             self.avoid_lane(view.context, lane, FAILURE_AVOIDANCE_MS);
             resubmit_forward(outbox, forward);

@@ -14,8 +14,6 @@ const CAPACITY_FACTOR: u64 = 4;
 const TARGET_BATCHES_PER_SECOND: u64 = 400;
 /// It also keeps a long halt's batch headers few.
 pub(super) const MAX_SEAL_INTERVAL_MS: u64 = 250;
-/// Covers the owner's sync and scheduling delays.
-const FORWARD_MARGIN_MS: u64 = 120;
 
 /// The earliest time at which the next block that has not been proposed is due.
 pub(super) fn compute_next_due_ms(context: &Context, round: &RoundView) -> u64 {
@@ -65,11 +63,5 @@ impl Pacing {
             min_batch_age_ms: (load_rate / 4000).clamp(2, 50),
             fetch_delay_ms: (load_rate / 2000).saturating_add(25).min(250),
         }
-    }
-
-    /// The time in which a forward returns in a batch, apart from the round trip.
-    pub fn compute_forward_timeout_ms(&self) -> u64 {
-        let queue_ms = self.fetch_delay_ms.saturating_mul(2);
-        self.relaxed_seal_interval_ms.saturating_add(queue_ms).saturating_add(FORWARD_MARGIN_MS)
     }
 }

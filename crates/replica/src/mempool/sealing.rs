@@ -6,15 +6,13 @@ use std::sync::Arc;
 use qledger_mempool::{
     Lanes, Quota, ROTATION_STEP_MS, RelayGroup, SealQueue, TokenBucket, build_relay_groups, compute_group_size,
 };
-use qledger_types::{
-    Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Message, RelayedBatch, SigningKey, Transaction, ValidatorId,
-};
+use qledger_types::{Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Message, Records, RelayedBatch, Transaction, ValidatorId};
 
 use super::View;
 use super::pacing::{MAX_SEAL_INTERVAL_MS, Pacing, compute_next_due_ms};
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
-use crate::{Effect, Timer};
+use crate::{Effect, SealRequest, Timer};
 
 /// A proposal counts as imminent from this long before the block is due: enough for a sync and a batch's two hops.
 const SEAL_LEAD_MS: u64 = 160;
@@ -29,11 +27,14 @@ pub(super) fn build_bandwidth_quota(rate_per_second: u64) -> Quota {
     Quota { burst_count: quota.burst_count.max(1), ..quota }
 }
 
+#[derive(Default)]
 pub(super) struct Sealer {
-    key: Arc<dyn SigningKey>,
     pub is_caught_up: bool,
     pub is_stopping: bool,
     queue: SealQueue,
+    /// The next batch's transactions, from the first request for its signature until it is stored.
+    unsigned_payload: Option<Arc<Records<Transaction>>>,
+    is_signing: bool,
     /// Sealed batches that wait for the log's sync, each with its ordinal.
     unsent: VecDeque<(u64, Arc<Batch>)>,
     requested_ordinal: u64,
@@ -48,25 +49,8 @@ pub(super) struct Sealer {
 }
 
 impl Sealer {
-    pub fn new(key: Arc<dyn SigningKey>) -> Self {
-        Self {
-            key,
-            is_caught_up: false,
-            is_stopping: false,
-            queue: SealQueue::default(),
-            unsent: VecDeque::new(),
-            requested_ordinal: 0,
-            synced_ordinal: 0,
-            bandwidth_bucket: TokenBucket::default(),
-            sender_buckets: BTreeMap::new(),
-            last_seal_ms: 0,
-            retry_ms: 0,
-            next_announcement_ms: 0,
-        }
-    }
-
     pub fn count_queued(&self) -> u64 {
-        self.queue.get_count()
+        self.queue.get_count().saturating_add(self.unsigned_payload.as_ref().map_or(0, |payload| payload.len() as u64))
     }
 
     pub fn count_unsynced(&self) -> u64 {
@@ -89,17 +73,16 @@ impl Sealer {
     /// Empties the queue of a node that has no lane.
     pub fn take_queued(&mut self) -> Vec<Transaction> {
         self.unsent.clear();
-        let mut transactions = Vec::new();
-        while let Some(payload) = self.queue.get_first_payload() {
-            transactions.extend_from_slice(payload);
-            self.queue.remove_first_payload();
+        let mut transactions = self.unsigned_payload.take().map_or_else(Vec::new, |payload| payload.to_vec());
+        while let Some(payload) = self.queue.pop_payload() {
+            transactions.extend_from_slice(&payload);
         }
         transactions
     }
 
     /// Whether the lane, with `reserved_count` more transactions, has capacity beyond what it keeps for local clients.
     pub fn is_open(&self, view: View, reserved_count: u64) -> bool {
-        let unsealed_count = self.queue.get_count().saturating_add(reserved_count);
+        let unsealed_count = self.count_queued().saturating_add(reserved_count);
         !self.is_stopping
             && view.context.validator.is_some_and(|lane| view.lanes.accepts_forwards(lane, unsealed_count))
     }
@@ -143,41 +126,53 @@ impl Sealer {
         self.is_stopping || outbox.timers.poll_timer(Timer::Seal, self.last_seal_ms.saturating_add(interval_ms))
     }
 
-    /// Seals the full batches, and the rest once per interval. Returns the number of sealed transactions.
-    pub fn seal_batches(
+    /// Has the next batch signed: a full one at once, and any other once per interval.
+    pub fn request_seal(&mut self, view: View, outbox: &mut Outbox, round: &RoundView, lane: ValidatorId) {
+        let is_ready = self.count_queued() > 0 && self.is_caught_up && !self.is_signing;
+        if !is_ready || !outbox.timers.poll_timer(Timer::Seal, self.retry_ms) {
+            return;
+        }
+        if self.unsigned_payload.is_none() {
+            if self.queue.get_count() < MAX_BATCH_TRANSACTIONS as u64 {
+                if !self.poll_seal_timer(view.context, outbox, view.pacing, round) {
+                    return;
+                }
+                self.last_seal_ms = view.context.now.monotonic_ms;
+            }
+            self.unsigned_payload = self.queue.pop_payload().map(Arc::new);
+        }
+        let Some(transactions) = self.unsigned_payload.clone() else { return };
+        let parent = view.lanes.get_lane(lane).expect("every validator has a lane").get_head();
+        self.is_signing = true;
+        outbox.push_effect(Effect::SealBatch(SealRequest { lane, parent, transactions }));
+    }
+
+    /// Stores `batch`, and returns its transaction count, unless it must be sealed again.
+    pub fn store_batch(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        pacing: Pacing,
-        round: &RoundView,
         lanes: &mut Lanes,
-    ) -> u64 {
-        let (queued_count, now_ms) = (self.queue.get_count(), context.now.monotonic_ms);
-        if queued_count == 0 || !self.is_caught_up || !outbox.timers.poll_timer(Timer::Seal, self.retry_ms) {
-            return 0;
-        }
-        let is_due = self.poll_seal_timer(context, outbox, pacing, round);
-        while let Some((lane, payload)) = context.validator.zip(self.queue.get_first_payload())
-            && (is_due || self.queue.get_count() >= MAX_BATCH_TRANSACTIONS as u64)
+        batch: Option<Arc<Batch>>,
+    ) -> Option<u32> {
+        self.is_signing = false;
+        let Some(batch) = batch else {
+            // The remote signer or the token is unavailable.
+            self.retry_ms = context.now.monotonic_ms.saturating_add(MAX_SEAL_INTERVAL_MS);
+            return None;
+        };
+        let header = batch.get_header().content;
+        // A block may have orphaned the parent, or replaced the key, since the request.
+        if context.validator != Some(header.lane) || lanes.get_lane(header.lane)?.get_head() != header.get_parent_tip()
         {
-            let head = lanes.get_lane(lane).expect("every validator has a lane").get_head();
-            let Ok(batch) = Batch::try_seal(&context.chain_id, &self.key, lane, head, payload.clone()) else {
-                // The remote signer or the token is unavailable.
-                self.retry_ms = outbox.timers.start_timer(Timer::Seal, MAX_SEAL_INTERVAL_MS);
-                break;
-            };
-            self.queue.remove_first_payload();
-            // `None` means that this very batch is already held from before a restart.
-            if let Some(ordinal) = lanes.admit_batch(batch.get_header(), true) {
-                let batch = Arc::new(batch);
-                outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
-                self.unsent.push_back((ordinal, batch));
-            }
+            return None;
         }
-        if is_due {
-            self.last_seal_ms = now_ms;
-        }
-        queued_count.saturating_sub(self.queue.get_count())
+        self.unsigned_payload.take()?;
+        // `None` means that this very batch is already held from before a restart.
+        let ordinal = lanes.admit_batch(&header, true)?;
+        outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
+        self.unsent.push_back((ordinal, batch));
+        Some(header.transaction_count)
     }
 
     /// Sends the batches that are durable, so that a crash cannot fork the lane, and starts one sync for the others.

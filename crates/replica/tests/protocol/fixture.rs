@@ -205,6 +205,7 @@ impl Fixture {
     fn run_effect(&mut self, effect: Effect) -> Option<Event> {
         match effect {
             Effect::Sign(request) => Some(Event::Signer(Box::new(self.call_signer(*request)))),
+            Effect::SealBatch(request) => Some(request.seal_batch(&CHAIN_ID, &derive_validator_key(request.lane))),
             Effect::StartExecutor { executor, .. } => Some(Event::ExecutorReady(executor)),
             Effect::Execute { executor, request, with_outputs } => {
                 let outputs = build_empty_outputs();

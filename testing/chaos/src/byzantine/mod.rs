@@ -5,6 +5,7 @@ mod conflicting_requests;
 mod equivocation;
 mod flood;
 mod sync_lie;
+mod withholding;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use qledger_node::{Config, Interceptor};
 use qledger_types::{Genesis, Hash, ImplementationSet, SecretKey, ValidatorId};
 use serde::{Deserialize, Serialize};
 pub use sync_lie::{SYNC_LIE_MESSAGE, SyncLie};
+pub use withholding::{WITHHELD_BATCH_MESSAGE, WITHHELD_RELAY_MESSAGE, Withholding};
 
 use crate::harness::build_unpatched_program;
 
@@ -35,6 +37,7 @@ pub enum Behavior {
         signal_path: PathBuf,
     },
     SyncLie(SyncLie),
+    Withholding(Withholding),
 }
 
 /// What a Byzantine validator signs with, outside the signing guard.
@@ -74,6 +77,7 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         Behavior::ConflictingRequests { signal_path } => {
             Arc::new(conflicting_requests::ConflictingRequester::new(signal_path))
         }
+        Behavior::Withholding(withholding) => Arc::new(withholding),
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)

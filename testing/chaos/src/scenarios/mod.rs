@@ -22,6 +22,7 @@ mod overload;
 mod retention;
 mod split_equivocation;
 mod stale_disk;
+mod withheld_batches;
 
 use anyhow::Result;
 
@@ -49,6 +50,7 @@ pub const SCENARIOS: &[Scenario] = &[
     long_halt::SCENARIO,
     lost_implementation::SCENARIO,
     dead_proposer::SCENARIO,
+    withheld_batches::SCENARIO,
     linearizable_reads::SCENARIO,
     crash_all::SCENARIO,
     stale_disk::SCENARIO,

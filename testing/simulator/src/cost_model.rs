@@ -1,0 +1,131 @@
+//! Delays from distance, bandwidth and CPU time, to compare designs before they cost machine time.
+//!
+//! Each node has four FIFO resources: its uplink, its downlink, one core for messages and one for transactions.
+//! Control messages use bandwidth but do not queue for it, because they have their own connection.
+
+use qledger_types::{Message, encode};
+
+use crate::node::NodeIndex;
+
+/// A batch's signed header with the framing, or an upper estimate of a forward's.
+const BULK_OVERHEAD_BYTES: u64 = 220;
+
+/// Node `i` is in region `i % round_trips_ms.len()`.
+#[derive(Debug, Clone)]
+pub struct CostModel {
+    pub round_trips_ms: Vec<Vec<u64>>,
+    pub link_bytes_per_second: u64,
+    /// The kernel's and TLS's time for one message, on each side.
+    pub message_us: u64,
+    /// One signature that is verified alone.
+    pub signature_us: u64,
+    /// One signature among many.
+    pub batched_signature_us: u64,
+    pub execution_ns_per_transaction: u64,
+}
+
+impl Default for CostModel {
+    /// Four regions of 4-core machines, as in `journal/scaling.md`.
+    fn default() -> Self {
+        Self {
+            round_trips_ms: vec![vec![1, 20, 60, 80], vec![20, 1, 40, 60], vec![60, 40, 1, 20], vec![80, 60, 20, 1]],
+            link_bytes_per_second: 150_000_000,
+            message_us: 75,
+            signature_us: 40,
+            batched_signature_us: 3,
+            execution_ns_per_transaction: 2000,
+        }
+    }
+}
+
+/// What one message demands of each receiver.
+#[derive(Debug, Clone, Copy)]
+pub struct MessageCost {
+    is_bulk: bool,
+    byte_count: u64,
+    signature_count: u64,
+}
+
+impl MessageCost {
+    pub fn new(message: &Message) -> Self {
+        let transactions = match message {
+            Message::Forward(transactions) => Some(&transactions[..]),
+            _ => message.get_batch().map(|batch| batch.get_transactions()),
+        };
+        if let Some(transactions) = transactions {
+            let byte_count = size_of_val(transactions) as u64 + BULK_OVERHEAD_BYTES;
+            return Self { is_bulk: true, byte_count, signature_count: transactions.len() as u64 };
+        }
+        let byte_count = encode(message).len() as u64;
+        // The unsigned messages are shorter than a signature, and long ones consist mostly of signatures.
+        let signature_count =
+            if matches!(message, Message::HeldTips(_) | Message::Lane(_)) { 0 } else { byte_count / 70 };
+        Self { is_bulk: false, byte_count, signature_count }
+    }
+}
+
+/// The times, in microseconds, from which a node's resources are free.
+#[derive(Debug, Clone, Default)]
+pub struct Resources {
+    /// Replaces the model's `link_bytes_per_second`.
+    pub link_bytes_per_second: Option<u64>,
+    uplink_us: u64,
+    downlink_us: u64,
+    message_core_us: u64,
+    transaction_core_us: u64,
+    pub traffic: Traffic,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_control_count: u64,
+    pub received_bulk_count: u64,
+}
+
+/// Occupies a resource for `duration_us` from `start_us` or later, and returns the end.
+fn reserve_time(free_us: &mut u64, start_us: u64, duration_us: u64) -> u64 {
+    *free_us = start_us.max(*free_us) + duration_us;
+    *free_us
+}
+
+impl CostModel {
+    fn compute_transfer_us(&self, resources: &Resources, cost: MessageCost) -> u64 {
+        cost.byte_count * 1_000_000 / resources.link_bytes_per_second.unwrap_or(self.link_bytes_per_second)
+    }
+
+    /// Returns the milliseconds until the message reaches the downlink of `receiver`.
+    pub fn charge_sender(
+        &self,
+        resources: &mut Resources,
+        now_ms: u64,
+        [sender, receiver]: [NodeIndex; 2],
+        cost: MessageCost,
+    ) -> u64 {
+        resources.traffic.sent_bytes += cost.byte_count;
+        let transfer_us = self.compute_transfer_us(resources, cost);
+        let written_us = reserve_time(&mut resources.message_core_us, now_ms * 1000, self.message_us);
+        let queued_us = reserve_time(&mut resources.uplink_us, written_us, transfer_us);
+        let sent_us = if cost.is_bulk { queued_us } else { written_us + transfer_us };
+        let region_count = self.round_trips_ms.len();
+        let flight_us = self.round_trips_ms[sender % region_count][receiver % region_count] * 500;
+        (sent_us + flight_us).div_ceil(1000) - now_ms
+    }
+
+    /// Returns the milliseconds until the replica receives the message.
+    pub fn charge_receiver(&self, resources: &mut Resources, now_ms: u64, cost: MessageCost) -> u64 {
+        let (now_us, transfer_us) = (now_ms * 1000, self.compute_transfer_us(resources, cost));
+        let downloaded_us = reserve_time(&mut resources.downlink_us, now_us, transfer_us);
+        let verification_us =
+            cost.signature_count.min(1) * self.signature_us + cost.signature_count * self.batched_signature_us;
+        let end_us = if cost.is_bulk {
+            resources.traffic.received_bulk_count += 1;
+            let read_us = reserve_time(&mut resources.message_core_us, now_us, self.message_us).max(downloaded_us);
+            reserve_time(&mut resources.transaction_core_us, read_us, verification_us)
+        } else {
+            resources.traffic.received_control_count += 1;
+            reserve_time(&mut resources.message_core_us, now_us, self.message_us + verification_us)
+        };
+        end_us / 1000 - now_ms
+    }
+}

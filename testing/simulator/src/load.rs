@@ -1,0 +1,105 @@
+//! A steady open-loop load, and the latency and traffic that it causes.
+
+use std::ops::Range;
+
+use qledger_replica::Event;
+use qledger_types::{Height, Outputs, Reference};
+use rustc_hash::FxHashMap;
+
+use crate::Checked;
+use crate::cost_model::Traffic;
+use crate::node::NodeIndex;
+use crate::world::{Task, World};
+
+#[derive(Debug, Clone)]
+pub struct Load {
+    pub transfers_per_second: u64,
+    pub period_ms: Range<u64>,
+    /// Each millisecond's transfers enter at a random one of these. No client resends.
+    pub entry_nodes: Vec<usize>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct LoadReport {
+    /// From the submission until the entry node finalizes the transfer. `u64::MAX` if it never does.
+    pub p50_ms: u64,
+    pub p99_ms: u64,
+    pub max_ms: u64,
+    /// Means over the nodes, during the load.
+    pub control_messages_per_second: u64,
+    pub bulk_messages_per_second: u64,
+    pub mean_upload_bytes_per_second: u64,
+    pub max_upload_bytes_per_second: u64,
+}
+
+#[derive(Default)]
+pub struct LoadRecorder {
+    /// The entry node and submission time of each transfer that no block includes yet.
+    submissions: FxHashMap<Reference, (NodeIndex, u64)>,
+    /// The submission times of the included transfers, until their entry node finalizes that height.
+    included: FxHashMap<(Height, NodeIndex), Vec<u64>>,
+    recorded_height: Height,
+    latencies_ms: Vec<u64>,
+    submitted_count: usize,
+    /// Of each node, during the load.
+    traffic: Vec<Traffic>,
+}
+
+impl LoadRecorder {
+    pub fn record_commit(&mut self, node: NodeIndex, height: Height, outputs: &Outputs, now_ms: u64) {
+        if height > self.recorded_height {
+            self.recorded_height = height;
+            for receipt in outputs.get_receipts() {
+                if let Some((entry_node, time_ms)) = self.submissions.remove(&receipt.reference) {
+                    self.included.entry((height, entry_node)).or_default().push(time_ms);
+                }
+            }
+        }
+        let times_ms = self.included.remove(&(height, node)).unwrap_or_default();
+        self.latencies_ms.extend(times_ms.into_iter().map(|time_ms| now_ms - time_ms));
+    }
+
+    pub fn build_report(&mut self, load: &Load) -> LoadReport {
+        self.latencies_ms.sort_unstable();
+        let get_percentile_ms = |percent: usize| {
+            self.latencies_ms.get(self.submitted_count.saturating_sub(1) * percent / 100).copied().unwrap_or(u64::MAX)
+        };
+        let duration_ms = load.period_ms.end - load.period_ms.start;
+        let list_rates = |get_count: fn(&Traffic) -> u64| {
+            self.traffic.iter().map(move |traffic| get_count(traffic) * 1000 / duration_ms)
+        };
+        let compute_mean = |get_count| list_rates(get_count).sum::<u64>() / self.traffic.len().max(1) as u64;
+        LoadReport {
+            p50_ms: get_percentile_ms(50),
+            p99_ms: get_percentile_ms(99),
+            max_ms: get_percentile_ms(100),
+            control_messages_per_second: compute_mean(|traffic| traffic.received_control_count),
+            bulk_messages_per_second: compute_mean(|traffic| traffic.received_bulk_count),
+            mean_upload_bytes_per_second: compute_mean(|traffic| traffic.sent_bytes),
+            max_upload_bytes_per_second: list_rates(|traffic| traffic.sent_bytes).max().unwrap_or(0),
+        }
+    }
+}
+
+impl World {
+    pub fn submit_load(&mut self) -> Checked {
+        let Some(Load { transfers_per_second, period_ms, entry_nodes }) = &self.scenario.load else { return Ok(()) };
+        if self.now_ms == period_ms.start || self.now_ms == period_ms.end {
+            self.load_recorder.traffic =
+                self.nodes.iter_mut().map(|node| std::mem::take(&mut node.resources.traffic)).collect();
+        }
+        if self.now_ms == period_ms.end {
+            return Ok(());
+        }
+        let node = entry_nodes[self.rng.usize(..entry_nodes.len())];
+        let indexes = transfers_per_second * self.now_ms / 1000..transfers_per_second * (self.now_ms + 1) / 1000;
+        let transactions: Vec<_> = indexes.map(|_| self.clients.build_transaction()).collect();
+        let recorder = &mut self.load_recorder;
+        recorder.submitted_count += transactions.len();
+        recorder
+            .submissions
+            .extend(transactions.iter().map(|transaction| (transaction.body.reference, (node, self.now_ms))));
+        self.schedule_task(1, Task::SubmitLoad);
+        self.step_node(node, Event::Intake(transactions[..].into()))
+    }
+}

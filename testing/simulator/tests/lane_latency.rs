@@ -1,0 +1,62 @@
+//! What a faulty lane owner or relay costs other validators' clients, under the cost model (C27 to C30).
+
+use qledger_simulator::{Behavior, Counter, Outcome, Scenario, ScriptedFault, run_scenario};
+
+/// Every lane is active once during the load.
+const VALIDATOR_COUNT: usize = 20;
+const LOAD_MS: u64 = 20_000;
+const FAULTY_NODE: usize = 0;
+/// With one-second blocks and no fault, no transfer takes longer than this.
+const FAULT_FREE_MAX_MS: u64 = 1300;
+
+fn run_with_fault(configure_scenario: impl Fn(&mut Scenario, u64)) -> Outcome {
+    let mut scenario = Scenario::build_loaded(0, VALIDATOR_COUNT, 1000, LOAD_MS);
+    let load = scenario.load.as_mut().unwrap();
+    load.entry_nodes.retain(|node| *node != FAULTY_NODE);
+    let start_ms = load.period_ms.start;
+    configure_scenario(&mut scenario, start_ms);
+    let outcome = run_scenario(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    println!("{:?}", outcome.load_report);
+    outcome
+}
+
+#[test]
+fn fault_free_network_neither_fetches_nor_repeats() {
+    let outcome = run_with_fault(|_, _| {});
+    assert!(outcome.load_report.max_ms < FAULT_FREE_MAX_MS);
+    let counters = [Counter::DuplicateSkipped, Counter::TipsReported, Counter::BatchesServed];
+    assert_eq!(counters.map(|counter| outcome.coverage.get_count(counter)), [0; 3]);
+}
+
+#[test]
+fn withholding_owner_and_relay_costs_at_most_one_block() {
+    for behavior in [Behavior::WithholdLane, Behavior::ForkLane, Behavior::SendToFew, Behavior::SendToNobody] {
+        let outcome =
+            run_with_fault(|scenario, _| (scenario.byzantine, scenario.behaviors) = ([0].into(), vec![behavior]));
+        let get_count = |counter| outcome.coverage.get_count(counter);
+        assert!(get_count(Counter::WithheldBatch) + get_count(Counter::ForkedBatch) > 10, "{behavior:?}");
+        assert!(outcome.load_report.max_ms < FAULT_FREE_MAX_MS + 1000, "{behavior:?}");
+    }
+}
+
+#[test]
+fn slow_or_paused_validator_keeps_p99_under_1600_ms() {
+    let node = FAULTY_NODE;
+    let faults = [
+        (LOAD_MS, ScriptedFault::SlowDisk { node }),
+        // Half of the load's bytes, as 10 Mbit/s is of 15,000 transfers per second.
+        (LOAD_MS, ScriptedFault::SetLink { node, bytes_per_second: Some(90_000) }),
+        (100, ScriptedFault::Pause { node, duration_ms: 90 }),
+        (LOAD_MS, ScriptedFault::Pause { node, duration_ms: LOAD_MS }),
+    ];
+    for (interval_ms, fault) in faults {
+        let outcome = run_with_fault(|scenario, start_ms| {
+            // With this stake it is never the proposer, which these rules do not cover.
+            scenario.stakes[node].1 = 1;
+            let times_ms = (start_ms..start_ms + LOAD_MS).step_by(interval_ms as usize);
+            scenario.script = times_ms.map(|time_ms| (time_ms, fault.clone())).collect();
+        });
+        assert!(outcome.load_report.p99_ms < 1600, "{fault:?}");
+    }
+}
