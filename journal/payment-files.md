@@ -77,3 +77,15 @@ of 20 to 27. The file has 1M rows from one sender, with an ordinary Ed25519 key.
 | `audit` with `paged` | 2.4 s | 9.8 s |
 
 The journal takes 228 bytes per row.
+
+Those figures are for rule version 1. Under version 2, with the same shape of network and file, a test key, a build at opt-level 1 and a load
+average of 15 to 25, so not comparable:
+
+| Step | Wall time | Client CPU |
+|---|---|---|
+| 10 rows, three runs: one block for the marker, and one for the rows | 1.5, 2.0 and 2.0 s | 0.08 s at most |
+| 1M rows | 19.9 s | 24.3 s |
+| Again, with the journal | 7.0 s | 7.0 s |
+| A copy, without a journal or client state | 12.9 s | 26.8 s |
+
+That journal takes 88 bytes per row.

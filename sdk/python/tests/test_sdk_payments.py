@@ -23,6 +23,7 @@ from qledger import (
     Leg,
     Mismatch,
     OpenMemberAccount,
+    OutcomeUnknown,
     Payment,
     Post,
     Receipt,
@@ -35,6 +36,8 @@ from qledger import (
     Void,
 )
 from qledger.devnet import Devnet
+from qledger.payments import PaymentList, PaymentStatus
+from qledger.transport import Node
 
 
 @pytest.fixture(scope="module")
@@ -144,3 +147,20 @@ def test_group_of_two_signers_settles_once(devnet: Devnet, client: Client, tmp_p
     reasons = [outcome.receipt.reason for outcome in failed if isinstance(outcome, Rejected)]
     assert reasons == ["group_failed", "group_failed", "insufficient_funds"]
     assert client.get_account(first).balance == 14
+
+
+def test_one_node_with_the_history_suffices(devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    account, key = devnet.open_funded_account(10)
+    receipt, post_json = send_twice(client, key, account, Transfer(1, 5)), Node.post_json
+
+    def hide_history(node: Node, path: str, body: bytes, schema: type[PaymentList]) -> PaymentList:
+        answer = post_json(node, path, body, schema)
+        pruned = PaymentList([PaymentStatus(status.height, receipt.height + 1, None) for status in answer.payments])
+        return answer if node.url == devnet.urls[-1] else pruned
+
+    monkeypatch.setattr(Node, "post_json", hide_history)
+    payment = Payment(account, receipt.reference, Transfer(1, 5))
+    assert client.send_payment(key, payment) == Settled(receipt)
+    with Client(devnet.genesis, devnet.urls[:-1]) as pruned_client:
+        outcome = pruned_client.send_payment(key, payment)
+    assert isinstance(outcome, OutcomeUnknown) and "archive node" in outcome.reason

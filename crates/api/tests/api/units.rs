@@ -7,6 +7,7 @@ use qledger_schema::{Outcome, Refusal};
 use qledger_types::*;
 
 use crate::fixture::*;
+use crate::lying_node::{replace_field, start_lying_node};
 
 fn build_transfer(from: AccountId, key_id: AccountId, amount: u8) -> TransactionBody {
     let (id, key) = (PaymentId { from, reference: Reference([amount; 16]) }, derive_key(key_id).get_public_key());
@@ -91,4 +92,22 @@ async fn new_client_signs_and_submits_without_the_read_barrier() {
     let client = node.build_client(&[&api], LONG_WAIT);
     let (outcome, ()) = tokio::join!(client.submit_transaction(&transaction), node.finalize_intake(1));
     assert!(matches!(outcome, TransactionOutcome::Executed(_)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn reference_is_not_signed_unless_a_node_has_its_history() {
+    let node = TestNode::with_rules(Rules::default());
+    let archive = node.serve_api().await;
+    let pruned = start_lying_node(&archive, |_, body| replace_field(body, "/payments/0/known_from", 5.into())).await;
+    let payment = qledger_client::Payment::new(1, Reference::ZERO, Action::Transfer { to: 2, amount: 5 });
+    let client = node.build_client(&[&pruned], LONG_WAIT);
+    let outcome = client.send_payment(&payment, std::sync::Arc::new(derive_key(1))).await;
+    assert!(
+        matches!(&outcome, TransactionOutcome::Unknown { reason } if reason.contains("from height 5")),
+        "{outcome:?}"
+    );
+    assert!(node.intake.lock().is_empty());
+    client.find_payment(payment.id, Some(3)).await.unwrap_err();
+    client.find_payment(payment.id, Some(4)).await.unwrap();
+    node.build_client(&[&pruned, &archive], LONG_WAIT).find_payment(payment.id, None).await.unwrap();
 }
