@@ -19,7 +19,7 @@ pub const RECEIPT_PROOF_VERSION: u16 = 1;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
-    #[error("the proof's version is {0}, expected {RECEIPT_PROOF_VERSION}")]
+    #[error("the proof's version is {0}, which this program does not know")]
     Version(u16),
     #[error("the proof is for chain {actual}, but the genesis is that of chain {expected}")]
     WrongChain { actual: Hash, expected: Hash },

@@ -39,6 +39,11 @@ impl ChainState {
         self.chain.lock().get_head()
     }
 
+    /// The verified membership of an epoch up to the head's.
+    pub fn get_epoch_membership(&self, epoch: u64) -> Result<std::sync::Arc<qledger_types::Membership>, ProofError> {
+        Ok(self.chain.lock().build_verifier(epoch)?.membership)
+    }
+
     /// Checks that `certified` is in the history that leads to the head.
     pub fn confirm_header(&self, certified: &CertifiedHeader) -> Result<(), ClientError> {
         let check_header = |chain: &VerifiedChain| {

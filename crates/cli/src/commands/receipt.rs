@@ -20,6 +20,9 @@ pub struct Arguments {
     /// Save the receipt with its proof, for `qledger verify`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Include every membership change, for a reader who can reach no node
+    #[arg(long, requires = "output")]
+    with_transitions: bool,
     /// How long to try, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
@@ -45,7 +48,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
         print_receipt_fields(&receipt);
         if let Some(file) = &proof_file {
-            save_proof(&client, &receipt, file)
+            save_proof(&client, &receipt, file, arguments.with_transitions)
                 .await
                 .with_exit_status(OUTPUT_FAILURE_STATUS, "the proof was not saved")?;
             print_line!("Saved the proof to {}", file.get_path().display());

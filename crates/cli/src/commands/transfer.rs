@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use qledger_client::{Client, Payment, ReceiptProof, TransactionOutcome};
+use qledger_client::{Client, Payment, PaymentProof, ReceiptProof, TransactionOutcome};
 use qledger_schema::{Amount, ReceiptView, TransactionRequest};
 use qledger_types::{AccountId, Action, Transaction};
 
@@ -77,9 +77,29 @@ fn load_transaction(client: &Client, path: &Path) -> Result<Transaction> {
 
 /// An earlier proof may be replaced, because an archive node can serve it again.
 pub fn prepare_proof_file(path: &Path) -> Result<OutputFile> {
-    OutputFile::prepare_json(path, |_: ReceiptProof| true)
+    OutputFile::prepare_json(path, |_: ProofFile| true)
 }
 
-pub async fn save_proof(client: &Client, receipt: &ReceiptView, file: &OutputFile) -> Result<()> {
-    file.write_json(&client.get_receipt_proof(&receipt.id).await?.context("no node serves its proof")?)
+pub async fn save_proof(
+    client: &Client,
+    receipt: &ReceiptView,
+    file: &OutputFile,
+    with_transitions: bool,
+) -> Result<()> {
+    let proof = client.get_receipt_proof(&receipt.id).await?.context("no node serves its proof")?;
+    file.write_json(&match PaymentProof::from_receipt_proof(&proof) {
+        Some(private) if with_transitions => {
+            ProofFile::Payment(PaymentProof { transitions: proof.transitions, ..private })
+        }
+        Some(private) => ProofFile::Payment(private),
+        None => ProofFile::Receipt(proof),
+    })
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(untagged)]
+enum ProofFile {
+    Payment(PaymentProof),
+    /// For a block under rule version 1.
+    Receipt(ReceiptProof),
 }

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use qledger_client::{EvidenceProof, ReceiptProof, derive_membership};
+use qledger_client::{ChainState, EvidenceProof, PaymentProof, ReceiptProof, StateLocation, derive_membership};
 use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_schema::ReceiptView;
-use qledger_types::{CertifiedHeader, Genesis, MembershipTransition};
+use qledger_types::{CertifiedHeader, Genesis, Membership, MembershipTransition};
 
 use super::evidence::describe_evidence;
 use crate::connection::NetworkArguments;
@@ -27,7 +27,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let (network, name) = (&arguments.network, arguments.file.display());
     let genesis = network.load_genesis()?;
     let document: serde_json::Value = read_json(&arguments.file)?;
-    let result = if document.get("receipt").is_some() {
+    let result = if document.get("balances_digest").is_some() {
+        verify_payment(network, &genesis, &read_json(&arguments.file)?)
+    } else if document.get("receipt").is_some() {
         verify_receipt(network, &genesis, &read_json(&arguments.file)?)
     } else if document.get("evidence").is_some() {
         verify_evidence(network, &genesis, &read_json(&arguments.file)?)
@@ -67,10 +69,32 @@ fn verify_evidence(network: &NetworkArguments, genesis: &Genesis, proof: &Eviden
 fn verify_receipt(network: &NetworkArguments, genesis: &Genesis, proof: &ReceiptProof) -> Result<()> {
     let receipt = proof.verify(genesis)?;
     let trusted_header = confirm_proof(network, genesis, &proof.transitions, &proof.certified)?;
-    print_receipt_fields(&receipt);
-    let CertifiedHeader { header, certificate } = &proof.certified;
-    let membership = derive_membership(genesis, &proof.transitions, header.membership_epoch)?;
-    let evaluation = evaluate_quorum(&membership, certificate.list_votes().map(|vote| Voter::from(&vote.content)));
+    let membership = derive_membership(genesis, &proof.transitions, proof.certified.header.membership_epoch)?;
+    print_verified(&receipt, &proof.certified, &membership, &trusted_header)
+}
+
+fn verify_payment(network: &NetworkArguments, genesis: &Genesis, proof: &PaymentProof) -> Result<()> {
+    let (certified, epoch) = (proof.get_certified(), proof.header.membership_epoch);
+    let trusted_header = confirm_proof(network, genesis, &proof.transitions, &certified);
+    // Confirming the header has stored the memberships that the proof leaves out.
+    let membership = derive_membership(genesis, &proof.transitions, epoch).or_else(|_| {
+        ChainState::open(genesis, &StateLocation::User)?
+            .get_epoch_membership(epoch)
+            .context("give --node URL, or ask for a proof from `qledger receipt --with-transitions`")
+    })?;
+    let receipt = proof.verify(genesis.compute_chain_id(), &membership)?;
+    print_verified(&receipt, &certified, &membership, &trusted_header?)
+}
+
+fn print_verified(
+    receipt: &ReceiptView,
+    certified: &CertifiedHeader,
+    membership: &Membership,
+    trusted_header: &str,
+) -> Result<()> {
+    print_receipt_fields(receipt);
+    let CertifiedHeader { header, certificate } = certified;
+    let evaluation = evaluate_quorum(membership, certificate.list_votes().map(|vote| Voter::from(&vote.content)));
     let format_stake = |stake| format_share(stake, evaluation.total_stake);
     let time = jiff::Timestamp::from_millisecond(header.time_ms.try_into()?)?;
     let (signer_count, share) = (certificate.endorsements.len(), format_stake(evaluation.voted_stake));

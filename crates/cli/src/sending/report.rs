@@ -46,7 +46,7 @@ impl Report {
     /// The exit status must describe the payment, so a failure is only reported.
     pub async fn write_proof(&self, client: &Client, receipt: &ReceiptView) {
         if let Some(file) = &self.proof_file
-            && let Err(error) = save_proof(client, receipt, file).await
+            && let Err(error) = save_proof(client, receipt, file, false).await
         {
             let advice = format!("the receipt was not saved; use `qledger receipt {} --output FILE`", receipt.id);
             report_output_failure(&error.context(advice));

@@ -51,14 +51,21 @@ fn joining_validator_is_needed_for_finality_and_clients_verify_from_genesis() {
     let membership = workspace.run_for_json("membership list");
     assert_eq!([&membership["epoch"], &membership["parameters"]["block_interval_ms"]], [6, 120]);
 
+    let short_proof: serde_json::Value = serde_json::from_str(&workspace.read_file("late.json")).unwrap();
+    assert_eq!((short_proof.get("transitions"), short_proof["receipt"].get("from_balance")), (None, None));
+    let id = short_proof["receipt"]["id"].as_str().unwrap();
+    workspace.run_command(&format!("receipt {id} --output whole.json --with-transitions"));
     let trusted_header = workspace.run_command("header");
     devnet.stop_all().unwrap();
     workspace.run_command("verify early.json");
     assert!(workspace.run_command("verify late.json").contains("certified by 3 validators"));
-    let mut proof: serde_json::Value = serde_json::from_str(&workspace.read_file("late.json")).unwrap();
+    let mut proof: serde_json::Value = serde_json::from_str(&workspace.read_file("whole.json")).unwrap();
+    let verify_offline = format!("verify whole.json --trusted-header 0:{}", proof["chain_id"].as_str().unwrap());
+    std::fs::rename(workspace.get_path("state"), workspace.get_path("hidden-state")).unwrap();
+    workspace.run_command(&verify_offline);
     proof["transitions"].as_array_mut().unwrap().remove(0);
-    workspace.write_file("late.json", &proof.to_string());
-    workspace.assert_failure("verify late.json", 1, "NOT valid");
+    workspace.write_file("whole.json", &proof.to_string());
+    workspace.assert_failure(&verify_offline, 1, "NOT valid");
 
     for executor in ["flat", "sharded", "paged", "tree"] {
         let report = workspace
