@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use qledger_quorum::{Voter, evaluate_quorum, is_supermajority};
 use qledger_types::{
-    Block, Certificate, Choice, DisputedBlock, Hash, Height, Membership, Phase, Proposal, Round, RoundCertificate,
-    Signed, Timeout, ValidBlock, ValidatorId, Vote,
+    Block, Certificate, Choice, DisputedBlock, Hash, Height, ImplementationSet, Membership, Phase, Proposal, Round,
+    RoundCertificate, Signed, Timeout, ValidBlock, ValidatorId, Vote,
 };
 
 use crate::round_votes::{PhaseCount, RoundVotes};
@@ -102,6 +102,18 @@ impl VoteKeeper {
         self.decision.as_ref()
     }
 
+    /// The decision, or else the current round's prevote quorum.
+    pub fn get_latest_certificate(&self) -> Option<&Certificate> {
+        self.get_decision().or_else(|| self.get_tally(self.get_round(), Phase::Prevote)?.get_certificate())
+    }
+
+    /// Whether a third of the stake has voted `nil` or timed out in one phase of the current round.
+    pub fn has_nil_third(&self) -> bool {
+        [Phase::Prevote, Phase::Precommit]
+            .into_iter()
+            .any(|phase| self.count_phase(self.get_round(), phase).has_nil_third)
+    }
+
     /// Records the first proposal of a round. `block` is `None` if it is invalid.
     pub fn add_proposal(
         &mut self,
@@ -145,6 +157,39 @@ impl VoteKeeper {
     pub fn report_prevote(&mut self, vote: &Vote) {
         if vote.phase == Phase::Prevote && vote.choice != Choice::Nil {
             self.rounds.entry(vote.round).or_default().reported_prevotes.insert(vote.validator, vote.clone());
+        }
+    }
+
+    /// By validator id, the attested set of each reported prevote for the decision, or else an empty set.
+    pub fn list_prevoters(&self) -> Vec<ImplementationSet> {
+        let find_attested = |validator| {
+            let decision = self.decision.as_ref()?;
+            let prevote = self.rounds.get(&decision.round)?.reported_prevotes.get(&validator)?;
+            (prevote.choice == Choice::Value(decision.value)).then_some(prevote.attested)
+        };
+        (0..)
+            .take(self.membership.validators.len())
+            .map(|validator| find_attested(validator).unwrap_or_default())
+            .collect()
+    }
+
+    /// Adds a collector's [`Self::list_prevoters`] to the reports. It replaces no prevote that this node has received.
+    pub fn report_prevoters(&mut self, prevoters: &[ImplementationSet]) {
+        let Some(&Certificate { height, round, value, .. }) = self.decision.as_ref() else { return };
+        let (phase, choice) = (Phase::Prevote, Choice::Value(value));
+        let reported = &mut self.rounds.entry(round).or_default().reported_prevotes;
+        for (validator, attested) in (0..).zip(prevoters.iter().copied()) {
+            if self.membership.get_active(validator).is_some_and(|member| attested.contains(member.implementation)) {
+                reported.entry(validator).or_insert(Vote {
+                    height,
+                    round,
+                    phase,
+                    choice,
+                    validator,
+                    attested,
+                    declaration: None,
+                });
+            }
         }
     }
 

@@ -1,9 +1,12 @@
 //! The current height's rounds: what to propose and sign, and which messages to repeat (C7 to C15).
 
 mod certificates;
+mod collectors;
 mod inbound;
 mod reports;
+mod subscribers;
 mod vote_queue;
+mod vote_routing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,7 +21,10 @@ use qledger_types::{
 };
 
 use self::certificates::{CertificateRequests, Stored};
+pub use self::collectors::list_collectors;
+use self::subscribers::Subscribers;
 use self::vote_queue::VoteQueue;
+use self::vote_routing::VoteRouting;
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
 use crate::{InvalidInput, Report, Stage, Timer, VoteSummary};
@@ -63,6 +69,8 @@ enum OwnProposal {
 pub(crate) struct Consensus {
     votes: VoteKeeper,
     vote_queues: BTreeMap<Phase, VoteQueue>,
+    routing: VoteRouting,
+    subscribers: BTreeMap<Height, Subscribers>,
     machine: RoundMachine,
     /// The proposers of the current and the next round.
     proposers: [ValidatorId; 2],
@@ -91,6 +99,8 @@ impl Consensus {
         Self {
             votes: VoteKeeper::new(context.get_height(), Arc::clone(context.get_membership())),
             vote_queues: BTreeMap::new(),
+            routing: VoteRouting::default(),
+            subscribers: BTreeMap::new(),
             machine: RoundMachine::new(timeouts),
             proposers: [0; 2],
             own_proposal: OwnProposal::Absent,
@@ -142,6 +152,9 @@ impl Consensus {
     pub fn start_height(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.votes.get_height() != context.get_height() {
             self.verify_all_queued_votes(context);
+            self.publish_certificate(context, outbox);
+            self.subscribers = self.subscribers.split_off(&context.tip.height);
+            self.broadcast_dissenting_votes(outbox);
             let votes = VoteKeeper::new(context.get_height(), Arc::clone(context.get_membership()));
             let finished = std::mem::replace(&mut self.votes, votes);
             self.archive_votes(finished);
@@ -151,6 +164,7 @@ impl Consensus {
         let delay_ms = context.tip.time_ms.saturating_add(interval_ms).saturating_sub(context.now.unix_ms);
         let due_ms = context.now.monotonic_ms.saturating_add(delay_ms.min(interval_ms));
         self.machine.start_height(context.now.monotonic_ms, due_ms, context.tip.time_ms);
+        self.routing.start_height(context, outbox);
         self.received_certificate = None;
         self.restore_certificates(context);
         self.start_round(context, outbox);
@@ -165,6 +179,7 @@ impl Consensus {
         certificate: Arc<RoundCertificate>,
     ) -> Option<(Value, Evaluation)> {
         self.verify_all_queued_votes(context);
+        self.routing.leave_round(outbox);
         let (round, support) = (self.get_round(), self.evaluate_own_prevote(context));
         let is_deadlocked = self.machine.enter_round(&mut self.votes, environment, certificate);
         outbox.push_report(Report::RoundFailed { height: context.get_height(), round, is_deadlocked });
@@ -243,6 +258,18 @@ impl Consensus {
         Request::SignProposal(Proposal { height, round: self.get_round(), proposer: self.proposers[0], block_hash })
     }
 
+    /// Counts the queued votes that matter, sends a new certificate to the subscribers, and pursues an overdue one.
+    pub fn advance_votes(&mut self, context: &Context, outbox: &mut Outbox, environment: &impl Environment) {
+        self.verify_decisive_votes(context);
+        self.publish_certificate(context, outbox);
+        let proposal = self.votes.get_proposal(self.get_round());
+        self.await_certificate(
+            context,
+            outbox,
+            proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash)),
+        );
+    }
+
     /// Returns the next step of the round. `declaration` is the own swap that no block has recorded yet.
     pub fn poll_action(
         &mut self,
@@ -278,7 +305,7 @@ impl Consensus {
     }
 
     /// Sends the signed proposal, unless its round has ended. Returns whether it did.
-    pub fn send_own_proposal(&mut self, outbox: &mut Outbox, proposal: &Signed<Proposal>) -> bool {
+    pub fn send_own_proposal(&mut self, context: &Context, outbox: &mut Outbox, proposal: &Signed<Proposal>) -> bool {
         let OwnProposal::Requested(block, justification) = &self.own_proposal else { return false };
         if (proposal.height, proposal.round) != (self.votes.get_height(), self.votes.get_round()) {
             return false;
@@ -286,6 +313,8 @@ impl Consensus {
         let (block, justification) = (Arc::clone(block), justification.clone());
         self.votes.add_proposal(proposal.clone(), Some(Arc::clone(&block)), justification.clone());
         let message = Message::Proposal { proposal: proposal.clone(), block, justification };
+        // K4: the collectors relay it while the broadcast is still being sent.
+        self.routing.send_to_collectors(context, outbox, &message);
         outbox.broadcast_message(message.clone());
         outbox.report_stage(proposal.height, Stage::ProposalReceived);
         self.own_proposal = OwnProposal::Sent(Box::new(message));
@@ -293,8 +322,14 @@ impl Consensus {
     }
 
     /// Sends and counts the signed vote. `proposal` is the one that a prevote carries (C21).
-    pub fn send_own_vote(&mut self, outbox: &mut Outbox, vote: Signed<Vote>, proposal: Option<Signed<Proposal>>) {
-        outbox.broadcast_message(Message::Vote { vote: vote.clone(), proposal });
+    pub fn send_own_vote(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        vote: Signed<Vote>,
+        proposal: Option<Signed<Proposal>>,
+    ) {
+        self.route_own_vote(context, outbox, &vote, Message::Vote { vote: vote.clone(), proposal });
         if !std::mem::replace(&mut self.has_voted, true) {
             outbox.push_report(Report::FirstVote { height: vote.height });
         }

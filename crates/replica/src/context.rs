@@ -41,6 +41,11 @@ impl Context {
         self.tip.height.saturating_add(1)
     }
 
+    /// Whether this node sends its votes to collectors (`spec/collectors.md`).
+    pub fn uses_collectors(&self) -> bool {
+        self.validator.is_some() && self.peers.count_members() as u64 > self.settings.max_direct_voters
+    }
+
     /// The time without a block from which finality counts as halted.
     pub fn get_halt_age_ms(&self) -> u64 {
         let interval_ms = u64::from(self.get_membership().parameters.block_interval_ms);

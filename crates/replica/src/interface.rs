@@ -19,6 +19,9 @@ pub struct Settings {
     pub base_timeout_ms: u64,
     /// The cap on both timeouts as they grow.
     pub max_timeout_ms: u64,
+    /// Up to this many validators, each sends its votes to all others. Larger networks use vote collectors
+    /// (`journal/votes.md`).
+    pub max_direct_voters: u64,
     /// The cap on how far a block's time may be behind the local clock at its prevote (C8).
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
@@ -48,6 +51,7 @@ impl Default for Settings {
         Self {
             base_timeout_ms: 500,
             max_timeout_ms: 4000,
+            max_direct_voters: 32,
             clock_tolerance_ms: 10_000,
             backlog_limit: 30_000_000,
             seal_interval_ms: None,

@@ -31,6 +31,7 @@ mod timers;
 mod upgrades;
 mod verified;
 
+pub use consensus::list_collectors;
 pub use fork_detector::ForkSearch;
 pub use interface::*;
 use invalid_input::InvalidInput;

@@ -123,6 +123,11 @@ impl Peers {
         self.connected.get_mut(key)
     }
 
+    /// The number of active validators, connected or not.
+    pub fn count_members(&self) -> usize {
+        self.validator_ids.len()
+    }
+
     pub fn get_validator_id(&self, key: &PublicKey) -> Option<ValidatorId> {
         self.validator_ids.get(key).copied()
     }

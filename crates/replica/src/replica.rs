@@ -25,6 +25,7 @@ use crate::peers::Peers;
 use crate::read_barrier::{ReadBarrier, SigningPosition};
 use crate::recovery::Recovery;
 use crate::round_trips::{RoundTrips, receive_probe};
+use crate::round_environment::RoundEnvironment;
 use crate::signing::{Purpose, SignerClient};
 use crate::timers::Timers;
 use crate::upgrades::Upgrades;
@@ -51,6 +52,8 @@ pub struct Replica {
     has_new_round: bool,
     /// The value of `PeerStatus::is_diverged` that the peers were last sent.
     was_diverged: bool,
+    /// The earliest time at which a lag prompts the next status broadcast.
+    next_lag_status_ms: u64,
 }
 
 impl Replica {
@@ -84,6 +87,7 @@ impl Replica {
             round_trips: RoundTrips::default(),
             has_new_round: false,
             was_diverged: false,
+            next_lag_status_ms: 0,
             context,
             outbox,
         };
@@ -249,7 +253,8 @@ impl Replica {
                     .into_iter()
                     .for_each(|(peer, message)| self.receive_message(peer, message));
             }
-            self.consensus.verify_decisive_votes(&self.context);
+            let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
+            self.consensus.advance_votes(&self.context, &mut self.outbox, &environment);
             self.route_findings();
             self.advance_execution();
             if !(self.advance_finality() || self.advance_round()) {

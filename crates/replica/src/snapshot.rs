@@ -7,7 +7,7 @@ use qledger_signer::State;
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
 /// A node this many heights behind the network reports that it is syncing.
-const SYNCING_LAG: u64 = 3;
+pub(crate) const SYNCING_LAG: u64 = 3;
 
 fn compute_finality_age_ms(replica: &Replica, now: Now) -> u64 {
     let tip = &replica.context.tip;

@@ -10,6 +10,7 @@ pub enum Timer {
     // Consensus and recovery.
     RoundStep,
     RoundRepeat,
+    VoteFallback,
     CertificateRequest,
     RecoveryQuery,
     RecoveryWait,

@@ -103,6 +103,7 @@ pub enum Message {
     RelayedBatch(crate::RelayedBatch),
     Lane(crate::LaneMessage),
     Probe(crate::Probe),
+    Collector(crate::CollectorMessage),
 }
 
 impl Message {

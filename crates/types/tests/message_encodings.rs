@@ -83,6 +83,11 @@ fn list_consensus_messages() -> Vec<Message> {
         Message::Valid(ValidBlock { block: build_block(), certificate: build_certificate(Phase::Prevote) }),
         Message::Operation(build_operation()),
         Message::Timeout(timeout),
+        Message::Collector(CollectorMessage::Subscribe { height: HEIGHT, rank: 2 }),
+        Message::Collector(CollectorMessage::Collected(Arc::new(CollectedVotes {
+            certificate: build_certificate(Phase::Precommit),
+            prevoters: vec![ImplementationSet(0), ImplementationSet(5)],
+        }))),
         Message::CertificateRequest { height: HEIGHT },
         Message::RoundCertificate(Arc::new(RoundCertificate { height: HEIGHT, round: ROUND, exits })),
         Message::Disputed(Arc::new(DisputedBlock { block: build_block(), round: ROUND, prevotes })),

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use qledger_registry::build_header;
 use qledger_replica::Event;
 use qledger_types::{
-    Batch, Block, Choice, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message, Outputs, PeerStatus,
-    Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, RelayedBatch, Round, Signable, Timeout, ValidatorId,
-    Vote,
+    Batch, Block, Choice, CollectorMessage, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message,
+    Outputs, PeerStatus, Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, RelayedBatch, Round, Signable,
+    Timeout, ValidatorId, Vote,
 };
 use rustc_hash::FxHashMap;
 
@@ -168,6 +168,7 @@ impl World {
             }
             return;
         }
+        let message = &self.forge_certificate(message).unwrap_or_else(|| Rc::clone(message));
         let is_colluding_vote =
             matches!(**message, Message::Vote { .. }) && self.adversary.has_behavior(Behavior::Collude);
         let altered = self.alter_message(node, message);
@@ -185,9 +186,30 @@ impl World {
         }
     }
 
+    /// Half of the time, a published certificate with a value that nobody signed.
+    fn forge_certificate(&mut self, message: &Message) -> Option<Rc<Message>> {
+        let Message::Collector(CollectorMessage::Collected(collected)) = message else { return None };
+        if !self.adversary.has_behavior(Behavior::CorruptCollector) || self.rng.bool() {
+            return None;
+        }
+        self.coverage.increment_count(Counter::ForgedCertificate);
+        let mut forged = Arc::clone(collected);
+        Arc::make_mut(&mut forged).certificate.value.result.state_root = Hash::ZERO;
+        Some(Rc::new(Message::Collector(CollectorMessage::Collected(forged))))
+    }
+
     /// What the second side receives instead of `message`.
     fn alter_message(&mut self, node: NodeIndex, message: &Rc<Message>) -> Option<Rc<Message>> {
         let altered = match &**message {
+            Message::Proposal { proposal, .. } if proposal.proposer != self.nodes[node].validator => {
+                return (!self.adversary.has_behavior(Behavior::CorruptCollector)).then(|| Rc::clone(message));
+            }
+            Message::Collector(CollectorMessage::Collected(_))
+                if self.adversary.has_behavior(Behavior::CorruptCollector) =>
+            {
+                self.coverage.increment_count(Counter::WithheldCertificate);
+                return None;
+            }
             Message::Proposal { proposal, block, .. } => self.alter_proposal(node, proposal, block),
             Message::Batch(batch) | Message::RelayedBatch(RelayedBatch { batch, .. }) => {
                 let header = batch.get_header();

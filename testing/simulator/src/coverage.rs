@@ -27,6 +27,9 @@ define_counters! {
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
     WithheldCutProposed, FutureRoundFlood, LaneFlood, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
+    WithheldCertificate, ForgedCertificate,
+    // Vote collectors.
+    VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed,
     // Reads.
     ReadAnswered, ReadAnsweredDuringHalt, ReadCutOff, ReadUndecided,
     // Protocol branches.

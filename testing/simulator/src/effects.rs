@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qledger_replica::{Effect, Event, Report, StoredCertificate};
-use qledger_types::{Batch, Hash, Message, PublicKey, RelayedBatch};
+use qledger_types::{Batch, Choice, Hash, Message, PublicKey, RelayedBatch};
 
 use crate::node::{Input, NodeIndex};
 use crate::world::{World, trace};
@@ -172,6 +172,8 @@ impl World {
     /// Sends to `peer`, or to every connected validator if it is `None`.
     fn emit_message(&mut self, node: NodeIndex, peer: Option<PublicKey>, message: Message) -> Checked {
         self.inspect_message(node, &message)?;
+        let counter = if peer.is_some() { Counter::VoteSentToOne } else { Counter::VoteBroadcast };
+        self.coverage.add_count(counter, matches!(&message, Message::Vote { vote, .. } if vote.choice != Choice::Nil));
         let process = self.nodes[node].process.as_ref().expect("only a running node has effects");
         let receivers: Vec<NodeIndex> = match peer {
             Some(peer) => process.connections.get(&peer).map(|connection| connection.node).into_iter().collect(),

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use qledger_replica::Event;
-use qledger_types::{Height, Message, Phase, PublicKey};
+use qledger_types::{CollectorMessage, Height, Message, Phase, PublicKey};
 
 use crate::cost_model::MessageCost;
 use crate::node::{Input, Node, NodeIndex};
@@ -27,14 +27,19 @@ pub enum Impairment {
     Delay(u64),
     /// This percentage of the messages is dropped.
     Loss(u8),
-    /// The votes of this phase are dropped, or the proposals if it is `None`.
+    /// The votes and collected certificates of this phase are dropped, or the proposals if it is `None`.
     PhaseLoss(Option<Phase>),
-    /// This percentage of the proposals and prevotes is dropped, and every `Message::Valid`.
+    /// This percentage of the proposals and prevotes is dropped, and every prevote quorum outside a proposal.
     ConsensusLoss(u8),
     /// Every message is dropped, and no connection can be made.
     Drop,
     /// Every message is delivered only after the impairment ends, and no connection can be made.
     Stall,
+}
+
+fn get_certificate_phase(message: &Message) -> Option<Phase> {
+    let Message::Collector(CollectorMessage::Collected(collected)) = message else { return None };
+    Some(collected.certificate.phase)
 }
 
 /// One direction between two nodes.
@@ -149,11 +154,13 @@ impl World {
             Some((Impairment::Loss(percent), _)) => (self.rng.u8(..100) >= percent).then_some(0)?,
             Some((Impairment::PhaseLoss(phase), _)) => match message {
                 Some(Message::Vote { vote, .. }) if phase == Some(vote.phase) => return None,
+                Some(message) if phase.is_some() && phase == get_certificate_phase(message) => return None,
                 Some(Message::Proposal { .. }) if phase.is_none() => return None,
                 _ => 0,
             },
             Some((Impairment::ConsensusLoss(percent), _)) => match message {
                 Some(Message::Valid(_)) => return None,
+                Some(message) if get_certificate_phase(message) == Some(Phase::Prevote) => return None,
                 Some(Message::Vote { vote, .. }) if vote.phase == Phase::Precommit => 0,
                 Some(Message::Vote { .. } | Message::Proposal { .. }) if self.rng.u8(..100) < percent => return None,
                 _ => 0,

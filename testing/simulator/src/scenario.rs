@@ -16,6 +16,8 @@ const FULL_SIZE_PERIOD: u64 = 10_000;
 const FULL_SIZE_REMAINDER: u64 = 5000;
 /// The last seed of each such period has small quotas. The generator is not used, so other seeds keep their scenarios.
 const SMALL_QUOTA_PERIOD: u64 = 8;
+/// The seeds in the second half of each such period use vote collectors at every network size.
+const COLLECTOR_PERIOD: u64 = 7;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
@@ -78,6 +80,8 @@ pub enum Behavior {
     FloodLanes,
     /// Fetched blocks are forged, and recovery answers hide heights, locks and votes.
     ForgeReplies,
+    /// One side receives no certificates and no relayed proposals. The other receives them, half of the certificates forged.
+    CorruptCollector,
 }
 
 impl Behavior {
@@ -274,6 +278,10 @@ impl Scenario {
             scenario.settings.max_direct_validators = 0;
         }
         scenario.settings.optimistic_tips = seed % 11 != 10;
+        if seed % COLLECTOR_PERIOD >= COLLECTOR_PERIOD / 2 {
+            scenario.settings.max_direct_voters = 0;
+            scenario.behaviors.push(Behavior::CorruptCollector);
+        }
         if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
             scenario.use_small_quotas();
             scenario.behaviors.push(Behavior::FloodLanes);

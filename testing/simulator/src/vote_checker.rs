@@ -6,8 +6,8 @@ use std::sync::Arc;
 use qledger_replica::Effect;
 use qledger_signer::Request;
 use qledger_types::{
-    Block, Choice, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal, Round, Signed,
-    ValidatorId, Value, Vote,
+    Block, Choice, CollectorMessage, Evidence, Hash, Height, Lock, Membership, Message, Operation, Phase, Proposal,
+    Round, Signed, ValidatorId, Value, Vote,
 };
 use rustc_hash::FxHashMap;
 
@@ -119,6 +119,12 @@ impl World {
     /// Called when `message` leaves the replica of `node`, before any Byzantine alteration.
     pub fn inspect_message(&mut self, node: NodeIndex, message: &Message) -> Checked {
         match message {
+            Message::Proposal { proposal, .. } if proposal.proposer != self.nodes[node].validator => {
+                self.coverage.increment_count(Counter::ProposalRelayed);
+            }
+            Message::Collector(CollectorMessage::Collected(_)) => {
+                self.coverage.increment_count(Counter::CertificatePublished)
+            }
             Message::Proposal { proposal, block, justification } => {
                 self.coverage.add_count(Counter::ValidBlockReproposed, justification.is_some());
                 let is_disputed = justification.is_none() && block.header.round < proposal.round;

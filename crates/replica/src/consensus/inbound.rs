@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qledger_consensus::{RETAINED_ROUND_COUNT, VoteKeeper};
 use qledger_quorum::{verify_timeout, verify_vote};
 use qledger_registry::{check_block, select_proposer};
-use qledger_types::{Block, Certificate, Hash, Height, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
+use qledger_types::{Block, Certificate, Hash, Height, Message, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
 
 use super::{Consensus, Finding};
 use crate::context::Context;
@@ -68,6 +68,10 @@ impl Consensus {
             header_round if header_round > round => Err(InvalidInput::HeaderRound { header_round, round }),
             _ => check_block_rules(context, &block),
         };
+        if checked.is_ok() {
+            let (proposal, block, justification) = (proposal.clone(), Arc::clone(&block), justification.clone());
+            self.relay_proposal(context, outbox, proposer, &Message::Proposal { proposal, block, justification });
+        }
         self.votes.add_proposal(proposal, checked.is_ok().then_some(block), justification);
         checked.map(|()| outbox.report_stage(height, Stage::ProposalReceived))
     }

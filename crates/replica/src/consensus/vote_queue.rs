@@ -43,7 +43,7 @@ impl Consensus {
     }
 
     /// Verifies each queue with which its phase would have a supermajority.
-    pub fn verify_decisive_votes(&mut self, context: &Context) {
+    pub(super) fn verify_decisive_votes(&mut self, context: &Context) {
         for phase in [Phase::Prevote, Phase::Precommit] {
             if self.vote_queues.get(&phase).is_some_and(|queue| self.votes.would_have_supermajority(phase, queue.stake))
             {

@@ -62,6 +62,7 @@ impl Replica {
         finalized.proposal = self.evidence.finalize_proposal(context, outbox, &finalized.certificate);
         outbox.report_stage(height, Stage::Finalized);
         self.consensus.add_certificate(&finalized.certificate);
+        finalized.certificate.list_votes().for_each(|vote| context.peers.record_vote(&vote));
         self.execution.finalize_value(outbox, height, &value);
 
         let has_new_membership = registry.membership.epoch != context.get_membership().epoch;

@@ -2,14 +2,18 @@
 
 use qledger_quorum::verify_vote;
 use qledger_types::{
-    Height, Message, PeerStatus, Proposal, PublicKey, RecoveryAnswer, Round, Signed, ValidatorId, Vote,
+    CollectorMessage, Height, Message, PeerStatus, Proposal, PublicKey, RecoveryAnswer, Round, Signed, ValidatorId,
+    Vote,
 };
 
 use super::Replica;
 use crate::consensus::Finding;
 use crate::peers::estimate_cost;
 use crate::signing::Purpose;
+use crate::snapshot::SYNCING_LAG;
 use crate::{InvalidInput, Report};
+
+const LAG_STATUS_INTERVAL_MS: u64 = 1500;
 
 impl Replica {
     pub(super) fn connect_peer(&mut self, peer: PublicKey) {
@@ -90,6 +94,14 @@ impl Replica {
         }
         self.block_sync.record_claim(finalized_height);
         self.consensus.inspect_claim(&self.context, &peer);
+        // K8: without the other validators' votes, only their answers to a status show the network's height.
+        if self.context.uses_collectors()
+            && finalized_height >= self.context.tip.height.saturating_add(SYNCING_LAG)
+            && self.context.now.monotonic_ms >= self.next_lag_status_ms
+        {
+            self.next_lag_status_ms = self.context.now.monotonic_ms.saturating_add(LAG_STATUS_INTERVAL_MS);
+            self.outbox.broadcast_message(self.build_status_message());
+        }
     }
 
     fn route_message(
@@ -133,6 +145,13 @@ impl Replica {
                 _ = self.evidence.inspect_proposal(context, outbox, round, &proposal)?
             }
             (Message::Vote { vote, proposal }, Some(sender)) => self.route_vote(sender, vote, proposal)?,
+            (Message::Collector(CollectorMessage::Subscribe { height, rank }), Some(sender)) => {
+                self.consensus.add_subscriber(context, outbox, sender, height, rank);
+                self.record_claim(peer, height.saturating_sub(1), 0, None);
+            }
+            (Message::Collector(CollectorMessage::Collected(collected)), Some(sender)) => {
+                self.consensus.receive_collected_votes(context, sender, &collected)?
+            }
             (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, timeout)?,
             (Message::RoundCertificate(certificate), _) => {
                 self.consensus.receive_round_certificate(context, certificate)?
@@ -151,6 +170,11 @@ impl Replica {
 
     fn route_status(&mut self, peer: PublicKey, status: PeerStatus) {
         self.record_claim(peer, status.finalized_height, status.round, None);
+        if self.context.uses_collectors()
+            && status.finalized_height.saturating_add(SYNCING_LAG) <= self.context.tip.height
+        {
+            self.outbox.send_message(peer, self.build_status_message());
+        }
         if let Some(state) = self.context.peers.get_mut(&peer) {
             state.is_diverged = status.is_diverged;
         }

@@ -14,14 +14,14 @@ impl Replica {
         match output {
             Some((_, Output::Record(record))) => self.restore_record(record),
             Some((_, Output::Proposal(proposal))) => {
-                if self.consensus.send_own_proposal(outbox, &proposal) {
+                if self.consensus.send_own_proposal(context, outbox, &proposal) {
                     self.evidence.record_own_proposal(context, &proposal);
                 }
             }
             Some((_, Output::Vote(vote))) => {
                 let proposal =
                     (vote.phase == Phase::Prevote).then(|| self.evidence.attach_proposal(vote.height, vote.round));
-                self.consensus.send_own_vote(outbox, vote, proposal.flatten());
+                self.consensus.send_own_vote(context, outbox, vote, proposal.flatten());
             }
             Some((_, Output::Timeout(timeout))) => self.consensus.send_own_timeout(outbox, timeout),
             Some((Purpose::Answer(peer), Output::Statement(statement))) => {

@@ -1,0 +1,26 @@
+//! The messages between validators and vote collectors (`spec/collectors.md`).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Certificate, Height, ImplementationSet};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CollectedVotes {
+    pub certificate: Certificate,
+    /// With a precommit certificate: by validator id, the attested set of each prevote for its value, or else an empty
+    /// set. This is the sender's unsigned claim, and is used only in reports.
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, { crate::MAX_VALIDATORS }>")]
+    pub prevoters: Vec<ImplementationSet>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CollectorMessage {
+    /// Asks for the certificates of `height`. Lower ranks are served first, and rank 0 also receives the proposals.
+    Subscribe {
+        height: Height,
+        rank: u8,
+    },
+    Collected(Arc<CollectedVotes>),
+}

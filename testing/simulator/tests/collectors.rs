@@ -1,0 +1,47 @@
+//! The cost of a block with honest and with Byzantine vote collectors.
+
+use qledger_replica::list_collectors;
+use qledger_simulator::{Behavior, Counter, Coverage, Scenario, run_scenario};
+use qledger_types::Hash;
+use qledger_types::testing::build_genesis;
+
+const VALIDATOR_COUNT: u64 = 36;
+const COLLECTOR_COUNT: usize = 4;
+
+/// Runs about 14 heights, which have the same collectors.
+fn run_network(byzantine_collector_count: usize, behaviors: &[Behavior]) -> Coverage {
+    let stakes = Vec::from_iter((0..VALIDATOR_COUNT).map(|id| ((id % 4) as u8, 10)));
+    let registry = build_genesis(&stakes, Hash::ZERO, 1).build_tip().registry;
+    let collectors = list_collectors(&registry.membership, 1);
+    assert_eq!(collectors.len(), COLLECTOR_COUNT);
+    let mut scenario = Scenario::build_fault_free(1, stakes);
+    scenario.byzantine = collectors.into_iter().take(byzantine_collector_count).collect();
+    if behaviors.contains(&Behavior::Equivocate) {
+        // With the collectors, these stay under a third of the stake.
+        scenario.byzantine.extend((0..7).map(|index| 5 * index + 1));
+    }
+    scenario.behaviors = behaviors.into();
+    scenario.has_permanent_faults = true;
+    let outcome = run_scenario(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    outcome.coverage
+}
+
+#[test]
+fn byzantine_collectors_cost_at_most_one_block() {
+    let honest = run_network(0, &[]);
+    let block_count = honest.get_count(Counter::FinalizedBlocks);
+    assert_eq!(honest.get_count(Counter::VoteBroadcast), 0);
+    for byzantine_collector_count in [COLLECTOR_COUNT - 1, COLLECTOR_COUNT] {
+        let coverage = run_network(byzantine_collector_count, &[Behavior::CorruptCollector]);
+        assert!(coverage.get_count(Counter::WithheldCertificate) > 0, "{coverage:?}");
+        assert!(coverage.get_count(Counter::FinalizedBlocks) + 1 >= block_count, "{coverage:?}");
+        assert_eq!(coverage.get_count(Counter::RoundFailed), honest.get_count(Counter::RoundFailed));
+    }
+}
+
+#[test]
+fn byzantine_collectors_hide_no_double_proposal() {
+    let coverage = run_network(COLLECTOR_COUNT, &[Behavior::CorruptCollector, Behavior::Equivocate]);
+    assert!(coverage.get_count(Counter::DoubleProposalRecorded) > 0, "{coverage:?}");
+}
