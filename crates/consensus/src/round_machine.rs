@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    Certificate, Choice, ExecutionResult, Hash, ImplementationSet, Lock, Phase, RoundCertificate, ValidatorId, Value,
+    Certificate, Choice, ExecutionResult, Hash, ImplementationSet, Lock, Phase, Round, RoundCertificate, ValidatorId,
+    Value,
 };
 
 use crate::VoteKeeper;
@@ -12,6 +13,9 @@ use crate::VoteKeeper;
 const PREVOTE_TIMEOUT_COUNT: u64 = 3;
 /// Timeouts from the start of a round after which a validator without a precommit signs a `Timeout`.
 const ROUND_TIMEOUT_COUNT: u64 = 5;
+/// After this many rounds of a height, each lasts at least `MIN_ROUND_MS`.
+const UNPACED_ROUND_COUNT: Round = 8;
+const MIN_ROUND_MS: u64 = 100;
 /// How far a block's `time_ms` may be ahead of the local clock, and so how early it can reject a transfer's deadline.
 pub const MAX_CLOCK_LEAD_MS: u64 = 250;
 
@@ -307,7 +311,7 @@ impl<E: Environment> Step<'_, E> {
         let Some(lock) = lock.filter(|lock| lock.value != value) else {
             return Instruction::Prevote { choice, attested, justification: None };
         };
-        match self.votes.list_prevote_quorums().find(|quorum| quorum.value == value && quorum.round >= lock.round) {
+        match self.votes.list_prevote_quorums().find(|quorum| quorum.value == value && quorum.round > lock.round) {
             Some(quorum) => Instruction::Prevote { choice, attested, justification: Some(quorum.clone()) },
             None => NIL_PREVOTE,
         }
@@ -355,11 +359,19 @@ impl<E: Environment> Step<'_, E> {
             || (count.has_any_supermajority && self.deadlines.poll_deadline(*deadline_ms.get_or_insert(wait_end_ms)))
     }
 
+    /// C14: without a minimum, rounds in which everyone votes `nil` at once would repeat as fast as the disks sync.
+    fn poll_min_duration(&mut self) -> bool {
+        self.votes.get_round() < UNPACED_ROUND_COUNT
+            || self.deadlines.poll_deadline(self.machine.round.start_ms.saturating_add(MIN_ROUND_MS))
+    }
+
     /// C14: the certificate of the next round, or of the current one once its precommit phase has ended.
     fn choose_round_change(&mut self) -> Option<Instruction> {
         let round = self.votes.get_round();
         let certificate = match self.votes.build_round_certificate(round.checked_add(1)?) {
-            None if self.poll_phase_end(Phase::Precommit) => self.votes.build_round_certificate(round),
+            None if self.poll_phase_end(Phase::Precommit) && self.poll_min_duration() => {
+                self.votes.build_round_certificate(round)
+            }
             certificate => certificate,
         };
         certificate.map(Instruction::EnterRound)

@@ -160,10 +160,11 @@ fn c9_absent_proposer_gets_nil_without_a_wait() {
 }
 
 #[test]
-fn c9_lock_yields_only_to_a_quorum_from_its_round_or_later() {
+fn c9_lock_yields_only_to_a_quorum_from_a_later_round() {
     let value = build_value(0);
-    for (quorum_round, expected) in [(None, Choice::Nil), (Some(0), Choice::Nil), (Some(1), Choice::Value(value))] {
+    for (quorum_round, expected) in [(None, Choice::Nil), (Some(1), Choice::Nil), (Some(2), Choice::Value(value))] {
         let mut fixture = Fixture::new();
+        fixture.fail_round(0);
         fixture.fail_round(0);
         fixture.fail_round(0);
         fixture.role = Role::Voting { lock: Some(Lock { round: 1, value: build_value(9) }) };

@@ -115,3 +115,15 @@ fn recovering_validator_signs_a_timeout_at_the_round_deadline() {
     fixture.advance_time(1);
     assert_eq!(take_timeout_rounds(&mut fixture), [0]);
 }
+
+#[test]
+fn rounds_that_fail_at_once_are_paced() {
+    let mut fixture = Fixture::boot_validator(3, Options::default());
+    fixture.complete_recovery();
+    fixture.enter_round(8);
+    (0..3).for_each(|validator| fixture.deliver_timeout(validator, 8));
+    fixture.advance_time(99);
+    assert_eq!(fixture.get_status().round, 8);
+    fixture.advance_time(1);
+    assert_eq!(fixture.get_status().round, 9);
+}
