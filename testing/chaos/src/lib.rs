@@ -7,3 +7,4 @@ pub mod random_faults;
 pub mod recorder;
 pub mod runner;
 pub mod scenarios;
+pub mod two_gateways;

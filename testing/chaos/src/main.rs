@@ -6,7 +6,9 @@ use clap::Parser;
 use qledger_chaos::options::Options;
 use qledger_chaos::recorder::command::{RecordOptions, record_history};
 use qledger_chaos::scenarios::SCENARIOS;
-use qledger_chaos::{byzantine, random_faults, runner};
+use qledger_chaos::{byzantine, random_faults, runner, two_gateways};
+
+const RECORDED_SCENARIOS: &[random_faults::RecordedScenario] = &[random_faults::SCENARIO, two_gateways::SCENARIO];
 
 /// Runs fault scenarios on real qledger processes under load, and checks what clients sent and received.
 #[derive(Parser)]
@@ -45,11 +47,13 @@ fn run_command(command: Command) -> Result<ExitCode> {
                     (scenario.list_cases)().iter().for_each(|case| println!("    --case {case}"));
                 }
             }
-            println!("{:<22}{}", random_faults::NAME, random_faults::DESCRIPTION);
+            RECORDED_SCENARIOS.iter().for_each(|scenario| println!("{:<22}{}", scenario.name, scenario.description));
         }
         Command::Record(options) => record_history(options)?,
-        Command::Run { name, options } if name == random_faults::NAME => return random_faults::run_scenario(&options),
         Command::Run { name, options } => {
+            if let Some(scenario) = RECORDED_SCENARIOS.iter().find(|scenario| scenario.name == name) {
+                return random_faults::run_scenario(scenario, &options);
+            }
             let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name);
             let scenario =
                 scenario.with_context(|| format!("no scenario is named {name:?}; see `qledger-chaos list`"))?;

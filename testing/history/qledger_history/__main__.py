@@ -37,7 +37,7 @@ def run_command() -> int:
     except HistoryError as error:
         print(f"error: {error}", file=sys.stderr)
         return UNREADABLE_HISTORY_STATUS
-    summary = {**dict(sorted(report.summary.items())), "check_seconds": round(time.monotonic() - started_at, 1)}
+    summary = {**dict(sorted((+report.summary).items())), "check_seconds": round(time.monotonic() - started_at, 1)}
     violations = report.list_violations()
     if arguments.json:
         print(json.dumps({"version": REPORT_VERSION, "violations": violations, "summary": summary}))

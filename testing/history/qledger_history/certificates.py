@@ -14,7 +14,7 @@ MIN_IMPLEMENTATION_SHARE = Fraction(2, 100)
 def build_genesis_membership(genesis: Json) -> Json:
     counters = ["declaration_sequence", "rotation_count", "has_double_proposal", "has_double_vote", "pardoned_height"]
     validators = [{"entry": entry, "former_keys": [], **dict.fromkeys(counters, 0)} for entry in genesis["validators"]]
-    shared = {name: genesis[name] for name in ("parameters", "implementations")}
+    shared = {name: genesis.get(name) for name in ("parameters", "implementations", "rules")}
     return {"epoch": 0, "change_count": 0, "validators": validators, **shared}
 
 

@@ -5,6 +5,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from qledger_model.records import NO_ACCOUNT
+from qledger_model.version2.records import Member, Settings
+
 from .certificates import build_genesis_membership, find_certificate_defect
 from .encoding import hash_structure
 from .history import LIST_HEADER, RECEIPT, Array, Exchange, History, Json, expand_ranges
@@ -20,6 +23,21 @@ class Block:
     transaction_ranges: list[list[int]]
     # Every distinct certificate that a node served for this height.
     certificates: list[Json] = field(default_factory=list)
+    # Empty under rule version 1.
+    salt: bytes = b""
+
+
+def build_settings(membership: Json) -> Settings | None:
+    """V10. Return None under rule version 1."""
+    if not (rules := membership.get("rules")):
+        return None
+
+    def get_authority(account_id: int | None) -> int:
+        return NO_ACCOUNT if account_id is None else account_id
+
+    max_lifetime = -(-rules["max_lifetime_ms"] // membership["parameters"]["block_interval_ms"])
+    members = tuple(Member(get_authority(member["account"]), member["account_quota"]) for member in rules["members"])
+    return Settings(max_lifetime, rules["hold_quota"], get_authority(rules["issuer"]), members)
 
 
 @dataclass
@@ -28,6 +46,15 @@ class Chain:
     # By height, from genesis, without a gap.
     blocks: list[Block]
     memberships: list[Json]
+
+    def __post_init__(self) -> None:
+        self._settings_by_epoch = [build_settings(membership) for membership in self.memberships]
+
+    def get_settings(self, height: int) -> Settings | None:
+        """The settings of the block at `height`, which is at least 1. Above the chain, the latest ones."""
+        last_epoch = len(self.memberships) - 1
+        epoch = self.blocks[height].view["header"]["membership_epoch"] if height < len(self.blocks) else last_epoch
+        return self._settings_by_epoch[min(int(epoch), last_epoch)]
 
     def get_height(self) -> int:
         return len(self.blocks) - 1
@@ -57,7 +84,7 @@ def merge_views(reads: list[tuple[Exchange, Json]], report: Report) -> tuple[Jso
 
 def get_receipts(history: History, exchange: Exchange) -> Array:
     start = (exchange.receipts_offset or 0) // RECEIPT.itemsize
-    return history.receipts[start : start + LIST_HEADER.unpack(exchange.body)[3]]
+    return history.receipts[start : start + LIST_HEADER.unpack_from(exchange.body)[3]]
 
 
 def compare_copies(history: History, receipt_reads: list[Exchange], body_reads: list[Exchange], report: Report) -> None:
@@ -157,6 +184,7 @@ def build_chain(history: History, report: Report) -> Chain:
             break
         compare_copies(history, receipt_reads, body_reads, report)
         block = Block(view, get_receipts(history, receipt_reads[0]), body_reads[0].transactions or [], certificates)
+        block.salt = receipt_reads[0].body[LIST_HEADER.size :]
         check_link(chain.blocks[-1].view, block, memberships, report)
         chain.blocks.append(block)
         report.summary["block_reads"] += len(views[height])

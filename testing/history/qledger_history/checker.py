@@ -11,10 +11,14 @@ from typing import Any, TypeVar
 import numpy as np
 
 from .chain import Chain, build_chain
-from .documents import check_documents
-from .heights import Answer, check_heights, list_answers
+from .commands import check_commands, list_command_answers
+from .derived_state import list_key_changes
+from .documents import check_documents, check_error
+from .gateways import check_gateways
+from .heights import Answer, HeightTimeline, check_heights, list_answers, list_served_blocks
 from .history import History
-from .replay import list_key_changes, replay_heights
+from .payments import PaymentIndex
+from .replay import replay_heights
 from .report import Report
 from .results import ResultChecker, compute_hash_prefixes
 
@@ -49,7 +53,8 @@ def check_coverage(history: History, answers: list[Answer], report: Report) -> N
     for node, resource in product(range(history.node_count), ("accounts", "transactions")):
         if (node, resource) not in answered:
             report.add_violation("recovery", f"node {node} answered no request for /v1/{resource}")
-    for name in ("results_settled", "proofs"):
+    command_counters = ["command_balance_exit_0", "command_cancel_exit_0"] if history.commands else []
+    for name in ("results_settled", "proofs", "linearizable_reads", *command_counters):
         if report.summary[name] == 0:
             report.add_violation("recovery", f"the count of {name} is 0")
 
@@ -58,13 +63,20 @@ def check_history(history: History, job_count: int) -> Report:
     report = Report()
     chain = build_chain(history, report)
     answers = list_answers(history, chain, report)
-    check_heights(history, answers, report)
-    key_changes = list_key_changes(history, chain)
-    check_documents(history, chain, key_changes, answers, report)
+    command_answers = list_command_answers(history)
+    timeline = HeightTimeline(answers + command_answers + list_served_blocks(history))
+    check_heights(history, answers, timeline, report)
+    key_changes, payments = list_key_changes(history, chain), PaymentIndex(chain, report)
+    check_documents(history, chain, payments, answers + command_answers, report)
+    for exchange in history.exchanges:
+        if exchange.status not in (0, 200):
+            check_error(history, key_changes, timeline, exchange, report)
+    check_commands(history, payments, command_answers, report)
+    check_gateways(history, chain, report)
 
     account_reads = defaultdict(list)
-    for exchange, height in answers:
-        if exchange.split_path()[0] == "accounts":
+    for exchange, height in answers + command_answers:
+        if exchange.split_path()[0] == "accounts" and "payments" not in exchange.split_path():
             account_reads[height].append(exchange)
     replay = partial(replay_heights, history, chain, key_changes, account_reads)
     for replay_report in map_in_parallel(replay, split_heights(chain, job_count), job_count):

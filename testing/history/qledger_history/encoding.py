@@ -16,6 +16,8 @@ STRUCTURES = {
     "Validator": "entry:ValidatorEntry declaration_sequence:u64 former_keys:[hex] rotation_count:u64"
     " has_double_proposal:u8 has_double_vote:u8 pardoned_height:u64",
     "Membership": "epoch:u64 change_count:u64 parameters:Parameters implementations:[string] validators:[Validator]",
+    "Rules": "version:u16 max_lifetime_ms:u32 window_limit:u64 hold_quota:u32 issuer:u32? members:[Member]",
+    "Member": "name:string account:u32? account_quota:u32",
     "Header": "version:u16 height:u64 round:u32 time_ms:u64 parent_hash:hex parent_result:Result body_hash:hex"
     " membership_epoch:u64 next_membership_hash:hex next_progress_hash:hex",
     "Result": "state_root:hex receipts_root:hex write_set_digest:hex",
@@ -47,7 +49,10 @@ def encode_value(type_name: str, value: Any) -> bytes:
 
 
 def hash_structure(type_name: str, value: Any) -> str:
-    return sha256(bytes([HASH_TAGS[type_name]]) + encode_value(type_name, value)).hexdigest()
+    rules = encode_value("Rules", value["rules"]) if value.get("rules") else b""
+    if rules and type_name == "Membership":
+        value = {**value, "epoch": value["epoch"] | 1 << 63}
+    return sha256(bytes([HASH_TAGS[type_name]]) + encode_value(type_name, value) + rules).hexdigest()
 
 
 def verify_signature(key: bytes, signature: bytes, label: bytes, chain_id: bytes, encoded: bytes) -> bool:
@@ -62,3 +67,9 @@ def verify_signature(key: bytes, signature: bytes, label: bytes, chain_id: bytes
 def verify_transaction(chain_id: bytes, signed: bytes) -> bool:
     """E5."""
     return verify_signature(signed[48:80], signed[112:], b"qledger-tx", chain_id, signed[:112])
+
+
+def verify_bulk(chain_id: bytes, bodies: list[bytes], signature: bytes) -> bool:
+    key, digest = bodies[0][48:80], sha256(b"\x21" + b"".join(bodies)).digest()
+    has_one_key = all(body[48:80] == key for body in bodies)
+    return has_one_key and verify_signature(key, signature, b"qledger-bulk", chain_id, digest)

@@ -1,4 +1,4 @@
-"""Checks the height that each answer names against `min_height`, the node's earlier answers and its restarts."""
+"""Checks the height that each answer names against `min_height`, earlier answers and the node's restarts."""
 
 from bisect import bisect_left
 from itertools import accumulate
@@ -36,6 +36,11 @@ def get_min_height(exchange: Exchange) -> int:
     return int(exchange.get_parameter("min_height") or 0)
 
 
+def is_linearizable_read(exchange: Exchange) -> bool:
+    """spec/reads.md."""
+    return exchange.get_parameter("min_height") is None and not exchange.sent and exchange.split_path() != ["status"]
+
+
 def check_status(chain: Chain, exchange: Exchange, report: Report) -> None:
     status = exchange.parse_json()
     if status["state"] == "diverged" or status["diverged_validators"] or status["dispute_count"]:
@@ -63,13 +68,18 @@ def list_answers(history: History, chain: Chain, report: Report) -> list[Answer]
             case ["evidence"]:
                 if evidence := exchange.parse_json()["evidence"]:
                     report.add_violation("false_accusation", f"{exchange.describe()}: {evidence}")
-            case ["blocks", "latest"] | ["accounts" | "transactions", *_]:
+            case ["blocks", "latest"] | ["membership"] | ["accounts" | "transactions", *_]:
                 answers.append(Answer(exchange, exchange.parse_json()["height"]))
     return answers
 
 
-def check_heights(history: History, answers: list[Answer], report: Report) -> None:
-    network_timeline = HeightTimeline(answers)
+def list_served_blocks(history: History) -> list[Answer]:
+    """A block that was served by height is final, even if no answer has named that height as a node's own."""
+    paths = ((exchange, exchange.split_path()) for exchange in history.exchanges if exchange.status == 200)
+    return [Answer(exchange, int(path[1])) for exchange, path in paths if path[0] == "blocks" and path[1] != "latest"]
+
+
+def check_heights(history: History, answers: list[Answer], network_timeline: HeightTimeline, report: Report) -> None:
     for node in range(history.node_count):
         node_answers = [answer for answer in answers if answer.exchange.node == node]
         timeline = HeightTimeline(node_answers)
@@ -78,6 +88,12 @@ def check_heights(history: History, answers: list[Answer], report: Report) -> No
         for exchange, height in node_answers:
             if height < get_min_height(exchange):
                 report.add_violation("min_height", f"{exchange.describe()}: height is {height}")
+
+            if is_linearizable_read(exchange):
+                report.summary["linearizable_reads"] += 1
+                if height < (served_height := network_timeline.get_height_before(exchange.start_us)):
+                    detail = f"{exchange.describe()}: height is {height}, but a node had served {served_height}"
+                    report.add_violation("linearizable_read", detail)
 
             earlier_height = timeline.get_height_before(exchange.start_us)
             if height < earlier_height:

@@ -11,7 +11,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-HISTORY_VERSION = 1
+from qledger_model.version2.records import RECEIPT_LAYOUT, Receipt
+
+HISTORY_VERSION = 2
 FRAME_HEADER = struct.Struct("<II")
 LIST_HEADER = struct.Struct("<4sHHQQ32s")
 
@@ -20,11 +22,12 @@ Array = NDArray[Any]
 
 # E4 and E5.
 TRANSACTION = np.dtype([("body", "V112"), ("signature", "V64")])
-# E12. `hash_prefix` and `hash_suffix` are the transaction hash.
+# E12 and V19. `hash_prefix` and `hash_suffix` are the transaction hash.
 RECEIPT = np.dtype(
     [
         *[("expiry", ">u8"), ("hash_prefix", "<u8"), ("hash_suffix", "V16"), ("reference", "V16")],
-        *[("kind", "u1"), ("status", "u1"), ("padding", "V6"), ("from", "<u4"), ("to", "<u4"), ("amount", "<u8")],
+        *[("kind", "u1"), ("status", "u1"), ("is_unique", "u1"), ("padding", "V5")],
+        *[("from", "<u4"), ("to", "<u4"), ("amount", "<u8")],
         *[("from_balance", "<u8"), ("from_entry_count", "<u8"), ("to_balance", "<u8"), ("to_entry_count", "<u8")],
     ]
 )
@@ -38,6 +41,31 @@ class Event(NamedTuple):
     name: str
     value: int
     time_us: int
+
+
+class Record(NamedTuple):
+    """A scenario's own input or result."""
+
+    name: str
+    fields: Json
+    body: bytes
+
+
+@dataclass
+class Command:
+    """One run of `qledger`. `exit_status` is None after a signal."""
+
+    arguments: str
+    nodes: list[int]
+    start_us: int
+    end_us: int
+    exit_status: int | None
+    stderr: str
+    stdout: bytes
+
+    def parse_output(self) -> Json:
+        parsed: Json = json.loads(self.stdout or "{}")
+        return parsed
 
 
 @dataclass(slots=True)
@@ -81,7 +109,12 @@ class History:
     receipts: Array
     exchanges: list[Exchange]
     events: list[Event]
+    commands: list[Command]
+    records: list[Record]
     final_height: int
+
+    def list_records(self, name: str) -> list[Record]:
+        return [record for record in self.records if record.name == name]
 
     def list_events(self, name: str) -> list[Event]:
         return [event for event in self.events if event.name == name]
@@ -102,6 +135,10 @@ class History:
         )
 
 
+def decode_receipt(row: np.void | Array) -> Receipt:
+    return Receipt._make(RECEIPT_LAYOUT.unpack(row.tobytes()))
+
+
 def expand_ranges(ranges: list[list[int]]) -> Array:
     """Return the indexes of `(first index, count)` pairs."""
     return np.concatenate([np.zeros(0, np.int64), *(np.arange(first, first + count) for first, count in ranges)])
@@ -115,9 +152,9 @@ def map_file(path: Path, dtype: np.dtype[Any]) -> Array:
 def load_history(directory: Path) -> History:
     try:
         manifest = json.loads((directory / "history.json").read_text())
-        if manifest["version"] != HISTORY_VERSION:
-            raise HistoryError(f"history version is {manifest['version']}, expected {HISTORY_VERSION}")
-        exchanges, events = [], []
+        if not 1 <= manifest["version"] <= HISTORY_VERSION:
+            raise HistoryError(f"history version is {manifest['version']}, expected 1 to {HISTORY_VERSION}")
+        exchanges, events, commands, records = [], [], [], []
         with gzip.open(directory / "log.gz") as log:
             while header := log.read(FRAME_HEADER.size):
                 metadata_size, body_size = FRAME_HEADER.unpack(header)
@@ -125,6 +162,10 @@ def load_history(directory: Path) -> History:
                 body = log.read(body_size)
                 if "event" in metadata:
                     events.append(Event(metadata["event"], metadata["value"], metadata["time_us"]))
+                elif "arguments" in metadata:
+                    commands.append(Command(stdout=body, **metadata))
+                elif "record" in metadata:
+                    records.append(Record(metadata["record"], metadata["fields"], body))
                 else:
                     exchanges.append(Exchange(body=body, **metadata))
         if not events or events[-1].name != "end":
@@ -138,6 +179,8 @@ def load_history(directory: Path) -> History:
             receipts=map_file(directory / "receipts.bin", RECEIPT),
             exchanges=exchanges,
             events=events,
+            commands=commands,
+            records=records,
             final_height=events[-1].value,
         )
     except (OSError, EOFError, ValueError, KeyError, TypeError, struct.error, zlib.error) as error:

@@ -5,13 +5,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qledger_model.records import MAX_LIFETIME, Body, Status, compute_transaction_hash
+from qledger_model.records import MAX_LIFETIME, Status, compute_transaction_hash
+from qledger_model.version2.records import Body, Kind
 
 from .chain import Chain
+from .derived_state import KeyChanges, get_genesis_accounts
 from .encoding import verify_transaction
 from .heights import Answer, get_min_height
 from .history import LIST_HEADER, TRANSACTION, Array, History, expand_ranges
-from .replay import KeyChanges, get_genesis_accounts
 from .report import Report
 
 # docs/api.md, binary lists.
@@ -19,13 +20,25 @@ RESULT = np.dtype([("outcome", "u1"), ("reason", "u1"), ("padding", "<u2"), ("in
 EXPIRY_VIEW = np.dtype({"names": ["expiry"], "formats": ["<u8"], "offsets": [16], "itemsize": TRANSACTION.itemsize})
 ANSWERS_PER_CHUNK = 4096
 # A node checks a submission at one height and may name a later one in its answer. Without `min_height`, the
-# checker assumes that it advanced at most this far in between.
-MAX_HEIGHTS_PER_REQUEST = 64
+# checker assumes that it advanced by at most the blocks of this duration in between.
+MAX_ADVANCE_PER_REQUEST_MS = 64_000
 
 Outcome = IntEnum("Outcome", ["PENDING", "SETTLED", "REJECTED", "EXPIRED", "UNKNOWN", "REFUSED"], start=0)
-Refusal = IntEnum(
-    "Refusal", ["MALFORMED", "INVALID_SIGNATURE", "EXPIRY_TOO_FAR", "UNKNOWN_SENDER", "WRONG_KEY", "BACKLOG_FULL"]
-)
+
+
+class Refusal(IntEnum):
+    MALFORMED = 1
+    INVALID_SIGNATURE = 2
+    EXPIRY_TOO_FAR = 3
+    UNKNOWN_SENDER = 4
+    WRONG_KEY = 5
+    BACKLOG_FULL = 6
+    REJECTION_BUDGET = 7
+    OPENING_BUDGET = 8
+    RULE_VERSION = 9
+
+
+RETRYABLE_REFUSALS = [Refusal.BACKLOG_FULL, Refusal.REJECTION_BUDGET, Refusal.OPENING_BUDGET]
 
 
 class Executions(NamedTuple):
@@ -81,6 +94,7 @@ class ResultChecker:
         self._index = ReceiptIndex(chain, report)
         self._executions = self._index.find_executions(prefixes)
         self._expiries = history.transactions.view(EXPIRY_VIEW)["expiry"].copy()
+        self._prefixes = prefixes
         self._is_resolved = np.zeros(len(prefixes), bool)
 
     def check_answers(self, answers: list[Answer]) -> None:
@@ -91,7 +105,9 @@ class ResultChecker:
         self._check_lookups([answer for answer, path in paths if path[0] == "transactions" and path[-1] != "batch"])
 
         is_sent = self._history.build_sent_mask()
-        for index in np.flatnonzero(is_sent & ~self._is_resolved):
+        # The recorder may store one transaction at several indexes.
+        unresolved = np.flatnonzero(is_sent & ~self._is_resolved)
+        for index in unresolved[~np.isin(self._prefixes[unresolved], self._prefixes[self._is_resolved])]:
             self._report.add_violation("unresolved", f"transaction {index} got no terminal result")
         self._report.summary["transactions_sent"] = int(is_sent.sum())
 
@@ -116,7 +132,7 @@ class ResultChecker:
         for row in np.flatnonzero(is_refused):
             self._check_refusal(valid_answers[answer_rows[row]], int(indexes[row]), int(results["reason"][row]))
         is_terminal = np.isin(results["outcome"], [Outcome.SETTLED, Outcome.REJECTED, Outcome.EXPIRED])
-        self._is_resolved[indexes[is_terminal | is_refused & (results["reason"] != Refusal.BACKLOG_FULL)]] = True
+        self._is_resolved[indexes[is_terminal | is_refused & ~np.isin(results["reason"], RETRYABLE_REFUSALS)]] = True
 
     def _check_lookups(self, answers: list[Answer]) -> None:
         """JSON submissions and status queries."""
@@ -190,17 +206,23 @@ class ResultChecker:
     def _check_refusal(self, answer: Answer, index: int, reason: int) -> None:
         signed, executed_height = self._get_transaction(index), self._executions.height[index]
         body = Body.decode(signed[:112])
-        first_height = max(get_min_height(answer.exchange), answer.height - MAX_HEIGHTS_PER_REQUEST)
+        max_advance = MAX_ADVANCE_PER_REQUEST_MS // self._history.genesis["parameters"]["block_interval_ms"]
+        first_height = max(get_min_height(answer.exchange), answer.height - max_advance)
+        settings = self._chain.get_settings(first_height + 1)
+        max_lifetime = settings.max_lifetime if settings and body.is_unique else MAX_LIFETIME
         keys = self._list_keys(body.sender, first_height, answer.height)
         if reason == Refusal.INVALID_SIGNATURE:
             is_justified = not verify_transaction(self._chain.chain_id, signed)
         else:
             conditions: dict[int, bool] = {
                 Refusal.MALFORMED: body.is_malformed(),
-                Refusal.EXPIRY_TOO_FAR: body.expiry_height > first_height + MAX_LIFETIME,
+                Refusal.EXPIRY_TOO_FAR: body.expiry_height > first_height + max_lifetime,
                 Refusal.UNKNOWN_SENDER: None in keys,
                 Refusal.WRONG_KEY: any(key not in (None, body.key) for key in keys),
                 Refusal.BACKLOG_FULL: True,
+                Refusal.REJECTION_BUDGET: True,
+                Refusal.OPENING_BUDGET: body.kind in (Kind.OPEN_ACCOUNT, Kind.OPEN_MEMBER_ACCOUNT),
+                Refusal.RULE_VERSION: body.is_unique and settings is None,
             }
             is_justified = conditions.get(reason, False) and not 0 < executed_height <= first_height
         if not is_justified:

@@ -3,26 +3,33 @@
 import json
 import tarfile
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from qledger_history.checker import check_history
+from qledger_history.heights import is_linearizable_read
 from qledger_history.history import (
     LIST_HEADER,
+    Command,
     Event,
     Exchange,
     History,
     HistoryError,
     Json,
+    Record,
     expand_ranges,
     load_history,
 )
 from qledger_history.report import PROMISE_BY_CHECK
 from qledger_history.results import RESULT, Outcome, Refusal
+from qledger_model.records import Status
 
 OTHER_HASH = "ab" * 32
+ORDER_REFERENCE_PREFIX = 2
+PAYMENT_COMMANDS = ("transfer", "cancel", "payment")
 Doctor = Callable[[History], None]
 
 
@@ -171,6 +178,76 @@ def finalize_unsent_forgery(history: History) -> None:
             exchange.transactions = [*(ranges or []), [len(history.transactions) - 1, 1]]
 
 
+def answer_read_from_the_past(history: History) -> None:
+    """The first read without `min_height` starts just after a node has served the next block."""
+    *_, (exchange, view) = (pair for pair in list_views(history, "accounts/*") if is_linearizable_read(pair[0]))
+    block_read = next(list_exchanges(history, f"blocks/{view['height'] + 1}"))
+    history.exchanges.append(replace(block_read, start_us=0, end_us=exchange.start_us - 1))
+
+
+def deny_final_block(history: History) -> None:
+    time_us, body = history.list_events("read_back")[0].time_us - 1, b'{"error": {"code": "not_found"}}'
+    history.exchanges.append(Exchange(0, "/v1/blocks/5", time_us, time_us, 404, body))
+
+
+def list_commands(history: History, name: str, exit_status: int) -> list[Command]:
+    return [each for each in history.commands if each.arguments.startswith(name) and each.exit_status == exit_status]
+
+
+def edit_exit_status(name: str, original_status: int, exit_status: int) -> Doctor:
+    def doctor_history(history: History) -> None:
+        list_commands(history, name, original_status)[0].exit_status = exit_status
+
+    return doctor_history
+
+
+def edit_output(name: str, **fields: str) -> Doctor:
+    def doctor_history(history: History) -> None:
+        command = list_commands(history, name, 0)[0]
+        command.stdout = json.dumps(command.parse_output() | fields).encode()
+
+    return doctor_history
+
+
+def print_old_balance(history: History) -> None:
+    time_us = history.events[-1].time_us
+    history.commands.append(replace(list_commands(history, "balance", 0)[0], start_us=time_us, end_us=time_us + 1))
+
+
+def edit_order_receipt(original_status: Status, **fields: int) -> Doctor:
+    def doctor_history(history: History) -> None:
+        is_order = history.receipts["reference"].copy().view("<u8")[::2] == ORDER_REFERENCE_PREFIX
+        row = np.flatnonzero(is_order & (history.receipts["status"] == original_status))[0]
+        for name, value in fields.items():
+            history.receipts[name][row] = value
+
+    return doctor_history
+
+
+def report_order_as_rejected(history: History) -> None:
+    body = bytes([Outcome.REJECTED]).ljust(RESULT.itemsize, b"\0")
+    history.records.append(Record("outcomes", {"gateway": 0, "first_order": 0}, body))
+
+
+def drop_second_gateway(history: History) -> None:
+    history.records = [record for record in history.records if record.fields.get("gateway") != 1]
+
+
+def serve_other_salt(history: History) -> None:
+    for exchange in list_exchanges(history, "blocks/5/receipts"):
+        exchange.body = exchange.body[: LIST_HEADER.size] + bytes(16)
+
+
+def forge_bulks(history: History) -> None:
+    rows = history.transactions.view("u1").reshape(-1, history.transactions.itemsize)
+    is_continued = (rows[:, 112:] == 0xFF).all(axis=1)
+    rows[1:][is_continued[:-1] & ~is_continued[1:], 150] ^= 1
+
+
+def omit_payment(view: Json) -> None:
+    view.update(receipt=None, status="unknown", known_from=1)
+
+
 def has_receipt(view: Json) -> bool:
     return bool(view["receipt"])
 
@@ -230,6 +307,27 @@ DOCTORS: list[tuple[str, Doctor]] = [
     ("proof", edit_json("transactions/*", lambda view: view["proof"]["siblings"].append(OTHER_HASH), has_proof)),
     ("statement", edit_json("accounts/*/statement", lambda view: view["entries"].pop(1), has_entries)),
     ("response_format", return_internal_error),
+    ("linearizable_read", answer_read_from_the_past),
+    ("linearizable_read", deny_final_block),
+    ("monotonic_command", print_old_balance),
+    *(("exit_status", edit_exit_status(name, status, 1 - status)) for name in PAYMENT_COMMANDS for status in (0, 1)),
+    ("exit_status", edit_exit_status("balance", 0, 101)),
+    ("finalized_read", edit_output("balance", balance="1")),
+    ("receipt", edit_output("transfer", from_balance="1")),
+    ("payment_once", edit_order_receipt(Status.DUPLICATE, status=Status.INSUFFICIENT_FUNDS)),
+    ("order_paid_once", edit_order_receipt(Status.DUPLICATE, status=Status.SETTLED, is_unique=0)),
+    ("order_paid_once", edit_order_receipt(Status.SETTLED, status=Status.INSUFFICIENT_FUNDS)),
+    ("order_paid_once", edit_order_receipt(Status.SETTLED, amount=5000)),
+    ("order_outcome", report_order_as_rejected),
+    ("unresolved", drop_second_gateway),
+    ("payment_lookup", edit_json("accounts/*/payments/*", omit_payment, has_receipt)),
+    ("payment_lookup", edit_json("accounts/*/payments/*", lambda view: view["receipt"].update(height=0), has_receipt)),
+    ("execution", serve_other_salt),
+    ("proof", edit_json("transactions/*", lambda view: view["proof"].update(salt="00" * 16), has_proof)),
+    ("finalized_read", edit_json("accounts/*", lambda view: view.update(member=1))),
+    ("signature", forge_bulks),
+    ("refusal", edit_result(Outcome.PENDING, outcome=Outcome.REFUSED, reason=Refusal.RULE_VERSION)),
+    ("refusal", edit_result(Outcome.EXPIRED, outcome=Outcome.REFUSED, reason=Refusal.OPENING_BUDGET)),
 ]
 
 

@@ -1,6 +1,8 @@
 //! Causes each fault of an episode, asserts that it happened, and heals it.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,6 +17,7 @@ use qledger_replica::NodeState;
 use qledger_schema::Status;
 use tokio::runtime::Handle;
 
+use super::clock::Clock;
 use super::proxy::{Link, Links};
 use super::schedule::{Episode, Fault, FaultKind};
 use crate::harness::{Timeline, check_no_exit, pause_and_wait};
@@ -32,13 +35,21 @@ const SLOW_PERIOD: u32 = 4;
 pub struct Injector<'a> {
     pub devnet: &'a mut Devnet,
     pub links: Links,
+    pub clocks: Vec<Clock>,
+    pub fault_counts: BTreeMap<FaultKind, u64>,
     pub recorder: Arc<Recorder>,
     pub runtime: &'a Handle,
     pub timeline: &'a Timeline,
 }
 
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let status = Command::new("cp").arg("-a").args([source, destination]).status()?;
+    ensure!(status.success(), "cannot copy {}: {status}", source.display());
+    Ok(())
+}
+
 impl Injector<'_> {
-    fn probe_nodes(&self, node_indexes: &[usize]) -> Result<Vec<Result<Status, ClientError>>> {
+    pub fn probe_nodes(&self, node_indexes: &[usize]) -> Result<Vec<Result<Status, ClientError>>> {
         let options = ConnectionOptions { request_timeout: PROBE_TIMEOUT, ..ConnectionOptions::default() };
         let build_client =
             |index: &usize| Ok(RawClient::new(&self.devnet.get_layout().get_api_url(*index)?, &options)?);
@@ -113,8 +124,7 @@ impl Injector<'_> {
         let data_directory = self.devnet.get_layout().get_data_dir(node_index);
         let backup_directory = data_directory.with_file_name("backup");
         self.kill_nodes(&[node_index])?;
-        let status = Command::new("cp").arg("-a").args([&data_directory, &backup_directory]).status()?;
-        ensure!(status.success(), "cannot copy {}: {status}", data_directory.display());
+        copy_directory(&data_directory, &backup_directory)?;
         self.start_stopped_nodes()?;
         // The second wait makes the node finalize a block that did not exist when the copy was made.
         self.wait_for_recovery()?;
@@ -125,8 +135,52 @@ impl Injector<'_> {
         self.recorder.log_event("lose_disk", node_index)
     }
 
+    fn get_first_backup_path(&self, node_index: usize) -> PathBuf {
+        self.devnet.get_layout().get_node_directory(node_index).join("first-backup")
+    }
+
+    /// Copies the disk of each running node, for every later `CopyDisks`.
+    pub fn back_up_disks(&self) -> Result<()> {
+        (0..self.devnet.count_nodes()).try_for_each(|node_index| {
+            pause_and_wait(self.devnet, node_index)?;
+            copy_directory(
+                &self.devnet.get_layout().get_data_dir(node_index),
+                &self.get_first_backup_path(node_index),
+            )?;
+            self.devnet.resume_node(node_index)
+        })
+    }
+
+    fn restore_first_backups(&mut self, node_indexes: &[usize]) -> Result<()> {
+        self.kill_nodes(node_indexes)?;
+        node_indexes.iter().try_for_each(|&node_index| {
+            let data_directory = self.devnet.get_layout().get_data_dir(node_index);
+            fs::remove_dir_all(&data_directory)?;
+            copy_directory(&self.get_first_backup_path(node_index), &data_directory)?;
+            self.recorder.log_event("lose_disk", node_index)
+        })
+    }
+
+    /// Returns once each of the nodes has read its stepped clock.
+    fn step_clocks(&mut self, node_indexes: &[usize], offset_seconds: i64) -> Result<()> {
+        self.timeline.log(format!("  by {offset_seconds} s"));
+        node_indexes.iter().try_for_each(|index| self.clocks[*index].set_offset(offset_seconds))?;
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        for &node_index in node_indexes {
+            while !self.clocks[node_index].has_shifted_read()? {
+                self.check_health()?;
+                ensure!(Instant::now() < deadline, "node {node_index} did not read its clock in {RECOVERY_TIMEOUT:?}");
+                sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the links that the fault impairs.
-    fn inject_fault(&mut self, Fault { kind, node_indexes }: &Fault) -> Result<Vec<Arc<Link>>> {
+    pub fn inject_fault(
+        &mut self,
+        Fault { kind, node_indexes, clock_offset_seconds }: &Fault,
+    ) -> Result<Vec<Arc<Link>>> {
         self.timeline.log(format!("{kind:?} {node_indexes:?} at height {}", self.recorder.get_height()));
         let mut links = Vec::new();
         match kind {
@@ -149,7 +203,10 @@ impl Injector<'_> {
                 self.recorder.log_event("lose_disk", node_indexes[0])?;
             }
             FaultKind::RollBackDisk => self.roll_back_disk(node_indexes[0])?,
+            FaultKind::CopyDisks => self.restore_first_backups(node_indexes)?,
+            FaultKind::StepClocks => self.step_clocks(node_indexes, *clock_offset_seconds)?,
         }
+        *self.fault_counts.entry(*kind).or_default() += 1;
         Ok(links)
     }
 
@@ -178,12 +235,13 @@ impl Injector<'_> {
             link.is_blocked.store(false, Ordering::Relaxed);
             link.delay_ms.store(0, Ordering::Relaxed);
         }
+        self.clocks.iter().try_for_each(|clock| clock.set_offset(0))?;
         self.start_stopped_nodes()?;
         (0..self.devnet.count_nodes()).try_for_each(|node_index| self.devnet.resume_node(node_index))
     }
 
     pub fn run_episode(&mut self, episode: &Episode) -> Result<()> {
-        // Only one validator at a time may lack its signing record.
+        // Under a third of the stake may lack its signing record at a time.
         if episode.fault.kind.affects_disk() {
             self.wait_for_recovery()?;
         }

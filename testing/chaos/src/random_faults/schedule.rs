@@ -8,6 +8,10 @@ use serde::Serialize;
 
 use crate::recorder::Random;
 
+const CLOCK_OFFSETS_SECONDS: [i64; 6] = [-3600, -30, -2, 2, 30, 3600];
+/// A quorum finalizes its own time, and block times never decrease, so finality waits this long after the heal.
+const MAX_QUORUM_CLOCK_OFFSET_SECONDS: i64 = 10;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
@@ -20,16 +24,29 @@ pub enum FaultKind {
     Slow,
     LoseDisk,
     RollBackDisk,
+    CopyDisks,
+    StepClocks,
 }
 
 use FaultKind::*;
 
 impl FaultKind {
-    pub const ALL: [Self; 9] =
-        [KillOne, KillSeveral, KillAll, Pause, Partition, OneWayPartition, Slow, LoseDisk, RollBackDisk];
+    pub const ALL: [Self; 11] = [
+        KillOne,
+        KillSeveral,
+        KillAll,
+        Pause,
+        Partition,
+        OneWayPartition,
+        Slow,
+        LoseDisk,
+        RollBackDisk,
+        CopyDisks,
+        StepClocks,
+    ];
 
     pub fn affects_disk(self) -> bool {
-        matches!(self, LoseDisk | RollBackDisk)
+        matches!(self, LoseDisk | RollBackDisk | CopyDisks)
     }
 }
 
@@ -38,6 +55,8 @@ pub struct Fault {
     pub kind: FaultKind,
     /// In a partition, one side. In a one-way partition, the side whose bytes are withheld.
     pub node_indexes: Vec<usize>,
+    /// 0 unless `kind` is `StepClocks`.
+    pub clock_offset_seconds: i64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,6 +75,7 @@ pub struct Episode {
 pub struct Schedule {
     random: Random,
     node_count: usize,
+    stakes: Vec<u64>,
     disk_fault_candidates: Vec<usize>,
     max_duration_ms: u64,
     remaining_kinds: Vec<FaultKind>,
@@ -69,15 +89,21 @@ impl Schedule {
         Self {
             random: Random::seed_from_u64(seed),
             node_count: stakes.len(),
+            stakes: stakes.into(),
             disk_fault_candidates: (1..stakes.len()).filter(|index| 3 * stakes[*index] < total_stake).collect(),
             max_duration_ms: if is_short { 4000 } else { 12_000 },
             remaining_kinds: Vec::new(),
         }
     }
 
+    fn sum_stakes(&self, node_indexes: &[usize]) -> u64 {
+        node_indexes.iter().map(|index| self.stakes[*index]).sum()
+    }
+
     fn draw_fault(&mut self, kind: FaultKind) -> Fault {
         let mut node_indexes = Vec::from_iter(0..self.node_count);
         node_indexes.shuffle(&mut self.random);
+        let (total_stake, mut clock_offset_seconds) = (self.sum_stakes(&node_indexes), 0);
         match kind {
             KillAll => {}
             KillOne | Slow => node_indexes.truncate(1),
@@ -87,9 +113,22 @@ impl Schedule {
             LoseDisk | RollBackDisk => {
                 node_indexes = Vec::from_iter(self.disk_fault_candidates.choose(&mut self.random).copied());
             }
+            CopyDisks => {
+                node_indexes.retain(|index| self.disk_fault_candidates.contains(index));
+                while 3 * self.sum_stakes(&node_indexes) >= total_stake {
+                    node_indexes.pop();
+                }
+            }
+            StepClocks => {
+                node_indexes.truncate(self.random.random_range(1..=self.node_count));
+                clock_offset_seconds = CLOCK_OFFSETS_SECONDS[self.random.random_range(0..CLOCK_OFFSETS_SECONDS.len())];
+                if 3 * self.sum_stakes(&node_indexes) > 2 * total_stake {
+                    clock_offset_seconds = clock_offset_seconds.min(MAX_QUORUM_CLOCK_OFFSET_SECONDS);
+                }
+            }
         }
         node_indexes.sort_unstable();
-        Fault { kind, node_indexes }
+        Fault { kind, node_indexes, clock_offset_seconds }
     }
 
     pub fn draw_episode(&mut self) -> Episode {
@@ -125,7 +164,7 @@ mod tests {
         for pass in draw_episodes(1).chunks(FaultKind::ALL.len()) {
             assert!(FaultKind::ALL.iter().all(|kind| pass.iter().any(|episode| episode.fault.kind == *kind)));
             let mut disk_faults = pass.iter().map(|episode| &episode.fault).filter(|fault| fault.kind.affects_disk());
-            assert!(disk_faults.all(|fault| matches!(fault.node_indexes[..], [2 | 3])));
+            assert!(disk_faults.all(|fault| matches!(fault.node_indexes[..], [2 | 3] | [2, 3])));
         }
     }
 }

@@ -102,9 +102,12 @@ impl Recorder {
         if let Ok((_, transactions)) = decode_records::<Transaction>(&self.chain_id, logged_body) {
             metadata["transactions"] = json!(self.store.intern_transactions(transactions)?);
             logged_body = &logged_body[..LIST_HEADER_BYTES];
-        } else if decode_records::<Receipt>(&self.chain_id, logged_body).is_ok() {
-            metadata["receipts_offset"] = self.store.intern_receipts(&logged_body[LIST_HEADER_BYTES..])?.into();
-            logged_body = &logged_body[..LIST_HEADER_BYTES];
+        } else if logged_body.starts_with(b"QLRC") && logged_body.len() >= LIST_HEADER_BYTES {
+            // A list of version 2 has the salt between its header and its records.
+            let salt_bytes = (logged_body.len() - LIST_HEADER_BYTES) % size_of::<Receipt>();
+            let (header, records) = logged_body.split_at(LIST_HEADER_BYTES + salt_bytes);
+            metadata["receipts_offset"] = self.store.intern_receipts(records)?.into();
+            logged_body = header;
         }
         self.store.append_frame(&metadata, logged_body)?;
         Ok(response)

@@ -2,6 +2,7 @@
 
 pub mod command;
 mod http;
+mod one_shot;
 mod readers;
 mod store;
 mod writers;
@@ -16,13 +17,14 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use qledger_client::ConnectionOptions;
 use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
-use qledger_types::{Genesis, Hash, Height, Transaction};
+use qledger_types::{Genesis, Hash, Height, Membership, Transaction};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use self::http::{Payload, build_http_client};
+use self::one_shot::CommandEnvironment;
 use self::store::Store;
 
 pub type Random = Xoshiro256PlusPlus;
@@ -30,6 +32,9 @@ pub type Random = Xoshiro256PlusPlus;
 /// Batches then stay below the API's limit of 16,384 transactions.
 const MAX_RATE: u64 = 500_000;
 const KEY_ROTATION_CLIENT_COUNT: usize = 4;
+const LINEARIZABLE_READER_COUNT: usize = 2;
+const COMMAND_CLIENT_COUNT: usize = 4;
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long after the load stops the clients keep sending transactions that have no result.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -48,6 +53,7 @@ pub struct RecorderOptions<'a> {
 pub struct Recorder {
     store: Store,
     http: reqwest::Client,
+    commands: CommandEnvironment,
     urls: Vec<String>,
     token: Option<String>,
     chain_id: Hash,
@@ -57,6 +63,8 @@ pub struct Recorder {
     /// Keeps the transactions of two recordings on one chain distinct.
     run_id: [u8; 7],
     highest_height: AtomicU64,
+    /// That of a unique body (V10), or 0 under rule version 1.
+    max_lifetime: AtomicU64,
     sent_count: AtomicU64,
     resolved_count: AtomicU64,
     samples: Mutex<Vec<Transaction>>,
@@ -84,6 +92,7 @@ impl Recorder {
             Traffic::new(TrafficOptions { shape: Shape::Zipf, rate, seconds: None, seed, account_count, node_count })?;
         let recorder = Arc::new(Self {
             http: build_http_client(&connection, &urls)?,
+            commands: CommandEnvironment::create(genesis, &connection)?,
             store: Store::create(history_directory, genesis, &urls, has_fault_log)?,
             urls,
             token: connection.token,
@@ -93,6 +102,7 @@ impl Recorder {
             seed,
             run_id: rand::random(),
             highest_height: AtomicU64::new(0),
+            max_lifetime: AtomicU64::new(0),
             sent_count: AtomicU64::new(0),
             resolved_count: AtomicU64::new(0),
             samples: Mutex::default(),
@@ -105,11 +115,34 @@ impl Recorder {
         let mut random = Random::seed_from_u64(seed);
         recorder.spawn_client(Arc::clone(&recorder).send_load(traffic, fork_random(&mut random)));
         recorder.spawn_client(Arc::clone(&recorder).send_reads(fork_random(&mut random)));
+        for _ in 0..LINEARIZABLE_READER_COUNT {
+            recorder.spawn_client(Arc::clone(&recorder).read_without_min_height(fork_random(&mut random)));
+        }
         for _ in 0..KEY_ROTATION_CLIENT_COUNT {
             recorder.spawn_client(Arc::clone(&recorder).rotate_keys(fork_random(&mut random)));
         }
+        recorder.spawn_client(Arc::clone(&recorder).start_unique_clients(fork_random(&mut random)));
         (0..node_count).for_each(|node_index| recorder.spawn_client(Arc::clone(&recorder).poll_status(node_index)));
         Ok(recorder)
+    }
+
+    /// Waits until the chain runs rule version 2.
+    async fn start_unique_clients(self: Arc<Self>, mut random: Random) -> Result<()> {
+        while !self.is_stopping() {
+            let (node_index, min_height) = self.select_node(&mut random);
+            let view = self.request_json(node_index, "/v1/membership", min_height, Payload::None).await?;
+            let membership = view.map(|mut view| serde_json::from_value(view["membership"].take())).transpose()?;
+            if let Some(Membership { rules: Some(rules), parameters, .. }) = membership {
+                self.max_lifetime
+                    .store(rules.compute_max_lifetime(parameters.block_interval_ms).into(), Ordering::Relaxed);
+                for _ in 0..COMMAND_CLIENT_COUNT {
+                    self.spawn_client(Arc::clone(&self).run_commands(fork_random(&mut random)));
+                }
+                break;
+            }
+            tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Every node must answer at the start, so that a wrong URL, token or genesis fails at once.
@@ -159,6 +192,11 @@ impl Recorder {
 
     pub fn log_event(&self, event: &str, node_index: usize) -> Result<()> {
         self.store.append_event(event, node_index as u64)
+    }
+
+    /// Logs a scenario's own input or result for the checker.
+    pub fn log_record(&self, name: &str, fields: serde_json::Value, body: &[u8]) -> Result<()> {
+        self.store.append_frame(&serde_json::Value::from_iter([("record", name.into()), ("fields", fields)]), body)
     }
 
     /// Stops the load, waits for its results, reads everything back and completes the history.

@@ -53,6 +53,16 @@ impl Recorder {
         Ok(())
     }
 
+    /// Closed loop, so that a read at one node often starts just after another node has first served a height.
+    pub(super) async fn read_without_min_height(self: Arc<Self>, mut random: Random) -> Result<()> {
+        while !self.is_stopping() {
+            let target = format!("/v1/accounts/{}", random.random_range(0..self.account_count));
+            self.request_json(self.select_node(&mut random).0, &target, None, Payload::None).await?;
+            sleep(Duration::from_secs(1) / self.get_reads_per_second()).await;
+        }
+        Ok(())
+    }
+
     /// Half of the samples are recent, and so race with their own finality.
     fn select_sample(&self, random: &mut Random) -> Option<Transaction> {
         let samples = self.samples.lock();
@@ -67,7 +77,8 @@ impl Recorder {
         let target = match random.random_range(0..100) {
             0..30 => format!("/v1/accounts/{account}?proof={with_proof}"),
             30..35 => format!("/v1/accounts/{}", random.random_range(0..self.account_count + 20)),
-            35..60 => format!("/v1/transactions/{}?proof={with_proof}", sample.body.compute_id(&self.chain_id)),
+            35..45 => format!("/v1/accounts/{account}/payments/{}?proof={with_proof}", sample.body.reference),
+            45..60 => format!("/v1/transactions/{}?proof={with_proof}", sample.body.compute_id(&self.chain_id)),
             60..68 => {
                 let mut never_sent_id = TransactionId(random.random());
                 never_sent_id.0[..8].copy_from_slice(&random.random_range(1..height + 20).to_be_bytes());

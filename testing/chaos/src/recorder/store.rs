@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use zerocopy::IntoBytes;
 
-const HISTORY_VERSION: u32 = 1;
+const HISTORY_VERSION: u32 = 2;
 const TRANSACTION_BYTES: u64 = size_of::<Transaction>() as u64;
 
 /// `(first index, count)` in `transactions.bin`.
@@ -29,6 +29,8 @@ pub struct Store {
     log: Mutex<GzEncoder<File>>,
     transactions: File,
     transaction_count: AtomicU64,
+    /// The first index of each run whose references do not hold its indexes.
+    foreign_runs_by_digest: Mutex<HashMap<[u8; 32], u64>>,
     receipts: Mutex<ReceiptFile>,
 }
 
@@ -69,6 +71,7 @@ impl Store {
             log: Mutex::new(GzEncoder::new(create_file("log.gz")?, Compression::fast())),
             transactions: create_file("transactions.bin")?,
             transaction_count: AtomicU64::new(0),
+            foreign_runs_by_digest: Mutex::default(),
             receipts: Mutex::new(receipts),
         })
     }
@@ -115,7 +118,12 @@ impl Store {
                 && self.transactions.read_exact_at(&mut stored, first_index * TRANSACTION_BYTES).is_ok()
                 && stored == run.as_bytes();
             if !is_stored {
-                first_index = self.reserve_indexes(run.len());
+                let digest = Sha256::digest(run.as_bytes()).into();
+                first_index = *self
+                    .foreign_runs_by_digest
+                    .lock()
+                    .entry(digest)
+                    .or_insert_with(|| self.reserve_indexes(run.len()));
                 self.write_transactions(first_index, run)?;
             }
             ranges.push((first_index, run.len() as u64));

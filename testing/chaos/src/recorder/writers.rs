@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use qledger_load::keys::{derive_public_key, sign_bodies};
 use qledger_load::traffic::Traffic;
-use qledger_schema::{Outcome, Refusal};
+use qledger_schema::Outcome;
 use qledger_types::{AccountId, Action, MAX_LIFETIME, PublicKey, Reference, SecretKey, Transaction, TransactionBody};
 use rand::RngExt;
 use tokio::time::sleep;
@@ -19,6 +19,9 @@ use super::{Random, Recorder, fork_random};
 const BATCHES_PER_SECOND: u64 = 40;
 /// One transfer in this many becomes an edge case; more do at rates below 1,000/s.
 const EDGE_CASE_PERIOD: u64 = 100;
+/// One unique transfer in this many is signed twice, and so is the first of each batch.
+const REPEAT_PERIOD: usize = 100;
+const UNIQUE_BODY_VERSION: u8 = 2;
 const MAX_WAIT_MS: u64 = 6000;
 const RESEND_DELAY: Duration = Duration::from_millis(300);
 /// Transactions of each batch that are kept for later lookups and resends.
@@ -38,21 +41,45 @@ impl Recorder {
             }
             sent_count += due_count;
             let lifetime = if random.random_ratio(1, 50) { MAX_LIFETIME - 1 } else { random.random_range(20..150) };
-            let expiry_height = self.get_height() + lifetime;
+            let (height, max_lifetime) = (self.get_height(), self.max_lifetime.load(Ordering::Relaxed));
+            let unused_through = (max_lifetime > 0 && random.random()).then_some(height);
+            let expiry_height = height + unused_through.map_or(lifetime, |_| lifetime.min(max_lifetime - 1));
             let bodies = Vec::from_iter(traffic.by_ref().take(due_count as usize).map(|row| {
                 let action = Action::Transfer { to: row.to, amount: row.amount };
                 TransactionBody::new(row.from, PublicKey::ZERO, action, Reference::ZERO, expiry_height)
             }));
             let (recorder, mut random) = (Arc::clone(&self), fork_random(&mut random));
             self.spawn_client(async move {
-                let transactions = recorder.sign_batch(bodies, &mut random)?;
-                recorder.resolve_transactions(transactions, &mut random).await
+                let transactions = recorder.sign_batch(bodies, unused_through, &mut random)?;
+                let (repeats, mut repeat_random) = (recorder.sign_repeats(&transactions), fork_random(&mut random));
+                tokio::try_join!(
+                    recorder.resolve_transactions(transactions, &mut random),
+                    recorder.resolve_transactions(repeats, &mut repeat_random)
+                )
+                .map(drop)
             });
         }
         Ok(())
     }
 
-    fn sign_batch(&self, mut bodies: Vec<TransactionBody>, random: &mut Random) -> Result<Vec<Transaction>> {
+    /// Signs some of the unique payments again, with another expiry.
+    fn sign_repeats(&self, transactions: &[Transaction]) -> Vec<Transaction> {
+        let mut bodies = Vec::from_iter(transactions.iter().step_by(REPEAT_PERIOD).map(|transaction| transaction.body));
+        bodies.retain(|body| body.version == UNIQUE_BODY_VERSION && body.lifetime.get() > 1);
+        for body in &mut bodies {
+            body.lifetime -= 1;
+            body.expiry_height -= 1;
+        }
+        sign_bodies(&self.chain_id, &bodies)
+    }
+
+    /// With `unused_through`, the bodies become unique.
+    fn sign_batch(
+        &self,
+        mut bodies: Vec<TransactionBody>,
+        unused_through: Option<u64>,
+        random: &mut Random,
+    ) -> Result<Vec<Transaction>> {
         let first_index = self.store.reserve_indexes(bodies.len());
         let edge_case_period = EDGE_CASE_PERIOD.min(self.rate / 10).max(2) as u32;
         let mut forged_offsets = Vec::new();
@@ -63,6 +90,10 @@ impl Recorder {
                 forged_offsets.push(offset);
             } else if is_edge_case {
                 self.apply_edge_case(body, random);
+            }
+            if let Some(height) = unused_through {
+                body.version = UNIQUE_BODY_VERSION;
+                body.lifetime = u16::try_from(body.expiry_height.get() - height)?.into();
             }
         }
         let mut transactions = sign_bodies(&self.chain_id, &bodies);
@@ -96,13 +127,14 @@ impl Recorder {
     /// Sends `transactions` to random nodes until each has a terminal result or a permanent refusal.
     async fn resolve_transactions(&self, mut transactions: Vec<Transaction>, random: &mut Random) -> Result<()> {
         self.sent_count.fetch_add(transactions.len() as u64, Ordering::Relaxed);
-        while !self.is_abandoned.load(Ordering::Relaxed) {
+        while !transactions.is_empty() && !self.is_abandoned.load(Ordering::Relaxed) {
             let (node_index, min_height) = self.select_node(random);
             // Without a wait, the next attempt puts a second copy into another node's lane.
             let wait_ms = if random.random_ratio(1, 10) { 0 } else { MAX_WAIT_MS };
             if let Some(outcomes) = self.submit_batch(node_index, &transactions, wait_ms, min_height).await? {
                 let mut needs_resend = outcomes.iter().map(|outcome| {
-                    matches!(outcome, Outcome::Pending | Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull))
+                    matches!(outcome, Outcome::Pending | Outcome::Unknown)
+                        || matches!(outcome, Outcome::Refused(refusal) if refusal.is_retryable())
                 });
                 transactions.retain(|_| needs_resend.next() == Some(true));
                 self.resolved_count.fetch_add((outcomes.len() - transactions.len()) as u64, Ordering::Relaxed);

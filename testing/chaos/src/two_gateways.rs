@@ -1,0 +1,164 @@
+//! `two-gateways`: two gateways pay the same orders with the shipped client, and lose all other state at random.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{TryStreamExt, stream};
+use qledger_client::{Client, ClientOptions, Payment, StateLocation, TransactionOutcome};
+use qledger_load::keys::TestKey;
+use qledger_types::{AccountId, Action, Genesis, Reference, Rules, SigningKey};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::options::Options;
+use crate::random_faults::{Injector, RecordedScenario, inject_faults};
+use crate::recorder::{Random, Recorder};
+
+pub const SCENARIO: RecordedScenario = RecordedScenario {
+    name: "two-gateways",
+    description: "two gateways that keep losing their state pay the same orders exactly once, under random faults",
+    default_rate: 300,
+    build_rules: |block_interval_ms| {
+        Some(Rules { max_lifetime_ms: PAYMENT_WINDOW_MS.max(16 * block_interval_ms), ..Rules::default() })
+    },
+    configure_nodes: |_| Ok(()),
+    run: run_gateways,
+};
+
+/// Much shorter than a run, so that most repeats come after consensus has forgotten the payment id.
+const PAYMENT_WINDOW_MS: u32 = 16_000;
+const CHUNK_COUNT: usize = 500;
+const CHUNK_CONCURRENCY: usize = 16;
+const SENDER_COUNT: u32 = 60;
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// Detects a stuck gateway after the last fault; it is no performance target.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// All that the gateways share. Chunk `i` becomes due at `started_at + i * chunk_interval`.
+struct Orders {
+    chunks: Vec<Vec<Payment>>,
+    started_at: Instant,
+    chunk_interval: Duration,
+}
+
+struct Gateway {
+    index: usize,
+    orders: Arc<Orders>,
+    genesis: Genesis,
+    urls: Vec<String>,
+    recorder: Arc<Recorder>,
+    /// Cancelled once the last fault is healed.
+    faults: CancellationToken,
+}
+
+fn create_orders(recorder: &Recorder, options: &Options) -> Result<Orders> {
+    let (mut random, chunk_size) = (Random::seed_from_u64(options.seed), if options.short { 4 } else { 2000 });
+    let (mut chunks, mut encoded) = (vec![Vec::new(); CHUNK_COUNT], Vec::new());
+    for order_index in 0..CHUNK_COUNT * chunk_size {
+        let chunk_index = order_index / chunk_size;
+        let (from, to) = (chunk_index as u32 % SENDER_COUNT, random.random_range(SENDER_COUNT..options.accounts));
+        let amount: u64 = random.random_range(1..1000);
+        let reference = Reference(((order_index as u128) << 64 | 2).to_le_bytes());
+        encoded.extend([&reference.0[..], &from.to_le_bytes(), &to.to_le_bytes(), &amount.to_le_bytes()].concat());
+        // Half of the orders carry their creation height.
+        let unused_through = chunk_index.is_multiple_of(2).then(|| recorder.get_height());
+        let payment = Payment::new(from, reference, Action::Transfer { to, amount });
+        chunks[chunk_index].push(Payment { unused_through, ..payment });
+    }
+    recorder.log_record("orders", json!({}), &encoded)?;
+    let chunk_interval = options.get_fault_duration(120, 40) / CHUNK_COUNT as u32;
+    Ok(Orders { chunks, started_at: Instant::now(), chunk_interval })
+}
+
+fn get_test_key(account: AccountId) -> Arc<dyn SigningKey> {
+    Arc::new(TestKey::new(account))
+}
+
+/// The layout of a batch result (`docs/api.md`): 1 is settled, 4 is unknown, and 2 is any claim that it was not paid.
+fn encode_outcome(outcome: &TransactionOutcome) -> Vec<u8> {
+    let (code, index, height): (u32, u32, u64) = match outcome {
+        TransactionOutcome::Executed(receipt) if outcome.is_settled() => (1, receipt.index, receipt.height),
+        TransactionOutcome::Unknown { .. } => (4, 0, 0),
+        _ => (2, 0, 0),
+    };
+    [&code.to_le_bytes()[..], &index.to_le_bytes(), &height.to_le_bytes()].concat()
+}
+
+impl Gateway {
+    async fn pay_chunk(&self, client: &Client, chunk_index: usize) -> Result<()> {
+        let payments = &self.orders.chunks[chunk_index];
+        sleep_until(self.orders.started_at + self.orders.chunk_interval * chunk_index as u32).await;
+        loop {
+            let outcomes = client.send_payments(payments, &get_test_key).await;
+            let unsettled = outcomes.iter().find(|outcome| !outcome.is_settled()).map(|outcome| format!("{outcome:?}"));
+            let fields =
+                json!({"gateway": self.index, "first_order": chunk_index * payments.len(), "error": unsettled});
+            self.recorder.log_record("outcomes", fields, &Vec::from_iter(outcomes.iter().flat_map(encode_outcome)))?;
+            if !outcomes.iter().any(|outcome| matches!(outcome, TransactionOutcome::Unknown { .. })) {
+                return Ok(());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn pay_chunks(&self, client: &Client, chunk_indexes: Vec<usize>) -> Result<()> {
+        let chunk_indexes = stream::iter(chunk_indexes.into_iter().map(Ok));
+        chunk_indexes.try_for_each_concurrent(CHUNK_CONCURRENCY, |index| self.pay_chunk(client, index)).await
+    }
+
+    /// Starts without any state, so it pays every order: new ones when due, which races with the other gateway, and
+    /// earlier ones in random order.
+    async fn pay_orders(&self, random: &mut Random) -> Result<()> {
+        let mut urls = self.urls.clone();
+        urls.shuffle(random);
+        let options = ClientOptions { state: StateLocation::Memory, ..ClientOptions::default() };
+        let client = Client::new(self.genesis.clone(), &urls, options)?;
+        let due_count = self.orders.started_at.elapsed().div_duration_f64(self.orders.chunk_interval) as usize;
+        let mut earlier = Vec::from_iter(0..CHUNK_COUNT);
+        let later = earlier.split_off(due_count.min(CHUNK_COUNT));
+        earlier.shuffle(random);
+        tokio::try_join!(self.pay_chunks(&client, later), self.pay_chunks(&client, earlier)).map(drop)
+    }
+
+    /// Each start has its own runtime, so that no task or connection survives a loss of state.
+    fn run_with_restarts(&self, mut random: Random) -> Result<()> {
+        loop {
+            let is_last_start = self.faults.is_cancelled();
+            let uptime = Duration::from_millis(random.random_range(500..15_000));
+            let uptime = if is_last_start { COMPLETION_TIMEOUT } else { uptime };
+            let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+            let outcome = runtime.block_on(async { timeout(uptime, self.pay_orders(&mut random)).await });
+            if is_last_start {
+                return outcome.with_context(|| format!("gateway {} did not finish in {uptime:?}", self.index))?;
+            }
+            outcome.unwrap_or(Ok(()))?;
+            self.recorder.log_event("lose_gateway_state", self.index)?;
+        }
+    }
+}
+
+fn run_gateways(injector: &mut Injector, options: &Options) -> Result<()> {
+    let (orders, faults) = (Arc::new(create_orders(&injector.recorder, options)?), CancellationToken::new());
+    let urls = injector.devnet.get_layout().list_api_urls()?;
+    let threads = [0, 1].map(|index| {
+        let gateway = Gateway {
+            index,
+            orders: Arc::clone(&orders),
+            genesis: injector.devnet.get_genesis().clone(),
+            urls: urls.clone(),
+            recorder: Arc::clone(&injector.recorder),
+            faults: faults.clone(),
+        };
+        let random = Random::seed_from_u64(options.seed ^ (index as u64 + 1));
+        std::thread::spawn(move || gateway.run_with_restarts(random))
+    });
+    let outcome = inject_faults(injector, options);
+    faults.cancel();
+    outcome?;
+    injector.timeline.log("each gateway starts once more, and pays every order".into());
+    threads.into_iter().try_for_each(|thread| thread.join().ok().context("a gateway panicked")?)
+}

@@ -1,0 +1,55 @@
+"""Checks the one-shot `qledger` commands, which share one state directory."""
+
+from qledger_model.records import Status
+from qledger_model.version2.records import Kind
+
+from .documents import build_receipt_view, has_fields
+from .heights import Answer, HeightTimeline
+from .history import Command, Exchange, History
+from .payments import PaymentIndex
+from .report import Report
+
+SUCCESS, FAILURE, UNKNOWN = 0, 1, 3
+
+
+def list_command_answers(history: History) -> list[Answer]:
+    """Each printed account or receipt, in the form of the API's answer. A receipt's height is that of its block."""
+    answers = []
+    for command in history.commands:
+        if view := command.parse_output():
+            name, account_id, *_ = command.arguments.split()
+            target = f"/v1/{f'accounts/{account_id}' if name == 'balance' else name}?command={command.arguments}"
+            exchange = Exchange(command.nodes[0], target, command.start_us, command.end_us, 200, command.stdout)
+            answers.append(Answer(exchange, view["height"]))
+    return answers
+
+
+def check_payment_command(payments: PaymentIndex, command: Command, report: Report) -> None:
+    name, *words = command.arguments.split()
+    options = dict(zip(words[::2], words[1::2], strict=True))
+    consumption = payments.find_consumption(int(options["--from"]), bytes.fromhex(options["--reference"]))
+    view, expected_view, true_status = command.parse_output(), None, FAILURE
+    if consumption:
+        height, index, receipt = consumption
+        expected_view = {**build_receipt_view(receipt), "height": height, "index": index}
+        is_paid = receipt.status == Status.SETTLED and receipt.kind != Kind.CANCEL
+        if name == "transfer":
+            is_paid &= (receipt.recipient, receipt.amount) == (int(options["--to"]), int(options["--amount"]))
+        true_status = SUCCESS if is_paid != (name == "cancel") else FAILURE
+    if command.exit_status not in (true_status, UNKNOWN):
+        report.add_violation("exit_status", f"{command}: the chain has {consumption}")
+    if (view or command.exit_status == SUCCESS) and not (expected_view and has_fields(view, expected_view)):
+        report.add_violation("receipt", f"{command}: the chain has {consumption}")
+
+
+def check_commands(history: History, payments: PaymentIndex, answers: list[Answer], report: Report) -> None:
+    timeline = HeightTimeline(answers)
+    for command in history.commands:
+        name, view = command.arguments.split()[0], command.parse_output()
+        report.summary[f"command_{name}_exit_{command.exit_status}"] += 1
+        if name != "balance":
+            check_payment_command(payments, command, report)
+        elif command.exit_status not in ((SUCCESS,) if view else (FAILURE, UNKNOWN)):
+            report.add_violation("exit_status", str(command))
+        elif view and view["height"] < (earlier_height := timeline.get_height_before(command.start_us)):
+            report.add_violation("monotonic_command", f"{command}: an earlier command printed height {earlier_height}")

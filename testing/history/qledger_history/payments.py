@@ -1,0 +1,61 @@
+"""Finds the receipt that consumed a payment id, and checks that there is at most one."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qledger_model.records import Status
+from qledger_model.version2.records import Receipt
+
+from .chain import Chain
+from .history import RECEIPT, Array, decode_receipt
+from .report import Report
+
+HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+class Consumption(NamedTuple):
+    height: int
+    receipt_index: int
+    receipt: Receipt
+
+
+def build_consumed_mask(receipts: Array) -> Array:
+    """V20."""
+    statuses = [Status.UNKNOWN_SENDER, Status.WRONG_KEY, Status.DUPLICATE]
+    return np.asarray((receipts["is_unique"] == 1) & ~np.isin(receipts["status"], statuses))
+
+
+def hash_payment_ids(receipts: Array) -> Array:
+    halves = receipts["reference"].copy().view("<u8").reshape(-1, 2)
+    return np.asarray((halves[:, 0] * HASH_MULTIPLIER + halves[:, 1]) * HASH_MULTIPLIER + receipts["from"])
+
+
+class PaymentIndex:
+    def __init__(self, chain: Chain, report: Report) -> None:
+        indexes = [np.flatnonzero(build_consumed_mask(block.receipts)) for block in chain.blocks]
+        pairs = zip(chain.blocks, indexes, strict=True)
+        hashes = np.concatenate([hash_payment_ids(block.receipts[rows]) for block, rows in pairs])
+        order = np.argsort(hashes, kind="stable")
+        self._chain, self._hashes, self._indexes = chain, hashes[order], np.concatenate(indexes)[order]
+        self._heights = np.repeat(np.arange(len(indexes)), list(map(len, indexes)))[order]
+        for row in np.flatnonzero(self._hashes[1:] == self._hashes[:-1]).tolist():
+            receipt = self._get_consumption(row).receipt
+            if len(consumptions := self._list_consumptions(receipt.sender, receipt.reference)) > 1:
+                report.add_violation("payment_once", f"one payment id has several results: {consumptions}")
+        report.summary["unique_payments"] = len(hashes)
+
+    def _get_consumption(self, row: int) -> Consumption:
+        height, index = int(self._heights[row]), int(self._indexes[row])
+        return Consumption(height, index, decode_receipt(self._chain.blocks[height].receipts[index]))
+
+    def _list_consumptions(self, sender: int, reference: bytes) -> list[Consumption]:
+        probe = np.zeros(1, RECEIPT)
+        probe["from"], probe["reference"] = sender, reference
+        digest = hash_payment_ids(probe)[0]
+        rows = range(np.searchsorted(self._hashes, digest, "left"), np.searchsorted(self._hashes, digest, "right"))
+        candidates = map(self._get_consumption, rows)
+        return [each for each in candidates if (each.receipt.sender, each.receipt.reference) == (sender, reference)]
+
+    def find_consumption(self, sender: int, reference: bytes) -> Consumption | None:
+        return next(iter(self._list_consumptions(sender, reference)), None)
