@@ -28,7 +28,7 @@ pub enum BlockStatus {
     Executing,
     /// The primary executor is not running.
     Failed,
-    /// `is_durable` says that every batch of the block is synced.
+    /// `is_durable` says that every batch of the block is synced, and that the outputs passed the node's check (V26).
     Executed {
         result: ExecutionResult,
         attested: ImplementationSet,

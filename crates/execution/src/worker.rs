@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
-use qledger_types::{Batch, FinalizedBlock, Hash, Height, Value, WriteSet};
+use qledger_types::{Batch, FinalizedBlock, Hash, Height, Outputs, Value, WriteSet};
 
 use crate::pipe::MAX_REQUEST_BYTES;
 use crate::{ExecutorProcess, Program};
@@ -41,6 +41,14 @@ pub trait ChainSource: Send + Sync {
     /// `None` above the durable tip. A pruned or damaged block is an error.
     fn load_block(&self, height: Height) -> Result<Option<Arc<FinalizedBlock>>>;
     fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>>;
+    /// The node's own check (V26), whose inner error is the violation. `None` if the check is no longer needed.
+    fn check_outputs(
+        &self,
+        request: &ExecutionRequest,
+        batches: Vec<Arc<Batch>>,
+        outputs: Arc<Outputs>,
+        state_root: Hash,
+    ) -> Result<Option<Result<(), String>>>;
 }
 
 pub struct WorkerOptions {
@@ -56,7 +64,7 @@ pub struct WorkerOptions {
     pub source: Arc<dyn ChainSource>,
     /// Must not block.
     pub send_event: Box<dyn Fn(Event) + Send>,
-    /// Receives the name and duration of each completed step: `import`, `apply`, `execute` or `commit`.
+    /// Receives the name and duration of each completed step: `import`, `apply`, `execute`, `check` or `commit`.
     pub record_duration: Box<dyn Fn(&'static str, Duration) + Send>,
 }
 
@@ -280,9 +288,20 @@ impl<'a> Follower<'a> {
             .execute_block(request.height, request.time_ms, request.settings.as_ref(), &batches, with_outputs)
             .with_context(|| format!("cannot execute height {}", request.height))?;
         let (executor, block_hash) = (self.options.executor, request.block_hash);
-        self.pending = Some(Value { block_hash, result });
-        (self.options.send_event)(Event::Executed { executor, block_hash, result, outputs: outputs.map(Arc::new) });
+        let (value, outputs) = (Value { block_hash, result }, outputs.map(Arc::new));
+        self.pending = Some(value);
+        (self.options.send_event)(Event::Executed { executor, block_hash, result, outputs: outputs.clone() });
         (self.options.record_duration)("execute", start.elapsed());
+
+        let (Some(outputs), start) = (outputs, Instant::now()) else { return Ok(()) };
+        if let Some(verdict) = self.options.source.check_outputs(request, loaded, outputs, result.state_root)? {
+            let violation = verdict.err().map(|reason| format!("its result failed the node's check: {reason}"));
+            if let Some(reason) = &violation {
+                tracing::error!(implementation = self.options.name, reason, "refusing to precommit a result");
+            }
+            (self.options.send_event)(Event::OutputsChecked { executor, value, violation });
+            (self.options.record_duration)("check", start.elapsed());
+        }
         Ok(())
     }
 }

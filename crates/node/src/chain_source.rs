@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use qledger_execution::{ChainSource, StateExport};
-use qledger_storage::Ledger;
-use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+use qledger_replica::ExecutionRequest;
+use qledger_storage::{CandidateBlock, Ledger};
+use qledger_types::{Batch, FinalizedBlock, Hash, Height, Outputs};
 
 pub struct LedgerSource(pub Arc<Ledger>);
 
@@ -27,6 +28,17 @@ impl ChainSource for LedgerSource {
             return Ok(None);
         }
         self.0.get_block(height)?.with_context(|| format!("block {height} is pruned or damaged")).map(Some)
+    }
+
+    fn check_outputs(
+        &self,
+        request: &ExecutionRequest,
+        batches: Vec<Arc<Batch>>,
+        outputs: Arc<Outputs>,
+        state_root: Hash,
+    ) -> Result<Option<Result<(), String>>> {
+        let (height, time_ms, settings) = (request.height, request.time_ms, request.settings.clone());
+        Ok(self.0.prepare_commit(CandidateBlock { height, time_ms, settings, batches, outputs, state_root })?)
     }
 
     fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>> {

@@ -26,6 +26,8 @@ pub(crate) struct Execution {
     executors: Executors,
     candidates: Candidates,
     plan: Plan,
+    /// The value with the highest known prevote quorum at this height.
+    valid_value: Option<Value>,
     /// The operator's latest swap, which a block may have recorded since.
     declaration: Option<Signed<Declaration>>,
     is_declaration_revoked: bool,
@@ -98,6 +100,14 @@ impl Execution {
         outputs: Option<Arc<Outputs>>,
     ) {
         self.executors.record_result(executor, block_hash, result, outputs, context.now.monotonic_ms);
+    }
+
+    pub fn record_check(&mut self, executor: ExecutorId, value: &Value, violation: Option<String>) {
+        self.executors.record_check(executor, value, violation);
+    }
+
+    pub fn set_valid_value(&mut self, value: Option<Value>) {
+        self.valid_value = value;
     }
 
     pub fn record_failure(&mut self, context: &Context, executor: ExecutorId, reason: String) {

@@ -207,6 +207,13 @@ pub enum Event {
         result: ExecutionResult,
         outputs: Option<Arc<Outputs>>,
     },
+    /// Follows an [`Event::Executed`] with outputs, unless the height became final first. `violation` says why the
+    /// outputs fail the node's own check (V26).
+    OutputsChecked {
+        executor: ExecutorId,
+        value: qledger_types::Value,
+        violation: Option<String>,
+    },
     /// The process crashed, hung or broke the protocol, and is gone.
     ExecutorFailed {
         executor: ExecutorId,

@@ -214,6 +214,9 @@ impl Replica {
             Event::Executed { executor, block_hash, result, outputs } => {
                 self.execution.record_result(context, executor, block_hash, result, outputs);
             }
+            Event::OutputsChecked { executor, value, violation } => {
+                self.execution.record_check(executor, &value, violation)
+            }
             Event::ExecutorFailed { executor, reason } => self.execution.record_failure(context, executor, reason),
             Event::ExecutorContradicted { executor, height } => {
                 self.execution.contradict_executor(outbox, executor, height)
@@ -294,6 +297,7 @@ impl Replica {
         if self.signer.get_status().is_some() || self.execution.get_primary().is_some() {
             self.execution.advance_executors(context, outbox, self.evidence.list_declarations());
         }
+        self.execution.set_valid_value(self.consensus.get_votes().get_valid().map(|valid| valid.certificate.value));
         let Some((block_hash, block)) = self.consensus.select_candidate() else { return };
         if self.execution.begin_resolution(block_hash, self.mempool.get_last_ordinal()) {
             let cut = self.mempool.resolve_cut(context, block_hash, &block.body.cut);

@@ -16,6 +16,12 @@ impl VerifiedBulk {
 }
 
 impl Event {
+    /// For a host whose executors are models: the successful check that follows this event, if any does.
+    pub fn build_passed_check(&self) -> Option<Self> {
+        let Self::Executed { executor, block_hash, result, outputs: Some(_) } = *self else { return None };
+        Some(Self::OutputsChecked { executor, value: qledger_types::Value { block_hash, result }, violation: None })
+    }
+
     pub fn is_peer_message(&self) -> bool {
         matches!(self, Self::Message { .. } | Self::Bulk { .. })
     }

@@ -201,7 +201,8 @@ impl Network {
             }
             _ => return,
         };
-        self.events.push_back((index, reply));
+        let check = reply.build_passed_check();
+        self.events.extend([reply].into_iter().chain(check).map(|event| (index, event)));
     }
 
     fn commit_block(&mut self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Event {

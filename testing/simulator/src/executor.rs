@@ -9,11 +9,14 @@ use qledger_types::{
 };
 
 use crate::node::{Input, NodeIndex};
+use crate::scenario::IMPLEMENTATION_COUNT;
 use crate::world::{START_UNIX_MS, World};
 use crate::{BugKind, Checked, Counter, ExecutorBug, require};
 
 const MAX_IMPORT_MS: u64 = 300;
 const HANG_TIMEOUT_MS: u64 = 4000;
+/// The only wrong result that the node's check detects, so that the quorum rule alone must stop all others.
+const SHARED_BUG_ROOT: Hash = Hash([0x77; 32]);
 
 struct Job {
     request: Arc<ExecutionRequest>,
@@ -126,6 +129,9 @@ impl World {
             }
             _ => {}
         }
+        if self.has_shared_bug {
+            result.state_root = SHARED_BUG_ROOT;
+        }
         self.coverage.add_count(Counter::WrongResult, result != correct_result);
         let mut delay_ms = self.rng.u64(1..=self.scenario.max_execution_ms);
         if let Some(model) = &self.scenario.cost_model {
@@ -157,6 +163,12 @@ impl World {
         if matches!(event, Event::ExecutorFailed { .. } | Event::ExecutorContradicted { .. }) {
             self.nodes[node].get_process().executors.remove(&executor);
         }
+        if let Event::Executed { block_hash, result, outputs: Some(_), .. } = event {
+            let violation = (result.state_root == SHARED_BUG_ROOT).then(|| "the supply changed".to_owned());
+            let delay_ms = self.rng.u64(1..=self.scenario.max_sync_ms);
+            let value = Value { block_hash, result };
+            self.schedule_event(node, delay_ms, Event::OutputsChecked { executor, value, violation });
+        }
         self.start_executor_job(node, executor);
         self.step_node(node, event)
     }
@@ -182,6 +194,13 @@ impl World {
             executors
                 .filter(|(id, _)| id.implementation == bug.implementation)
                 .for_each(|(_, model)| model.bug = Some(bug));
+        }
+    }
+
+    pub fn patch_shared_bug(&mut self) {
+        self.has_shared_bug = false;
+        for node in 0..self.nodes.len() {
+            (0..IMPLEMENTATION_COUNT).for_each(|id| self.schedule_event(node, 1, Event::ProgramReplaced(id)));
         }
     }
 

@@ -109,6 +109,8 @@ impl World {
             ScriptedFault::BackUp => (0..self.nodes.len()).for_each(|node| self.back_up_disk(node)),
             ScriptedFault::Restore { nodes, downtime_ms } => self.restore_copies(&nodes, downtime_ms),
             ScriptedFault::ReplaceBug(bug) => self.replace_bug(bug),
+            ScriptedFault::StartSharedBug => self.has_shared_bug = true,
+            ScriptedFault::PatchSharedBug => self.patch_shared_bug(),
         }
     }
 

@@ -145,6 +145,9 @@ pub enum ScriptedFault {
     },
     /// Patches the current bug everywhere, and activates this one.
     ReplaceBug(ExecutorBug),
+    /// Every implementation computes the same result, which breaks an invariant (V26).
+    StartSharedBug,
+    PatchSharedBug,
 }
 
 #[derive(Debug, Clone)]

@@ -49,6 +49,7 @@ pub struct World {
     pub scenario: Scenario,
     pub rng: Rng,
     pub now_ms: u64,
+    pub has_shared_bug: bool,
     pub genesis: Genesis,
     pub chain_id: Hash,
     pub verifier: Arc<MemoizingVerifier>,
@@ -99,6 +100,7 @@ impl World {
         Self {
             rng,
             now_ms: 0,
+            has_shared_bug: false,
             chain_id,
             verifier: Arc::new(MemoizingVerifier::new(chain_id)),
             network: Network::new(nodes.len()),

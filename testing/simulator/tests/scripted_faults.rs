@@ -81,3 +81,12 @@ fn block_that_ends_a_dispute_has_a_current_time() {
         assert!(outcome.max_time_lag_ms < 1500, "{}", outcome.max_time_lag_ms);
     }
 }
+
+#[test]
+fn result_that_all_executors_share_is_not_finalized_if_it_breaks_an_invariant() {
+    for outcome in run_schedules(|scenario| {
+        scenario.script = vec![(5000, ScriptedFault::StartSharedBug), (25_000, ScriptedFault::PatchSharedBug)];
+    }) {
+        assert!(outcome.coverage.get_count(Counter::FailedPrevote) > 0, "{:?}", outcome.coverage);
+    }
+}

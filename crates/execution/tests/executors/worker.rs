@@ -90,6 +90,16 @@ impl ChainSource for Chain {
         Ok(Some(self.get_block(height)))
     }
 
+    fn check_outputs(
+        &self,
+        _: &ExecutionRequest,
+        _: Vec<Arc<Batch>>,
+        _: Arc<Outputs>,
+        _: Hash,
+    ) -> Result<Option<Result<(), String>>> {
+        Ok(None)
+    }
+
     fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>> {
         self.batches.iter().find(|batch| batch.compute_hash() == *hash).cloned().context("unknown batch")
     }

@@ -118,12 +118,18 @@ impl Execution {
             return if is_ready { BlockStatus::Executing } else { BlockStatus::Failed };
         };
         let result = execution.result;
-        let (attested, is_awaited) = self.executors.list_attested(&Value { block_hash: *block_hash, result });
+        let value = Value { block_hash: *block_hash, result };
+        // Until the result has a quorum, prevotes keep naming it, because operators need each side of a dispute.
+        if execution.has_passed_check == Some(false) && self.valid_value == Some(value) {
+            return BlockStatus::Failed;
+        }
+        let (attested, is_awaited) = self.executors.list_attested(&value);
         if is_awaited
             && context.now.monotonic_ms < execution.finished_at_ms.saturating_add(self.compute_grace_ms(block_hash))
         {
             return BlockStatus::Executing;
         }
-        BlockStatus::Executed { result, attested, is_durable: resolved.last_ordinal <= self.candidates.synced_ordinal }
+        let is_synced = resolved.last_ordinal <= self.candidates.synced_ordinal;
+        BlockStatus::Executed { result, attested, is_durable: is_synced && execution.has_passed_check == Some(true) }
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct ExecutedBlock {
     pub result: ExecutionResult,
     pub outputs: Option<Arc<Outputs>>,
     pub finished_at_ms: u64,
+    /// `None` until the node has checked the outputs (V26).
+    pub has_passed_check: Option<bool>,
 }
 
 pub(super) struct Executor {
@@ -152,7 +154,27 @@ impl Executors {
         if process.executions.len() == MAX_RESULT_COUNT {
             process.executions.pop_front();
         }
-        process.executions.push_back(ExecutedBlock { block_hash, result, outputs, finished_at_ms });
+        process.executions.push_back(ExecutedBlock {
+            block_hash,
+            result,
+            outputs,
+            finished_at_ms,
+            has_passed_check: None,
+        });
+    }
+
+    /// A violation does not restart the executor, which would compute the same result again.
+    pub fn record_check(&mut self, id: ExecutorId, value: &Value, violation: Option<String>) {
+        let Some(process) = self.find_running(id) else { return };
+        let is_match = |execution: &&mut ExecutedBlock| {
+            (execution.block_hash, execution.result) == (value.block_hash, value.result)
+        };
+        if let Some(execution) = process.executions.iter_mut().find(is_match) {
+            execution.has_passed_check = Some(violation.is_none());
+        }
+        if violation.is_some() {
+            process.last_failure = violation;
+        }
     }
 
     pub fn record_failure(&mut self, id: ExecutorId, reason: String, now_ms: u64) {

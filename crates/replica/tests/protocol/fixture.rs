@@ -197,7 +197,10 @@ impl Fixture {
         while let Some(effect) = queue.pop_front() {
             self.effects.push(effect.clone());
             if let Some(event) = self.run_effect(effect) {
-                queue.extend(self.replica.step(self.now, event));
+                let check = event.build_passed_check();
+                for event in [event].into_iter().chain(check) {
+                    queue.extend(self.replica.step(self.now, event));
+                }
             }
         }
     }

@@ -154,11 +154,12 @@ impl Committer {
         let block = BlockInput { chain_id, height, time_ms, settings: settings.as_ref(), batches: &batches };
         match self.shared.state.check_outputs(&block, outputs, state_root) {
             Ok(()) => Ok(Some(Ok(()))),
-            Err(
-                error @ (StateError::Violation { .. }
-                | StateError::RootMismatch { .. }
-                | StateError::InvalidWriteSet { .. }),
-            ) => Ok(Some(Err(error.to_string()))),
+            Err(StateError::RootMismatch { actual, .. }) => Ok(Some(Err(format!(
+                "the outputs of height {height} lead to state root {actual}, not to {state_root}"
+            )))),
+            Err(error @ (StateError::Violation { .. } | StateError::InvalidWriteSet { .. })) => {
+                Ok(Some(Err(error.to_string())))
+            }
             Err(error) => self.shared.record_state_damage(error.into()).map(|()| None),
         }
     }

@@ -299,7 +299,17 @@ impl<'a> Checker<'a> {
     }
 
     fn check_receipt(&mut self, history: &History, index: u32, receipt: &Receipt) -> Result<(), (Promise, String)> {
-        let (submission_index, offset) = decode_reference(&receipt.reference);
+        // A duplicate has the reference of another transaction.
+        let find_duplicate = || {
+            let is_match = |sent: &Transaction| {
+                sent.body.reference == receipt.reference && sent.body.compute_id(&self.chain_id) == receipt.id
+            };
+            let mut submissions = history.submissions.iter().enumerate();
+            submissions
+                .find_map(|(index, submission)| Some((index, submission.transactions.iter().position(is_match)?)))
+        };
+        let duplicate = (receipt.status == qledger_types::STATUS_DUPLICATE).then(find_duplicate).flatten();
+        let (submission_index, offset) = duplicate.unwrap_or_else(|| decode_reference(&receipt.reference));
         let submission = history.submissions.get(submission_index).filter(|_| submission_index < self.outcomes.len());
         let sent = submission.and_then(|submission| submission.transactions.get(offset));
         if sent.is_none_or(|transaction| transaction.body.compute_id(&self.chain_id) != receipt.id) {

@@ -32,9 +32,18 @@ impl Harness {
     /// From their next start these nodes run `bug` wherever they would run its implementation, cross-checks included.
     pub fn install_bug_on(&self, bug: &Bug, node_indexes: impl IntoIterator<Item = usize>) -> Result<()> {
         let program = Program { path: find_binary(&bug.get_binary_name())?, arguments: Vec::new() };
+        self.install_program(bug.implementation, &program, node_indexes)
+    }
+
+    pub fn install_program(
+        &self,
+        implementation: &str,
+        program: &Program,
+        node_indexes: impl IntoIterator<Item = usize>,
+    ) -> Result<()> {
         node_indexes.into_iter().try_for_each(|node_index| {
             self.devnet.get_layout().edit_config(node_index, |config| {
-                config.executors.insert(bug.implementation.into(), program.clone());
+                config.executors.insert(implementation.into(), program.clone());
             })
         })
     }

@@ -94,10 +94,25 @@ impl Load {
     /// request to the serving node at `node_cursor`. Returns the index of the submission.
     pub fn submit_bodies(self: &Arc<Self>, bodies: Vec<TransactionBody>, node_cursor: usize) -> usize {
         let _guard = self.submit_lock.lock();
-        self.submit_while_locked(bodies, node_cursor)
+        self.submit_while_locked(bodies, node_cursor, |_| {})
     }
 
-    fn submit_while_locked(self: &Arc<Self>, mut bodies: Vec<TransactionBody>, node_cursor: usize) -> usize {
+    /// Calls `edit_bodies` once the references are set, which it must keep.
+    pub fn submit_edited_bodies(
+        self: &Arc<Self>,
+        bodies: Vec<TransactionBody>,
+        edit_bodies: impl FnOnce(&mut Vec<TransactionBody>),
+    ) -> usize {
+        let _guard = self.submit_lock.lock();
+        self.submit_while_locked(bodies, 0, edit_bodies)
+    }
+
+    fn submit_while_locked(
+        self: &Arc<Self>,
+        mut bodies: Vec<TransactionBody>,
+        node_cursor: usize,
+        edit_bodies: impl FnOnce(&mut Vec<TransactionBody>),
+    ) -> usize {
         let (submission_index, height) = {
             let history = self.history.lock();
             (history.submissions.len(), history.get_height())
@@ -106,6 +121,7 @@ impl Load {
             body.reference = encode_reference(submission_index, offset);
             body.expiry_height = (height + MAX_LIFETIME / 2).into();
         }
+        edit_bodies(&mut bodies);
         let transactions = sign_bodies(&self.chain_id, &bodies);
         self.history.lock().add_submission(transactions);
         let load = Arc::clone(self);
@@ -129,7 +145,7 @@ impl Load {
                     let action = Action::Transfer { to: row.to, amount: row.amount };
                     TransactionBody::new(row.from, PublicKey::ZERO, action, Reference::ZERO, 0)
                 });
-                self.submit_while_locked(bodies.collect(), rows[0].node as usize);
+                self.submit_while_locked(bodies.collect(), rows[0].node as usize, |_| {});
             }
         }
     }

@@ -79,6 +79,7 @@ impl Harness {
             stakes: Some(validators.iter().map(|(group, stake)| (group.implementation.into(), *stake)).collect()),
             account_count: options.accounts,
             parameters: plan.parameters,
+            rules: plan.rules.clone(),
             checkpoint_path: options.checkpoint.clone(),
             ..NetworkOptions::default()
         };

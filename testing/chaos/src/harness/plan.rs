@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use qledger_devnet::{DEFAULT_SHARES, split_stake};
-use qledger_types::Parameters;
+use qledger_types::{Parameters, Rules};
 
 const DEFAULT_RATE: u64 = 1000;
 /// Every validator verifies every signature, so on one machine the default rate falls as their number grows.
@@ -27,6 +27,8 @@ pub struct NetworkPlan {
     /// Without `--node-cpus`, all nodes share this many CPUs.
     pub default_cpu_count: Option<usize>,
     pub parameters: Parameters,
+    /// `None` for rule version 1.
+    pub rules: Option<Rules>,
 }
 
 impl NetworkPlan {
@@ -39,6 +41,7 @@ impl NetworkPlan {
             default_rate: DEFAULT_RATE,
             default_cpu_count: None,
             parameters: Parameters::default(),
+            rules: Some(Rules::default()),
         }
     }
 

@@ -130,7 +130,11 @@ impl Harness {
             drop(history);
             let report = are_halted.then(|| harness.fetch_halt_report()).transpose()?;
             // A slow round is no dispute yet.
-            Ok(report.filter(|report| trigger_submission.is_none() || report.votes.results.len() > 1))
+            let is_disputed = |report: &HaltReport| {
+                let results = &report.votes.results;
+                results.len() > 1 || (report.votes.missing_operators.is_empty() && results[0].result.is_none())
+            };
+            Ok(report.filter(|report| trigger_submission.is_none() || is_disputed(report)))
         })
     }
 

@@ -49,13 +49,22 @@ pub fn log_results(harness: &Harness, report: &HaltReport) {
 /// Triggers `bug`, and waits for a halt in which exactly the validators in `faulty` show its symptom.
 pub fn halt_on_bug(harness: &mut Harness, bug: &Bug, faulty: &[usize]) -> Result<Halt> {
     let trigger_submission = harness.trigger_bug(bug)?;
+    observe_dispute(harness, trigger_submission, bug.symptom, faulty)
+}
+
+pub fn observe_dispute(
+    harness: &mut Harness,
+    trigger_submission: Option<usize>,
+    symptom: Symptom,
+    faulty: &[usize],
+) -> Result<Halt> {
     harness.wait_for_halt(trigger_submission)?;
     let faulty = BTreeSet::from_iter(faulty.iter().copied());
     let correct = BTreeSet::from_iter((0..harness.devnet.count_nodes()).filter(|index| !faulty.contains(index)));
-    let condition = format!("the faulty validators show {:?} and the others agree", bug.symptom);
+    let condition = format!("the faulty validators show {symptom:?} and the others agree");
     let report = harness.wait_until(&condition, harness.scale_timeout(30), |harness| {
         let report = harness.fetch_halt_report()?;
-        let is_shown = report.votes.missing_operators.is_empty() && shows_symptom(&report, &correct, bug.symptom);
+        let is_shown = report.votes.missing_operators.is_empty() && shows_symptom(&report, &correct, symptom);
         Ok(is_shown.then_some(report))
     })?;
     ensure!(report.cause == Some(HaltCause::Dispute), "the halt's cause is {:?}, expected a dispute", report.cause);

@@ -20,8 +20,10 @@ mod minority_divergence;
 mod outage;
 mod overload;
 mod retention;
+mod shared_bug;
 mod split_equivocation;
 mod stale_disk;
+mod version_2_bugs;
 mod withheld_batches;
 
 use anyhow::Result;
@@ -45,6 +47,8 @@ pub const SCENARIOS: &[Scenario] = &[
     majority_collusion::SCENARIO,
     minority_divergence::SCENARIO,
     consecutive_bugs::SCENARIO,
+    shared_bug::SCENARIO,
+    version_2_bugs::SCENARIO,
     split_equivocation::SCENARIO,
     majority_double_sign::SCENARIO,
     long_halt::SCENARIO,
