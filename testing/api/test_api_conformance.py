@@ -111,5 +111,5 @@ def test_api_passes_schemathesis(devnet: Devnet, tmp_path: Path) -> None:
     program, config_path = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
     command = [str(program), f"--config-file={config_path}", "run", f"{devnet.urls[0]}/v1/openapi.json"]
     # A stream's response never ends.
-    command += ["--exclude-path=/v1/stream", "--max-examples=15", "--generation-deterministic", "--workers=4"]
+    command += ["--exclude-path=/v1/stream", "--max-examples=15", "--generation-deterministic", "--workers=1"]
     subprocess.run(command, cwd=tmp_path, check=True)

@@ -25,7 +25,7 @@ hello = os.read(0, 49)
 if hello[9] != 1:
     os.write(1, struct.pack("<BQ", 255, 15) + b"unknown version")
     raise SystemExit(1)
-with subprocess.Popen(["{program}", "executor", "run", "tree"], stdin=subprocess.PIPE) as executor:
+with subprocess.Popen(["{program}", "executor", "run", "paged"], stdin=subprocess.PIPE) as executor:
     data = hello
     while data:
         executor.stdin.write(data)
@@ -93,18 +93,20 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         assert "balance 1000000505" in require_success(tmp_path, "balance 2")
         assert "The proof is valid" in require_success(tmp_path, "verify receipt.json")
         for executor in ["flat", "sharded", "paged", "tree"]:
-            report = require_success(tmp_path, f"audit devnet/nodes/0/data --executor {executor}")
+            report = require_success(
+                tmp_path, f"audit devnet/nodes/0/data --genesis devnet/genesis.json --executor {executor}"
+            )
             assert "3 settled, 0 rejected" in report
 
 
 def test_activation_waits_for_an_older_executor(tmp_path: Path) -> None:
-    program = tmp_path / "bin/old-tree"
+    program = tmp_path / "bin/old-paged"
     program.parent.mkdir()
     program.write_text(VERSION_1_EXECUTOR.format(python=sys.executable, program=find_program("qledger")))
     program.chmod(0o755)
-    with run_devnet(tmp_path / "devnet", "--block-interval-ms=200", f"--executor=tree={program}"):
-        wait_until(lambda: 'among them ["validator-3"]' in run_qledger(tmp_path, "upgrade").stderr)
+    with run_devnet(tmp_path / "devnet", "--block-interval-ms=200", f"--executor=paged={program}"):
+        wait_until(lambda: '"validator-2"]' in run_qledger(tmp_path, "upgrade").stderr)
         assert "runs rule version 1" in require_success(tmp_path, "membership list")
-        require_success(tmp_path, f"swap --validators 3 --program {find_program('qledger-executor-tree')}")
+        require_success(tmp_path, f"swap --validators 2 --program {find_program('qledger-executor-paged')}")
         wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
         assert "settled" in require_success(tmp_path, "transfer --from 1 --to 2 --amount 3")

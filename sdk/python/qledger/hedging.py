@@ -169,7 +169,8 @@ class Call(Generic[T]):
         if not self._answers or (len(self._answers) == 1 and self._select_node()):
             return self._deadline
         # The fastest nodes must not decide alone, because they may be the ones that lie.
-        is_minority = len(self._answers) < len(self._start_times)
+        available_count = sum(map(self._nodes.is_available, self._start_times))
+        is_minority = len(self._answers) < len(self._start_times) or len(self._answers) == available_count
         end_times = (
             start_time
             + self._kind.hedge_delay_s * (8 if is_minority else 1 if self._nodes.is_available(url) else 1 / 4)

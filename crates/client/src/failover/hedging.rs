@@ -201,7 +201,8 @@ impl<'a> Call<'a> {
         if answer_count == 0 || (answer_count == 1 && self.select_node(true).is_some()) {
             return None;
         }
-        let is_minority = answer_count < self.list_open().count();
+        let available_count = self.list_open().filter(|attempt| self.node_set.is_available(attempt.node_index)).count();
+        let is_minority = answer_count < self.list_open().count() || answer_count == available_count;
         let delay = self.node_set.get_hedge_delay(self.kind, 0);
         let get_delay = |attempt: &Attempt| match (is_minority, self.node_set.is_available(attempt.node_index)) {
             // The fastest nodes must not decide alone, because they may be the ones that lie.
