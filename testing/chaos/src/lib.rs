@@ -1,6 +1,7 @@
 //! Fault scenarios on real node processes under load, checked against what clients sent and received (`docs/chaos.md`).
 
 pub mod byzantine;
+pub mod clearing_day;
 pub mod harness;
 pub mod options;
 pub mod random_faults;

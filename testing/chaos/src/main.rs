@@ -6,9 +6,10 @@ use clap::Parser;
 use qledger_chaos::options::Options;
 use qledger_chaos::recorder::command::{RecordOptions, record_history};
 use qledger_chaos::scenarios::SCENARIOS;
-use qledger_chaos::{byzantine, random_faults, runner, two_gateways};
+use qledger_chaos::{byzantine, clearing_day, random_faults, runner, two_gateways};
 
-const RECORDED_SCENARIOS: &[random_faults::RecordedScenario] = &[random_faults::SCENARIO, two_gateways::SCENARIO];
+const RECORDED_SCENARIOS: &[random_faults::RecordedScenario] =
+    &[random_faults::SCENARIO, two_gateways::SCENARIO, clearing_day::SCENARIO];
 
 /// Runs fault scenarios on real qledger processes under load, and checks what clients sent and received.
 #[derive(Parser)]

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from .chain import Chain, build_chain
+from .clearing import check_clearing_day
 from .commands import check_commands, list_command_answers
 from .derived_state import list_key_changes
 from .documents import check_documents, check_error
@@ -73,6 +74,7 @@ def check_history(history: History, job_count: int) -> Report:
             check_error(history, key_changes, timeline, exchange, report)
     check_commands(history, payments, command_answers, report)
     check_gateways(history, chain, report)
+    check_clearing_day(history, chain, key_changes, report)
 
     account_reads = defaultdict(list)
     for exchange, height in answers + command_answers:

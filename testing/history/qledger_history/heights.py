@@ -41,9 +41,10 @@ def is_linearizable_read(exchange: Exchange) -> bool:
     return exchange.get_parameter("min_height") is None and not exchange.sent and exchange.split_path() != ["status"]
 
 
-def check_status(chain: Chain, exchange: Exchange, report: Report) -> None:
+def check_status(history: History, chain: Chain, exchange: Exchange, report: Report) -> None:
     status = exchange.parse_json()
-    if status["state"] == "diverged" or status["diverged_validators"] or status["dispute_count"]:
+    has_dispute = status["state"] == "diverged" or status["diverged_validators"] or status["dispute_count"]
+    if has_dispute and not any(event.time_us < exchange.end_us for event in history.list_events("trigger_bug")):
         report.add_violation("false_dispute", f"{exchange.describe()}: {status}")
     if status["height"] <= chain.get_height() and status["state"] != "syncing":
         view = chain.blocks[status["height"]].view
@@ -62,7 +63,7 @@ def list_answers(history: History, chain: Chain, report: Report) -> list[Answer]
             case ["transactions", "batch"]:
                 answers.append(Answer(exchange, LIST_HEADER.unpack_from(exchange.body)[4]))
             case ["status"]:
-                check_status(chain, exchange, report)
+                check_status(history, chain, exchange, report)
                 if (status := exchange.parse_json())["state"] != "syncing":
                     answers.append(Answer(exchange, status["height"]))
             case ["evidence"]:

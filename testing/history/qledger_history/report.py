@@ -13,6 +13,7 @@ PROMISE_BY_CHECK = {
     "certificate": "P1",
     "chain_link": "P1",
     "execution": "P1",
+    "supply": "P1",
     "durability": "P2",
     "receipt": "P2",
     "exit_status": "P2",
@@ -38,6 +39,7 @@ PROMISE_BY_CHECK = {
     "refusal": "A6",
     "proof": "A7",
     "statement": "A8",
+    "reconciliation": "A8",
     "response_format": "A9",
 }
 

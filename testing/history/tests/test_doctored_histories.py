@@ -34,8 +34,8 @@ Doctor = Callable[[History], None]
 
 
 @pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    with tarfile.open(Path(__file__).with_name("history.tar.xz")) as archive:
+def directory(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
+    with tarfile.open(Path(__file__).with_name(getattr(request, "param", "history.tar.xz"))) as archive:
         # Python 3.11.2, as in Debian 12, has no extraction filters.
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path)
@@ -346,8 +346,74 @@ def test_doctored_history_fails(directory: Path, check: str, doctor_history: Doc
     assert check in check_history(history, 2).violation_counts
 
 
+def edit_closing_books(edit: Callable[[Json], object]) -> Doctor:
+    def doctor_history(history: History) -> None:
+        edit(history.list_records("closing")[0].fields)
+
+    return doctor_history
+
+
+def omit_open_hold(books: Json) -> None:
+    """The statement still reconciles, but shows the open hold as a payment."""
+    entries = books["statements"][0]["entries"]
+    next(entry for entry in entries if (entry["kind"], entry["amount"]) == ("hold", "400"))["kind"] = "transfer"
+
+
+def inflate_funding(books: Json) -> None:
+    """The statement still reconciles."""
+    entry, account = (
+        next(each for each in books["statements"][0]["entries"] if each["kind"] == "fund"),
+        books["accounts"][0],
+    )
+    entry["amount"], account["balance"] = str(int(entry["amount"]) + 1), str(int(account["balance"]) + 1)
+
+
+def change_member_quota(history: History) -> None:
+    for exchange, view in list_views(history, "membership/transitions"):
+        for transition in view["transitions"]:
+            for member in transition["membership"]["rules"]["members"]:
+                member["account_quota"] += 1
+        exchange.body = json.dumps(view).encode()
+
+
+def report_dispute_before_trigger(history: History) -> None:
+    *_, (exchange, view) = list_views(history, "status")
+    exchange.body = json.dumps(view | {"dispute_count": 1}).encode()
+
+
+CLEARING_DAY_DOCTORS: list[tuple[set[str], Doctor]] = [
+    ({"reconciliation", "supply"}, edit_closing_books(lambda books: books["accounts"][0].update(balance="1"))),
+    ({"reconciliation"}, edit_closing_books(lambda books: books["statements"][1]["entries"].pop())),
+    ({"supply"}, edit_closing_books(omit_open_hold)),
+    ({"supply"}, edit_closing_books(inflate_funding)),
+    ({"supply"}, lambda history: history.records.remove(history.list_records("closing")[0])),
+    ({"chain_link", "execution", "finalized_read"}, change_member_quota),
+    ({"false_dispute"}, report_dispute_before_trigger),
+]
+use_clearing_day = pytest.mark.parametrize("directory", ["clearing-day.tar.xz"], indirect=True)
+
+
+@use_clearing_day
+@pytest.mark.parametrize("job_count", [1, 8])
+def test_recorded_clearing_day_passes(directory: Path, job_count: int) -> None:
+    report = check_history(load_history(directory), job_count)
+    assert report.list_violations() == []
+    assert (report.summary["reconciled_members"], report.summary["open_hold_amount"]) == (4, 1600)
+    assert report.summary["blocks_of_rule_version_1"] > 0
+
+
+@use_clearing_day
+@pytest.mark.parametrize(("expected_checks", "doctor_history"), CLEARING_DAY_DOCTORS)
+def test_doctored_clearing_day_fails(directory: Path, expected_checks: set[str], doctor_history: Doctor) -> None:
+    history = load_history(directory)
+    doctor_history(history)
+    assert set(check_history(history, 2).violation_counts) == expected_checks
+
+
 def test_every_check_has_a_doctored_history() -> None:
-    assert {check for check, _ in DOCTORS} == set(PROMISE_BY_CHECK)
+    assert {check for check, _ in DOCTORS}.union(*(checks for checks, _ in CLEARING_DAY_DOCTORS)) == set(
+        PROMISE_BY_CHECK
+    )
 
 
 @pytest.mark.parametrize(

@@ -9,8 +9,6 @@ use serde::Serialize;
 use crate::recorder::Random;
 
 const CLOCK_OFFSETS_SECONDS: [i64; 6] = [-3600, -30, -2, 2, 30, 3600];
-/// A quorum finalizes its own time, and block times never decrease, so finality waits this long after the heal.
-const MAX_QUORUM_CLOCK_OFFSET_SECONDS: i64 = 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -122,9 +120,6 @@ impl Schedule {
             StepClocks => {
                 node_indexes.truncate(self.random.random_range(1..=self.node_count));
                 clock_offset_seconds = CLOCK_OFFSETS_SECONDS[self.random.random_range(0..CLOCK_OFFSETS_SECONDS.len())];
-                if 3 * self.sum_stakes(&node_indexes) > 2 * total_stake {
-                    clock_offset_seconds = clock_offset_seconds.min(MAX_QUORUM_CLOCK_OFFSET_SECONDS);
-                }
             }
         }
         node_indexes.sort_unstable();

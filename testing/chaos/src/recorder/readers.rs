@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::{TryStreamExt, stream};
 use qledger_types::{Height, Transaction, TransactionId};
@@ -111,6 +111,15 @@ impl Recorder {
             sleep(RETRY_DELAY).await;
         }
         Ok(None)
+    }
+
+    /// A scenario's own read, from the node at `node_index` modulo the node count.
+    pub async fn read_json(&self, node_index: usize, target: &str, min_height: Height) -> Result<serde_json::Value> {
+        let response = self.read_with_retries(node_index % self.urls.len(), target, min_height).await?;
+        let view =
+            response.and_then(|response| response.parse_json()).with_context(|| format!("cannot read {target}"))?;
+        self.highest_height.fetch_max(view["height"].as_u64().unwrap_or(0), Ordering::Relaxed);
+        Ok(view)
     }
 
     async fn read_back_state(&self, node_index: usize, mut random: Random) -> Result<()> {

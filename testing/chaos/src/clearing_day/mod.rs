@@ -1,0 +1,204 @@
+//! `clearing-day`: members use every function of rule version 2, through crashes, a halt and a swap.
+
+mod ledger;
+mod member;
+
+use std::process::Command;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use qledger_client::{Client, ClientOptions, StateLocation};
+use qledger_devnet::Devnet;
+use qledger_execution::Program;
+use qledger_load::keys::TestKey;
+use qledger_replica::NodeState;
+use qledger_types::{AccountId, Action, MemberId};
+use serde_json::{Value, json};
+
+use self::ledger::{Account, Ledger, SETTLED};
+use self::member::{ACCOUNT_QUOTA, HOLD_QUOTA, Member};
+use crate::harness::find_binary;
+use crate::options::Options;
+use crate::random_faults::{Fault, FaultKind, Injector, RecordedScenario};
+use crate::recorder::Recorder;
+
+pub const SCENARIO: RecordedScenario = RecordedScenario {
+    name: "clearing-day",
+    description: "60 members fund, freeze, hold and settle groups through crashes and a halt; their statements reconcile",
+    default_rate: 1000,
+    build_rules: |_| None,
+    configure_nodes: install_bug,
+    run: run_day,
+};
+
+/// The recorder's edge cases do not trigger this bug.
+const BUG_BINARY_NAME: &str = "qledger-bug-open-overwrites";
+/// Detects a stuck phase; it is no performance target.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+fn install_bug(devnet: &Devnet) -> Result<()> {
+    let program = Program { path: find_binary(BUG_BINARY_NAME)?, arguments: Vec::new() };
+    (0..devnet.count_nodes()).try_for_each(|node_index| {
+        devnet
+            .get_layout()
+            .edit_config(node_index, |config| drop(config.executors.insert("flat".into(), program.clone())))
+    })
+}
+
+fn run_operator_command(injector: &Injector, arguments: &str) -> Result<()> {
+    let directory = injector.devnet.get_layout().get_directory();
+    let mut command = Command::new(find_binary("qledger")?);
+    command.args(arguments.split(' ')).arg("--devnet").arg(directory).env("XDG_STATE_HOME", directory);
+    let output = command.output()?;
+    ensure!(output.status.success(), "`qledger {arguments}` failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// Runs `tasks` concurrently with each other and with `cause_fault`.
+fn run_phase<T: Send>(
+    injector: &mut Injector,
+    name: &str,
+    cause_fault: impl FnOnce(&mut Injector) -> Result<()> + Send,
+    tasks: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    injector.timeline.log(format!("{name}, from height {}", injector.recorder.get_height()));
+    let runtime = injector.runtime;
+    std::thread::scope(|scope| {
+        let fault = scope.spawn(|| cause_fault(injector));
+        let outputs = runtime.block_on(async { tokio::time::timeout(PHASE_TIMEOUT, try_join_all(tasks)).await });
+        fault.join().ok().context("the fault's thread panicked")??;
+        outputs.with_context(|| format!("the phase {name:?} did not end in {PHASE_TIMEOUT:?}"))?
+    })
+}
+
+fn skip_fault(_: &mut Injector) -> Result<()> {
+    Ok(())
+}
+
+/// Kills the first `node_count` nodes just after the next block, while the members' transactions are in flight.
+fn crash_nodes(injector: &mut Injector, kind: FaultKind, node_count: usize) -> Result<()> {
+    injector.wait_for_recovery()?;
+    injector.inject_fault(&Fault { kind, node_indexes: (0..node_count).collect(), clock_offset_seconds: 0 })?;
+    injector.heal_faults()?;
+    injector.wait_for_recovery()
+}
+
+fn swap_after_halt(injector: &mut Injector, ledger: &Ledger) -> Result<()> {
+    let (deadline, node_indexes) = (Instant::now() + PHASE_TIMEOUT, Vec::from_iter(0..injector.devnet.count_nodes()));
+    loop {
+        let statuses = injector.probe_nodes(&node_indexes)?;
+        if statuses.iter().all(|status| status.as_ref().is_ok_and(|status| status.state == NodeState::Halted))
+            && injector.runtime.block_on(ledger.0.get_halt_report()).is_ok_and(|report| report.votes.results.len() > 1)
+        {
+            break;
+        }
+        ensure!(Instant::now() < deadline, "the bug caused no halt in {PHASE_TIMEOUT:?}: {statuses:?}");
+        sleep(POLL_INTERVAL);
+    }
+    injector.timeline.log(format!("  halted at height {}; the operators of flat swap", injector.recorder.get_height()));
+    run_operator_command(injector, "swap --from flat")?;
+    injector.wait_for_recovery()
+}
+
+fn register_members(injector: &Injector, members: &[Member], issuer: &Account) -> Result<()> {
+    injector.timeline.log(format!("the operators register {} members and the issuer", members.len()));
+    run_operator_command(injector, &format!("membership propose rules --hold-quota {HOLD_QUOTA}"))?;
+    run_operator_command(injector, &format!("membership propose issuer {}", issuer.id))?;
+    members.iter().try_for_each(|Member { id, authority, .. }| {
+        let options = format!("--account {} --account-quota {ACCOUNT_QUOTA}", authority.id);
+        run_operator_command(injector, &format!("membership propose member bank-{id} {options}"))
+    })
+}
+
+/// Logs a member's proved balances and whole statements as the record `name`.
+async fn record_books(
+    recorder: &Recorder,
+    ledger: &Ledger,
+    name: &str,
+    member: &Member,
+    opened: &[Account],
+) -> Result<()> {
+    let ids: Vec<AccountId> =
+        [&member.authority, &member.customer].into_iter().chain(opened).map(|account| account.id).collect();
+    let read_all = async |suffix: &str| -> Result<Vec<Value>> {
+        let height = ledger.0.get_verified_height();
+        let read_one =
+            async |id| recorder.read_json(member.id.into(), &format!("/v1/accounts/{id}{suffix}"), height).await;
+        try_join_all(ids.iter().map(|id| read_one(*id))).await
+    };
+    let (accounts, statements) = tokio::try_join!(read_all("?proof=true"), read_all("/statement"))?;
+    recorder.log_record(name, json!({"member": member.id, "accounts": accounts, "statements": statements}), &[])
+}
+
+/// Returns the issuer and the members, after recording their opening balances.
+fn open_day(
+    injector: &mut Injector,
+    ledger: &Ledger,
+    sponsor: &Account,
+    member_count: MemberId,
+) -> Result<(Account, Vec<Member>)> {
+    injector.wait_for_recovery()?;
+    run_operator_command(injector, "upgrade")?;
+    let tasks = [ledger.assign_key(sponsor, |key| Action::OpenAccount { key, amount: 1_000_000 })];
+    let issuer = run_phase(injector, "the issuer's account", skip_fault, tasks)?.remove(0);
+    let tasks = (1..=member_count).map(|id| Member::create(ledger, &issuer, id));
+    let members = run_phase(injector, "the members' accounts", skip_fault, tasks)?;
+    register_members(injector, &members, &issuer)?;
+    let recorder = Arc::clone(&injector.recorder);
+    let tasks = members.iter().map(async |member| {
+        member.join_accounts(ledger, &issuer).await?;
+        record_books(&recorder, ledger, "opening", member, &[]).await
+    });
+    run_phase(injector, "joins and opening balances", skip_fault, tasks)?;
+    Ok((issuer, members))
+}
+
+fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
+    let (urls, recorder) = (injector.devnet.get_layout().list_api_urls()?, Arc::clone(&injector.recorder));
+    let client_options = ClientOptions { state: StateLocation::Memory, ..ClientOptions::default() };
+    let ledger = &Ledger(Client::new(injector.devnet.get_genesis().clone(), &urls, client_options)?);
+    let sponsor = Account { id: options.accounts - 1, key: Arc::new(TestKey::new(options.accounts - 1)) };
+    let (issuer, members) = &open_day(injector, ledger, &sponsor, if options.short { 4 } else { 60 })?;
+    let pairs = Vec::from_iter(members.iter().zip(members.iter().cycle().skip(1)));
+
+    let tasks = members.iter().map(|member| member.fund_and_open_accounts(ledger, issuer));
+    let opened = run_phase(
+        injector,
+        "funding and empty accounts",
+        |injector| crash_nodes(injector, FaultKind::KillOne, 1),
+        tasks,
+    )?;
+
+    recorder.log_event("trigger_bug", 0)?;
+    let tasks =
+        pairs.iter().zip(&opened).map(|((member, other), [account, _])| member.recover_account(ledger, account, other));
+    let trigger = ledger.settle_action(issuer, Action::OpenAccount { key: issuer.key.get_public_key(), amount: 1 });
+    let tasks = [async { tokio::try_join!(trigger, try_join_all(tasks)) }];
+    run_phase(
+        injector,
+        "freezes and key replacements, and a bug in flat",
+        |injector| swap_after_halt(injector, ledger),
+        tasks,
+    )?;
+
+    let hold_duration_ms = options.get_fault_duration(20, 20).as_millis().try_into()?;
+    let tasks = pairs.iter().map(|(member, other)| member.use_holds(ledger, other, hold_duration_ms));
+    run_phase(injector, "holds", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
+
+    let tasks = pairs.iter().map(|(member, other)| member.exchange_payments(ledger, other));
+    run_phase(injector, "bilateral groups", |injector| crash_nodes(injector, FaultKind::KillSeveral, 3), tasks)?;
+    let legs = pairs
+        .iter()
+        .map(|(member, other)| (&member.authority, other.authority.id, 100 * u64::from(member.id), SETTLED));
+    run_phase(injector, "one group of all members", skip_fault, [ledger.execute_group(&Vec::from_iter(legs))])?;
+
+    let tasks = members.iter().map(|member| member.defund_account(ledger, issuer));
+    run_phase(injector, "defunding", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
+    let tasks =
+        members.iter().zip(&opened).map(|(member, opened)| record_books(&recorder, ledger, "closing", member, opened));
+    run_phase(injector, "closing balances and statements", skip_fault, tasks).map(drop)
+}
