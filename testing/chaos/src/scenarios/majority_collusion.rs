@@ -30,7 +30,8 @@ fn plan_network(case: &str, _: &Options) -> Result<NetworkPlan> {
 }
 
 fn run(harness: &mut Harness, _: &str) -> Result<()> {
-    let (bug, byzantine) = (find_bug("self-transfer-mint")?, harness.list_group("byzantine"));
+    // This bug passes the node's own check (V26), so only the quorum rule stops it.
+    let (bug, byzantine) = (find_bug("deadline-units")?, harness.list_group("byzantine"));
     harness.install_bug(&bug)?;
     for &node_index in &byzantine {
         let is_tree = harness.devnet.get_implementation(node_index) == Some("tree");
