@@ -39,11 +39,14 @@ class Case:
     reads: int = 0
     validators: int = 4
     accounts: int = 40_000_000
+    bulk: int = 1
+    unique: int = 0
+    custody_keys: int = 0
     settings: tuple[str, ...] = ()
 
 
 def parse_case(text: str) -> Case:
-    """Parses `KEY=VALUE,...`. Any key that `Case` lacks is a node setting, such as `replica.seal_interval_ms`."""
+    """Parses `KEY=VALUE,...`. Any key that `Case` lacks is a node setting, or with `--` an option of `devnet`."""
     fields: dict[str, Any] = {}
     settings = []
     for assignment in text.split(","):
@@ -65,8 +68,9 @@ def start_devnet(options: argparse.Namespace, case: Case, directory: Path) -> It
     """Yields the manifest's nodes once every executor has imported the genesis state."""
     command = ["taskset", "-c", options.validator_cores, options.binary, "devnet", "--dir", str(directory)]
     command += ["--validators", str(case.validators), "--accounts", str(case.accounts)]
-    command += ["--checkpoint", str(options.work_directory / f"genesis-{case.accounts}.checkpoint")]
-    command += [f"--set={setting}" for setting in case.settings]
+    command += ["--checkpoint", str(options.work_directory / f"genesis-{case.accounts}-{case.custody_keys}.checkpoint")]
+    command += [f"--custody-keys={case.custody_keys}"] if case.custody_keys else []
+    command += [setting if setting.startswith("--") else f"--set={setting}" for setting in case.settings]
     manifest_path, deadline = directory / "devnet.json", time.monotonic() + STARTUP_TIMEOUT_SECONDS
     with tempfile.TemporaryFile("w+") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
         try:
@@ -118,6 +122,7 @@ def run_case(options: argparse.Namespace, case: Case) -> dict[str, Any]:
     command = ["taskset", "-c", options.load_cores, options.binary, "bench", "--devnet", str(directory), "--json"]
     command += ["--rate", str(case.rate), "--seconds", str(case.seconds), "--shape", case.shape]
     command += ["--read-rate", str(case.reads), "--drain-timeout", "20"]
+    command += ([f"--bulk={case.bulk}"] if case.bulk > 1 else []) + (["--unique"] if case.unique else [])
     try:
         with start_devnet(options, case, directory) as nodes:
             timings_before = read_timings(nodes)

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use qledger_load::genesis_state::prepare_checkpoint;
+use qledger_load::genesis_state::prepare_assigned_checkpoint;
+use qledger_load::keys::KeyAssignment;
 use qledger_node::Config;
 use qledger_node::config::ThreadConfig;
 use qledger_node::key_file::write_key;
@@ -22,8 +23,6 @@ use crate::{DEFAULT_SHARES, Layout, list_default_shares, split_stake};
 const MAX_HEARTBEAT_NODE_COUNT: usize = 64;
 const DENSE_SILENCE_TIMEOUT_MS: u64 = 20_000;
 
-/// Marks a network whose accounts have the public test keys.
-pub const NETWORK_NAME: &str = "devnet";
 const CHECKPOINT_NAME: &str = "genesis.checkpoint";
 const OBSERVERS_NAME: &str = "observers.txt";
 
@@ -35,6 +34,7 @@ pub struct NetworkOptions {
     /// `(implementation name, stake)` by validator id. Replaces `validator_count` and `shares`.
     pub stakes: Option<Vec<(String, u64)>>,
     pub account_count: u32,
+    pub keys: KeyAssignment,
     pub parameters: Parameters,
     /// `None` for rule version 1.
     pub rules: Option<Rules>,
@@ -51,6 +51,7 @@ impl Default for NetworkOptions {
             shares: list_default_shares(),
             stakes: None,
             account_count: 100_000,
+            keys: KeyAssignment::default(),
             parameters: Parameters::default(),
             rules: Some(Rules::default()),
             checkpoint_path: None,
@@ -94,7 +95,7 @@ pub fn generate_network(layout: &Layout, options: &NetworkOptions, addresses: &[
 
     let shared_path = options.checkpoint_path.as_deref().map(std::path::absolute).transpose()?;
     let checkpoint_path = shared_path.clone().unwrap_or_else(|| directory.join(CHECKPOINT_NAME));
-    genesis.state_root = prepare_checkpoint(&checkpoint_path, options.account_count)?;
+    genesis.state_root = prepare_assigned_checkpoint(&checkpoint_path, options.account_count, options.keys)?;
 
     fs::create_dir_all(directory.join("operators"))?;
     let root = Path::new("../..");
@@ -172,7 +173,7 @@ fn build_genesis(
     }
     let genesis = Genesis {
         version: if options.rules.is_some() { GENESIS_VERSION } else { PROTOCOL_VERSION },
-        network_name: NETWORK_NAME.into(),
+        network_name: options.keys.format_network_name(),
         time_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
         state_root: Hash::ZERO,
         account_count: options.account_count.into(),

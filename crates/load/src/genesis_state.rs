@@ -10,7 +10,7 @@ use qledger_types::{Account, Hash, HashTag};
 use rayon::prelude::*;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::keys;
+use crate::keys::{self, KeyAssignment};
 
 pub const INITIAL_BALANCE: u64 = 1_000_000_000;
 const HEADER_BYTES: usize = 4096;
@@ -19,11 +19,17 @@ const CHUNK_ACCOUNT_COUNT: usize = 1 << 15;
 
 /// Generates the checkpoint at `path` unless it exists, and returns its state root.
 pub fn prepare_checkpoint(path: &Path, account_count: u32) -> Result<Hash> {
+    prepare_assigned_checkpoint(path, account_count, KeyAssignment::default())
+}
+
+/// [`prepare_checkpoint`] for any assignment of keys.
+pub fn prepare_assigned_checkpoint(path: &Path, account_count: u32, assignment: KeyAssignment) -> Result<Hash> {
     ensure!(account_count >= 2, "account_count is {account_count}, expected at least 2");
     if !path.exists() {
-        write_checkpoint(path, account_count).with_context(|| format!("cannot write {}", path.display()))?;
+        write_checkpoint(path, account_count, assignment)
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    compute_checkpoint_root(path, account_count).with_context(|| format!("cannot use {}", path.display()))
+    compute_checkpoint_root(path, account_count, assignment).with_context(|| format!("cannot use {}", path.display()))
 }
 
 fn build_header(account_count: u32) -> [u8; HEADER_BYTES] {
@@ -34,19 +40,22 @@ fn build_header(account_count: u32) -> [u8; HEADER_BYTES] {
     header
 }
 
-fn write_checkpoint(path: &Path, account_count: u32) -> Result<()> {
+fn write_checkpoint(path: &Path, account_count: u32, assignment: KeyAssignment) -> Result<()> {
     let directory = path.parent().context("the path has no parent directory")?;
     fs::create_dir_all(directory)?;
     // The rename keeps a partial file from being reused, also when two processes generate the same path.
     let temporary = tempfile::NamedTempFile::new_in(directory)?;
     let file = temporary.as_file();
     file.write_all_at(&build_header(account_count), 0)?;
+    let custody_keys =
+        assignment.custody_key_count.map(|count| keys::derive_public_keys(0, count.get().min(account_count) as usize));
     (0..account_count as usize).into_par_iter().step_by(CHUNK_ACCOUNT_COUNT).try_for_each(|first_account| {
         let chunk_length = CHUNK_ACCOUNT_COUNT.min(account_count as usize - first_account);
-        let accounts: Vec<_> = keys::derive_public_keys(first_account as u32, chunk_length)
-            .into_iter()
-            .map(|key| Account::new(key, INITIAL_BALANCE))
-            .collect();
+        let chunk_keys = match &custody_keys {
+            Some(keys) => (first_account..first_account + chunk_length).map(|id| keys[id % keys.len()]).collect(),
+            None => keys::derive_public_keys(first_account as u32, chunk_length),
+        };
+        let accounts: Vec<_> = chunk_keys.into_iter().map(|key| Account::new(key, INITIAL_BALANCE)).collect();
         file.write_all_at(accounts.as_bytes(), (HEADER_BYTES + first_account * size_of::<Account>()) as u64)
     })?;
     file.sync_all()?;
@@ -54,14 +63,18 @@ fn write_checkpoint(path: &Path, account_count: u32) -> Result<()> {
     Ok(())
 }
 
-fn compute_checkpoint_root(path: &Path, account_count: u32) -> Result<Hash> {
+fn compute_checkpoint_root(path: &Path, account_count: u32, assignment: KeyAssignment) -> Result<Hash> {
     // SAFETY: a checkpoint file is never modified after its rename.
     let bytes = unsafe { memmap2::Mmap::map(&File::open(path)?)? };
     let accounts = (bytes.strip_prefix(&build_header(account_count)))
         .and_then(|records| <[Account]>::ref_from_bytes(records).ok())
         .filter(|accounts| accounts.len() == account_count as usize)
         .with_context(|| format!("the file is not a genesis checkpoint with {account_count} accounts"))?;
-    ensure!(accounts[0].key == keys::derive_public_key(0), "account 0 does not have its test key");
+    let key_count = assignment.custody_key_count.map_or(account_count, |count| count.get().min(account_count));
+    for id in [0, key_count - 1, key_count % account_count] {
+        let expected = keys::derive_public_key(assignment.get_key_index(id));
+        ensure!(accounts[id as usize].key == expected, "account {id} does not have its test key, of {key_count} keys");
+    }
     let subtree_roots: Vec<_> = accounts
         .par_chunks(CHUNK_ACCOUNT_COUNT)
         .map(|chunk| merkle::compute_root(&merkle::hash_leaves(chunk, GROUP_SIZE)))

@@ -5,6 +5,7 @@
 //! for these signatures as for any other. See `journal/load-generator.md`.
 
 use std::iter::successors;
+use std::num::NonZeroU32;
 use std::sync::LazyLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
@@ -31,6 +32,34 @@ static DIGIT_TABLES: LazyLock<[Vec<EdwardsPoint>; 3]> = LazyLock::new(|| {
         successors(Some(first), |point| Some(point + step)).take(1 << DIGIT_BITS).collect()
     })
 });
+
+/// Which test key each account has. A devnet's name records it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct KeyAssignment {
+    /// Account `i` has key `i` modulo this. Without it, every account has its own key.
+    pub custody_key_count: Option<NonZeroU32>,
+}
+
+impl KeyAssignment {
+    /// `None` for a network without test keys.
+    pub fn parse_network_name(name: &str) -> Option<Self> {
+        let custody_key_count = name.rsplit('-').next().and_then(|count| count.parse().ok());
+        Some(Self { custody_key_count }).filter(|keys| keys.format_network_name() == name)
+    }
+
+    pub fn format_network_name(self) -> String {
+        self.custody_key_count.map_or("devnet".into(), |count| format!("devnet-custody-{count}"))
+    }
+
+    /// The lowest account with the same key.
+    pub fn get_key_index(self, account: AccountId) -> AccountId {
+        self.custody_key_count.map_or(account, |count| account % count)
+    }
+
+    pub fn get_key(self, account: AccountId) -> TestKey {
+        TestKey::new(self.get_key_index(account))
+    }
+}
 
 fn hash_to_scalar(parts: &[&[u8]]) -> Scalar {
     let mut hasher = Sha512::new();
@@ -65,17 +94,22 @@ pub fn derive_public_keys(first_account: AccountId, account_count: usize) -> Vec
 
 /// Sets each body's `key` to the test key of its `from` account, and signs it with that key.
 pub fn sign_bodies(chain_id: &Hash, bodies: &[TransactionBody]) -> Vec<Transaction> {
+    sign_assigned_bodies(chain_id, KeyAssignment::default(), bodies)
+}
+
+/// [`sign_bodies`] for any assignment of keys.
+pub fn sign_assigned_bodies(chain_id: &Hash, keys: KeyAssignment, bodies: &[TransactionBody]) -> Vec<Transaction> {
     let prefix = Domain::Transaction.build_message(chain_id, &[]);
     let mut transactions = Vec::with_capacity(bodies.len());
     for batch in bodies.chunks(COMPRESSION_BATCH_SIZE / 2) {
         let mut nonce = hash_to_scalar(&[&chain_id.0, batch[0].as_bytes()]);
         let points: Vec<_> = (batch.iter().zip(list_consecutive_points(EdwardsPoint::mul_base(&nonce))))
-            .flat_map(|(body, nonce_point)| [compute_point(body.from.get()), nonce_point])
+            .flat_map(|(body, nonce_point)| [compute_point(keys.get_key_index(body.from.get())), nonce_point])
             .collect();
         for (body, [key, nonce_point]) in batch.iter().zip(EdwardsPoint::compress_batch_alloc(&points).as_chunks().0) {
             let body = TransactionBody { key: PublicKey(key.0), ..*body };
             let challenge = hash_to_scalar(&[&nonce_point.0, &key.0, &prefix, body.as_bytes()]);
-            let response = nonce + challenge * (*BASE_SCALAR + Scalar::from(body.from.get()));
+            let response = nonce + challenge * (*BASE_SCALAR + Scalar::from(keys.get_key_index(body.from.get())));
             transactions.push(Transaction {
                 body,
                 signature: Signature(zerocopy::transmute!([nonce_point.0, response.to_bytes()])),

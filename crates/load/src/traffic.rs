@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 use serde::Serialize;
 
+use crate::keys::KeyAssignment;
 use crate::trace::TraceRow;
 
 const ACCOUNT_EXPONENT: f64 = 1.1;
@@ -121,6 +122,23 @@ impl Traffic {
             options,
             rng,
         })
+    }
+
+    /// Makes each `bulk_size` rows one file. It is due with its last row, enters through that row's node, and has only
+    /// senders with that row's key.
+    pub fn group_bulks(mut self, bulk_size: usize, keys: KeyAssignment) -> impl Iterator<Item = TraceRow> {
+        let account_count = self.options.account_count;
+        let build_bulk = move || {
+            let rows: Vec<_> = self.by_ref().take(bulk_size).collect();
+            let TraceRow { offset_us, node, from, .. } = *rows.last()?;
+            let key_index = keys.get_key_index(from);
+            Some(rows.into_iter().map(move |row| {
+                let nearest = (row.from - keys.get_key_index(row.from)).checked_add(key_index);
+                let from = nearest.filter(|id| *id < account_count).unwrap_or(key_index);
+                TraceRow { offset_us, node, from, to: if row.to == from { row.from } else { row.to }, ..row }
+            }))
+        };
+        std::iter::from_fn(build_bulk).flatten()
     }
 
     fn compute_offset_us(&self, index: u64) -> u64 {

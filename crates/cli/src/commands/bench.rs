@@ -10,6 +10,7 @@ use qledger_devnet::Manifest;
 use qledger_load::bench::{Bench, BenchOptions, LatencySummary, Progress, Report, Target, write_receipts};
 use qledger_load::trace::{TraceRow, read_trace, sort_trace, write_trace};
 use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
+use qledger_types::MAX_UNIT_TRANSACTIONS;
 
 use crate::connection::NetworkArguments;
 use crate::output::{convert_to_exit_code, print_json, print_line, print_progress, report_output_failure};
@@ -36,6 +37,12 @@ pub struct Arguments {
     /// The seed of the schedule [default: random]
     #[arg(long)]
     seed: Option<u64>,
+    /// Sign this many transfers at once. Their senders share a key: see `devnet --custody-keys`
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MAX_UNIT_TRANSACTIONS as i64))]
+    bulk: u16,
+    /// Give each transfer a payment id
+    #[arg(long)]
+    unique: bool,
     /// Account reads per second, beside the transfers
     #[arg(long, value_name = "N", default_value_t = 0)]
     read_rate: u32,
@@ -91,6 +98,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         drain_timeout: Duration::from_secs(arguments.drain_timeout),
         max_waiting_requests: arguments.max_waiting,
         lifetime: arguments.lifetime,
+        bulk_size: arguments.bulk.into(),
+        is_unique: arguments.unique,
         read_rate: arguments.read_rate.into(),
         has_linearizable_reads: arguments.linearizable_reads,
         thread_count: arguments.threads,
@@ -148,7 +157,11 @@ fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<(Sche
         account_count: target.genesis.account_count.try_into()?,
         node_count,
     })?;
-    Ok((Box::new(traffic), None))
+    if arguments.bulk == 1 {
+        return Ok((Box::new(traffic), None));
+    }
+    ensure!(arguments.shape != Shape::Retries, "--shape retries repeats single rows, so it needs --bulk 1");
+    Ok((Box::new(traffic.group_bulks(arguments.bulk.into(), target.get_keys())), None))
 }
 
 /// Prints progress until the run ends. The first interrupt ends the schedule, and the second the wait for results.

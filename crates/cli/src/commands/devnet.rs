@@ -1,5 +1,6 @@
 //! `qledger devnet`.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -8,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_client::TransactionOutcome;
 use qledger_devnet::{Devnet, LaunchOptions, Layout, Manifest, NetworkOptions, generate_network_for_hosts};
 use qledger_execution::ExecutorProcess;
-use qledger_load::genesis_state::prepare_checkpoint;
+use qledger_load::genesis_state::prepare_assigned_checkpoint;
+use qledger_load::keys::KeyAssignment;
 use qledger_types::{Action, Genesis, Hash, Parameters};
 
 use super::executor::resolve_program;
@@ -54,6 +56,9 @@ enum Command {
     Checkpoint {
         #[arg(long, value_name = "N")]
         accounts: u32,
+        /// Spread the accounts over this many keys [default: one key per account]
+        #[arg(long, value_name = "N")]
+        custody_keys: Option<NonZeroU32>,
         path: PathBuf,
     },
 }
@@ -66,6 +71,9 @@ struct NetworkSettings {
     /// The number of accounts, each holding 1,000,000,000 [default: 100000]
     #[arg(long, value_name = "N")]
     accounts: Option<u32>,
+    /// Spread the accounts over this many keys [default: one key per account]
+    #[arg(long, value_name = "N")]
+    custody_keys: Option<NonZeroU32>,
     /// Run this program for one implementation, instead of the built-in executor; repeatable
     #[arg(long, value_name = "NAME=PATH", value_parser = parse_assignment::<PathBuf>)]
     executor: Vec<(String, PathBuf)>,
@@ -105,6 +113,7 @@ impl NetworkSettings {
             shares,
             stakes: None,
             account_count: self.accounts.unwrap_or(defaults.account_count),
+            keys: KeyAssignment { custody_key_count: self.custody_keys },
             parameters: Parameters {
                 block_interval_ms: self.block_interval_ms.unwrap_or(defaults.parameters.block_interval_ms),
                 min_implementations: self.min_implementations.unwrap_or(defaults.parameters.min_implementations),
@@ -126,7 +135,10 @@ impl NetworkSettings {
     /// Genesis cannot change, so an option that contradicts it is an error.
     fn check_against(&self, genesis: &Genesis) -> Result<()> {
         let Parameters { block_interval_ms, min_implementations, .. } = genesis.parameters;
+        let keys = KeyAssignment::parse_network_name(&genesis.network_name).unwrap_or_default();
+        let key_count = keys.custody_key_count.map_or(genesis.account_count, |count| count.get().into());
         for (option, requested, existing) in [
+            ("--custody-keys", self.custody_keys.map(|count| count.get().into()), key_count),
             ("--validators", self.validators.map(|count| count as u64), genesis.validators.len() as u64),
             ("--accounts", self.accounts.map(u64::from), genesis.account_count),
             ("--block-interval-ms", self.block_interval_ms.map(u64::from), block_interval_ms.into()),
@@ -175,8 +187,9 @@ impl NetworkSettings {
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     match &arguments.command {
         None => return run_devnet(&arguments),
-        Some(Command::Checkpoint { accounts, path }) => {
-            print_line!("state root {}", prepare_checkpoint(&std::path::absolute(path)?, *accounts)?);
+        Some(Command::Checkpoint { accounts, custody_keys, path }) => {
+            let keys = KeyAssignment { custody_key_count: *custody_keys };
+            print_line!("state root {}", prepare_assigned_checkpoint(&std::path::absolute(path)?, *accounts, keys)?);
         }
         Some(Command::Generate { dir, hosts, network }) => {
             let layout = Layout::new(dir)?;

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_client::Client;
-use qledger_devnet::NETWORK_NAME;
-use qledger_load::keys::TestKey;
+use qledger_load::keys::KeyAssignment;
 use qledger_node::key_file::open_key;
 use qledger_types::{AccountId, PublicKey, SigningKey};
 
 const MAX_CONCURRENT_READS: usize = 16;
 
 pub enum SenderKeys {
-    TestKeys,
+    TestKeys(KeyAssignment),
     AccountKeys(HashMap<AccountId, Arc<dyn SigningKey>>),
 }
 
@@ -28,16 +27,17 @@ impl SenderKeys {
             client.get_signing_height().await?;
         }
         if key_paths.is_empty() {
+            let mut keys = KeyAssignment::default();
             // Account ids are dense, so the highest one covers the others.
             if let Some(&id) = senders.last() {
-                require_test_keys(&client.get_genesis().network_name)?;
-                let (actual, expected) = (TestKey::new(id).get_public_key(), client.get_account(id).await?.key);
+                keys = require_test_keys(&client.get_genesis().network_name)?;
+                let (actual, expected) = (keys.get_key(id).get_public_key(), client.get_account(id).await?.key);
                 ensure!(
                     actual == expected,
                     "the signing key is {actual}, but account {id} has key {expected}; give --key"
                 );
             }
-            return Ok(Self::TestKeys);
+            return Ok(Self::TestKeys(keys));
         }
         let keys = open_keys(key_paths)?;
         let select_key = |(id, expected)| {
@@ -56,7 +56,7 @@ impl SenderKeys {
     /// `sender` must be one of those that were loaded.
     pub fn get_key(&self, sender: AccountId) -> Arc<dyn SigningKey> {
         match self {
-            Self::TestKeys => Arc::new(TestKey::new(sender)),
+            Self::TestKeys(keys) => Arc::new(keys.get_key(sender)),
             Self::AccountKeys(keys) => Arc::clone(&keys[&sender]),
         }
     }
@@ -71,7 +71,7 @@ pub async fn fetch_public_keys(client: &Client, ids: BTreeSet<AccountId>) -> Res
     stream::iter(reads).buffered(MAX_CONCURRENT_READS).try_collect().await
 }
 
-fn require_test_keys(network_name: &str) -> Result<()> {
-    ensure!(network_name == NETWORK_NAME, "--key FILE is required, because network {network_name:?} is no devnet");
-    Ok(())
+fn require_test_keys(network_name: &str) -> Result<KeyAssignment> {
+    KeyAssignment::parse_network_name(network_name)
+        .with_context(|| format!("--key FILE is required, because network {network_name:?} is no devnet"))
 }

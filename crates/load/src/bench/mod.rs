@@ -27,7 +27,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use qledger_client::{Client, ClientOptions, ConnectionOptions, NodeSet, StateLocation};
-use qledger_types::{Genesis, Hash, Height, MAX_LIFETIME};
+use qledger_types::{Genesis, Hash, Height, MAX_LIFETIME, MAX_UNIT_TRANSACTIONS, Membership};
 use tokio::sync::mpsc;
 
 pub use self::check::CheckReport;
@@ -35,6 +35,7 @@ pub use self::follower::BlockRecord;
 pub use self::report::{LatencySummary, ReadReport, Report, WindowReport, write_receipts};
 pub use self::resources::ValidatorUsage;
 pub use self::transfer::{Execution, Transfer, TransferLog, TransferResult};
+use crate::keys::KeyAssignment;
 use crate::trace::TraceRow;
 
 /// Lets the signer get ahead of the first row.
@@ -59,6 +60,10 @@ impl Target {
     pub fn new(genesis: Genesis, urls: Vec<String>) -> Self {
         Self { genesis, urls, connection: ConnectionOptions::default(), pids: Vec::new() }
     }
+
+    pub fn get_keys(&self) -> KeyAssignment {
+        KeyAssignment::parse_network_name(&self.genesis.network_name).unwrap_or_default()
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -74,6 +79,10 @@ pub struct BenchOptions {
     pub max_waiting_requests: usize,
     /// Heights from signing to expiry. The default corresponds to two minutes.
     pub lifetime: Option<u64>,
+    /// The most rows under one signature. A bulk's rows are consecutive, and share their key, time and entry node.
+    pub bulk_size: usize,
+    /// Whether the transfers have payment ids.
+    pub is_unique: bool,
     /// Account reads per second, beside the transfers.
     pub read_rate: u64,
     /// Whether reads omit `min_height`.
@@ -91,6 +100,8 @@ impl Default for BenchOptions {
             drain_timeout: Duration::from_secs(60),
             max_waiting_requests: 1024,
             lifetime: None,
+            bulk_size: 1,
+            is_unique: false,
             read_rate: 0,
             has_linearizable_reads: false,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from).min(8),
@@ -120,6 +131,10 @@ struct Run {
     target: Target,
     options: BenchOptions,
     chain_id: Hash,
+    /// As of the start.
+    membership: Arc<Membership>,
+    /// In heights.
+    lifetime: u16,
     /// The first half of every reference, so that concurrent runs never sign equal transfers.
     id: [u8; 8],
     start: Instant,
@@ -149,15 +164,11 @@ impl Run {
     }
 
     fn get_block_interval(&self) -> Duration {
-        Duration::from_millis(self.target.genesis.parameters.block_interval_ms.into())
+        Duration::from_millis(self.membership.parameters.block_interval_ms.into())
     }
 
     fn count_blocks_in(&self, duration: Duration) -> u64 {
         duration.div_duration_f64(self.get_block_interval()).ceil() as u64
-    }
-
-    fn get_lifetime(&self) -> u64 {
-        self.options.lifetime.unwrap_or(self.count_blocks_in(DEFAULT_LIFETIME).clamp(30, 1000))
     }
 
     fn record_violation(&self, describe: impl FnOnce() -> String) {
@@ -167,6 +178,18 @@ impl Run {
             messages.push(describe());
         }
     }
+}
+
+fn select_lifetime(options: &BenchOptions, membership: &Membership) -> Result<u16> {
+    let limit = match options.is_unique {
+        true => membership.get_max_lifetime().context("unique transfers need rule version 2")?.into(),
+        false => MAX_LIFETIME - 1,
+    };
+    let block_count = (DEFAULT_LIFETIME.as_millis() as u64).div_ceil(membership.parameters.block_interval_ms.into());
+    // The margin lets a node that lags admit the transfers.
+    let lifetime = options.lifetime.unwrap_or(block_count.max(30).min(limit - limit / 44));
+    ensure!((1..=limit).contains(&lifetime), "lifetime is {lifetime}, expected 1 to {limit}");
+    Ok(lifetime.try_into()?)
 }
 
 fn build_client(target: &Target, options: &BenchOptions, urls: &[String], timeout: Duration) -> Result<Client> {
@@ -191,19 +214,20 @@ impl Bench {
     ) -> Result<Self> {
         ensure!(options.thread_count > 0, "thread_count is 0, expected at least 1");
         ensure!(!options.group_interval.is_zero(), "group_interval is 0, expected at least 1 ms");
-        if let Some(lifetime) = options.lifetime {
-            ensure!(
-                (1..MAX_LIFETIME).contains(&lifetime),
-                "lifetime is {lifetime}, expected 1 to {}",
-                MAX_LIFETIME - 1
-            );
-        }
+        let bulk_size = options.bulk_size;
+        ensure!(
+            (1..=MAX_UNIT_TRANSACTIONS).contains(&bulk_size),
+            "bulk_size is {bulk_size}, expected 1 to {MAX_UNIT_TRANSACTIONS}"
+        );
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(options.thread_count).enable_all().build()?;
         let client = build_client(&target, &options, &target.urls, ClientOptions::default().timeout)?;
         let first_height = runtime.block_on(client.get_latest_header()).context("cannot learn the height")?.height;
+        let membership = runtime.block_on(client.get_membership()).context("cannot learn the rules")?;
         let run = Arc::new(Run {
+            lifetime: select_lifetime(&options, &membership)?,
+            membership,
             chain_id: target.genesis.compute_chain_id(),
             id: rand::random(),
             client,

@@ -6,12 +6,14 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use qledger_types::{Action, Height, PublicKey, Reference, TransactionBody};
+use qledger_types::{
+    Action, Height, PaymentId, PublicKey, Reference, SigningKey, Transaction, TransactionBody, sign_bulk,
+};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use super::{Run, Transfer, TransferResult};
-use crate::keys::sign_bodies;
+use crate::keys::sign_assigned_bodies;
 use crate::trace::TraceRow;
 
 const SIGNING_LEAD_US: u64 = 500_000;
@@ -41,21 +43,23 @@ pub fn start_signer(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(run.options.thread_count).build()?;
     let (sender, receiver) = mpsc::channel(SLICE_QUEUE_LENGTH);
     let thread = std::thread::Builder::new().name("bench-signer".into()).spawn(move || {
-        let mut rows = rows.enumerate().peekable();
+        let (mut rows, bulk_size) = (rows.enumerate().peekable(), run.options.bulk_size);
         while let Some(first_offset_us) = rows.peek().map(|(_, row)| row.offset_us) {
             while run.get_elapsed_us() + SIGNING_LEAD_US < first_offset_us && !sender.is_closed() {
                 std::thread::sleep(Duration::from_micros(SLICE_DURATION_US));
             }
             let slice: Vec<_> =
                 std::iter::from_fn(|| rows.next_if(|(_, row)| row.offset_us < first_offset_us + SLICE_DURATION_US))
-                    .take(MAX_SLICE_ROWS)
+                    .take(MAX_SLICE_ROWS.next_multiple_of(bulk_size))
                     .collect();
             for (index, row) in &slice {
                 ensure!(row.retry_of.is_none_or(|other| other < *index as u64), "row {index} retries no earlier row");
+                ensure!(row.retry_of.is_none() || bulk_size == 1, "row {index} is a retry, but a bulk travels whole");
             }
-            let expiry_height = run.network_height.load(Ordering::Relaxed) + run.get_lifetime();
-            let parts: Vec<_> = pool
-                .install(|| slice.par_chunks(ROWS_PER_TASK).map(|rows| sign_rows(&run, rows, expiry_height)).collect());
+            let (height, task_size) =
+                (run.network_height.load(Ordering::Relaxed), ROWS_PER_TASK.next_multiple_of(bulk_size));
+            let parts: Vec<_> =
+                pool.install(|| slice.par_chunks(task_size).map(|rows| sign_rows(&run, rows, height)).collect());
             if sender.blocking_send(parts.concat()).is_err() {
                 break;
             }
@@ -65,12 +69,32 @@ pub fn start_signer(
     Ok((receiver, thread))
 }
 
-fn sign_rows(run: &Run, rows: &[(usize, TraceRow)], expiry_height: Height) -> Vec<Transfer> {
-    let build_body = |(index, row): &(usize, TraceRow)| {
-        let action = Action::Transfer { to: row.to, amount: row.amount };
-        TransactionBody::new(row.from, PublicKey::ZERO, action, build_reference(run.id, *index), expiry_height)
+fn sign_transactions(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> Vec<Transaction> {
+    let build_bodies = |rows: &[(usize, TraceRow)], key| {
+        Vec::from_iter(rows.iter().map(|&(index, TraceRow { from, to, amount, .. })| {
+            let (action, reference) = (Action::Transfer { to, amount }, build_reference(run.id, index));
+            match run.options.is_unique {
+                true => TransactionBody::new_unique(PaymentId { from, reference }, key, action, height, run.lifetime),
+                false => TransactionBody::new(from, key, action, reference, height + u64::from(run.lifetime)),
+            }
+        }))
     };
-    let transactions = sign_bodies(&run.chain_id, &rows.iter().map(build_body).collect::<Vec<_>>());
+    let keys = run.target.get_keys();
+    if run.options.bulk_size == 1 {
+        return sign_assigned_bodies(&run.chain_id, keys, &build_bodies(rows, PublicKey::ZERO));
+    }
+    let get_origin = |(_, row): &(usize, TraceRow)| (keys.get_key_index(row.from), row.offset_us, row.node);
+    let groups = rows.chunk_by(|left, right| get_origin(left) == get_origin(right));
+    let sign_rows = |rows: &[(usize, TraceRow)]| {
+        let key = keys.get_key(rows[0].1.from);
+        sign_bulk(&run.chain_id, &key, &build_bodies(rows, key.get_public_key())).expect("a test key always signs")
+    };
+    groups.flat_map(|group| group.chunks(run.options.bulk_size)).flat_map(sign_rows).collect()
+}
+
+/// `height` is a finalized one.
+fn sign_rows(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> Vec<Transfer> {
+    let transactions = sign_transactions(run, rows, height);
     let transfers = rows.iter().zip(transactions).map(|((index, row), transaction)| Transfer {
         transaction,
         id: transaction.body.compute_id(&run.chain_id),

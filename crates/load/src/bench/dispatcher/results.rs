@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qledger_client::{BatchOutcomes, ClientError};
 use qledger_schema::{Outcome, Refusal};
-use qledger_types::{Action, Height, MAX_BLOCK_TRANSACTIONS, Receipt};
+use qledger_types::{Action, Height, Receipt};
 
 use super::{Dispatcher, Submission};
 use crate::bench::signer::parse_reference;
@@ -94,7 +94,7 @@ impl Dispatcher {
         retries.retain(|row| !self.resolve_from_blocks(*row));
         self.unawaited_retries = retries;
         // After a full block, or while this client lags, a missing receipt does not mean that the transfer is late.
-        let is_full = block.receipt_count > MAX_BLOCK_TRANSACTIONS * 7 / 8;
+        let is_full = block.receipt_count as u64 > self.run.membership.get_block_limit() * 7 / 8;
         if !is_full && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
             self.reroute_overdue(previous_block_us);
         }

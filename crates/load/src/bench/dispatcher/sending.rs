@@ -83,11 +83,28 @@ impl Dispatcher {
             if !node.queue.is_empty() && (is_waiting || node.immediate_request_count < MAX_IMMEDIATE_REQUESTS_PER_NODE)
             {
                 let rows: Vec<_> = node.queue.drain(..node.queue.len().min(MAX_SUBMISSION_TRANSACTIONS)).collect();
-                for request_rows in rows.chunks(CLIENT_BATCH_TRANSACTIONS) {
-                    self.send_submission(node_index, request_rows.to_vec(), is_waiting);
+                for request_rows in self.pack_requests(&rows) {
+                    self.send_submission(node_index, request_rows, is_waiting);
                 }
             }
         }
+    }
+
+    /// A row of a bulk is sent with all the others, also those that are resolved or queued elsewhere.
+    fn pack_requests(&self, rows: &[usize]) -> Vec<Vec<usize>> {
+        let is_linked = |row: &usize| self.transfers[*row].transaction.is_linked();
+        let (mut requests, mut unit) = (Vec::<Vec<usize>>::new(), 0..0);
+        for &row in rows {
+            if !unit.contains(&row) {
+                let preceding_count = (0..row).rev().take_while(is_linked).count();
+                unit = row - preceding_count..row + 1 + (row..).take_while(is_linked).count();
+                match requests.last_mut().filter(|request| request.len() + unit.len() <= CLIENT_BATCH_TRANSACTIONS) {
+                    Some(request) => request.extend(unit.clone()),
+                    None => requests.push(unit.clone().collect()),
+                }
+            }
+        }
+        requests
     }
 
     fn send_submission(&mut self, node_index: usize, rows: Vec<usize>, is_waiting: bool) {
