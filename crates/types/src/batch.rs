@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::transaction_list::{read_list, write_list};
 use crate::{Domain, Hash, HashTag, PublicKey, Records, SecretKey, Signable, Signed, Transaction, ValidatorId};
 
 pub const MAX_BATCH_TRANSACTIONS: usize = 4096;
@@ -64,6 +65,7 @@ impl BatchHeader {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Batch {
     header: Signed<BatchHeader>,
+    #[borsh(serialize_with = "write_list")]
     transactions: Records<Transaction>,
 }
 
@@ -117,7 +119,7 @@ impl Batch {
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let header = Signed::<BatchHeader>::deserialize_reader(reader)?;
-        let transactions = Records::<Transaction>::deserialize_reader(reader)?;
+        let transactions = read_list(reader)?;
         let count = transactions.len();
         if !(1..=MAX_BATCH_TRANSACTIONS).contains(&count) {
             let message = format!("batch holds {count} transactions, expected 1 to {MAX_BATCH_TRANSACTIONS}");

@@ -29,6 +29,7 @@ mod signing_key;
 mod signing_record;
 pub mod testing;
 mod transaction;
+pub mod transaction_list;
 mod trusted_header;
 mod unit;
 mod verifier;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::transaction_list::{read_list, write_list};
 use crate::{
     Batch, BatchRequest, Block, Certificate, ChainMessage, Hash, Height, LaneTip, Operation, Proposal, ReadMessage,
     Records, RecoveryStatement, Round, RoundCertificate, Signed, Timeout, Transaction, ValidatorId, Vote,
@@ -89,7 +90,7 @@ pub enum Message {
     BatchRequest(BatchRequest),
     Batch(Arc<Batch>),
     /// Intake that an entry node asks the receiver to put into its own lane.
-    Forward(Records<Transaction>),
+    Forward(#[borsh(serialize_with = "write_list", deserialize_with = "read_list")] Records<Transaction>),
     Read(ReadMessage),
     Chain(ChainMessage),
     Timeout(Signed<Timeout>),

@@ -161,7 +161,8 @@ pub fn sign_message(message: &mut Message, tip: &ChainTip) {
         Message::Batch(batch) => {
             let signer = KEYS[usize::from(BYZANTINE_ID)].get_public_key();
             let header = sign_as_validator(&BatchHeader { signer, ..batch.get_header().content });
-            let bytes = encode(&(header, Records::from(batch.get_transactions())));
+            let (length, rows) = transaction_list::encode_parts(batch.get_transactions());
+            let bytes = [&encode(&(header, length)), &*rows].concat();
             *batch = borsh::from_slice(&bytes).expect("the header still describes the transactions");
         }
         _ => {}

@@ -95,6 +95,10 @@ pub struct BatchLog {
     receiver: Receiver<Command>,
 }
 
+fn count_memory_bytes(batch: &Batch) -> u64 {
+    (size_of::<Batch>() + size_of_val(batch.get_transactions())) as u64
+}
+
 impl BatchLog {
     /// Reads the segments from `first_segment` on. No earlier one may hold a batch beyond `tip`.
     pub fn open(
@@ -177,7 +181,7 @@ impl BatchLog {
         }
         extent.offset = catalog.segment_end;
         catalog.segment_end = extent.get_end();
-        let (location, byte_count) = (BatchLocation { segment: catalog.segment, extent }, extent.payload_length.into());
+        let (location, byte_count) = (BatchLocation { segment: catalog.segment, extent }, count_memory_bytes(&batch));
         catalog.insert_entry(hash, batch.get_header(), location, retired_height);
         if retired_height.is_none() {
             catalog.cache.insert(hash, Arc::clone(&batch), byte_count);
@@ -307,7 +311,7 @@ impl BatchLog {
                         last_written = Some(location);
                         let mut catalog = self.catalog.lock();
                         catalog.unwritten.remove(&location);
-                        catalog.unwritten_bytes -= u64::from(location.extent.payload_length);
+                        catalog.unwritten_bytes -= count_memory_bytes(&batch);
                         self.space_available.notify_all();
                     }
                     Command::Delete(location) => segment::delete_batch(&self.directory, location)?,

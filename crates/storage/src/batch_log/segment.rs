@@ -1,10 +1,10 @@
 //! The batch log's files: reading, recovering and writing them.
 
+use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{Batch, BatchHeader, Hash, LaneTip};
-use zerocopy::IntoBytes;
 
 use crate::error::{Result, StorageError};
 use crate::files::build_numbered_path;
@@ -30,14 +30,16 @@ pub fn is_unfinalized(lane_tips: &[LaneTip], lane: u16, sequence: u64) -> bool {
     lane_tips.get(usize::from(lane)).is_none_or(|tip| sequence > tip.sequence)
 }
 
-/// The Borsh encoding of `batch` up to its transactions, which are written without a copy.
-fn encode_prefix(batch: &Batch) -> Vec<u8> {
-    qledger_types::encode(&(batch.get_header(), size_of_val(batch.get_transactions()) as u32))
+/// The Borsh encoding of `batch` in two parts, so that plain transactions are written without a copy.
+fn encode_batch(batch: &Batch) -> (Vec<u8>, Cow<'_, [u8]>) {
+    let (length, rows) = qledger_types::transaction_list::encode_parts(batch.get_transactions());
+    (qledger_types::encode(&(batch.get_header(), length)), rows)
 }
 
 pub fn compute_extent(batch: &Batch, offset: u64) -> Extent {
     let key_length = qledger_types::encode(&batch.get_header().content).len();
-    Extent::new(offset, key_length, encode_prefix(batch).len() + size_of_val(batch.get_transactions()))
+    let (prefix, rows) = encode_batch(batch);
+    Extent::new(offset, key_length, prefix.len() + rows.len())
 }
 
 pub fn read_batch(directory: &Path, location: BatchLocation, hash: &Hash) -> Result<Batch> {
@@ -101,8 +103,8 @@ impl SegmentWriter {
                 &self.current.insert((location.segment, file)).1
             }
         };
-        let parts = [&encode_prefix(batch), batch.get_transactions().as_bytes()];
-        file.write_record(location.extent.offset, &batch.get_header().content, &parts)?;
+        let (prefix, rows) = encode_batch(batch);
+        file.write_record(location.extent.offset, &batch.get_header().content, &[&prefix, &rows])?;
         self.is_dirty = true;
         self.bytes_since_writeback += u64::from(location.extent.payload_length);
         if self.bytes_since_writeback >= WRITEBACK_BYTES {
