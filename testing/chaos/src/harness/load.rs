@@ -97,7 +97,7 @@ impl Load {
         self.submit_while_locked(bodies, node_cursor, |_| {})
     }
 
-    /// Calls `edit_bodies` once the references are set, which it must keep.
+    /// Calls `edit_bodies` once the references are set. Only a duplicate may get another one.
     pub fn submit_edited_bodies(
         self: &Arc<Self>,
         bodies: Vec<TransactionBody>,

@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use qledger_bugs::RESERVED_ACCOUNT_COUNT;
 use qledger_bugs::version_2::{BINARY_NAME, BUGS, Bug, TriggerContext};
+use qledger_bugs::{RESERVED_ACCOUNT_COUNT, Symptom};
 use qledger_execution::Program;
 use qledger_load::keys::derive_public_key;
 use qledger_types::{MAX_LIFETIME, Member, Reference, Rules, TransactionKind, build_group};
@@ -42,7 +42,9 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     harness.install_program("flat", &program, 0..harness.devnet.count_nodes())?;
     harness.start_network()?;
     let (trigger_submission, faulty) = (trigger_bug(harness, bug)?, harness.devnet.list_nodes_of("flat"));
-    let halt = observe_dispute(harness, trigger_submission, bug.symptom, &faulty)?;
+    // The only wrong outputs here are wrongly hashed, which the node reports as no result.
+    let symptom = if bug.symptom == Symptom::WrongOutputs { Symptom::NoResult } else { bug.symptom };
+    let halt = observe_dispute(harness, trigger_submission, symptom, &faulty)?;
     harness.load.set_resending_admitted(false);
     halt.check_for_duration(harness, harness.options.get_fault_duration(5, 1))?;
     halt.resume_finality(harness, true, |harness| harness.swap_executors(&faulty, SwapTarget::Patched("flat")))
@@ -58,14 +60,17 @@ fn trigger_bug(harness: &mut Harness, bug: &Bug) -> Result<Option<usize>> {
         lifetime: lifetime.try_into()?,
         hold_expires_ms: (SystemTime::UNIX_EPOCH.elapsed()? + HOLD_DURATION).as_millis().try_into()?,
     };
-    let (mut submission_index, mut hold_reference) = (None, Reference::ZERO);
+    let (mut submission_index, mut earlier_reference) = (None, Reference::ZERO);
     for bodies in bug.build_blocks(&context) {
         submission_index.map(|index| harness.wait_for_results(index)).transpose()?;
         // The history identifies transactions by their references, so whatever names a reference is built again.
         submission_index = (!bodies.is_empty()).then(|| {
             harness.load.submit_edited_bodies(bodies, |bodies| match TransactionKind::from_code(bodies[0].kind) {
-                Some(TransactionKind::Hold) => hold_reference = bodies[0].reference,
-                Some(TransactionKind::Post) => bodies[0].target[..16].copy_from_slice(&hold_reference.0),
+                _ if bug.name == "duplicate-payment" && submission_index.is_some() => {
+                    bodies[0].reference = earlier_reference
+                }
+                Some(TransactionKind::Hold | TransactionKind::Transfer) => earlier_reference = bodies[0].reference,
+                Some(TransactionKind::Post) => bodies[0].target[..16].copy_from_slice(&earlier_reference.0),
                 Some(TransactionKind::Leg) => {
                     for body in bodies.iter_mut() {
                         body.kind = TransactionKind::Transfer as u8;
