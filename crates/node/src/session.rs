@@ -198,7 +198,13 @@ impl ReplicaSession {
                     .write_value(&operations)
                     .context("signing stopped: cannot sync the pending operations")?;
             }
-            Effect::Send { peer, message } => {
+            Effect::Send { peer, mut message } => {
+                if let Message::BatchRequest(request) = &mut message {
+                    self.node.verification.remove_queued_batches(&mut request.batches);
+                    if request.batches.is_empty() {
+                        return Ok(());
+                    }
+                }
                 let (channel, bytes) = encode_message(&message);
                 self.node.network.send_message(&peer, channel, bytes);
             }
@@ -304,6 +310,7 @@ impl ReplicaSession {
         self.ledger
             .queue_commit(finalized.clone(), tip.clone())
             .with_context(|| format!("cannot store block {height}"))?;
+        self.node.verification.cancel_finalized(&tip.registry.progress.lane_tips);
         self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
         self.node.metrics.finalized_transactions.inc_by(receipt_count as u64);
         (self.tip, self.status_interval) = (tip, Duration::ZERO);

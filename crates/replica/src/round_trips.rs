@@ -6,11 +6,10 @@ use crate::Timer;
 use crate::context::Context;
 use crate::outbox::Outbox;
 
-/// The interval between probes while some peer has had fewer than [`INITIAL_PROBE_COUNT`], and afterwards.
-const INITIAL_INTERVAL_MS: u64 = 25;
-const STEADY_INTERVAL_MS: u64 = 500;
-/// The first probe competes with the handshakes of a start.
-const INITIAL_PROBE_COUNT: u64 = 3;
+/// The interval between probes. It doubles after each pass over the peers, because the first passes compete with the
+/// handshakes of a start.
+const MIN_INTERVAL_MS: u64 = 5;
+const MAX_DOUBLING_COUNT: u64 = 7;
 
 #[derive(Default)]
 pub(crate) struct ProbeState {
@@ -48,10 +47,9 @@ impl RoundTrips {
             return;
         }
         let next = (context.peers.list_validators())
-            .map(|(key, _, peer)| (peer.probe.sent_count >= INITIAL_PROBE_COUNT, peer.probe.sent_ms, key))
+            .map(|(key, _, peer)| (peer.probe.sent_count.min(MAX_DOUBLING_COUNT), peer.probe.sent_ms, key))
             .min();
-        let is_steady = next.is_none_or(|(is_steady, _, _)| is_steady);
-        let interval_ms = if is_steady { STEADY_INTERVAL_MS } else { INITIAL_INTERVAL_MS };
+        let interval_ms = MIN_INTERVAL_MS << next.map_or(MAX_DOUBLING_COUNT, |(sent_count, _, _)| sent_count);
         self.next_probe_ms = outbox.timers.start_timer(Timer::Probe, interval_ms);
         if let Some((_, _, key)) = next {
             send_probe(context, outbox, key);

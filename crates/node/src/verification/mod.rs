@@ -3,6 +3,8 @@
 
 mod check;
 mod queue;
+#[cfg(test)]
+mod relay_tests;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -13,7 +15,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Hash, Message, PublicKey, Records, SignatureLibrary, Transaction};
+use qledger_types::{Hash, LaneTip, Message, PublicKey, Records, SignatureLibrary, Transaction};
 use tokio::sync::oneshot;
 
 use self::check::Checker;
@@ -122,6 +124,17 @@ impl VerificationPool {
         transactions: Arc<Records<Transaction>>,
     ) -> impl Future<Output = Vec<usize>> + use<> {
         self.search.queue_job(transactions)
+    }
+
+    /// Removes the batches that are already queued here. Fetching them would double an overloaded node's traffic.
+    pub fn remove_queued_batches(&self, batches: &mut Vec<LaneTip>) {
+        let queue = self.shared.queue.lock();
+        batches.retain(|batch| !queue.has_batch(batch.hash));
+    }
+
+    /// Lets a node that has fallen behind skip the batches that the replica would ignore.
+    pub fn cancel_finalized(&self, lane_tips: &[LaneTip]) {
+        self.shared.queue.lock().cancel_finalized(lane_tips);
     }
 
     pub fn count_queued_transactions(&self) -> usize {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Hash, PublicKey, Signature};
+use qledger_types::{Hash, LaneTip, PublicKey};
 
 use super::{CheckResult, Work};
 
@@ -20,7 +20,7 @@ const PENALTY_DURATION: Duration = Duration::from_secs(30);
 /// A peer, or `None` for the API.
 type Source = Option<PublicKey>;
 /// The hash does not cover the signature, and a copy with a forged signature must not displace the real batch.
-type BatchKey = (Hash, Signature);
+type BatchKey = (Hash, [u8; 64]);
 
 pub(super) struct Job {
     pub work: Work,
@@ -53,7 +53,7 @@ pub(super) struct Queue {
     rotation: VecDeque<Source>,
     /// Each with the copies that wait for it. A copy is delivered too, because only the requested peer's is exempt from
     /// the lane's quota.
-    queued_batches: HashMap<BatchKey, Vec<(Source, Work)>>,
+    queued_batches: BTreeMap<BatchKey, Vec<(Source, Work)>>,
     /// The current generation, then the previous one.
     verified_batches: [HashSet<BatchKey>; 2],
     is_small_group_running: bool,
@@ -69,7 +69,7 @@ impl Queue {
     pub fn push_work(&mut self, source: Source, work: Work) {
         let key = match &work {
             Work::Message { message, .. } => {
-                message.get_batch().map(|batch| (batch.compute_hash(), batch.get_header().signature))
+                message.get_batch().map(|batch| (batch.compute_hash(), batch.get_header().signature.0))
             }
             _ => None,
         };
@@ -91,6 +91,33 @@ impl Queue {
         }
         self.waiting_count += job.work.get_transactions().len();
         queue.waiting.push_back(job);
+    }
+
+    pub fn has_batch(&self, hash: Hash) -> bool {
+        self.queued_batches.range((hash, [0; 64])..=(hash, [u8::MAX; 64])).next().is_some()
+    }
+
+    /// Cancels the waiting batches at or below the finalized `lane_tips`.
+    pub fn cancel_finalized(&mut self, lane_tips: &[LaneTip]) {
+        let is_finalized = |job: &Job| {
+            let Work::Message { message, .. } = &job.work else { return false };
+            let Some(header) = message.get_batch().map(|batch| batch.get_header()) else { return false };
+            lane_tips.get(usize::from(header.lane)).is_some_and(|tip| header.sequence <= tip.sequence)
+        };
+        let mut cancelled = VecDeque::new();
+        self.rotation.retain(|source| {
+            let waiting = &mut self.sources.get_mut(source).expect("a rotating source has a queue").waiting;
+            let mut finalized;
+            (finalized, *waiting) = waiting.drain(..).partition(is_finalized);
+            cancelled.append(&mut finalized);
+            !waiting.is_empty()
+        });
+        for job in cancelled {
+            self.waiting_count -= job.work.get_transactions().len();
+            // Its copies would be queued in its stead.
+            job.key.and_then(|key| self.queued_batches.remove(&key));
+            self.finish_job(job, None);
+        }
     }
 
     pub fn can_start_group(&self) -> bool {
