@@ -1,5 +1,6 @@
 //! The commitment to a block's receipts, and its proofs. A block has a salt exactly under rule version 2 (E16, V22).
 
+use rayon::prelude::*;
 use zerocopy::IntoBytes;
 
 use crate::merkle::{self, GROUP_SIZE, RecordProof, RecordTree};
@@ -7,6 +8,8 @@ use crate::{Hash, HashTag, Receipt, Salt};
 
 /// The bytes of a receipt before its balances and entry counts.
 pub const PUBLIC_RECEIPT_BYTES: usize = 72;
+/// A power of two, so that each chunk is a subtree. Its digests stay in the cache.
+const CHUNK_RECEIPTS: usize = 4096;
 
 fn encode_balances(salt: &Salt, index: u32, receipt: &Receipt) -> [u8; 52] {
     let mut input = [0; 52];
@@ -26,9 +29,9 @@ pub fn compute_balances_digest(salt: &Salt, index: u32, receipt: &Receipt) -> Ha
     Hash::from_parts(HashTag::Balances, &[&encode_balances(salt, index, receipt)])
 }
 
-fn hash_salted_leaves(salt: &Salt, receipts: &[Receipt]) -> Vec<Hash> {
+fn hash_salted_leaves(salt: &Salt, first_index: u32, receipts: &[Receipt]) -> Vec<Hash> {
     let (mut digests, mut leaves) = (Vec::with_capacity(receipts.len()), Vec::with_capacity(receipts.len()));
-    let balances = (0..).zip(receipts).map(|(index, receipt)| encode_balances(salt, index, receipt));
+    let balances = (first_index..).zip(receipts).map(|(index, receipt)| encode_balances(salt, index, receipt));
     merkle::hash_many(HashTag::Balances, balances, &mut digests);
     let inputs = receipts.iter().zip(&digests).map(|(receipt, digest)| encode_leaf(receipt, digest));
     merkle::hash_many(HashTag::Leaf, inputs, &mut leaves);
@@ -39,7 +42,16 @@ pub fn compute_receipts_root(salt: Option<&Salt>, receipts: &[Receipt]) -> Hash 
     match salt {
         None => merkle::commit_records(HashTag::Receipts, receipts, GROUP_SIZE),
         Some(salt) => {
-            let root = merkle::compute_root(&hash_salted_leaves(salt, receipts));
+            let hash_chunk = |(index, chunk): (usize, &[Receipt])| {
+                merkle::compute_root(&hash_salted_leaves(salt, (index * CHUNK_RECEIPTS) as u32, chunk))
+            };
+            // A small block wakes no other thread.
+            let root = match receipts.len() {
+                0..=CHUNK_RECEIPTS => hash_chunk((0, receipts)),
+                _ => merkle::compute_root(
+                    &receipts.par_chunks(CHUNK_RECEIPTS).enumerate().map(hash_chunk).collect::<Vec<_>>(),
+                ),
+            };
             merkle::seal_root(HashTag::SaltedReceipts, receipts.len() as u64, &root)
         }
     }
@@ -86,7 +98,7 @@ impl ReceiptTree {
     pub fn new(salt: Option<&Salt>, receipts: &[Receipt]) -> Self {
         let tree = match salt {
             None => RecordTree::new(receipts),
-            Some(salt) => RecordTree::from_leaves(hash_salted_leaves(salt, receipts)),
+            Some(salt) => RecordTree::from_leaves(hash_salted_leaves(salt, 0, receipts)),
         };
         Self { salt: salt.copied(), tree }
     }
@@ -102,5 +114,19 @@ impl ReceiptTree {
             },
         };
         Some(ReceiptPath { salt: self.salt, proof })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_of_parallel_chunks_equals_that_of_the_whole_tree() {
+        for count in [CHUNK_RECEIPTS, CHUNK_RECEIPTS + 1, 3 * CHUNK_RECEIPTS - 5] {
+            let receipts: Vec<Receipt> = vec![zerocopy::FromZeros::new_zeroed(); count];
+            let proof = ReceiptTree::new(Some(&Salt::ZERO), &receipts).build_proof(&receipts, 0).unwrap();
+            assert_eq!(proof.open(0).unwrap().1, compute_receipts_root(Some(&Salt::ZERO), &receipts));
+        }
     }
 }

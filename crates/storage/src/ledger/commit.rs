@@ -13,7 +13,7 @@ use super::{Ledger, Shared};
 use crate::checkpoints::{Head, Schedule};
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, list_lane_sequences};
-use crate::monitor::{StorageEvent, join_scoped};
+use crate::monitor::StorageEvent;
 
 pub const MAX_QUEUED_COMMITS: usize = 8;
 
@@ -108,6 +108,8 @@ impl Shared {
 
 pub struct Committer {
     shared: Arc<Shared>,
+    /// They update the id index and the state while the commit thread writes the block.
+    helpers: rayon::ThreadPool,
     schedule: Schedule,
     is_checkpoint_overdue: bool,
     /// The thread that writes a checkpoint, its cancellation flag, and the checkpoint's height.
@@ -115,8 +117,10 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(shared: Arc<Shared>, schedule: Schedule, is_checkpoint_overdue: bool) -> Self {
-        Self { shared, schedule, is_checkpoint_overdue, checkpoint_writer: None }
+    pub fn new(shared: Arc<Shared>, schedule: Schedule, is_checkpoint_overdue: bool) -> Result<Self> {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(2).thread_name(|_| "ledger-apply".into());
+        let helpers = builder.build().map_err(|error| StateError::Thread(error.to_string()))?;
+        Ok(Self { shared, helpers, schedule, is_checkpoint_overdue, checkpoint_writer: None })
     }
 
     pub fn run_tasks(mut self, tasks: Receiver<Task>) -> Result<()> {
@@ -173,13 +177,13 @@ impl Committer {
         }
         let certified = Some(CertifiedHeader { header, certificate: finalized.certificate.clone() });
         let (head, receipts) = (Arc::new(Head { tip, certified }), finalized.outputs.get_receipts());
-        let manifest = std::thread::scope(|scope| {
-            let writer = scope.spawn(|| shared.store_block(&finalized, &parent.tip, &head));
-            scope.spawn(|| shared.unexpired_ids.insert_block(height, receipts, height));
-            let applied = state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root);
-            let manifest = join_scoped(writer)?;
-            Result::Ok(applied.map(|()| manifest)?)
+        let mut applied = Ok(());
+        let manifest = self.helpers.in_place_scope(|scope| {
+            scope.spawn(|_| shared.unexpired_ids.insert_block(height, receipts, height));
+            scope.spawn(|_| applied = state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root));
+            shared.store_block(&finalized, &parent.tip, &head)
         })?;
+        applied?;
         shared.stores.monitor.check_failure()?;
         shared.cache_block(Arc::clone(&finalized));
         shared.publish_head(Arc::clone(&head));

@@ -256,7 +256,7 @@ impl Ledger {
             stores,
         });
         shared.trigger_maintenance();
-        let committer = Committer::new(Arc::clone(&shared), schedule, is_checkpoint_overdue);
+        let committer = Committer::new(Arc::clone(&shared), schedule, is_checkpoint_overdue)?;
         let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default() };
         let spawn_thread = |name, task: ThreadTask| {
             let shared = Arc::clone(&shared);
