@@ -8,11 +8,14 @@ use qledger_types::{
 };
 
 use crate::VoteKeeper;
+use crate::proposal_delays::ProposalDelays;
 
 /// Timeouts from the start of a round within which its proposal must be fetched and executed.
 const PREVOTE_TIMEOUT_COUNT: u64 = 3;
 /// Timeouts from the start of a round after which a validator without a precommit signs a `Timeout`.
 const ROUND_TIMEOUT_COUNT: u64 = 5;
+/// The first rounds of a height end as soon as their proposal is overdue by the measured delays.
+const MEASURED_ROUND_COUNT: Round = 4;
 /// After this many rounds of a height, each lasts at least `MIN_ROUND_MS`.
 const UNPACED_ROUND_COUNT: Round = 8;
 const MIN_ROUND_MS: u64 = 100;
@@ -112,6 +115,7 @@ impl Deadlines {
 #[derive(Debug, Default)]
 struct RoundState {
     start_ms: u64,
+    has_proposal_delay: bool,
     has_prevoted_on_timeout: bool,
     prevote_deadline_ms: Option<u64>,
     precommit_deadline_ms: Option<u64>,
@@ -124,12 +128,20 @@ pub struct RoundMachine {
     /// The monotonic time at which the height's block is due.
     due_ms: u64,
     parent_time_ms: u64,
+    proposal_delays: ProposalDelays,
     round: RoundState,
 }
 
 impl RoundMachine {
     pub fn new(timeouts: Timeouts) -> Self {
-        Self { timeouts, timeout_ms: timeouts.base_ms, due_ms: 0, parent_time_ms: 0, round: RoundState::default() }
+        Self {
+            timeouts,
+            timeout_ms: timeouts.base_ms,
+            due_ms: 0,
+            parent_time_ms: 0,
+            proposal_delays: ProposalDelays::default(),
+            round: RoundState::default(),
+        }
     }
 
     /// C15: the timeout shrinks by one step if the last round took less than that, so that a slow network does not
@@ -154,6 +166,10 @@ impl RoundMachine {
     ) -> bool {
         let now_ms = environment.get_monotonic_ms();
         let is_deadlocked = votes.is_deadlocked(|validator| environment.is_available(validator));
+        // A proposal that was awaited in vain counts with that wait, so that the median rises if most are that late.
+        if self.compute_overdue_time_ms().is_some_and(|time_ms| now_ms >= time_ms) {
+            self.record_proposal_delay(now_ms);
+        }
         // C15: the timeout grows only if a longer one might have helped.
         if self.round.has_prevoted_on_timeout || (now_ms >= self.compute_deadline_ms(1, 0) && !is_deadlocked) {
             self.timeout_ms = self.timeout_ms.saturating_add(self.get_step_ms()).min(self.timeouts.max_ms);
@@ -167,12 +183,27 @@ impl RoundMachine {
         self.due_ms
     }
 
+    pub fn get_parent_time_ms(&self) -> u64 {
+        self.parent_time_ms
+    }
+
     pub fn get_round_start_ms(&self) -> u64 {
         self.round.start_ms
     }
 
     pub fn get_timeout_ms(&self) -> u64 {
         self.timeout_ms
+    }
+
+    /// Takes one sample per round.
+    fn record_proposal_delay(&mut self, now_ms: u64) {
+        if !std::mem::replace(&mut self.round.has_proposal_delay, true) {
+            self.proposal_delays.record_delay(now_ms.saturating_sub(self.compute_deadline_ms(0, 0)));
+        }
+    }
+
+    fn compute_overdue_time_ms(&self) -> Option<u64> {
+        Some(self.compute_deadline_ms(0, self.proposal_delays.compute_overdue_ms(self.timeout_ms)?))
     }
 
     fn get_step_ms(&self) -> u64 {
@@ -194,6 +225,9 @@ impl RoundMachine {
         signer: Option<(ValidatorId, Role)>,
     ) -> Instruction {
         let proposal = votes.get_proposal(votes.get_round());
+        if proposal.is_some() {
+            self.record_proposal_delay(environment.get_monotonic_ms());
+        }
         let mut step = Step {
             work_ms: proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash)),
             deadlines: Deadlines { now_ms: environment.get_monotonic_ms(), earliest_ms: u64::MAX },
@@ -254,7 +288,16 @@ impl<E: Environment> Step<'_, E> {
             && self.votes.get_timeout(round, validator).is_none()
             && (role == Role::Skipping
                 || self.votes.count_phase(round, Phase::Precommit).has_nil_third
+                || self.poll_overdue_proposal()
                 || self.deadlines.poll_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
+    }
+
+    /// C13. Unlike `nil`, a timeout lets its signer vote later, so it costs nothing unless a third signs one.
+    fn poll_overdue_proposal(&mut self) -> bool {
+        let round = self.votes.get_round();
+        round < MEASURED_ROUND_COUNT
+            && self.votes.get_proposal(round).is_none()
+            && self.machine.compute_overdue_time_ms().is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms))
     }
 
     /// C12: the value of the own vote, if a late cross-check has enlarged its attested set and no quorum exists yet.

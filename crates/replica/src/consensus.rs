@@ -82,6 +82,9 @@ pub(crate) struct Consensus {
     stored: Stored,
     findings: Vec<Finding>,
     has_voted: bool,
+    is_parent_early: bool,
+    /// The node is about to shut down.
+    is_stopping: bool,
     /// The last finalized height. A wrong result often arrives after finality, and must still be reported.
     previous_votes: Option<VoteKeeper>,
     /// The heights before `previous_votes` that had conflicting results, latest first.
@@ -110,6 +113,8 @@ impl Consensus {
             stored: Stored::new(disputed),
             findings: Vec::new(),
             has_voted: false,
+            is_parent_early: false,
+            is_stopping: false,
             previous_votes: None,
             conflicts: VecDeque::new(),
         }
@@ -127,6 +132,7 @@ impl Consensus {
         RoundView {
             proposers: self.proposers,
             has_proposal: self.votes.get_proposal(self.get_round()).is_some(),
+            is_parent_early: self.is_parent_early,
             due_ms: self.machine.get_due_ms(),
         }
     }
@@ -163,6 +169,7 @@ impl Consensus {
         let interval_ms = u64::from(context.get_membership().parameters.block_interval_ms);
         let delay_ms = context.tip.time_ms.saturating_add(interval_ms).saturating_sub(context.now.unix_ms);
         let due_ms = context.now.monotonic_ms.saturating_add(delay_ms.min(interval_ms));
+        self.is_parent_early = context.tip.time_ms < self.machine.get_parent_time_ms().saturating_add(interval_ms);
         self.machine.start_height(context.now.monotonic_ms, due_ms, context.tip.time_ms);
         self.routing.start_height(context, outbox);
         self.received_certificate = None;
@@ -220,7 +227,9 @@ impl Consensus {
         // No round can succeed without a third of the stake, so skipping its rounds would only repeat without end.
         let is_required =
             || is_at_least_one_third(membership.sum_validator_stakes([validator]), membership.sum_stake());
-        let role = if can_vote && status.can_sign(status.height, round) {
+        let role = if self.is_stopping && round == 0 && self.must_propose(context) && !is_required() {
+            Role::Skipping
+        } else if can_vote && status.can_sign(status.height, round) {
             Role::Voting { lock: status.lock }
         } else if status.first_open_round == Round::MAX && is_required() {
             Role::Waiting
@@ -232,6 +241,11 @@ impl Consensus {
             Role::Waiting
         };
         Some((validator, role))
+    }
+
+    /// C13: from now on, the node gives up its turns in round 0. It keeps later ones, in case all nodes are stopping.
+    pub fn begin_shutdown(&mut self) {
+        self.is_stopping = true;
     }
 
     pub fn must_propose(&self, context: &Context) -> bool {

@@ -275,7 +275,11 @@ impl Mempool {
 
     pub fn finalize_lanes(&mut self, context: &Context, outbox: &mut Outbox) {
         self.set_clock(context);
-        self.forwarder.resubmit_skipped(View::new(context, &self.lanes, &self.load), outbox, self.cuts.get_cut_ms());
+        self.forwarder.resubmit_skipped(
+            View::new(context, &self.lanes, &self.load),
+            outbox,
+            self.cuts.get_cut_ms(context),
+        );
         for (lane, mut orphans) in self.lanes.finalize_tips(&context.tip.registry) {
             let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
             self.forwarder.resubmit_orphaned(outbox, lane, &hashes);

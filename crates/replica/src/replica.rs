@@ -187,7 +187,10 @@ impl Replica {
             Event::Intake(transactions) => self.mempool.add_intake(&transactions),
             Event::Resubmitted(transactions) => self.mempool.add_resubmitted(&transactions),
             Event::BatchSealed(batch) => self.mempool.store_own_batch(context, outbox, batch),
-            Event::Stopping => self.mempool.begin_shutdown(),
+            Event::Stopping => {
+                self.mempool.begin_shutdown();
+                self.consensus.begin_shutdown();
+            }
             Event::ReadRequested => self.read_barrier.request_barrier(),
             Event::BlockFetched { peer, height, finalized } => {
                 self.block_sync.receive_fetched_block(context, peer, height, finalized);

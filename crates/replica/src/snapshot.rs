@@ -48,6 +48,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         validator: context.validator,
         implementation: execution.get_primary(),
         is_abstaining: context.validator.is_some() && is_abstaining,
+        can_vote: execution.can_vote()
+            && signer.get_status().is_some_and(|status| status.can_sign(status.height, status.round)),
         executors: execution.list_statuses(),
         connected_validators: collect_sorted(context.peers.list_validators().map(|(_, id, _)| id)),
         diverged_validators: collect_sorted(diverged.chain(own_id)),

@@ -61,6 +61,8 @@ pub struct ReplicaStatus {
     /// The primary implementation, after any swap.
     pub implementation: Option<ImplementationId>,
     pub is_abstaining: bool,
+    /// The signer is in an open round, and the primary executor has passed the voting gate (C17, C18).
+    pub can_vote: bool,
     pub executors: Vec<ExecutorStatus>,
     pub connected_validators: Vec<ValidatorId>,
     pub diverged_validators: Vec<ValidatorId>,

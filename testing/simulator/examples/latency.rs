@@ -28,6 +28,9 @@ struct Arguments {
     /// Every validator seals its own intake and sends it to all others.
     #[arg(long)]
     direct: bool,
+    /// Every validator sends its votes to all others.
+    #[arg(long)]
+    direct_votes: bool,
     /// Every validator reports every lane's head.
     #[arg(long)]
     reported_tips: bool,
@@ -43,6 +46,9 @@ fn main() {
     scenario.settings.optimistic_tips = !arguments.reported_tips;
     if arguments.direct {
         scenario.settings.max_direct_validators = u64::MAX;
+    }
+    if arguments.direct_votes {
+        scenario.settings.max_direct_voters = u64::MAX;
     }
     let load = scenario.load.as_mut().expect("the scenario is loaded");
     load.entry_nodes.retain(|node| *node != 0 || arguments.fault.is_none());

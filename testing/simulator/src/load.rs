@@ -25,6 +25,8 @@ pub struct LoadReport {
     pub p50_ms: u64,
     pub p99_ms: u64,
     pub max_ms: u64,
+    /// The highest p99 of the finalized transfers that were submitted within 5 s of any whole second.
+    pub window_p99_ms: u64,
     /// Means over the nodes, during the load.
     pub control_messages_per_second: u64,
     pub bulk_messages_per_second: u64,
@@ -39,7 +41,8 @@ pub struct LoadRecorder {
     /// The submission times of the included transfers, until their entry node finalizes that height.
     included: FxHashMap<(Height, NodeIndex), Vec<u64>>,
     recorded_height: Height,
-    latencies_ms: Vec<u64>,
+    /// Each with its submission time.
+    latencies_ms: Vec<(u64, u64)>,
     submitted_count: usize,
     /// Of each node, during the load.
     traffic: Vec<Traffic>,
@@ -56,13 +59,19 @@ impl LoadRecorder {
             }
         }
         let times_ms = self.included.remove(&(height, node)).unwrap_or_default();
-        self.latencies_ms.extend(times_ms.into_iter().map(|time_ms| now_ms - time_ms));
+        self.latencies_ms.extend(times_ms.into_iter().map(|time_ms| (now_ms - time_ms, time_ms)));
     }
 
     pub fn build_report(&mut self, load: &Load) -> LoadReport {
         self.latencies_ms.sort_unstable();
         let get_percentile_ms = |percent: usize| {
-            self.latencies_ms.get(self.submitted_count.saturating_sub(1) * percent / 100).copied().unwrap_or(u64::MAX)
+            self.latencies_ms
+                .get(self.submitted_count.saturating_sub(1) * percent / 100)
+                .map_or(u64::MAX, |(latency_ms, _)| *latency_ms)
+        };
+        let compute_window_p99_ms = |start_ms| {
+            let samples = self.latencies_ms.iter().filter(|(_, time_ms)| (start_ms..start_ms + 5000).contains(time_ms));
+            samples.clone().nth(samples.count() * 99 / 100).map(|(latency_ms, _)| *latency_ms)
         };
         let duration_ms = load.period_ms.end - load.period_ms.start;
         let list_rates = |get_count: fn(&Traffic) -> u64| {
@@ -73,6 +82,13 @@ impl LoadRecorder {
             p50_ms: get_percentile_ms(50),
             p99_ms: get_percentile_ms(99),
             max_ms: get_percentile_ms(100),
+            window_p99_ms: load
+                .period_ms
+                .clone()
+                .step_by(1000)
+                .filter_map(compute_window_p99_ms)
+                .max()
+                .unwrap_or(u64::MAX),
             control_messages_per_second: compute_mean(|traffic| traffic.received_control_count),
             bulk_messages_per_second: compute_mean(|traffic| traffic.received_bulk_count),
             mean_upload_bytes_per_second: compute_mean(|traffic| traffic.sent_bytes),

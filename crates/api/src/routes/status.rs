@@ -143,6 +143,14 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
         Health { state: NodeState::Syncing, height } => {
             Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}")))
         }
+        Health { state: NodeState::Live, height }
+            if context
+                .node
+                .get_replica_status()
+                .is_some_and(|status| status.validator.is_some() && !status.can_vote) =>
+        {
+            Err(ApiError::new(ErrorCode::Syncing, format!("the validator does not vote yet, at height {height}")))
+        }
         health => context.confirm_read_height().await.map(|_| Json(health)),
     }
 }

@@ -164,6 +164,7 @@ impl TestNode {
             validator: Some(0),
             implementation: Some(0),
             is_abstaining: false,
+            can_vote: true,
             executors: Vec::new(),
             connected_validators: vec![1, 2, 3],
             diverged_validators: Vec::new(),

@@ -178,3 +178,13 @@ async fn openapi_document_is_complete_and_matches_the_manual() {
     let metrics = api.get_metrics().await.unwrap();
     assert!(metrics.contains("qledger_test 1") && metrics.contains("qledger_api_responses_total{status=\"200\"} 1"));
 }
+
+#[tokio::test]
+async fn validator_is_ready_only_once_it_votes_except_in_a_halt() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.update_status(|status| (status.validator, status.can_vote) = (Some(0), false));
+    assert_eq!(get_code(api.get_bytes("/health/ready").await), ErrorCode::Syncing);
+    node.update_status(|status| status.state = NodeState::Halted);
+    api.get_bytes("/health/ready").await.unwrap();
+}

@@ -15,6 +15,8 @@ use crate::outbox::Outbox;
 const REPORT_LEAD_MS: u64 = 180;
 /// How often a proposer with a large backlog checks whether a block is full.
 const FULL_CUT_INTERVAL_MS: u64 = 10;
+/// A batch normally reaches all validators within this time of each other.
+const OMISSION_MARGIN_MS: u64 = 150;
 /// A suspicion lasts twice as long as the previous one, unless that ended [`MAX_SUSPICION_MS`] ago.
 const MIN_SUSPICION_MS: u64 = 30_000;
 const MAX_SUSPICION_MS: u64 = 3_600_000;
@@ -35,13 +37,20 @@ pub(super) struct Cuts {
     sent_report: Option<(u64, Vec<HeldTip>)>,
     next_report_ms: u64,
     next_cut_check_ms: u64,
+    omission_check_height: Height,
     /// A height, and the earliest time at which a block for it that is not full can have been cut.
     cut_time: (Height, u64),
 }
 
+/// The tip's time on the monotonic clock.
+fn compute_tip_time_ms(context: &Context) -> u64 {
+    context.now.monotonic_ms.saturating_sub(context.now.unix_ms.saturating_sub(context.tip.time_ms))
+}
+
 impl Cuts {
-    pub fn get_cut_ms(&self) -> u64 {
-        self.cut_time.1
+    /// The monotonic time at which the tip was due, or its own time if it was proposed early (C7).
+    pub fn get_cut_ms(&self, context: &Context) -> u64 {
+        self.cut_time.1.min(compute_tip_time_ms(context))
     }
 
     pub fn receive_report(&mut self, context: &Context, sender: ValidatorId, tips: Vec<HeldTip>) -> Result<(), String> {
@@ -63,7 +72,8 @@ impl Cuts {
         own_head: LaneCut,
     ) -> Option<Vec<LaneCut>> {
         let View { context, lanes, pacing } = view;
-        let is_due = outbox.timers.poll_timer(Timer::BlockDue, round.due_ms);
+        let is_due =
+            outbox.timers.poll_timer(Timer::BlockDue, round.due_ms) || self.has_omitted_batches(view, round, own_head);
         if !is_due {
             if !lanes.may_fill_block() || !outbox.timers.poll_timer(Timer::FullCutCheck, self.next_cut_check_ms) {
                 return None;
@@ -75,6 +85,23 @@ impl Cuts {
         let max_arrival_ms = context.now.monotonic_ms.saturating_sub(pacing.min_batch_age_ms);
         let cut = self.reports.build_cut(context.get_membership(), lanes, CutLimits { max_arrival_ms, own_head });
         (is_due || cut.is_full).then_some(cut.lanes)
+    }
+
+    /// C7: whether the parent omitted batches that this node held well before the parent's time. Checks once per height.
+    fn has_omitted_batches(&mut self, view: View, round: &RoundView, own_head: LaneCut) -> bool {
+        let View { context, lanes, pacing } = view;
+        if round.is_parent_early
+            || std::mem::replace(&mut self.omission_check_height, context.get_height()) == context.get_height()
+        {
+            return false;
+        }
+        let margin_ms = OMISSION_MARGIN_MS.saturating_add(pacing.fetch_delay_ms);
+        let limits = CutLimits { max_arrival_ms: compute_tip_time_ms(context).saturating_sub(margin_ms), own_head };
+        self.reports
+            .build_cut(context.get_membership(), lanes, limits)
+            .lanes
+            .iter()
+            .any(|cut| cut.lane != own_head.lane)
     }
 
     /// A block needed batches of `lane` that neither this node nor the first peer that it asked had.
