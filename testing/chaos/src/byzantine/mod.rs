@@ -1,5 +1,6 @@
 //! Byzantine nodes: the production node, with an interceptor that rewrites what its replica sends and receives.
 
+mod collector;
 mod collusion;
 mod conflicting_requests;
 mod equivocation;
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+pub use collector::CERTIFICATE_FORGED_MESSAGE;
 pub use collusion::Collusion;
 pub use conflicting_requests::{CONFLICT_REFUSED_MESSAGE, CONFLICT_SIGNED_MESSAGE, PRECOMMIT_WITHHELD_MESSAGE};
 pub use equivocation::{Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
@@ -31,6 +33,7 @@ pub enum Behavior {
     ConflictingRequests {
         signal_path: PathBuf,
     },
+    CorruptCollector,
     Equivocation(Equivocation),
     /// Floods its peers while the file at `signal_path` exists.
     Flood {
@@ -78,6 +81,7 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
             Arc::new(conflicting_requests::ConflictingRequester::new(signal_path))
         }
         Behavior::Withholding(withholding) => Arc::new(withholding),
+        Behavior::CorruptCollector => Arc::new(collector::CorruptCollector),
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)

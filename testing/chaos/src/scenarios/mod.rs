@@ -1,5 +1,6 @@
 //! The registry: one file per scenario.
 
+mod byzantine_collectors;
 mod consecutive_bugs;
 mod copied_disks;
 mod crash_all;
@@ -50,6 +51,7 @@ pub const SCENARIOS: &[Scenario] = &[
     shared_bug::SCENARIO,
     version_2_bugs::SCENARIO,
     split_equivocation::SCENARIO,
+    byzantine_collectors::SCENARIO,
     majority_double_sign::SCENARIO,
     long_halt::SCENARIO,
     lost_implementation::SCENARIO,

@@ -11,7 +11,7 @@ use crate::harness::{Harness, NetworkPlan};
 pub const SCENARIO: Scenario = Scenario {
     name: "split-equivocation",
     description: "a proposer sends two blocks; there is no fork, and the proof is on chain within 5 blocks",
-    list_cases: || build_cases(&["split", "late-reveal", "omitted-evidence"]),
+    list_cases: || build_cases(&["split", "late-reveal", "omitted-evidence", "collectors"]),
     // With the Byzantine votes, one side sees 62% of the stake for its block and the other 66%.
     plan_network: |_, _| {
         Ok(NetworkPlan::new(&[
@@ -29,10 +29,15 @@ const MAX_EVIDENCE_DELAY_BLOCKS: u64 = 5;
 
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (timing, omits_evidence) = match case {
-        "split" => (Timing::Simultaneous, false),
+        "split" | "collectors" => (Timing::Simultaneous, false),
         "late-reveal" => (Timing::AfterFinality, false),
         _ => (Timing::BeforeByzantineProposal, true),
     };
+    if case == "collectors" {
+        for node_index in [harness.list_group("first-side"), harness.list_group("second-side")].concat() {
+            harness.devnet.get_layout().edit_config(node_index, |config| config.replica.max_direct_voters = 0)?;
+        }
+    }
     let attack = run_attack(harness, timing, omits_evidence)?;
     if timing == Timing::Simultaneous {
         attack.wait_for_double_votes(harness)?;
