@@ -17,6 +17,10 @@ const RETRIES_PER_TIMEOUT: u64 = 4;
 /// Subscriptions per height to validators that are no collectors.
 const MAX_EXTRA_SUBSCRIPTIONS: usize = 6;
 
+/// After this many heights in a row at which collected votes timed out, the next `DIRECT_HEIGHT_COUNT` use none.
+const MAX_TIMED_OUT_HEIGHTS: u32 = 2;
+const DIRECT_HEIGHT_COUNT: u64 = 16;
+
 /// This node's subscriptions at one height.
 #[derive(Default)]
 struct Subscriptions {
@@ -40,6 +44,9 @@ pub(super) struct VoteRouting {
     awaited: Option<(Phase, u64)>,
     /// All further votes of this height go to everyone.
     is_direct: bool,
+    /// The consecutive heights with collected votes that timed out, and the latest of them.
+    timed_out_count: u32,
+    timed_out_height: Height,
 }
 
 fn is_connected(context: &Context, validator: ValidatorId) -> bool {
@@ -54,7 +61,12 @@ impl VoteRouting {
         self.previous.unanswered.iter().chain(overdue).for_each(|id| self.ranking.record_missing(*id));
         self.previous = finished;
         self.previous.decision_time_ms.get_or_insert(context.now.monotonic_ms);
-        (self.collected_votes, self.awaited, self.is_direct) = Default::default();
+        if !self.is_direct && !self.collected_votes.is_empty() {
+            self.timed_out_count = 0;
+        }
+        self.is_direct = self.timed_out_count >= MAX_TIMED_OUT_HEIGHTS
+            && context.get_height() <= self.timed_out_height.saturating_add(DIRECT_HEIGHT_COUNT);
+        (self.collected_votes, self.awaited) = Default::default();
 
         let collectors =
             context.uses_collectors().then(|| list_collectors(context.get_membership(), context.get_height()));
@@ -176,9 +188,12 @@ impl Consensus {
             return;
         }
         let (start_ms, timeout_ms) = (vote_time_ms.saturating_add(work_ms), self.machine.get_timeout_ms());
-        if self.votes.has_nil_third()
-            || outbox.timers.poll_timer(Timer::VoteFallback, start_ms.saturating_add(timeout_ms))
-        {
+        let has_timed_out = outbox.timers.poll_timer(Timer::VoteFallback, start_ms.saturating_add(timeout_ms));
+        if has_timed_out && !self.routing.collected_votes.is_empty() {
+            self.routing.timed_out_count = self.routing.timed_out_count.saturating_add(1);
+            self.routing.timed_out_height = context.get_height();
+        }
+        if has_timed_out || self.votes.has_nil_third() {
             self.routing.broadcast_collected_votes(outbox);
         }
         let interval_ms = timeout_ms.div_ceil(RETRIES_PER_TIMEOUT);
@@ -209,9 +224,10 @@ impl Consensus {
             self.votes.add_certificate(certificate);
         }
         if phase == Phase::Precommit
-            && (context.tip.height..=context.get_height()).contains(&height)
+            && let Some(votes) =
+                self.previous_votes.iter_mut().chain([&mut self.votes]).find(|votes| votes.get_height() == height)
+            && votes.get_decision().is_some_and(|decision| decision.value == certificate.value)
             && self.routing.record_answer(context, sender, height)
-            && let Some(votes) = self.find_keeper(height, round)
         {
             votes.report_prevoters(prevoters);
         }
