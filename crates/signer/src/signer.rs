@@ -237,7 +237,9 @@ impl Signer {
     fn sign_proposal(&mut self, proposal: Proposal) -> Result<Signed<Proposal>, Refusal> {
         let (status, Proposal { height, round, .. }) = (self.get_status(), proposal);
         self.check_author(proposal.proposer)?;
-        if self.record.early_proposal.is_some_and(|early| early.conflicts_with(&proposal)) {
+        // An early proposal for a later height may have replaced the record of one for this slot.
+        let may_conflict = |early: Proposal| early.conflicts_with(&proposal) || (round == 0 && early.height > height);
+        if self.record.early_proposal.is_some_and(may_conflict) {
             return Err(Refusal::Equivocation { height, round });
         }
         // G7: a prevote quorum allows one proposal for the next height, and changes neither the slot nor the lock.

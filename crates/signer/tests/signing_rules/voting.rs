@@ -82,6 +82,19 @@ fn a_lock_allows_one_proposal_for_the_next_height() {
 }
 
 #[test]
+fn an_early_proposal_keeps_its_slot_after_the_next_one_replaces_it() {
+    let mut fixture = Fixture::start_active();
+    let build_request =
+        |height, byte| Request::SignProposal(Proposal { height, round: 0, proposer: 0, block_hash: Hash([byte; 32]) });
+    fixture.request_vote(Precommit, &fixture.build_valid(0, 1)).unwrap();
+    fixture.send_request(build_request(3, 1)).unwrap();
+    fixture.enter_next_height(&PEERS);
+    fixture.request_vote(Precommit, &fixture.build_valid(0, 1)).unwrap();
+    fixture.send_request(build_request(4, 1)).unwrap();
+    assert_eq!(fixture.send_request(build_request(3, 2)), Err(Refusal::Equivocation { height: 3, round: 0 }));
+}
+
+#[test]
 fn precommit_height_follows_the_lock_and_is_unknown_during_a_recovery() {
     let mut fixture = Fixture::start_active();
     assert_eq!(fixture.get_status().precommit_height, Some(1));
