@@ -128,9 +128,12 @@ impl Client {
             }
             let outcomes = self.find_outcomes(&payments).await;
             for (index, tracker) in undecided.into_iter().enumerate() {
-                let outcome = &mut tracker.progress.lock().outcome;
-                // Without the lookup, `wrong_key` could hide a settlement under the former key.
-                *outcome = outcomes.as_ref().ok().and_then(|outcomes| outcomes[index].clone().or(outcome.take()));
+                let progress = &mut *tracker.progress.lock();
+                match &outcomes {
+                    Ok(outcomes) => progress.outcome = outcomes[index].clone().or(progress.outcome.take()),
+                    // `wrong_key` or an expiry could hide the settlement of another body with the reference.
+                    Err(_) => *progress = Progress::default(),
+                }
             }
             outcomes?;
         }

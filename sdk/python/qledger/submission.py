@@ -107,13 +107,14 @@ class Submitter:
 
     def _adopt_payment_results(self, trackers: list[Tracker]) -> None:
         """Give each unique transaction that did not consume its reference the result of the one that did."""
-        undecided = [(item, item.outcome, order) for item in trackers if (order := item.get_undecided_order())]
-        # Without the lookup, `wrong_key` could hide a settlement under the former key.
+        undecided = [(item, item.copy_reports(), order) for item in trackers if (order := item.get_undecided_order())]
+        # If the lookup fails, `wrong_key` or an expiry could hide the settlement of another body with the reference.
         for tracker, _, _ in undecided:
-            tracker.outcome = None
+            tracker.outcome, tracker.expiry_urls = None, []
         outcomes = self.index.find_outcomes([order for _, _, order in undecided]) if undecided else []
-        for (tracker, own_outcome, _), outcome in zip(undecided, outcomes, strict=True):
-            tracker.outcome = outcome or (None if is_duplicate(own_outcome) else own_outcome)
+        for (tracker, reports, _), outcome in zip(undecided, outcomes, strict=True):
+            tracker.outcome = outcome or (None if is_duplicate(reports.outcome) else reports.outcome)
+            tracker.expiry_urls = reports.expiry_urls
 
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s)

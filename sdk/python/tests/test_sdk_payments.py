@@ -12,6 +12,7 @@ import pytest
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from qledger import (
     Action,
+    ApiError,
     Cancelled,
     Client,
     Defund,
@@ -37,6 +38,7 @@ from qledger import (
 )
 from qledger.devnet import Devnet
 from qledger.payments import PaymentList, PaymentStatus
+from qledger.transactions import sign_bulk
 from qledger.transport import Node
 
 
@@ -164,3 +166,19 @@ def test_one_node_with_the_history_suffices(devnet: Devnet, client: Client, monk
     with Client(devnet.genesis, devnet.urls[:-1]) as pruned_client:
         outcome = pruned_client.send_payment(key, payment)
     assert isinstance(outcome, OutcomeUnknown) and "archive node" in outcome.reason
+
+
+def test_expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    account, key = devnet.open_funded_account(10)
+    receipt = send_twice(client, key, account, Transfer(1, 5))
+    order = Payment(account, receipt.reference, Transfer(1, 5), unused_through=0).encode_order()
+    [expired] = sign_bulk(client.chain_id, key, [order._replace(lifetime=1).encode_body(key.public_key)])
+    assert client.submit_transaction(expired) == Settled(receipt)
+
+    def refuse_lookup(*_: object) -> PaymentList:
+        raise ApiError(410, "history_unavailable", "pruned")
+
+    monkeypatch.setattr(Node, "post_json", refuse_lookup)
+    assert isinstance(client.submit_transaction(expired), OutcomeUnknown)

@@ -7,7 +7,7 @@ use qledger_schema::{Outcome, Refusal};
 use qledger_types::*;
 
 use crate::fixture::*;
-use crate::lying_node::{replace_field, start_lying_node};
+use crate::lying_node::{build_proxy, replace_field, serve_router, start_lying_node};
 
 fn build_transfer(from: AccountId, key_id: AccountId, amount: u8) -> TransactionBody {
     let (id, key) = (PaymentId { from, reference: Reference([amount; 16]) }, derive_key(key_id).get_public_key());
@@ -110,4 +110,20 @@ async fn reference_is_not_signed_unless_a_node_has_its_history() {
     client.find_payment(payment.id, Some(3)).await.unwrap_err();
     client.find_payment(payment.id, Some(4)).await.unwrap();
     node.build_client(&[&pruned, &archive], LONG_WAIT).find_payment(payment.id, None).await.unwrap();
+}
+
+#[tokio::test]
+async fn expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails() {
+    let node = TestNode::with_rules(Rules::default());
+    let (api, body) = (node.serve_api().await, build_transfer(1, 1, 5));
+    let [expired, settled] = [TransactionBody { lifetime: 1.into(), expiry_height: 1.into(), ..body }, body]
+        .map(|body| body.sign(&node.chain_id, &derive_key(1)));
+    node.finalize_empty_blocks(1).await;
+    assert_eq!(node.build_client(&[&api], LONG_WAIT).submit_transaction(&expired).await, TransactionOutcome::Expired);
+    node.finalize_block(&[settled], Vec::new()).await;
+    let error = r#"{"error": {"code": "history_unavailable", "message": "pruned"}}"#;
+    let refuse_lookup = axum::routing::post((axum::http::StatusCode::GONE, error));
+    let proxy = serve_router(build_proxy(&api, |_, _| {}).route("/v1/payments/lookup", refuse_lookup)).await;
+    let outcome = node.build_client(&[&proxy], LONG_WAIT).submit_transaction(&expired).await;
+    assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
 }
