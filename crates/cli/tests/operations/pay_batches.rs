@@ -4,7 +4,7 @@ use std::fs;
 
 use qledger_types::Rules;
 
-use crate::fixture::Workspace;
+use crate::fixture::{Workspace, wait_until};
 
 const ROWS: &str = "reference,from,to,amount\n0004711,1,2,10\n0004712,1,2,10\nrent,3,100,20\n";
 
@@ -104,5 +104,27 @@ fn journal_of_version_1_is_honoured_and_not_taken_for_the_next_batch() {
     workspace.assert_received(2, 0);
     workspace.assert_received(3, 20);
     workspace.run_command(&command.replace("january", "february"));
+    workspace.assert_received(2, 20);
+}
+
+#[test]
+fn batch_with_unused_through_is_paid_once_through_a_pruned_node() {
+    let workspace = Workspace::create();
+    let mut devnet = workspace.start_devnet_with_rules(Some(Rules::default()));
+    let layout = devnet.get_layout().clone();
+    layout
+        .edit_config(3, |config| (config.storage.retain_heights, config.storage.checkpoint_interval) = (Some(1), 2))
+        .unwrap();
+    devnet.restart_node(3).unwrap();
+    let node_option = format!("--node {}", layout.get_api_url(3).unwrap());
+    let lookup = format!("payment --from 1 --reference {} {node_option}", "0".repeat(32));
+    wait_until(|| {
+        String::from_utf8_lossy(&workspace.build_command(&lookup).output().unwrap().stderr).contains("archive node")
+    });
+    let height = &workspace.run_for_json("balance 1")["height"];
+    for _ in 0..2 {
+        let command = format!("{} {node_option} --unused-through {height}", move_to_new_machine(&workspace, ROWS, 40));
+        workspace.assert_failure(&command, 1, "2 settled, 1 rejected;");
+    }
     workspace.assert_received(2, 20);
 }

@@ -23,6 +23,7 @@ impl Sender {
         let has_version_1_rows = self.journal.lock().get_attempts().iter().any(|attempt| attempt.get_order().is_none());
         let registration = stored.clone().unwrap_or_else(|| Registration::new(&self.rows, has_version_1_rows));
         let mut markers = if is_registered { Vec::new() } else { registration.list_markers(&self.batch_id) };
+        markers.iter_mut().for_each(|marker| marker.unused_through = self.arguments.unused_through);
         let has_marker = mark_unknown(self.remove_recorded_markers(&mut markers).await)?;
         let candidates = mark_unknown(self.find_new_orders(matches, has_marker || stored.is_some()).await)?;
 
