@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Hash, LaneTip, Message, PublicKey, Records, SignatureLibrary, Transaction};
+use qledger_types::{Hash, LaneTip, Message, PublicKey, Records, SignatureLibrary, Transaction, pack_units};
 use tokio::sync::oneshot;
 
 use self::check::Checker;
@@ -102,13 +102,15 @@ impl VerificationPool {
 
     /// Returns whether all signatures are valid. The work starts before the first poll.
     pub fn verify_intake(&self, transactions: Arc<Records<Transaction>>) -> impl Future<Output = bool> + use<> {
-        let push_part = |start: usize| {
-            let range = start..transactions.len().min(start + GROUP_TRANSACTIONS);
+        let mut end = 0;
+        let push_part = |part: &[Transaction]| {
+            let range = end..end + part.len();
+            end = range.end;
             let (reply, receiver) = oneshot::channel();
             self.push_work(None, Work::Intake { transactions: transactions.clone(), range, reply });
             receiver
         };
-        let receivers: Vec<_> = (0..transactions.len()).step_by(GROUP_TRANSACTIONS).map(push_part).collect();
+        let receivers: Vec<_> = pack_units(&transactions, GROUP_TRANSACTIONS).map(push_part).collect();
         async move {
             let mut is_valid = true;
             for receiver in receivers {

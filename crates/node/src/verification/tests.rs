@@ -125,3 +125,14 @@ fn small_jobs_accumulate_while_a_small_group_runs() {
     fixture.queue.finish_group(first, vec![CheckResult::Valid]);
     assert_eq!(fixture.queue.take_group().unwrap().transaction_count, 2);
 }
+
+#[tokio::test]
+async fn intake_is_split_only_between_bulks() {
+    let pool = VerificationPool::start(CHAIN_ID, CHECKER.library, 2, Metrics::new().into()).unwrap();
+    let bodies = [1, 2, 3].map(|amount| build_transaction(amount).body);
+    let bulk = qledger_types::sign_bulk(&CHAIN_ID, &derive_validator_key(0), &bodies).unwrap();
+    let mut transactions = bulk.repeat(GROUP_TRANSACTIONS / bulk.len() + 1);
+    assert!(pool.verify_intake(Arc::new(transactions[..].into())).await);
+    transactions[GROUP_TRANSACTIONS].body.amount += 1;
+    assert!(!pool.verify_intake(Arc::new(transactions[..].into())).await);
+}
