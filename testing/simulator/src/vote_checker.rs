@@ -35,6 +35,10 @@ pub struct VoteChecker {
     signed_heights: BTreeMap<ValidatorId, Height>,
     /// The highest signed height that each validator lost together with its signing record.
     forgotten_heights: BTreeMap<ValidatorId, Height>,
+    /// The highest height at which each validator has locked a value or signed after round 0.
+    certified_heights: BTreeMap<ValidatorId, Height>,
+    /// Each validator's entry of `certified_heights` when it lost its signing record.
+    abstention_heights: BTreeMap<ValidatorId, Height>,
     /// The heights at which a validator rejoined without the lock that it may have had.
     rejoins: BTreeSet<(ValidatorId, Height)>,
     /// The heights at which an undetectable rollback lets a validator contradict itself.
@@ -55,6 +59,7 @@ impl VoteChecker {
     pub fn record_disk_loss(&mut self, validator: ValidatorId, record_height: Option<Height>) {
         let signed_height = self.get_signed_height(validator);
         self.forgotten_heights.insert(validator, signed_height);
+        self.abstention_heights.extend(self.certified_heights.get_key_value(&validator));
         record_height.into_iter().for_each(|height| self.exempt_heights(validator, height));
         self.stored_offenses.remove(&usize::from(validator));
     }
@@ -71,6 +76,19 @@ impl VoteChecker {
 
     pub fn has_forgotten(&self, validator: ValidatorId, height: Height) -> bool {
         self.forgotten_heights.get(&validator).is_some_and(|forgotten| height <= *forgotten)
+    }
+
+    /// C19: of a forgotten height, only the rounds after an unlocked round 0 stay open without a rejoin.
+    fn must_abstain(&self, validator: ValidatorId, height: Height, round: Round) -> bool {
+        self.has_forgotten(validator, height)
+            && (round == 0 || self.abstention_heights.get(&validator) >= Some(&height))
+            && !self.exemptions.contains(&(validator, height))
+            && !self.rejoins.contains(&(validator, height))
+    }
+
+    fn record_certified_height(&mut self, validator: ValidatorId, height: Height) {
+        let certified_height = self.certified_heights.entry(validator).or_default();
+        *certified_height = height.max(*certified_height);
     }
 
     pub fn get_signed_height(&self, validator: ValidatorId) -> Height {
@@ -211,6 +229,13 @@ impl World {
             "node {node} signed at height {height} before it passed the voting gate"
         );
         let validator = self.nodes[node].validator;
+        require!(
+            !self.vote_checker.must_abstain(validator, height, round),
+            "node {node} signed at height {height}, round {round}, where it must abstain after losing its record"
+        );
+        if round > 0 {
+            self.vote_checker.record_certified_height(validator, height);
+        }
         let signed_height = self.vote_checker.signed_heights.entry(validator).or_default();
         *signed_height = height.max(*signed_height);
         Ok(())
@@ -267,6 +292,7 @@ impl World {
                 require!(has_quorum, "P4: node {node} precommitted without a prevote quorum: {vote:?}");
                 self.check_precommit_durable(node, height, Lock { round, value })?;
                 self.vote_checker.locks.insert((validator, height), Lock { round, value });
+                self.vote_checker.record_certified_height(validator, height);
             }
             _ => {}
         }
@@ -277,7 +303,8 @@ impl World {
         let disk = &self.nodes[node].disk;
         let synced_lock = disk.record.lock.as_ref().map(|lock| Lock::from(&lock.certificate));
         // A precommit can wait behind a blocking write while the signer moves on.
-        let is_superseded = disk.record.used_slot > (height, lock.round)
+        let lock_slot = disk.record.lock.as_ref().map(|lock| (lock.certificate.height, lock.certificate.round));
+        let is_superseded = lock_slot > Some((height, lock.round))
             || disk.record.parent.as_ref().is_some_and(|parent| parent.header.height >= height);
         require!(
             synced_lock == Some(lock) || is_superseded,
