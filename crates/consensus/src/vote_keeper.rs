@@ -160,6 +160,11 @@ impl VoteKeeper {
         }
     }
 
+    /// The reported prevotes of the current round, which include those that await verification.
+    pub fn list_current_prevotes(&self) -> impl Iterator<Item = &Vote> {
+        self.rounds.get(&self.get_round()).into_iter().flat_map(|votes| votes.reported_prevotes.values())
+    }
+
     /// By validator id, the attested set of each reported prevote for the decision, or else an empty set.
     pub fn list_prevoters(&self) -> Vec<ImplementationSet> {
         let find_attested = |validator| {

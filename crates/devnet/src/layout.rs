@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
+use qledger_node::config::StandingSwap;
 use qledger_node::key_file::read_key;
 use qledger_types::{Genesis, SecretKey};
 
@@ -96,6 +97,16 @@ impl Layout {
         let mut config: Config = self.read_config_table(node_index)?.try_into()?;
         edit(&mut config);
         config.save_file(&self.get_config_path(node_index))
+    }
+
+    /// Gives every validator of `genesis` a standing swap, from its next start.
+    pub fn enable_standing_swaps(&self, genesis: &Genesis, after_ms: u64) -> Result<()> {
+        let (chain_id, implementation_count) = (genesis.compute_chain_id(), genesis.implementations.len());
+        (0..).zip(0..genesis.validators.len()).try_for_each(|(validator, node_index)| {
+            let key = self.load_operator_key(node_index)?;
+            let swap = StandingSwap::sign_declarations(&chain_id, &key, validator, implementation_count, after_ms)?;
+            self.edit_config(node_index, |config| config.replica.standing_swap = Some(swap))
+        })
     }
 
     /// Overrides the settings that `overrides` names, unless the result is invalid.

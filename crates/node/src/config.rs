@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 pub use qledger_api::ApiConfig;
 pub use qledger_execution::Program;
 use qledger_replica::Settings;
+pub use qledger_replica::StandingSwap;
 pub use qledger_storage::StorageSettings;
 pub use qledger_sync::SyncSettings;
 use qledger_types::{Genesis, SignatureLibrary, TrustedHeader};

@@ -78,6 +78,13 @@ pub fn log_report(node: &Node, report: &Report) {
             let (height, round) = evidence.get_slot();
             warn!(offender = evidence.get_offender(), height, round, "found evidence of double signing");
         }
+        Report::StandingSwap { target: Some(implementation) } => {
+            warn!(implementation, "a standing swap has promoted a cross-check executor");
+        }
+        Report::StandingSwap { target: None } => info!("the standing swap has ended"),
+        Report::InvalidStandingSwap { implementation } => {
+            error!(implementation, "replica.standing_swap has no valid signature; run `qledger swap standing` again");
+        }
         Report::Diverged { height } => {
             error!(height, "the primary executor contradicted a certificate; voting is stopped until a swap");
         }

@@ -25,7 +25,10 @@ pub struct Analysis {
     pub halt_stake: u64,
 }
 
-fn sum_by_implementation(membership: &Membership, validators: impl IntoIterator<Item = ValidatorId>) -> Vec<u64> {
+pub(crate) fn sum_by_implementation(
+    membership: &Membership,
+    validators: impl IntoIterator<Item = ValidatorId>,
+) -> Vec<u64> {
     let mut stakes = vec![0; membership.implementations.len()];
     for validator in validators.into_iter().filter_map(|id| membership.get_active(id)) {
         if let Some(stake) = stakes.get_mut(usize::from(validator.implementation)) {

@@ -38,18 +38,30 @@ pub enum VerificationError {
     WrongMembership(Height),
 }
 
+/// Checks an ordinary declaration. A standing one is refused as stale.
 pub fn verify_declaration(
     membership: &Membership,
     verifier: &dyn SignatureVerifier,
     declaration: &Signed<Declaration>,
 ) -> Result<(), VerificationError> {
-    let Declaration { validator, implementation, sequence } = declaration.content;
+    let Declaration { validator, sequence, .. } = declaration.content;
+    let member = membership.get_active(validator).ok_or(VerificationError::UnknownValidator(validator))?;
+    if sequence <= member.declaration_sequence {
+        return Err(VerificationError::StaleDeclaration { validator, sequence, recorded: member.declaration_sequence });
+    }
+    verify_declared_implementation(membership, verifier, declaration)
+}
+
+/// Checks everything but the sequence.
+pub fn verify_declared_implementation(
+    membership: &Membership,
+    verifier: &dyn SignatureVerifier,
+    declaration: &Signed<Declaration>,
+) -> Result<(), VerificationError> {
+    let Declaration { validator, implementation, .. } = declaration.content;
     let member = membership.get_active(validator).ok_or(VerificationError::UnknownValidator(validator))?;
     if usize::from(implementation) >= membership.implementations.len() {
         return Err(VerificationError::UnknownImplementation(implementation));
-    }
-    if sequence <= member.declaration_sequence {
-        return Err(VerificationError::StaleDeclaration { validator, sequence, recorded: member.declaration_sequence });
     }
     if !declaration.is_signed_by(&member.operator_key, verifier) {
         return Err(VerificationError::DeclarationSignature(validator));
@@ -70,7 +82,8 @@ pub fn verify_vote(
         if declaration.validator != id {
             return Err(VerificationError::ForeignDeclaration(id));
         }
-        verify_declaration(membership, verifier, declaration)?;
+        let verify = if declaration.is_standing() { verify_declared_implementation } else { verify_declaration };
+        verify(membership, verifier, declaration)?;
         implementation = declaration.implementation;
     }
     if let Some(unknown) = find_unknown_implementation(membership, vote.attested) {

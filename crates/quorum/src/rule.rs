@@ -5,8 +5,13 @@ use qledger_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::analysis::sum_by_implementation;
+
 /// An implementation agrees only with at least 1/50 (2%) of all stake, so that an empty one cannot pass Q2.
 pub const IMPLEMENTATION_FLOOR_DIVISOR: u64 = 50;
+
+/// The least number of other implementations that must agree for a standing vote to count (SW1).
+const MIN_STANDING_IMPLEMENTATIONS: u8 = 3;
 
 pub fn is_supermajority(stake: u64, total_stake: u64) -> bool {
     3 * u128::from(stake) > 2 * u128::from(total_stake)
@@ -31,20 +36,23 @@ pub struct Voter {
     pub validator: ValidatorId,
     /// From the vote's operator-signed declaration, if it carries one.
     pub declared_implementation: Option<ImplementationId>,
+    /// The declaration is a standing one (SW1).
+    pub is_standing: bool,
     pub attested: ImplementationSet,
 }
 
 impl Voter {
     /// The most that `validator` could contribute without a swap: it attests every implementation.
     pub fn assume_best_case(validator: ValidatorId) -> Self {
-        Self { validator, declared_implementation: None, attested: ImplementationSet(u8::MAX) }
+        Self { validator, declared_implementation: None, is_standing: false, attested: ImplementationSet(u8::MAX) }
     }
 }
 
 impl From<&Vote> for Voter {
     fn from(vote: &Vote) -> Self {
         let declared_implementation = vote.declaration.as_ref().map(|declaration| declaration.implementation);
-        Self { validator: vote.validator, declared_implementation, attested: vote.attested }
+        let is_standing = vote.declaration.as_ref().is_some_and(|declaration| declaration.is_standing());
+        Self { validator: vote.validator, declared_implementation, is_standing, attested: vote.attested }
     }
 }
 
@@ -91,6 +99,36 @@ impl Evaluation {
     }
 }
 
+/// The implementations that agree among the distinct `voters` by registry stake alone: no declaration moves any stake.
+pub fn list_agreeing_by_registry(membership: &Membership, voters: &[Voter]) -> ImplementationSet {
+    let runs_registered = |voter: &&Voter| {
+        membership.get_active(voter.validator).is_some_and(|validator| {
+            !voter.is_standing
+                && voter.declared_implementation.is_none_or(|declared| declared == validator.implementation)
+                && voter.attested.contains(validator.implementation)
+        })
+    };
+    let voted_stakes =
+        sum_by_implementation(membership, voters.iter().filter(runs_registered).map(|voter| voter.validator));
+    let total_stake = membership.sum_stake();
+    (voted_stakes.into_iter().zip(crate::list_implementation_stakes(membership)).take(MAX_IMPLEMENTATIONS).zip(0..))
+        .filter(|((voted, registered), _)| {
+            *voted >= compute_agreeing_stake(&membership.parameters, *registered, total_stake)
+        })
+        .map(|(_, id)| id)
+        .collect()
+}
+
+/// SW1: whether a standing vote of a validator of `registered` counts, given [`list_agreeing_by_registry`].
+pub fn permits_standing_vote(
+    membership: &Membership,
+    agreeing: ImplementationSet,
+    registered: ImplementationId,
+) -> bool {
+    let required_count = membership.parameters.min_implementations.max(MIN_STANDING_IMPLEMENTATIONS);
+    agreeing.list_members().filter(|id| *id != registered).count() >= usize::from(required_count)
+}
+
 /// Applies Q1 to Q3 to distinct `voters` for one value. Voters that [`crate::verify_vote`] would refuse for their
 /// validator or implementation are ignored.
 pub fn evaluate_quorum(membership: &Membership, voters: impl IntoIterator<Item = Voter>) -> Evaluation {
@@ -99,17 +137,23 @@ pub fn evaluate_quorum(membership: &Membership, voters: impl IntoIterator<Item =
     let mut implementations: Vec<_> =
         stakes.map(|registered_stake| ImplementationTally { registered_stake, ..Default::default() }).collect();
     let mut voted_stake = 0_u64;
-    for voter in voters {
+    let voters = Vec::from_iter(voters);
+    let agreeing_by_registry = std::cell::LazyCell::new(|| list_agreeing_by_registry(membership, &voters));
+    for voter in &voters {
         let Some(validator) = membership.get_active(voter.validator) else { continue };
         let implementation = voter.declared_implementation.unwrap_or(validator.implementation);
         let tally = implementations.get_mut(usize::from(implementation));
         let Some(tally) = tally.filter(|_| voter.attested.contains(implementation)) else { continue };
-        voted_stake = voted_stake.saturating_add(validator.stake);
-        tally.voted_stake = tally.voted_stake.saturating_add(validator.stake);
-        tally.registered_stake = tally.registered_stake.saturating_add(validator.stake);
-        if let Some(former) = implementations.get_mut(usize::from(validator.implementation)) {
-            former.registered_stake = former.registered_stake.saturating_sub(validator.stake);
+        if !voter.is_standing {
+            tally.voted_stake = tally.voted_stake.saturating_add(validator.stake);
+            tally.registered_stake = tally.registered_stake.saturating_add(validator.stake);
+            if let Some(former) = implementations.get_mut(usize::from(validator.implementation)) {
+                former.registered_stake = former.registered_stake.saturating_sub(validator.stake);
+            }
+        } else if !permits_standing_vote(membership, *agreeing_by_registry, validator.implementation) {
+            continue;
         }
+        voted_stake = voted_stake.saturating_add(validator.stake);
         for (id, tally) in (0..).zip(&mut implementations) {
             if voter.attested.contains_other_than(id) {
                 tally.independent_stake = tally.independent_stake.saturating_add(validator.stake);

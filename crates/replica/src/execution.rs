@@ -3,6 +3,7 @@
 mod candidates;
 mod executors;
 mod planning;
+mod standing_swaps;
 mod swaps;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use qledger_types::{Declaration, ExecutionResult, Hash, Height, ImplementationId
 use self::candidates::Candidates;
 use self::executors::Executors;
 use self::planning::Plan;
+use self::standing_swaps::StandingState;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus};
@@ -31,6 +33,7 @@ pub(crate) struct Execution {
     /// The operator's latest swap, which a block may have recorded since.
     declaration: Option<Signed<Declaration>>,
     is_declaration_revoked: bool,
+    standing: StandingState,
 }
 
 impl Execution {

@@ -44,6 +44,17 @@ pub struct Settings {
     pub warm_cross_checks: bool,
     /// Conflicting certificates up to this height are ignored. Operators set it once they have chosen a branch.
     pub resolved_fork_height: Height,
+    pub standing_swap: Option<StandingSwap>,
+}
+
+/// The operator's advance permission to vote with a cross-check executor during a dispute (SW2).
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandingSwap {
+    /// How long a dispute must have lasted.
+    pub after_ms: u64,
+    /// The signature of the validator's standing declaration for each implementation, by implementation id.
+    pub signatures: Vec<qledger_types::Signature>,
 }
 
 impl Default for Settings {
@@ -62,6 +73,7 @@ impl Default for Settings {
             forward_transactions_per_second: 50_000,
             warm_cross_checks: true,
             resolved_fork_height: 0,
+            standing_swap: None,
         }
     }
 }
@@ -336,6 +348,14 @@ pub enum Effect {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Report {
+    /// A standing swap has made `target` the primary executor, or with `None` has ended.
+    StandingSwap {
+        target: Option<ImplementationId>,
+    },
+    /// `standing_swap.signatures` lacks a valid signature of the current operator key for `implementation`.
+    InvalidStandingSwap {
+        implementation: ImplementationId,
+    },
     /// `peer` sent something invalid, which was ignored.
     InvalidInput {
         peer: PublicKey,

@@ -298,6 +298,7 @@ impl Replica {
         let (context, outbox) = (&self.context, &mut self.outbox);
         // The signer's record names the primary executor after a swap.
         if self.signer.get_status().is_some() || self.execution.get_primary().is_some() {
+            self.execution.advance_standing_swap(context, outbox, self.consensus.get_votes());
             self.execution.advance_executors(context, outbox, self.evidence.list_declarations());
         }
         self.execution.set_valid_value(self.consensus.get_votes().get_valid().map(|valid| valid.certificate.value));

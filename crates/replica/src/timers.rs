@@ -29,6 +29,7 @@ pub enum Timer {
     // Execution.
     CrossCheckWait,
     ExecutorRestart,
+    StandingSwap,
     // Block sync.
     OwnProgressWait,
     BlockRequestHedge,

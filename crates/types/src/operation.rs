@@ -31,6 +31,17 @@ pub struct Declaration {
     pub sequence: u64,
 }
 
+impl Declaration {
+    /// A standing declaration (SW1). Its signed sequence, 0, exceeds no recorded one, so no block can record it.
+    pub fn build_standing(validator: ValidatorId, implementation: ImplementationId) -> Self {
+        Self { validator, implementation, sequence: 0 }
+    }
+
+    pub fn is_standing(&self) -> bool {
+        self.sequence == 0
+    }
+}
+
 impl Signable for Declaration {
     const DOMAIN: Domain = Domain::Declaration;
 }

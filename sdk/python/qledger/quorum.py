@@ -1,4 +1,4 @@
-"""The quorum rule and certificate verification (Q1 to Q3 and C1 to C3 of spec/consensus.md)."""
+"""The quorum rule and certificate verification (Q1 to Q3 and C1 to C3 and SW1 of spec/consensus.md)."""
 
 from collections.abc import Sequence
 from itertools import pairwise
@@ -14,6 +14,38 @@ def get_implementation(membership: Membership, endorsement: Endorsement) -> int:
     return membership.validators[endorsement.validator].entry.implementation
 
 
+def is_standing(endorsement: Endorsement) -> bool:
+    return endorsement.declaration is not None and endorsement.declaration.content.sequence == 0
+
+
+def list_agreeing(membership: Membership, voted: Sequence[int], registered: Sequence[int]) -> set[int]:
+    """Return the implementations that agree (Q2), given the stakes by implementation id."""
+    share, total = membership.parameters.implementation_quorum, sum(registered)
+    return {
+        implementation
+        for implementation, stake in enumerate(voted)
+        if stake * share.denominator >= registered[implementation] * share.numerator and 50 * stake >= total
+    }
+
+
+def list_counted(
+    membership: Membership, endorsements: Sequence[Endorsement], registered: Sequence[int]
+) -> list[Endorsement]:
+    """Omit each standing vote unless three other implementations agree by the `registered` stakes alone (SW1)."""
+    entries = [membership.validators[endorsement.validator].entry for endorsement in endorsements]
+    voted = [0] * len(registered)
+    for endorsement, entry in zip(endorsements, entries, strict=True):
+        if not is_standing(endorsement) and get_implementation(membership, endorsement) == entry.implementation:
+            voted[entry.implementation] += entry.stake
+    agreeing = list_agreeing(membership, voted, registered)
+    required_count = max(3, membership.parameters.min_implementations)
+    return [
+        endorsement
+        for endorsement, entry in zip(endorsements, entries, strict=True)
+        if not is_standing(endorsement) or len(agreeing - {entry.implementation}) >= required_count
+    ]
+
+
 def list_failed_clauses(membership: Membership, endorsements: Sequence[Endorsement]) -> list[str]:
     """Apply Q1 to Q3 to valid endorsements of distinct validators."""
     count = len(membership.implementations)
@@ -21,7 +53,8 @@ def list_failed_clauses(membership: Membership, endorsements: Sequence[Endorseme
     for validator in membership.validators:
         registered[validator.entry.implementation] += validator.entry.stake
     total = sum(registered)
-    for endorsement in endorsements:
+    # Q2 already holds wherever a standing vote counts, so moving its stake changes no clause.
+    for endorsement in list_counted(membership, endorsements, registered):
         entry = membership.validators[endorsement.validator].entry
         implementation = get_implementation(membership, endorsement)
         registered[entry.implementation] -= entry.stake
@@ -30,11 +63,7 @@ def list_failed_clauses(membership: Membership, endorsements: Sequence[Endorseme
         for excluded in range(count):
             if endorsement.attested & ~(1 << excluded):
                 independent[excluded] += entry.stake
-    share = membership.parameters.implementation_quorum
-    agreeing_count = sum(
-        stake * share.denominator >= registered_stake * share.numerator and 50 * stake >= total
-        for stake, registered_stake in zip(voted, registered, strict=True)
-    )
+    agreeing_count = len(list_agreeing(membership, voted, registered))
     clauses = {
         "Q1": 3 * sum(voted) > 2 * total,
         "Q2": agreeing_count >= membership.parameters.min_implementations,
@@ -62,7 +91,7 @@ def find_vote_defect(
         return "does not attest its own implementation"
     if (signed := endorsement.declaration) is not None:
         declaration = signed.content
-        if declaration.validator != endorsement.validator or declaration.sequence <= validator.declaration_sequence:
+        if declaration.validator != endorsement.validator or 0 < declaration.sequence <= validator.declaration_sequence:
             return "has a stale declaration, or that of another validator"
         operator_key = validator.entry.operator_key
         if not is_signed(operator_key, b"qledger-declaration", declaration.encode_borsh(), signed.signature):

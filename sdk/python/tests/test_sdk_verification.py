@@ -11,7 +11,7 @@ from qledger import Client, OpenAccount, RotateKey, SecretKey, Transfer, Verific
 from qledger.chain import VerifiedChain
 from qledger.commitments import compute_commitment, compute_hash, open_proof
 from qledger.keys import build_message, verify_signature
-from qledger.quorum import list_failed_clauses
+from qledger.quorum import list_failed_clauses, verify_certificate
 
 
 def verify_block(chain: MockChain, block: schema.CertifiedHeader) -> int:
@@ -82,7 +82,8 @@ def test_invalid_certificate_is_refused(defect: str, message: str) -> None:
     [
         (OPERATOR_KEY, 0, 1, None),
         (VALIDATOR_KEYS[0], 0, 1, "operator did not sign"),
-        (OPERATOR_KEY, 0, 0, "stale declaration"),
+        (OPERATOR_KEY, 0, 0, None),
+        (VALIDATOR_KEYS[0], 0, 0, "operator did not sign"),
         (OPERATOR_KEY, 1, 1, "another validator"),
     ],
 )
@@ -98,6 +99,24 @@ def test_declaration_in_vote(key: SecretKey, validator: int, sequence: int, mess
     else:
         with pytest.raises(VerificationError, match=message):
             verify_block(chain, block)
+
+
+@pytest.mark.parametrize(("sequence", "message"), [(0, "fails Q1"), (1, "stale declaration"), (2, None)])
+def test_declaration_for_an_absent_implementation(sequence: int, message: str | None) -> None:
+    chain = MockChain()
+    certificate = chain.append_block().certificate
+    chain.membership.validators[0].declaration_sequence = 1
+    del certificate.endorsements[3:]
+    declaration, endorsement = schema.Declaration(0, 3, sequence), certificate.endorsements[0]
+    payload = build_message(b"qledger-declaration", chain.chain_id, declaration.encode_borsh())
+    endorsement.declaration = schema.SignedDeclaration(declaration, OPERATOR_KEY.sign_message(payload).hex())
+    endorsement.attested = 0b1100
+    chain.sign_vote(certificate, endorsement)
+    if message is None:
+        verify_certificate(chain.chain_id, chain.membership, certificate)
+    else:
+        with pytest.raises(VerificationError, match=message):
+            verify_certificate(chain.chain_id, chain.membership, certificate)
 
 
 def test_former_validators_cannot_certify_later_heights() -> None:

@@ -25,8 +25,39 @@ def get_voter_implementation(membership: Json, endorsement: Json) -> int:
     return int(source["implementation"])
 
 
+def is_standing(endorsement: Json) -> bool:
+    return bool(endorsement["declaration"]) and endorsement["declaration"]["content"]["sequence"] == 0
+
+
+def list_counted_endorsements(membership: Json, endorsements: list[Json]) -> list[Json]:
+    """SW1."""
+    entries, parameters = [validator["entry"] for validator in membership["validators"]], membership["parameters"]
+    registered_stake: Counter[int] = Counter()
+    voted_stake: Counter[int] = Counter()
+    for entry in entries:
+        registered_stake[entry["implementation"]] += entry["stake"]
+    for endorsement in endorsements:
+        entry = entries[endorsement["validator"]]
+        if (
+            not is_standing(endorsement)
+            and get_voter_implementation(membership, endorsement) == entry["implementation"]
+        ):
+            voted_stake[entry["implementation"]] += entry["stake"]
+    own_share = Fraction(**parameters["implementation_quorum"])
+    min_stake = MIN_IMPLEMENTATION_SHARE * registered_stake.total()
+    agreeing = {key for key, stake in voted_stake.items() if stake >= max(own_share * registered_stake[key], min_stake)}
+    required_count = max(3, parameters["min_implementations"])
+    return [
+        endorsement
+        for endorsement in endorsements
+        if not is_standing(endorsement)
+        or len(agreeing - {entries[endorsement["validator"]]["implementation"]}) >= required_count
+    ]
+
+
 def list_failed_clauses(membership: Json, endorsements: list[Json]) -> list[str]:
     """`endorsements` must be of distinct, registered validators."""
+    endorsements = list_counted_endorsements(membership, endorsements)
     endorsement_by_validator = {endorsement["validator"]: endorsement for endorsement in endorsements}
     registered_stake: Counter[int] = Counter()
     voted_stake: Counter[int] = Counter()
@@ -67,7 +98,7 @@ def find_vote_defect(chain_id: bytes, membership: Json, certificate: Json, endor
         return f"attests the set {attested:#b}, which lacks its own implementation or has an unregistered one"
     if declaration := endorsement["declaration"]:
         content = declaration["content"]
-        if content["validator"] != validator_id or content["sequence"] <= validator["declaration_sequence"]:
+        if content["validator"] != validator_id or 0 < content["sequence"] <= validator["declaration_sequence"]:
             return f"carries the foreign or stale declaration {content}"
         key, signature = bytes.fromhex(validator["entry"]["operator_key"]), bytes.fromhex(declaration["signature"])
         if not verify_signature(key, signature, b"qledger-declaration", chain_id, encode_value("Declaration", content)):

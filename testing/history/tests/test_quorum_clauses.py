@@ -30,8 +30,20 @@ def test_failed_clauses(attested_by_voter: dict[int, int], declarations: dict[in
         {
             "validator": voter,
             "attested": attested,
-            "declaration": {"content": {"implementation": declarations[voter]}} if voter in declarations else None,
+            "declaration": {"content": {"implementation": declarations[voter], "sequence": 1}}
+            if voter in declarations
+            else None,
         }
         for voter, attested in attested_by_voter.items()
+    ]
+    assert list_failed_clauses(MEMBERSHIP, endorsements) == expected
+
+
+@pytest.mark.parametrize(("other_voters", "expected"), [([2, 3, 4], []), ([2, 3], ["Q1", "Q2", "Q3"])])
+def test_standing_vote_needs_three_other_implementations(other_voters: list[int], expected: list[str]) -> None:
+    standing = {"content": {"implementation": 3, "sequence": 0}}
+    endorsements = [
+        {"validator": voter, "attested": 0b1111, "declaration": standing if voter == 1 else None}
+        for voter in [1, *other_voters]
     ]
     assert list_failed_clauses(MEMBERSHIP, endorsements) == expected

@@ -88,7 +88,12 @@ impl Network {
             let vote = own.votes[step].filter(|vote| vote.value == value)?;
             // Correct cross-checks confirm a correct result and no other.
             let attested = if value.is_correct { ImplementationSet(0b1111) } else { [FAULTY].into_iter().collect() };
-            Some(Voter { validator, declared_implementation: self.swap_target.filter(|_| vote.is_swapped), attested })
+            Some(Voter {
+                validator,
+                is_standing: false,
+                declared_implementation: self.swap_target.filter(|_| vote.is_swapped),
+                attested,
+            })
         });
         let declaration_count = if self.swap_target.is_some() { 4_u32.pow(self.byzantine.len() as u32) } else { 1 };
         (0..declaration_count).any(|code| {

@@ -146,7 +146,8 @@ impl World {
         for colluder in self.list_byzantine_nodes() {
             for phase in [Phase::Prevote, Phase::Precommit] {
                 let (validator, attested) = (self.nodes[colluder].validator, ALL_IMPLEMENTATIONS);
-                let copy = Vote { phase, validator, attested, declaration: None, ..vote.content };
+                let declaration = self.sign_colluding_declaration(validator, vote);
+                let copy = Vote { phase, validator, attested, declaration, ..vote.content };
                 let encoding = qledger_types::encode(&copy);
                 let cached = self.adversary.colluding_votes.get(&encoding).cloned();
                 let message = cached.unwrap_or_else(|| self.sign_vote(colluder, copy));

@@ -158,6 +158,9 @@ impl World {
         coverage.add_count(Counter::FinalizedInRotationRound, round >= qledger_registry::WEIGHTED_ROUND_COUNT);
         coverage.add_count(Counter::FinalizedWithDeclaration, supporters.values().any(|vote| vote.declared.is_some()));
         let membership = self.checker.get_membership();
+        let mut ordinary = supporters.clone();
+        ordinary.retain(|_, vote| !vote.is_standing);
+        coverage.add_count(Counter::FinalizedOnStandingVotes, !is_quorum(membership, &ordinary));
         for (id, vote) in &mut supporters {
             vote.attested = 1 << vote.declared.unwrap_or(membership.validators[usize::from(*id)].implementation);
         }

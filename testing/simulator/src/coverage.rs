@@ -34,7 +34,8 @@ define_counters! {
     ReadAnswered, ReadAnsweredDuringHalt, ReadCutOff, ReadUndecided,
     // Protocol branches.
     RoundFailed, RoundDeadlocked, TimeoutSigned, RoundCertificateSent, DisputeCertificateSent, DisputeRestored,
-    FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration,
+    FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration, FinalizedOnStandingVotes,
+    StandingSwapBegun, StandingSwapEnded,
     FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,
     FailedPrevote, EnlargedVote, LockRestored, Abstained, Rejoined, DoubleSignAfterRollback, Diverged,
     DoubleProposalExposed, DoubleProposalRecorded, DoubleVoteRecorded, LateProposalRelayed, StoredProposalCompared,

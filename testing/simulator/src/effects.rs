@@ -211,6 +211,9 @@ impl World {
                 return Ok(());
             }
             Report::EvidenceFound(evidence) => return self.check_accusation(&evidence),
+            Report::StandingSwap { target: Some(_) } => Counter::StandingSwapBegun,
+            Report::StandingSwap { target: None } => Counter::StandingSwapEnded,
+            Report::InvalidStandingSwap { .. } => return Err(format!("node {node} refuses its standing swap")),
             Report::Diverged { height } => {
                 require!(self.scenario.bug.is_some(), "P4: node {node} diverged at height {height} without a bug");
                 Counter::Diverged

@@ -165,7 +165,7 @@ impl World {
         let boot = Boot {
             chain_id: self.chain_id,
             key: Arc::new(machine.key.clone()),
-            settings: self.scenario.settings.clone(),
+            settings: self.build_settings(node),
             verifier: self.verifier.clone(),
             tip_header: disk.blocks.last().map(|(finalized, _)| finalized.build_certified_header()),
             disputed: disk.disputed.clone(),

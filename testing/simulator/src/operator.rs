@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qledger_registry::preview_change;
-use qledger_replica::Event;
+use qledger_replica::{Event, Settings, StandingSwap};
 use qledger_types::testing::{build_entry, derive_operator_key, derive_validator_key};
 use qledger_types::{
     Approval, ApprovedChange, Change, ChangeAction, Declaration, Height, ImplementationId, Membership, Operation,
-    Parameters, Rejoin, Rotation, SecretKey, Signable, Signed, ValidatorId,
+    Parameters, Rejoin, Rotation, SecretKey, Signable, Signed, ValidatorId, Vote,
 };
 
 use crate::disk::Disk;
@@ -78,8 +78,29 @@ impl World {
 
     fn has_quorum(&self, membership: &Membership, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
         let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id));
-        let support = |id| (id, Support { declared: self.operator.get_declared(id), attested });
+        let support = |id| (id, Support { declared: self.operator.get_declared(id), is_standing: false, attested });
         is_quorum(membership, &voters.map(support).collect::<Supporters>())
+    }
+
+    pub fn build_settings(&self, node: NodeIndex) -> Settings {
+        let validator = self.nodes[node].validator;
+        let standing_swap = self.scenario.standing_swap_after_ms.map(|after_ms| {
+            let key = derive_operator_key(validator);
+            StandingSwap::sign_declarations(&self.chain_id, &key, validator, IMPLEMENTATION_COUNT.into(), after_ms)
+                .expect("a key in memory always signs")
+        });
+        Settings { standing_swap, ..self.scenario.settings.clone() }
+    }
+
+    /// In every third slot, the standing declaration with which a colluder claims another implementation.
+    pub fn sign_colluding_declaration(&self, validator: ValidatorId, vote: &Vote) -> Option<Signed<Declaration>> {
+        let slot_sum = vote.height + u64::from(vote.round);
+        self.scenario.standing_swap_after_ms.filter(|_| slot_sum.is_multiple_of(3))?;
+        let implementation = ((slot_sum + u64::from(validator)) % u64::from(IMPLEMENTATION_COUNT)) as ImplementationId;
+        Some(
+            Declaration::build_standing(validator, implementation)
+                .sign(&self.chain_id, &derive_operator_key(validator)),
+        )
     }
 
     pub fn swap_validators(&mut self, nodes: &[NodeIndex]) {

@@ -18,6 +18,8 @@ const FULL_SIZE_REMAINDER: u64 = 5000;
 const SMALL_QUOTA_PERIOD: u64 = 8;
 /// The seeds in the second half of each such period use vote collectors at every network size.
 const COLLECTOR_PERIOD: u64 = 7;
+/// The first two seeds of each such period give every validator a standing swap.
+const STANDING_SWAP_PERIOD: u64 = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
@@ -176,6 +178,8 @@ pub struct Scenario {
     /// `byzantine` includes all of this implementation, so the one-third bound gives way to S3's.
     pub byzantine_implementation: Option<ImplementationId>,
     pub bug: Option<ExecutorBug>,
+    /// Gives every validator a standing swap with this `after_ms`.
+    pub standing_swap_after_ms: Option<u64>,
     /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum.
     pub has_permanent_faults: bool,
 }
@@ -210,6 +214,7 @@ impl Scenario {
             behaviors: Vec::new(),
             byzantine_implementation: None,
             bug: None,
+            standing_swap_after_ms: None,
             has_permanent_faults: false,
         }
     }
@@ -284,6 +289,9 @@ impl Scenario {
         if seed % COLLECTOR_PERIOD >= COLLECTOR_PERIOD / 2 {
             scenario.settings.max_direct_voters = 0;
             scenario.behaviors.push(Behavior::CorruptCollector);
+        }
+        if seed % STANDING_SWAP_PERIOD < 2 {
+            scenario.standing_swap_after_ms = Some(select_item(rng, &[0, 300, 2000]));
         }
         if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
             scenario.use_small_quotas();

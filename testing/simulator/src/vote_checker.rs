@@ -51,7 +51,10 @@ impl VoteChecker {
     pub fn record_prevote(&mut self, vote: &Vote) {
         if let (Phase::Prevote, Choice::Value(value)) = (vote.phase, vote.choice) {
             let supporters = self.prevotes.entry((vote.height, value)).or_default().entry(vote.round).or_default();
-            supporters.entry(vote.validator).or_insert(Support::from(vote)).attested |= vote.attested.0;
+            let held = supporters.entry(vote.validator).or_insert(Support::from(vote));
+            let attested = held.attested | vote.attested.0;
+            // A Byzantine validator may sign both a standing and a plain vote, and the plain one counts for more.
+            *held = Support { attested, ..if held.is_standing { Support::from(vote) } else { *held } };
         }
     }
 

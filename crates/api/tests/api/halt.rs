@@ -11,6 +11,7 @@ use crate::fixture::*;
 fn build_support(node: &TestNode, root_byte: u8, validators: &[ValidatorId]) -> ResultSupport {
     let voters = validators.iter().map(|id| Voter {
         validator: *id,
+        is_standing: false,
         declared_implementation: None,
         attested: ImplementationSet(1 << id),
     });

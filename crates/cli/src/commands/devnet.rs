@@ -94,6 +94,9 @@ struct NetworkSettings {
     /// Sizes each node's thread pools [default: an equal share of this machine's cores]
     #[arg(long, value_name = "N")]
     cores_per_node: Option<usize>,
+    /// Give every validator a standing swap, which ends a dispute that has lasted this long [default: none]
+    #[arg(long, value_name = "MS")]
+    auto_swap_after_ms: Option<u32>,
     /// A line of TOML for every node's configuration, such as replica.backlog_limit=100000; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<toml::Table>,
@@ -176,6 +179,9 @@ impl NetworkSettings {
             let names = &genesis.implementations;
             ensure!(names.contains(name), "--executor names {name:?}, expected one of {}", names.join(", "));
             programs.push((name.clone(), resolve_program(path, Vec::new())?));
+        }
+        if let Some(after_ms) = self.auto_swap_after_ms {
+            layout.enable_standing_swaps(genesis, after_ms.into())?;
         }
         (0..layout.count_nodes()).try_for_each(|node_index| {
             layout.edit_config(node_index, |config| config.executors.extend(programs.clone()))?;

@@ -30,7 +30,7 @@ impl Consensus {
         let proposed_hash = self.votes.get_proposal(vote.round).map(|proposal| proposal.block_hash);
         let tally = self.votes.get_tally(vote.round, vote.phase);
         let can_wait = vote.validator == sender
-            && vote.declaration.is_none()
+            && vote.declaration.as_ref().is_none_or(|declaration| declaration.is_standing())
             && matches!(vote.choice, Choice::Value(value) if Some(value.block_hash) == proposed_hash)
             && tally.is_none_or(|tally| tally.get_certificate().is_none() && tally.get_vote(sender).is_none());
         if can_wait {

@@ -157,7 +157,7 @@ impl Consensus {
         let is_current = (vote.height, vote.round) == (self.votes.get_height(), self.get_round());
         let awaits_certificate = is_current && matches!(vote.choice, Choice::Value(_));
         let can_collect = (awaits_certificate || self.is_decided(vote))
-            && vote.declaration.is_none()
+            && vote.declaration.as_ref().is_none_or(|declaration| declaration.is_standing())
             && !self.routing.is_direct
             && self.votes.get_disputed().is_none()
             && self.routing.ranking.list_responsive().any(|id| is_connected(context, id));

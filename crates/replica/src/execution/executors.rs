@@ -257,16 +257,37 @@ impl Executors {
         Some(process)
     }
 
+    /// Changes the primary, and keeps the old one as a cross-check.
+    pub fn promote_executor(&mut self, primary: Option<ImplementationId>) {
+        self.primary = primary;
+        if let Some(process) = primary.and_then(|primary| self.processes.get_mut(&primary)) {
+            // Its results so far lack the outputs that a primary must give.
+            process.reset_state(if process.is_running() { process.state } else { ExecutorState::Failed });
+        }
+    }
+
+    /// Like [`Self::promote_executor`], but keeps the results, so that their absence starts no further standing swap.
+    pub fn restore_primary(&mut self, primary: ImplementationId) {
+        self.primary = Some(primary);
+        self.processes.entry(primary).and_modify(|process| process.requested = None);
+    }
+
+    /// Whether a certificate has contradicted the current program of `implementation`.
+    pub fn was_contradicted(&self, implementation: ImplementationId) -> bool {
+        self.processes.get(&implementation).is_some_and(|process| process.contradiction_count > 0)
+    }
+
+    pub fn find_value(&self, implementation: ImplementationId, block_hash: Hash) -> Option<Value> {
+        Some(Value { block_hash, result: self.processes.get(&implementation)?.find_execution(&block_hash)?.result })
+    }
+
     /// Makes `primary` the primary. A warm cross-check is promoted without an import, and the old primary stops.
     pub fn set_primary(&mut self, primary: Option<ImplementationId>, membership: &Membership, outbox: &mut Outbox) {
         if self.primary != primary {
-            if let Some(previous) = std::mem::replace(&mut self.primary, primary) {
+            if let Some(previous) = self.primary {
                 self.remove_executor(previous, outbox);
             }
-            if let Some(process) = primary.and_then(|primary| self.processes.get_mut(&primary)) {
-                // Its results so far lack the outputs that a primary must give.
-                process.reset_state(if process.is_running() { process.state } else { ExecutorState::Failed });
-            }
+            self.promote_executor(primary);
         }
         match primary {
             Some(primary) if !self.processes.contains_key(&primary) => self.start_executor(primary, membership, outbox),

@@ -77,7 +77,7 @@ impl Execution {
     fn plan_executors(&mut self, context: &Context, outbox: &mut Outbox, pending: impl Iterator<Item = Declaration>) {
         let mut membership = Membership::clone(context.get_membership());
         let registered = context.validator.and_then(|id| membership.get_active(id)).map(|own| own.implementation);
-        let own_declaration = self.get_own_declaration(context).map(|declaration| declaration.content);
+        let own_declaration = self.get_vote_declaration(context).map(|declaration| declaration.content);
         for declaration in pending.chain(own_declaration) {
             if let Some(validator) = membership.validators.get_mut(usize::from(declaration.validator)) {
                 validator.entry.implementation = declaration.implementation;

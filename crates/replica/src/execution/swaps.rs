@@ -58,6 +58,7 @@ impl Execution {
 
     pub fn replace_program(&mut self, outbox: &mut Outbox, implementation: ImplementationId) {
         self.executors.remove_executor(implementation, outbox);
+        self.end_standing_swap_from(outbox, implementation);
         self.request_plan();
     }
 }

@@ -64,6 +64,7 @@ impl Replica {
         self.consensus.add_certificate(&finalized.certificate);
         finalized.certificate.list_votes().for_each(|vote| context.peers.record_vote(&vote));
         self.execution.finalize_value(outbox, height, &value);
+        self.execution.finalize_standing_swap(context, outbox, &finalized.certificate);
 
         let has_new_membership = registry.membership.epoch != context.get_membership().epoch;
         let parent = finalized.build_certified_header();
@@ -85,6 +86,7 @@ impl Replica {
         self.context.validator = membership.find_by_key(&self.context.public_key);
         self.context.peers.set_membership(&membership);
         self.execution.verify_own_declaration(&self.context);
+        self.execution.verify_standing_declarations(&self.context, &mut self.outbox);
         self.execution.request_plan();
         self.evidence.prune_operations(&self.context, &mut self.outbox);
         self.outbox.push_effect(Effect::SetMembership(membership));

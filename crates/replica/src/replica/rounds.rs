@@ -38,7 +38,7 @@ impl Replica {
             &mut self.outbox,
             &environment,
             role,
-            self.execution.get_own_declaration(&self.context),
+            self.execution.get_vote_declaration(&self.context),
         )
     }
 

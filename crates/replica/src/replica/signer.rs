@@ -41,6 +41,9 @@ impl Replica {
             (_, Some(stored)) => {
                 self.execution.swap_primary(stored);
                 self.execution.verify_own_declaration(&self.context);
+                if let Some(own) = self.execution.get_own_declaration(&self.context) {
+                    self.evidence.record_declaration(&self.context, own.clone());
+                }
             }
             _ => {}
         }

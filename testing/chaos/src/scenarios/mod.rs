@@ -24,6 +24,7 @@ mod retention;
 mod shared_bug;
 mod split_equivocation;
 mod stale_disk;
+mod standing_swap;
 mod version_2_bugs;
 mod withheld_batches;
 
@@ -45,6 +46,7 @@ pub struct Scenario {
 
 pub const SCENARIOS: &[Scenario] = &[
     majority_divergence::SCENARIO,
+    standing_swap::SCENARIO,
     majority_collusion::SCENARIO,
     minority_divergence::SCENARIO,
     consecutive_bugs::SCENARIO,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use qledger_node::key_file::open_key;
-use qledger_types::{Declaration, Hash, Signable, Signed, ValidatorId};
+use qledger_types::{Declaration, Genesis, Hash, PublicKey, Signable, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use super::find_implementation;
@@ -50,13 +50,17 @@ pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>>
     node.verify_declaration(declaration)
 }
 
+/// A validator that joined later is not in genesis, so only the node can check its operator key.
+pub fn check_genesis_operator(genesis: &Genesis, validator: ValidatorId, key: PublicKey, path: &Path) -> Result<()> {
+    let is_operator = genesis.validators.get(usize::from(validator)).is_none_or(|entry| entry.operator_key == key);
+    ensure!(is_operator, "{} is not the operator key of validator {validator}", path.display());
+    Ok(())
+}
+
 pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
     let SignArguments { validator, sequence, ref to, .. } = *arguments;
     let (genesis, key) = (read_genesis(&arguments.genesis)?, open_key(&arguments.operator_key)?);
-    // A validator that joined later is not in genesis, so only the node can check its operator key.
-    let entry = genesis.validators.get(usize::from(validator));
-    let is_operator = entry.is_none_or(|entry| entry.operator_key == key.get_public_key());
-    ensure!(is_operator, "{} is not the operator key of validator {validator}", arguments.operator_key.display());
+    check_genesis_operator(&genesis, validator, key.get_public_key(), &arguments.operator_key)?;
     let implementation =
         find_implementation(&genesis.implementations, to).or_else(|error| to.parse().or(Err(error)))?;
     let chain_id = genesis.compute_chain_id();

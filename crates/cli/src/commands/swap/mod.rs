@@ -3,6 +3,7 @@
 mod declaration;
 mod effect;
 mod nodes;
+mod standing;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -14,6 +15,7 @@ use qledger_types::{Declaration, ImplementationId, Signed, ValidatorId};
 use self::declaration::{SignArguments, read_declaration, sign_offline};
 use self::effect::{Targets, check_quorum_remains, print_effect};
 use self::nodes::{Node, Selection, select_nodes};
+use self::standing::{StandingArguments, print_standing_swap};
 use super::executor::resolve_program;
 use crate::output::{convert_to_exit_code, print_line, print_progress};
 
@@ -63,6 +65,8 @@ pub struct Arguments {
 enum Command {
     /// Sign a declaration offline, for use during a later halt
     Sign(SignArguments),
+    /// Sign a standing swap, and print it as a section for the node's configuration
+    Standing(StandingArguments),
 }
 
 struct SwapRequest<'a> {
@@ -72,8 +76,10 @@ struct SwapRequest<'a> {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    if let Some(Command::Sign(arguments)) = &arguments.command {
-        return sign_offline(arguments).map(|()| ExitCode::SUCCESS);
+    match &arguments.command {
+        Some(Command::Sign(arguments)) => return sign_offline(arguments).map(|()| ExitCode::SUCCESS),
+        Some(Command::Standing(arguments)) => return print_standing_swap(arguments).map(|()| ExitCode::SUCCESS),
+        None => {}
     }
     let Selection { nodes, unreachable_count, membership } = select_nodes(&arguments)?;
     let names = &membership.implementations;

@@ -26,13 +26,17 @@ pub struct Node {
     operator_key_path: Option<PathBuf>,
     pub status: AdminStatus,
     pub validator: ValidatorId,
+    /// The declared one. During a standing swap, the primary executor is another.
     pub implementation: ImplementationId,
 }
 
 impl Node {
     /// Returns `None` for an observer.
     fn new(admin: AdminClient, operator_key_path: Option<PathBuf>, status: AdminStatus) -> Option<Self> {
-        let (validator, implementation) = status.validator.zip(status.implementation)?;
+        let validator = status.validator?;
+        let registered = status.membership.get_active(validator)?.implementation;
+        let pending = status.declarations.iter().find(|declaration| declaration.validator == validator);
+        let implementation = pending.map_or(registered, |declaration| declaration.implementation);
         Some(Self { admin, operator_key_path, status, validator, implementation })
     }
 

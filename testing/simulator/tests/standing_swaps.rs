@@ -1,0 +1,62 @@
+//! Standing swaps (SW1, SW2). Every run also checks agreement, validity and each certificate.
+
+use qledger_simulator::{Behavior, BugKind, Counter, ExecutorBug, Scenario, ScriptedFault, run_scenario};
+
+fn build_scenario(seed: u64, kind: BugKind) -> Scenario {
+    Scenario {
+        heal_ms: 20_000,
+        bug: Some(ExecutorBug { implementation: 0, kind, start_ms: 3000 }),
+        standing_swap_after_ms: Some(1000),
+        ..Scenario::build_fault_free(seed, vec![(0, 25), (0, 37), (1, 20), (2, 11), (3, 7)])
+    }
+}
+
+fn count_events<const N: usize>(scenario: &Scenario, counters: [Counter; N]) -> [u64; N] {
+    let outcome = run_scenario(scenario, false);
+    assert_eq!(outcome.violation, None, "{scenario:?}");
+    counters.map(|counter| outcome.coverage.get_count(counter))
+}
+
+#[test]
+fn finality_continues_with_a_faulty_majority_implementation() {
+    use BugKind::*;
+    for (seed, kind) in (0..).zip([WrongStateRoot, WrongReceipts, NondeterministicRoot, Crash, Hang]) {
+        let [block_count, recorded_count] =
+            count_events(&build_scenario(seed, kind), [Counter::FinalizedOnStandingVotes, Counter::Swap]);
+        assert!(block_count >= 8, "{kind:?}: {block_count} blocks were finalized on standing votes");
+        assert_eq!(recorded_count, 0);
+    }
+}
+
+#[test]
+fn halt_continues_while_only_two_other_implementations_agree() {
+    for seed in 0..4 {
+        let mut scenario = build_scenario(seed, BugKind::WrongStateRoot);
+        scenario.script = vec![(2000, ScriptedFault::Pause { node: 4, duration_ms: 18_000 })];
+        // The bug is patched before validator 4 resumes.
+        let inactive = ExecutorBug { implementation: 0, kind: BugKind::WrongStateRoot, start_ms: 1_000_000 };
+        scenario.script.push((15_000, ScriptedFault::ReplaceBug(inactive)));
+        assert_eq!(count_events(&scenario, [Counter::StandingSwapBegun, Counter::FinalizedOnStandingVotes]), [0, 0]);
+    }
+}
+
+#[test]
+fn no_swap_begins_before_the_timeout() {
+    let scenario = Scenario { standing_swap_after_ms: Some(60_000), ..build_scenario(0, BugKind::Crash) };
+    assert_eq!(count_events(&scenario, [Counter::StandingSwapBegun]), [0]);
+}
+
+/// S3: the colluders' votes carry standing declarations for every implementation in turn.
+#[test]
+fn byzantine_majority_implementation_cannot_fork_with_standing_declarations() {
+    for seed in 0..12 {
+        let scenario = Scenario {
+            bug: None,
+            byzantine: [0, 1].into(),
+            byzantine_implementation: Some(0),
+            behaviors: vec![Behavior::Collude, Behavior::Equivocate],
+            ..build_scenario(seed, BugKind::WrongStateRoot)
+        };
+        assert_ne!(count_events(&scenario, [Counter::ColludingVote]), [0]);
+    }
+}
