@@ -3,7 +3,7 @@ tests:
   - name: a dispute halts a healthy network in the fifth minute
     interval: 1m
     input_series:
-      - { series: 'qledger_finality_age_seconds{instance="a"}', values: "1x4 60+60x4" }
+      - { series: 'qledger_halt_seconds{instance="a"}', values: "0x4 60+60x4" }
       - { series: 'qledger_state{instance="a",state="syncing"}', values: "0x9" }
       - { series: 'qledger_disputed{instance="a"}', values: "0x4 1x4" }
       - { series: 'qledger_quorum_margin_ratio{instance="a"}', values: "0.06x4 0.023x4" }
@@ -26,7 +26,8 @@ tests:
       - { series: 'up{instance="down",job="qledger"}', values: "1x4 0x15" }
       - { series: 'qledger_state{instance="syncing",state="syncing"}', values: "1x20" }
       - { series: 'qledger_state{instance="abstaining",state="syncing"}', values: "0x20" }
-      - { series: 'qledger_abstaining{instance="abstaining"}', values: "1x20" }
+      - { series: 'qledger_validator{instance="abstaining"}', values: "1x20" }
+      - { series: 'qledger_voting{instance="abstaining"}', values: "0x20" }
       - { series: 'qledger_evidence_found_total{instance="witness"}', values: "0x4 1x15" }
       - { series: 'qledger_foreign_votes_total{instance="duplicate"}', values: "0x4 1x15" }
       - { series: 'qledger_history_conflicts_total{instance="conflict"}', values: "0x4 1x15" }
@@ -46,3 +47,58 @@ tests:
           - { labels: '{alertname="QledgerDuplicateValidator",instance="duplicate"}', value: 1 }
           - { labels: '{alertname="QledgerConflictingHistory",instance="conflict"}', value: 1 }
           - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }
+  - name: a restart does not clear the halt alert, and a block does
+    interval: 1m
+    input_series:
+      - { series: 'qledger_halt_seconds{instance="a"}', values: "0 60 stale _x4 420 0" }
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="QledgerHalted",instance="a"}', value: 1 }
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 8m, exp_samples: [] }
+  - name: faults of one host
+    interval: 1m
+    input_series:
+      - { series: 'qledger_state{instance="stalled",state="stalled"}', values: "0x4 1x15" }
+      - { series: 'qledger_isolated{instance="isolated"}', values: "0x4 1x15" }
+      - { series: 'qledger_executor_failures_total{instance="crashed"}', values: "0x9 1x10" }
+      - { series: 'qledger_executor{instance="contradicted",role="cross_check",state="contradicted"}', values: "_x5 1x15" }
+      - { series: 'qledger_validator{instance="unregistered"}', values: "1x4 0x15" }
+      - { series: 'qledger_voting{instance="unregistered"}', values: "1x4 0x15" }
+      - { series: 'qledger_validator{instance="observer"}', values: "0x20" }
+      - { series: 'qledger_voting{instance="observer"}', values: "0x20" }
+      - { series: 'qledger_clock_offset_seconds{instance="behind"}', values: "0.3x4 -0.5x15" }
+      - { series: 'qledger_clock_offset_seconds{instance="ahead"}', values: "0.3x4 30x15" }
+      - { series: 'qledger_clock_offset_seconds{instance="correct"}', values: "0.3x9 9 0.3 -1 0.3x7" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: [] }
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="QledgerStalled",instance="stalled"}', value: 1 }
+          - { labels: '{alertname="QledgerIsolated",instance="isolated"}', value: 1 }
+          - { labels: '{alertname="QledgerExecutorFailed",instance="crashed"}', value: 1 }
+          - { labels: '{alertname="QledgerExecutorFailed",instance="contradicted"}', value: 1 }
+          - { labels: '{alertname="QledgerNotVoting",instance="unregistered"}', value: 1 }
+          - { labels: '{alertname="QledgerClockOffset",instance="behind"}', value: 1 }
+          - { labels: '{alertname="QledgerClockOffset",instance="ahead"}', value: 1 }
+  - name: a disk that loses 48 units a day and has 240 left is full in 5 days
+    interval: 30m
+    input_series:
+      - { series: 'qledger_disk_available_bytes{instance="filling"}', values: "250-1x10" }
+      - { series: 'qledger_disk_available_bytes{instance="checkpoints"}', values: "200 300 200 300 200 300 200 300 200 300 200" }
+      - { series: 'qledger_disk_available_bytes{instance="full"}', values: "4x10" }
+      - { series: 'qledger_disk_size_bytes{instance="full"}', values: "100x10" }
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 302m
+        exp_samples:
+          - { labels: '{alertname="QledgerDiskFilling",instance="filling"}', value: 1 }
+          - { labels: '{alertname="QledgerDiskAlmostFull",instance="full"}', value: 1 }
+    alert_rule_test:
+      - alertname: QledgerDiskFilling
+        eval_time: 302m
+        exp_alerts:
+          - exp_labels: { instance: filling, severity: warning }
+            exp_annotations: { summary: The disk of data_dir will be full in 5.0 days. }

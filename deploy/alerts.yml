@@ -2,12 +2,24 @@
 groups:
   - name: qledger
     rules:
-      # A diverged node does not report the halted state, so this uses the age of the last block.
+      # A node that is down, starting, stalled or isolated has no such series, so its last value stands.
       - alert: QledgerHalted
-        expr: qledger_finality_age_seconds > 15 unless ignoring(state) qledger_state{state="syncing"} == 1
+        expr: last_over_time(qledger_halt_seconds[10m]) > 15
         labels: { severity: critical }
         annotations:
           summary: No block is being finalized. Follow docs/halt-runbook.md.
+      - alert: QledgerStalled
+        expr: qledger_state{state="stalled"} == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The node is blocked, and neither votes nor knows the network's state. Check its disk and signer.
+      - alert: QledgerIsolated
+        expr: qledger_isolated == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The node gets no blocks and reaches too few validators. Check its connections, and ask another node.
       - alert: QledgerFork
         expr: qledger_fork_height > 0
         labels: { severity: critical }
@@ -36,12 +48,47 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node does not answer.
+      # The range covers a validator that restarts with an unregistered key, and so becomes an observer.
       - alert: QledgerNotVoting
-        expr: qledger_state{state="syncing"} == 1 or ignoring(state) qledger_abstaining == 1
+        expr: >-
+          (qledger_voting == 0 and max_over_time(qledger_validator[1d]) == 1)
+          or max without (state) (qledger_state{state="syncing"}) == 1
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The node has been syncing or abstaining for 10 minutes.
+          summary: The node has been syncing or not voting for 10 minutes. See `qledger status`, and check key_path after a rotation.
+      - alert: QledgerExecutorFailed
+        expr: >-
+          increase(qledger_executor_failures_total[10m]) > 0
+          or max without (implementation, role, state) (qledger_executor{state=~"failed|contradicted"})
+        labels: { severity: warning }
+        annotations:
+          summary: An executor crashed, hung or contradicted a certificate. `qledger status` has the cause.
+      # The offset includes the time from proposal to finality. The median ignores single proposers with a wrong clock.
+      - alert: QledgerClockOffset
+        expr: quantile_over_time(0.5, qledger_clock_offset_seconds[5m]) < -0.1 or quantile_over_time(0.5, qledger_clock_offset_seconds[5m]) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This node's clock is {{ $value | printf "%+.1f" }} s from the proposers' clocks. Check NTP.
+      # The hourly minimum removes the rise and fall that checkpoints cause.
+      - record: qledger:disk_full_days
+        expr: >-
+          min_over_time(qledger_disk_available_bytes[1h])
+          / (min_over_time(qledger_disk_available_bytes[1h] offset 3h) - min_over_time(qledger_disk_available_bytes[1h]) > 0)
+          * 3 / 24
+      - alert: QledgerDiskFilling
+        expr: qledger:disk_full_days < 14
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of data_dir will be full in {{ $value | printf "%.1f" }} days.
+      - alert: QledgerDiskAlmostFull
+        expr: qledger_disk_available_bytes / qledger_disk_size_bytes < 0.05
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of data_dir has {{ $value | humanizePercentage }} free. The node stops when it is full.
       - alert: QledgerEquivocation
         expr: increase(qledger_evidence_found_total[1h]) > 0
         labels: { severity: warning }

@@ -1,5 +1,6 @@
 """Runs `qledger devnet` for the tests of the SDK and the status page."""
 
+import json
 import os
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from qledger.devnet import Devnet
 
@@ -29,6 +31,24 @@ def wait_until(condition: Callable[[], bool], timeout_s: float = 60) -> None:
 
 def run_command(devnet: Devnet, *arguments: str) -> None:
     subprocess.run([find_program("qledger"), *arguments, "--devnet", devnet.directory], check=True, timeout=60)
+
+
+def read_node_entry(devnet: Devnet, node_index: int) -> Any:
+    return json.loads((devnet.directory / "devnet.json").read_bytes())["nodes"][node_index]
+
+
+def signal_nodes(devnet: Devnet, signal_number: int, *node_indexes: int) -> None:
+    for node_index in node_indexes:
+        os.kill(read_node_entry(devnet, node_index)["pid"], signal_number)
+
+
+@contextmanager
+def pause_nodes(devnet: Devnet, *node_indexes: int) -> Iterator[None]:
+    signal_nodes(devnet, signal.SIGSTOP, *node_indexes)
+    try:
+        yield
+    finally:
+        signal_nodes(devnet, signal.SIGCONT, *node_indexes)
 
 
 @contextmanager

@@ -6,6 +6,8 @@ Set QLEDGER_SCREENSHOT_DIR=docs/images to save the screenshot of the halt.
 import os
 import re
 import shutil
+import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -14,7 +16,7 @@ import httpx
 import pytest
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
-from devnet_process import find_program, run_command, run_devnet
+from devnet_process import find_program, pause_nodes, run_command, run_devnet, signal_nodes, wait_until
 from qledger import Client, OutcomeUnknown, Settled, Transfer
 from qledger.devnet import Devnet
 
@@ -184,5 +186,127 @@ def test_halt_shows_competing_roots_until_swap(page: Page, tmp_path: Path) -> No
         run_command(devnet, "swap", "--from=flat", "--to=sharded")
         expect(page.locator("#state")).to_have_text("live")
         expect(page.locator("#notice")).to_be_hidden()
-        submit_lookup(page, trigger.id.hex())
+        expect(page.locator("#disputes")).to_contain_text("flat (62%) against")
         expect(page.locator("#lookup-result")).to_contain_text("self_transfer")
+
+
+def test_isolated_node_declares_no_halt_and_blames_nobody(page: Page, tmp_path: Path) -> None:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=300") as devnet:
+        page.goto(devnet.urls[0])
+        expect(page.locator("#state")).to_have_text("live")
+        signal_nodes(devnet, signal.SIGKILL, 1, 2, 3)
+        expect(page.locator("#state")).to_have_text("isolated")
+        expect(page.locator("#notice-title")).to_have_text("This node is isolated")
+        assert "operator-" not in page.inner_text("body")
+        report = fetch_json(devnet, "halt")
+        assert (report["is_halted"], report["remedies"], report["votes"]["missing_operators"]) == (False, [], [])
+
+
+def test_page_and_status_show_the_margin_and_missing_validators(page: Page, tmp_path: Path) -> None:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=300") as devnet:
+        page.goto(devnet.urls[0])
+        expect(page.locator("#margin")).to_have_text(re.compile(r"^6(\.\d)?%"))
+        signal_nodes(devnet, signal.SIGKILL, 3)
+        expect(page.locator("#missing-operators")).to_have_text("No vote seen from operator-3 (7%: validator-3).")
+        expect(page.locator("#margin")).to_have_text("3.7%")
+        output = subprocess.check_output([find_program("qledger"), "status", "--devnet", devnet.directory], text=True)
+        assert "the loss of 3.7% more stake" in output and "operator-3 (validator-3)" in output
+
+
+def test_late_vote_is_not_reported_as_missing(tmp_path: Path) -> None:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=300") as devnet:
+
+        def list_voters(report: Any) -> list[int]:
+            results = report["previous_votes"]["results"] if report["previous_votes"] else []
+            return [validator for result in results for validator in result["validators"]]
+
+        def has_unreported_late_vote() -> bool:
+            report = fetch_json(devnet, "halt")
+            return list_voters(report) == [0, 1, 2] and not report["previous_votes"]["missing_operators"]
+
+        wait_until(lambda: 3 in list_voters(fetch_json(devnet, "halt")))
+        with pause_nodes(devnet, 3):
+            wait_until(has_unreported_late_vote, timeout_s=20)
+            wait_until(lambda: bool(fetch_json(devnet, "halt")["previous_votes"]["missing_operators"]))
+
+
+def test_hung_node_is_not_shown_as_live(page: Page, devnet: Devnet) -> None:
+    page.goto(devnet.urls[3])
+    expect(page.locator("#state")).to_have_text("live")
+    with pause_nodes(devnet, 3):
+        expect(page.locator("#state")).to_have_text("no answer", timeout=5000)
+    expect(page.locator("#state")).to_have_text("live")
+
+
+def test_block_lookup(page: Page, devnet: Devnet) -> None:
+    page.goto(devnet.urls[0])
+    submit_lookup(page, "Block 1")
+    expect(page.locator("#lookup-result")).to_contain_text("State root")
+    expect(page.locator("#lookup-result")).to_contain_text(fetch_json(devnet, "blocks/1")["hash"])
+
+
+def test_lookup_follows_the_ledger(page: Page, devnet: Devnet) -> None:
+    page.goto(devnet.urls[0])
+    submit_lookup(page, "20")
+    expect(page.locator("#lookup-result")).to_contain_text("Balance1,000,000,000")
+    run_command(devnet, "transfer", "--from=20", "--to=21", "--amount=1")
+    expect(page.locator("#lookup-result")).to_contain_text("Balance999,999,999")
+
+
+def test_amounts_stay_on_one_line_at_390_pixels(page: Page, devnet: Devnet) -> None:
+    run_command(devnet, "transfer", "--from=30", "--to=31", "--amount=987654321")
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(devnet.urls[0])
+    submit_lookup(page, "31")
+    count_lines = """cell => {
+        const range = document.createRange();
+        range.selectNodeContents(cell);
+        return range.getClientRects().length;
+    }"""
+    for amount in ("+987,654,321", "1,987,654,321"):
+        assert page.locator("#lookup-result td", has_text=amount).evaluate(count_lines) == 1
+    assert page.evaluate("() => document.documentElement.scrollWidth") <= 390
+    page.screenshot(path="/tmp/signals-390.png", full_page=True)  # TEMPORARY
+
+
+def test_payment_lookup_rule_version_and_supply(page: Page, devnet: Devnet) -> None:
+    reference = "123e4567-e89b-42d3-a456-426614174000"
+    page.goto(devnet.urls[0])
+    expect(page.locator("#rules")).to_have_text("Rule version 2 · supply 1,000,000,000,000")
+    submit_lookup(page, f"40 {reference}")
+    expect(page.locator("#lookup-result .badge")).to_have_text("unknown")
+    run_command(devnet, "transfer", "--from=40", "--to=41", "--amount=1234", f"--reference={reference}")
+    expect(page.locator("#lookup-result")).to_contain_text("StatussettledKindtransferFrom40To41Amount1,234")
+    payment = fetch_json(devnet, f"accounts/40/payments/{reference}")
+    page.route("**/payments/*", lambda route: route.fulfill(json=payment))
+    for kind, release, expected in [
+        ("cancel", None, "cancelled"),
+        ("hold", None, "held"),
+        ("hold", {"cause": "void", "height": 9}, "voided"),
+    ]:
+        payment["receipt"]["kind"], payment["release"] = kind, release
+        expect(page.locator("#lookup-result .badge")).to_have_text(expected)
+
+
+def test_account_shows_its_member_and_freezes(page: Page, devnet: Devnet) -> None:
+    account = fetch_json(devnet, "accounts/50") | {"member": 7, "frozen": {"debits": True, "credits": False}}
+    page.route("**/v1/accounts/50", lambda route: route.fulfill(json=account))
+    page.goto(devnet.urls[0])
+    submit_lookup(page, "50")
+    expect(page.locator("#lookup-result")).to_contain_text("Member7FrozendebitsKey")
+
+
+def test_resent_transfer_counts_as_one_pending(page: Page, tmp_path: Path) -> None:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=300") as devnet, devnet.create_client() as client:
+        account, key = devnet.open_funded_account()
+        transaction = client.sign_transaction(key, account, Transfer(1, 5))
+        page.goto(devnet.urls[0])
+        with pause_nodes(devnet, 2, 3):
+            expect(page.locator("#state")).to_have_text("halted")
+            for url in devnet.urls[:2]:
+                with Client(devnet.genesis, [url], timeout_s=3) as node_client:
+                    assert isinstance(node_client.submit_transaction(transaction), OutcomeUnknown)
+            wait_until(lambda: fetch_json(devnet, "status")["backlog_count"] >= 2)
+            page.reload()
+            expect(page.locator("#backlog")).to_have_text("1")
+        expect(page.locator("#backlog")).to_have_text("0")

@@ -10,15 +10,22 @@ use qledger_replica::{NodeState, ReplicaStatus, ResultSupport, VoteSummary};
 use qledger_schema::{HaltCause, HaltReport, MissingOperator, ResultReport, VoteReport};
 use qledger_types::{Height, Membership, ValidatorId};
 
-/// For a node whose own state, `diverged` or `syncing`, hides whether the chain advances.
-const HALT_INTERVAL_COUNT: u64 = 5;
+use crate::Assessment;
 
-pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Height) -> HaltReport {
-    let membership = &*status.membership;
-    let is_stalled = status.network_height <= status.finalized_height
-        && status.finality_age_ms > HALT_INTERVAL_COUNT * u64::from(membership.parameters.block_interval_ms);
-    let is_halted = matches!(state, NodeState::Halted | NodeState::Forked) || (state != NodeState::Live && is_stalled);
-    let votes = build_vote_report(membership, &status.current_votes);
+pub fn build_halt_report(
+    status: &ReplicaStatus,
+    assessment: &Assessment,
+    state: NodeState,
+    height: Height,
+) -> HaltReport {
+    let (membership, is_halted) = (&*status.membership, assessment.is_halted);
+    let unavailable: BTreeSet<_> = assessment.list_unavailable_validators().collect();
+    // Outside a halt, an available validator's vote is only late.
+    let build_recent_report = |votes: &VoteSummary, is_overdue: bool| {
+        let missing = votes.missing_validators.iter().copied().filter(|id| is_overdue || unavailable.contains(id));
+        VoteReport { missing_operators: group_by_operator(membership, missing), ..build_vote_report(membership, votes) }
+    };
+    let votes = build_recent_report(&status.current_votes, is_halted && !status.current_votes.results.is_empty());
     let cause = is_halted.then(|| find_cause(status));
     HaltReport {
         state,
@@ -26,13 +33,17 @@ pub fn build_halt_report(status: &ReplicaStatus, state: NodeState, height: Heigh
         cause,
         height,
         round: status.round,
-        finality_age_ms: status.finality_age_ms,
+        is_isolated: assessment.is_isolated,
+        finality_age_ms: assessment.finality_age_ms,
+        pending_count: assessment.pending_count,
+        margin_stake: assessment.can_observe_network().then_some(assessment.margin_stake),
+        unavailable_operators: group_by_operator(membership, unavailable.iter().copied()),
         backlog_count: status.backlog_count,
         total_stake: membership.sum_stake(),
         implementations: membership.implementations.clone(),
         remedies: if is_halted { list_remedies(status, &votes) } else { Vec::new() },
         votes,
-        previous_votes: status.previous_votes.as_ref().map(|votes| build_vote_report(membership, votes)),
+        previous_votes: status.previous_votes.as_ref().map(|votes| build_recent_report(votes, false)),
         declarations: status.declarations.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }
@@ -126,9 +137,11 @@ fn group_by_operator(membership: &Membership, validators: impl Iterator<Item = V
         let entry = by_name.entry(&validator.operator).or_insert_with(|| MissingOperator {
             operator: validator.operator.clone(),
             validators: Vec::new(),
+            validator_names: Vec::new(),
             stake: 0,
         });
         entry.validators.push(id);
+        entry.validator_names.push(validator.name.clone());
         entry.stake += validator.stake;
     }
     let mut operators: Vec<_> = by_name.into_values().collect();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod admission_window;
+mod assessment;
 mod block_cache;
 mod block_follower;
 mod budget;
@@ -27,6 +28,7 @@ mod waiting;
 mod web;
 
 pub use self::halt::has_contested_result;
+pub use assessment::{Assessment, STALL_AGE_MS, assess_node};
 pub use config::*;
 pub use node::*;
 pub use qledger_schema::SyncProgress;

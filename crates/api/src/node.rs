@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qledger_replica::ReplicaStatus;
 use qledger_schema::SyncProgress;
@@ -15,6 +16,8 @@ pub trait NodeHandle: Send + Sync + 'static {
     /// `None` until the replica runs. Return the same Arc until there is a newer snapshot: the API subtracts what it
     /// admitted since a snapshot first appeared from that snapshot's `intake_capacity`.
     fn get_replica_status(&self) -> Option<Arc<ReplicaStatus>>;
+    /// The time since the replica published that snapshot.
+    fn get_status_age(&self) -> Duration;
     /// `Some` while state sync runs.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).

@@ -13,12 +13,13 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, content type and content.
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     ("/web/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),
     ("/web/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
     ("/web/main.js", JAVASCRIPT, include_str!("../web/main.js")),
     ("/web/common.js", JAVASCRIPT, include_str!("../web/common.js")),
+    ("/web/notice.js", JAVASCRIPT, include_str!("../web/notice.js")),
     ("/web/votes.js", JAVASCRIPT, include_str!("../web/votes.js")),
     ("/web/lookup.js", JAVASCRIPT, include_str!("../web/lookup.js")),
 ];

@@ -1,6 +1,7 @@
 // API requests, formatting and element construction.
 
 const REQUEST_TIMEOUT_MS = 8000;
+const INTEGER_PATTERN = /^[+−]?[0-9,]+$/;
 
 // Held only in memory, so that it ends with the page.
 let memberToken = "";
@@ -41,8 +42,9 @@ export function setChildren(id, children) {
 
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createElement("p", "muted", emptyText);
-  const createRow = (tag, cells) => createElement("tr", "", cells.map((cell) => createElement(tag, "", cell)));
-  return createElement("table", "", [createRow("th", columns), ...rows.map((row) => createRow("td", row))]);
+  const createRow = (tag, cells) => createElement("tr", "", cells.map((cell) => createElement(tag, INTEGER_PATTERN.test(cell) ? "number" : "", cell)));
+  const table = createElement("table", "", [createRow("th", columns), ...rows.map((row) => createRow("td", row))]);
+  return createElement("div", "scrollable", [table]);
 }
 
 // Amounts are decimal strings that may exceed 2^53.

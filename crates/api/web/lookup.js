@@ -1,8 +1,9 @@
-// Look-up of an account or a transaction.
+// Look-up of an account, a transaction, a payment or a block. The shown result is kept current.
 
 import { createElement, createTable, fetchJson, formatInteger, getElement, setChildren } from "./common.js";
 
 const RECENT_ENTRY_COUNT = 8;
+const REFRESH_INTERVAL_MS = 1000;
 const STATUS_NOTES = {
   pending: "This node received the transaction. It has no result yet.",
   expired: "This node received the transaction, and its expiry height passed without execution.",
@@ -13,59 +14,124 @@ function createFieldList(fields) {
   return createElement("dl", "", Object.entries(fields).filter(([, value]) => value != null).flatMap(createField));
 }
 
+const createCode = (text) => [createElement("code", "", text)];
+
+const formatFrozen = (frozen) => frozen && (["debits", "credits"].filter((side) => frozen[side]).join(" and ") || "nothing");
+
 async function lookUpAccount(id) {
   const account = await fetchJson(`accounts/${id}`);
   const fields = createFieldList({
     Account: account.id,
     Balance: formatInteger(account.balance),
     Entries: formatInteger(account.entry_count),
-    Key: [createElement("code", "", account.key)],
+    Member: account.member,
+    Frozen: formatFrozen(account.frozen),
+    Key: createCode(account.key),
     "At height": formatInteger(account.height),
   });
   const afterEntry = Math.max(0, account.entry_count - RECENT_ENTRY_COUNT);
   const formatEntry = (entry) => [
     entry.entry,
     formatInteger(entry.height),
+    [createElement("span", "kind", entry.kind)],
     entry.counterparty ?? "",
     (entry.direction === "debit" ? "−" : "+") + formatInteger(entry.amount),
     formatInteger(entry.balance),
   ];
   const statement = await fetchJson(`accounts/${id}/statement?after_entry=${afterEntry}&limit=${RECENT_ENTRY_COUNT}`).then(
-    (page) => createTable(["Entry", "Height", "Counterparty", "Amount", "Balance"], page.entries.reverse().map(formatEntry), "No entries."),
+    (page) => createTable(["Entry", "Height", "Kind", "Counterparty", "Amount", "Balance"], page.entries.reverse().map(formatEntry), "No entries."),
     (error) => createElement("p", "muted", error.message),
   );
   return [fields, statement];
 }
 
-async function lookUpTransaction(id) {
-  const { status, message, receipt } = await fetchJson(`transactions/${id}`);
-  const className = { settled: "good", rejected: "bad" }[status] ?? "warning";
-  const badge = { Status: [createElement("span", `badge ${className}`, status)] };
-  if (!receipt) return [createFieldList(badge), createElement("p", "muted", message ?? STATUS_NOTES[status])];
-  return [createFieldList({
-    ...badge,
+function createStatusBadge(status) {
+  return [createElement("span", `badge ${{ settled: "good", rejected: "bad" }[status] ?? "warning"}`, status)];
+}
+
+function listReceiptFields(receipt) {
+  return {
+    Status: createStatusBadge(receipt.status),
     Reason: receipt.reason,
     Kind: receipt.kind,
+    Cause: receipt.cause,
     From: receipt.from,
     To: receipt.to,
     Amount: formatInteger(receipt.amount),
+    Member: receipt.member,
+    Frozen: formatFrozen(receipt.frozen),
     Height: formatInteger(receipt.height),
-    Reference: [createElement("code", "", receipt.reference)],
+    Reference: createCode(receipt.reference),
+    Transaction: createCode(receipt.id),
+  };
+}
+
+async function lookUpTransaction(id) {
+  const { status, message, receipt } = await fetchJson(`transactions/${id}`);
+  if (receipt) return [createFieldList(listReceiptFields(receipt))];
+  return [createFieldList({ Status: createStatusBadge(status) }), createElement("p", "muted", message ?? STATUS_NOTES[status])];
+}
+
+// A settled cancel or hold has paid nothing, so it must not be shown as a settled payment.
+function getPaymentStatus(receipt, release) {
+  if (release) return { post: "posted", void: "voided", expiry: "expired" }[release.cause];
+  return (receipt.status === "settled" && { cancel: "cancelled", hold: "held" }[receipt.kind]) || receipt.status;
+}
+
+async function lookUpPayment(account, reference) {
+  const { receipt, release, height, known_from: knownFrom } = await fetchJson(`accounts/${account}/payments/${reference}`);
+  if (!receipt) {
+    const note = `No block from ${formatInteger(knownFrom)} to ${formatInteger(height)} has a unique payment with this reference. It may be pending.`;
+    return [createFieldList({ Status: createStatusBadge("unknown") }), createElement("p", "muted", note)];
+  }
+  return [createFieldList({
+    ...listReceiptFields(receipt),
+    Status: createStatusBadge(getPaymentStatus(receipt, release)),
+    "Released at": release && formatInteger(release.height),
   })];
 }
 
-async function lookUpId(text) {
-  if (/^[0-9a-f]{64}$/i.test(text)) return lookUpTransaction(text);
-  if (/^[0-9]{1,10}$/.test(text)) return lookUpAccount(text);
-  throw new Error(`"${text.slice(0, 80)}" is neither an account id nor a transaction id of 64 hexadecimal digits.`);
+async function lookUpBlock(height) {
+  const block = await fetchJson(`blocks/${height.replaceAll(",", "")}`);
+  return [createFieldList({
+    Block: formatInteger(block.height),
+    Time: new Date(block.time_ms).toISOString(),
+    Round: block.certificate?.round,
+    Receipts: block.receipt_count === null ? null : formatInteger(block.receipt_count),
+    Hash: createCode(block.hash),
+    "State root": createCode(block.state_root),
+    "Receipts root": createCode(block.receipts_root),
+  })];
+}
+
+const LOOKUPS = [
+  [/^([0-9a-f]{64})$/i, lookUpTransaction],
+  [/^(?:account\s*)?([0-9]{1,10})$/i, lookUpAccount],
+  [/^(?:block\s*|#)([0-9][0-9,]{0,25})$/i, lookUpBlock],
+  [/^(?:account\s*)?([0-9]{1,10})[\s/,;]+([0-9a-f-]{32,36})$/i, lookUpPayment],
+];
+
+async function lookUpText(text) {
+  for (const [pattern, lookUpMatch] of LOOKUPS) {
+    const match = pattern.exec(text);
+    if (match) return lookUpMatch(...match.slice(1));
+  }
+  throw new Error(`"${text.slice(0, 80)}" is neither an account id, a transaction id of 64 hexadecimal digits, "block" and a height, `
+    + "nor an account id and a reference.");
 }
 
 export function installLookup() {
   let latestRequest = 0;
   getElement("lookup-form").addEventListener("submit", async (event) => {
     event.preventDefault();
-    const request = ++latestRequest;
-    const elements = await lookUpId(getElement("lookup").value.trim()).catch((error) => [createElement("p", "notice bad", error.message)]);
-    if (request === latestRequest) setChildren("lookup-result", elements);
+    const [request, text] = [++latestRequest, getElement("lookup").value.trim()];
+    setChildren("lookup-result", []);
+    while (request === latestRequest) {
+      if (!document.hidden) {
+        const elements = await lookUpText(text).catch((error) => [createElement("p", "notice bad", error.message)]);
+        if (request === latestRequest) setChildren("lookup-result", elements);
+      }
+      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    }
   });
 }

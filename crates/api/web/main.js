@@ -4,13 +4,14 @@ import {
   createElement, createTable, fetchJson, formatDuration, formatInteger, getElement, setChildren, setText, setToken,
 } from "./common.js";
 import { installLookup } from "./lookup.js";
-import { renderVotes } from "./votes.js";
+import { renderNotice } from "./notice.js";
+import { renderMargin, renderVotes } from "./votes.js";
 
 const POLL_INTERVAL_MS = 700;
+const ANSWER_TIMEOUT_MS = 1500;
 const CHART_BLOCK_COUNT = 30;
 const AVERAGED_BLOCK_COUNT = 10;
-const HALT_CAUSES = { dispute: "executors disagree on", missing_cross_checks: "too few validators cross-check" };
-const STATE_CLASSES = { live: "good", halted: "bad", forked: "bad", diverged: "warning", syncing: "warning" };
+const STATE_CLASSES = { live: "good", halted: "bad", forked: "bad", stalled: "bad", diverged: "warning", syncing: "warning" };
 
 // By height, for the latest CHART_BLOCK_COUNT blocks. A block that the node does not store is null.
 const blocks = new Map();
@@ -18,6 +19,7 @@ const latencies = new Map();
 let firstHeight = null;
 let membership = null;
 let needsToken = false;
+let isLoadingHistory = false;
 
 async function updateBlocks(height) {
   const oldestHeight = Math.max(1, height - CHART_BLOCK_COUNT);
@@ -27,7 +29,7 @@ async function updateBlocks(height) {
   for (let next = height; next >= oldestHeight; next--) {
     if (blocks.has(next)) continue;
     try {
-      const { time_ms: timeMs, receipt_count: receiptCount } = await fetchJson(`blocks/${next}`);
+      const { time_ms: timeMs, receipt_count: receiptCount } = await fetchJson(`blocks/${next}?min_height=${next}`);
       blocks.set(next, receiptCount === null ? null : { timeMs, receiptCount });
     } catch (error) {
       if (error.code !== "history_unavailable") return;
@@ -46,7 +48,7 @@ function recordLatency(status) {
 function renderMetrics(status, isHalted) {
   setText("height", formatInteger(status.height));
   setText("finality-age", `${formatDuration(status.finality_age_ms)} ago, round ${status.round}`);
-  setText("backlog", formatInteger(status.backlog_count));
+  setText("backlog", formatInteger(status.pending_count));
   setText("intake", `capacity for ${formatInteger(status.intake_capacity)} more`);
 
   const samples = [];
@@ -57,7 +59,8 @@ function renderMetrics(status, isHalted) {
   const recent = samples.slice(-AVERAGED_BLOCK_COUNT);
   const sumField = (field) => recent.reduce((sum, sample) => sum + sample[field], 0);
   const rate = recent.length > 0 ? formatInteger(Math.round((1000 * sumField("receiptCount")) / sumField("intervalMs"))) : "–";
-  setText("rate", isHalted ? "0" : rate);
+  const isCurrent = !isHalted && ["live", "diverged"].includes(status.state) && !status.is_isolated;
+  setText("rate", isCurrent ? rate : isHalted ? "0" : "–");
   const maxCount = Math.max(1, ...samples.map((sample) => sample.receiptCount));
   setChildren("rate-chart", samples.map(({ receiptCount }) => {
     const column = createElement("span");
@@ -67,43 +70,9 @@ function renderMetrics(status, isHalted) {
   }));
 
   const sorted = [...latencies.values()].sort((left, right) => left - right);
-  setText("latency", isHalted || sorted.length === 0 ? "–" : formatDuration(sorted[Math.floor(sorted.length / 2)]));
-  const interval = recent.length > 0 ? `median; a block every ${formatDuration(sumField("intervalMs") / recent.length)}` : "";
+  setText("latency", !isCurrent || sorted.length === 0 ? "–" : formatDuration(sorted[Math.floor(sorted.length / 2)]));
+  const interval = isCurrent && recent.length > 0 ? `median; a block every ${formatDuration(sumField("intervalMs") / recent.length)}` : "";
   setText("block-interval", isHalted ? "no block is being finalized" : interval);
-}
-
-// Returns [class name, title, text, list items], or null if nothing needs attention.
-function describeProblem(status, halt) {
-  if (status.state === "forked") {
-    return ["bad", "The chain has forked", "This node has stopped, and answers no reads or submissions.", halt?.remedies ?? []];
-  }
-  if (halt?.is_halted) {
-    const cause = HALT_CAUSES[halt.cause] ?? "too few validators vote on";
-    const text = `Nothing has been confirmed for ${formatDuration(halt.finality_age_ms)}. Submissions stay pending, and reads `
-      + `answer from height ${formatInteger(halt.height)}.`;
-    return ["bad", `Finality has stopped: ${cause} block ${formatInteger(halt.votes.height)}`, text, halt.remedies];
-  }
-  if (status.state === "diverged") {
-    const text = "The node does not vote, and serves only certified data. Its operator can swap the executor.";
-    return ["warning", "This node's executor contradicted a certificate", text, []];
-  }
-  if (status.state !== "syncing") return null;
-  const { sync } = status;
-  const progress = sync ? ` State sync: ${sync.phase}, ${sync.completed_chunk_count} of ${sync.total_chunk_count} chunks.` : "";
-  const text = `The network is at height ${formatInteger(status.network_height)}.${progress}`;
-  return ["warning", "This node is catching up", text, sync?.rejected_peers ?? []];
-}
-
-function renderNotice(problem) {
-  getElement("notice").hidden = !problem;
-  if (!problem) return;
-  const [className, title, text, items] = problem;
-  getElement("notice").className = `notice ${className}`;
-  setText("notice-title", title);
-  setText("notice-text", text);
-  setText("notice-summary", className === "bad" ? "What would restore finality" : "Rejected peers");
-  getElement("notice-details").hidden = items.length === 0;
-  setChildren("notice-items", items.map((item) => createElement("li", "", item)));
 }
 
 function renderEvidence(entries) {
@@ -135,18 +104,32 @@ async function fetchHaltReport() {
   }
 }
 
+// These reads are local, so that they also work on an isolated node. The state is shown without waiting for them.
+async function loadHistory(status) {
+  if (isLoadingHistory) return;
+  isLoadingHistory = true;
+  try {
+    const query = `?min_height=${status.height}`;
+    if (membership?.epoch !== status.membership_epoch) membership = (await fetchJson(`membership${query}`)).membership;
+    renderEvidence((await fetchJson(`evidence${query}`)).evidence);
+    await updateBlocks(status.height);
+  } catch (error) {
+    setChildren("evidence", [createElement("p", "muted", `Unavailable: ${error.message}`)]);
+  }
+  isLoadingHistory = false;
+}
+
 async function refreshPage() {
   const [status, halt] = await Promise.all([fetchJson("status"), fetchHaltReport()]);
   recordLatency(status);
-  if (status.state !== "syncing") {
-    if (membership?.epoch !== status.membership_epoch) membership = (await fetchJson("membership")).membership;
-    renderEvidence((await fetchJson("evidence")).evidence);
-    await updateBlocks(status.height);
-  }
-  renderState(status.state, STATE_CLASSES[status.state]);
+  if (status.state !== "syncing") loadHistory(status);
+  if (status.is_isolated) renderState("isolated", "warning");
+  else renderState(status.state, STATE_CLASSES[status.state]);
   const role = status.validator === null ? "observer" : `validator ${status.validator}`;
   setText("identity", `${status.network_name} · chain ${status.chain_id.slice(0, 12)} · ${role} · version ${status.software_version}`);
-  renderNotice(describeProblem(status, halt));
+  setText("rules", `Rule version ${status.rule_version}${status.supply === null ? "" : ` · supply ${formatInteger(status.supply)}`}`);
+  renderNotice(status, halt);
+  renderMargin(halt);
   renderMetrics(status, halt?.is_halted);
   if (halt && membership) renderVotes(halt, membership);
   const executors = status.executors.map((executor) => [
@@ -158,17 +141,23 @@ async function refreshPage() {
   getElement("content").hidden = false;
 }
 
+function renderConnection(error) {
+  needsToken = error?.code === "unauthorized";
+  getElement("token-form").hidden = !needsToken;
+  getElement("connection-error").hidden = !error || needsToken;
+  getElement("content").classList.toggle("stale", Boolean(error));
+  if (!error) return;
+  renderState(needsToken ? "token required" : "no answer", "warning");
+  setText("connection-error", `The request to the node failed, so any figures below are out of date: ${error.message}`);
+}
+
 async function pollNode() {
   if (!needsToken && !document.hidden) {
+    // The request continues, so that the page still works over a slow link.
+    const timer = setTimeout(renderConnection, ANSWER_TIMEOUT_MS, new Error(`no answer within ${formatDuration(ANSWER_TIMEOUT_MS)}`));
     const error = await refreshPage().then(() => null, (reason) => reason);
-    needsToken = error?.code === "unauthorized";
-    getElement("token-form").hidden = !needsToken;
-    getElement("connection-error").hidden = !error || needsToken;
-    getElement("content").classList.toggle("stale", Boolean(error));
-    if (error) {
-      renderState(needsToken ? "token required" : "no answer", "warning");
-      setText("connection-error", `The request to the node failed, so any figures below are out of date: ${error.message}`);
-    }
+    clearTimeout(timer);
+    renderConnection(error);
   }
   setTimeout(pollNode, POLL_INTERVAL_MS);
 }

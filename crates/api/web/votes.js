@@ -1,6 +1,6 @@
 // Stake and votes by implementation, against Q1 to Q3 of spec/consensus.md.
 
-import { createElement, createTable, formatInteger, formatShare, setChildren, setText } from "./common.js";
+import { createElement, createTable, formatInteger, formatShare, getElement, setChildren, setText } from "./common.js";
 
 // Each segment is [class name, CSS property, fraction of the bar's width].
 function createBar(className, segments) {
@@ -68,6 +68,18 @@ function createResultCard(report, names, parameters) {
   return card;
 }
 
+// A node without a margin is syncing, stalled or isolated, so its view of the votes says nothing about other validators.
+export function renderMargin(halt) {
+  const isKnown = halt?.margin_stake != null;
+  getElement("votes").hidden = !isKnown;
+  setText("margin", isKnown ? formatShare(halt.margin_stake, halt.total_stake) : "–");
+  if (!isKnown) return;
+  const missing = (halt.is_halted ? halt.votes.missing_operators : halt.unavailable_operators).map(
+    ({ operator, stake, validator_names: names }) => `${operator} (${formatShare(stake, halt.total_stake)}: ${names.join(", ")})`,
+  );
+  setText("missing-operators", missing.length > 0 ? `No vote seen from ${missing.join(", ")}.` : "");
+}
+
 export function renderVotes(halt, membership) {
   const votes = halt.is_halted ? halt.votes : (halt.previous_votes ?? halt.votes);
   setText("votes-title", `${votes.results.length > 1 ? "Competing results" : "Votes"} at height ${formatInteger(votes.height)}`);
@@ -75,8 +87,6 @@ export function renderVotes(halt, membership) {
   setChildren("results", cards.length > 0 ? cards : [createElement("p", "card muted", "No validator has voted for a block.")]);
 
   const formatStake = ({ stake }) => formatShare(stake, halt.total_stake);
-  const missing = votes.missing_operators.map((entry) => `${entry.operator} (${formatStake(entry)})`);
-  setText("missing-operators", missing.length > 0 ? `No vote seen from ${missing.join(", ")}.` : "");
   const listVoters = (report) => halt.implementations.filter((name) => report.stake_by_implementation[name] > 0);
   const formatResult = (report) => `${listVoters(report).join(" + ")} (${formatStake(report)})`;
   const disputes = halt.disputes.map(({ height, results }) => [formatInteger(height), results.map(formatResult).join(" against ")]);

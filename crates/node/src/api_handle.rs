@@ -20,6 +20,10 @@ impl NodeHandle for Node {
         self.get_status()
     }
 
+    fn get_status_age(&self) -> Duration {
+        self.status.read().as_ref().map_or(Duration::ZERO, |(_, time)| time.elapsed())
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let progress = self.sync_progress.lock().as_ref()?.borrow().clone();
         let phase = match progress.phase {
@@ -47,7 +51,7 @@ impl NodeHandle for Node {
     }
 
     fn get_failure(&self) -> Option<String> {
-        let stall = self.status.read().as_ref().map(|(_, time)| time.elapsed()).filter(|age| *age > STALL_TIMEOUT);
+        let stall = Some(self.get_status_age()).filter(|age| *age > STALL_TIMEOUT);
         let describe_stall = |age: Duration| format!("the replica thread has been blocked for {} s", age.as_secs());
         // The cause can name a local path, and the health endpoints need no token.
         let failure = self.failure.borrow().is_some().then(|| "the node is stopping; its log has the cause".to_owned());

@@ -14,6 +14,7 @@ mod batch_sender;
 mod chain_source;
 pub mod config;
 mod driver;
+mod duplicate_counter;
 mod fork_file;
 mod handover;
 mod inbox;

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub verified_signatures: Counter,
     pub invalid_inputs: Counter,
     pub evidence_found: Counter,
+    pub executor_failures: Counter,
     pub foreign_votes: Counter,
     pub history_conflicts: Counter,
     pub failed_rounds: Family<Label, Counter>,
@@ -61,6 +62,11 @@ impl Metrics {
             verified_signatures: register_metric(registry, "verified_signatures", "Transaction signatures checked"),
             invalid_inputs: register_metric(registry, "invalid_peer_inputs", "Invalid messages from peers"),
             evidence_found: register_metric(registry, "evidence_found", "Double proposals and double votes seen"),
+            executor_failures: register_metric(
+                registry,
+                "executor_failures",
+                "Executors that crashed, hung or did not start",
+            ),
             foreign_votes: register_metric(
                 registry,
                 "foreign_votes",

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use qledger_execution::{Worker, WorkerOptions};
 use qledger_network::Channel;
-use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, Report, Stage, StoredCertificate};
+use qledger_replica::{Boot, Effect, Event, ExecutorId, NodeState, Now, Replica, Report, Stage, StoredCertificate};
 use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
     ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed, encode,
@@ -18,6 +18,7 @@ use qledger_types::{
 use crate::batch_sealer::start_sealer;
 use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
+use crate::duplicate_counter::DuplicateCounter;
 use crate::fork_file::{read_fork, write_fork};
 use crate::logging::log_report;
 use crate::node::Node;
@@ -39,6 +40,7 @@ pub struct ReplicaSession {
     operations: RecordFile<Vec<Operation>>,
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
+    duplicates: DuplicateCounter,
     seal_requests: Sender<qledger_replica::SealRequest>,
     tip: Arc<ChainTip>,
     sync_commands: SyncCommandSender,
@@ -107,6 +109,7 @@ impl ReplicaSession {
             nonce: rand::random(),
         };
         tracing::info!(height = boot.tip.height, batch_count = boot.batches.len(), "starting the replica");
+        let duplicates = DuplicateCounter::load_stored(&ledger, &boot.batches);
         let start_time = Instant::now();
         let (replica, effects) = Replica::new(boot, read_clocks(start_time));
         let effects = node.interceptor.rewrite_initial_effects(effects);
@@ -115,6 +118,7 @@ impl ReplicaSession {
             batch_sender: BatchSender::new(&node, ledger.clone()),
             node,
             replica,
+            duplicates,
             ledger,
             local_events,
             signer,
@@ -156,6 +160,12 @@ impl ReplicaSession {
     pub fn publish_status(&mut self) {
         let mut status = self.replica.get_status(read_clocks(self.start_time));
         status.intake_capacity = status.intake_capacity.saturating_sub(self.node.inbox.count_queued_intake() as u64);
+        if status.state != NodeState::Forked
+            && self.signer.get_request_age() > Duration::from_millis(qledger_api::STALL_AGE_MS)
+        {
+            status.state = NodeState::Stalled;
+        }
+        status.duplicate_count = self.duplicates.count_duplicates();
         (self.last_status_time, self.status_interval) = (Instant::now(), MAX_STATUS_INTERVAL);
         *self.node.status.write() = Some((Arc::new(status), self.last_status_time));
     }
@@ -166,6 +176,9 @@ impl ReplicaSession {
             while let Some((_, time)) = self.commit_times.pop_front_if(|(queued, _)| *queued <= height) {
                 self.node.metrics.record_step("commit", time.elapsed());
             }
+        }
+        if matches!(event, Event::ExecutorFailed { .. }) {
+            self.node.metrics.executor_failures.inc();
         }
         let is_intake = matches!(event, Event::Intake(_));
         let effects = self.node.interceptor.step_replica(&mut self.replica, read_clocks(self.start_time), event);
@@ -213,7 +226,10 @@ impl ReplicaSession {
                 self.node.network.broadcast_message(channel, bytes);
             }
             Effect::SealBatch(request) => self.seal_requests.send(request).context("the sealer thread has ended")?,
-            Effect::StoreBatch { batch, .. } => self.ledger.store_batch(batch),
+            Effect::StoreBatch { batch, .. } => {
+                self.duplicates.add_batch(&batch);
+                self.ledger.store_batch(batch);
+            }
             Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
             Effect::SendBatches { peer, batches } => self.batch_sender.send_batches(peer, batches),
             Effect::ResubmitTransactions { batch, range } => {
@@ -262,7 +278,7 @@ impl ReplicaSession {
     }
 
     /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C26, C31).
-    fn drop_batches(&self, hashes: &[Hash], resubmit: bool) -> Result<()> {
+    fn drop_batches(&mut self, hashes: &[Hash], resubmit: bool) -> Result<()> {
         if resubmit {
             let send_event = self.build_event_sender();
             for hash in hashes {
@@ -273,6 +289,7 @@ impl ReplicaSession {
             }
         }
         self.ledger.drop_batches(hashes);
+        self.duplicates.remove_batches(hashes);
         Ok(())
     }
 
@@ -313,6 +330,10 @@ impl ReplicaSession {
         self.node.verification.cancel_finalized(&tip.registry.progress.lane_tips);
         self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
         self.node.metrics.finalized_transactions.inc_by(receipt_count as u64);
+        let lane_tips = &tip.registry.progress.lane_tips;
+        self.duplicates.retain_batches(|lane, sequence| {
+            lane_tips.get(usize::from(lane)).is_some_and(|lane_tip| sequence > lane_tip.sequence)
+        });
         (self.tip, self.status_interval) = (tip, Duration::ZERO);
         Ok(())
     }

@@ -1,15 +1,16 @@
 //! Gauges computed at each scrape, so that none can be stale.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use qledger_quorum::{Voter, compute_live_margin, evaluate_quorum};
+use qledger_api::{Assessment, NodeHandle, assess_node};
+use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_replica::{NodeState, ReplicaStatus};
-use qledger_types::Membership;
 
 use crate::metrics::{register_metric, render_registry};
 use crate::node::Node;
@@ -28,7 +29,7 @@ impl Scrape {
     ) -> impl Fn([&str; N], f64) + use<N> {
         let family: Family<Vec<(&str, String)>, FloatGauge> = register_metric(&mut self.0, name, help);
         move |values, value| {
-            family.get_or_create(&labels.into_iter().zip(values.map(String::from)).collect()).set(value);
+            family.get_or_create(&labels.into_iter().zip(values.map(escape_label)).collect()).set(value);
         }
     }
 
@@ -41,21 +42,45 @@ impl Scrape {
     }
 }
 
+/// The encoder writes label values as they are, and operators choose their own names.
+fn escape_label(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+}
+
 fn format_variant(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
 }
 
 pub fn render_status(node: &Node) -> String {
     let (mut scrape, status) = (Scrape(Registry::with_prefix("qledger")), node.get_status());
-    let current_state = status.as_ref().map_or(NodeState::Syncing, |status| status.state);
+    let assessed = status
+        .zip(node.get_ledger())
+        .map(|(status, ledger)| (assess_node(&status, node.get_status_age(), &ledger.get_head().tip), status));
+    let current_state = assessed.as_ref().map_or(NodeState::Syncing, |(assessment, _)| assessment.state);
     let set_state = scrape.add_family("state", "1 for the node's current state", ["state"]);
-    for state in [NodeState::Syncing, NodeState::Live, NodeState::Halted, NodeState::Diverged, NodeState::Forked] {
+    for state in [
+        NodeState::Syncing,
+        NodeState::Live,
+        NodeState::Halted,
+        NodeState::Diverged,
+        NodeState::Forked,
+        NodeState::Stalled,
+    ] {
         set_state([&format_variant(state)], (state == current_state).into());
     }
-    if let Some(status) = &status {
+    if let Some((assessment, status)) = &assessed {
         add_replica_gauges(&mut scrape, status);
-        add_stake_gauges(&mut scrape, status);
+        add_assessment_gauges(&mut scrape, status, assessment);
+        add_stake_gauges(&mut scrape, status, assessment);
+        let key = node.key.get_public_key();
+        let is_retired = status.membership.list_active().any(|(_, validator)| validator.former_keys.contains(&key));
+        scrape.add_gauge(
+            "validator",
+            "1 if the node's key is a validator's current or former key",
+            (status.validator.is_some() || is_retired).into(),
+        );
     }
+    add_disk_gauges(&mut scrape, &node.config.data_dir);
     if let Some(ledger) = node.get_ledger() {
         let storage = ledger.get_statistics();
         scrape.add_gauge("height", "The last durable height", ledger.get_height() as f64);
@@ -85,6 +110,40 @@ pub fn render_status(node: &Node) -> String {
     render_registry(&scrape.0)
 }
 
+fn add_disk_gauges(scrape: &mut Scrape, data_directory: &Path) {
+    let Ok(usage) = rustix::fs::statvfs(data_directory) else { return };
+    let convert_to_bytes = |block_count: u64| block_count as f64 * usage.f_frsize as f64;
+    scrape.add_gauge("disk_available_bytes", "Free space for data_dir", convert_to_bytes(usage.f_bavail));
+    scrape.add_gauge("disk_size_bytes", "The size of data_dir's file system", convert_to_bytes(usage.f_blocks));
+}
+
+/// A gauge whose value the node cannot know is absent.
+fn add_assessment_gauges(scrape: &mut Scrape, status: &ReplicaStatus, assessment: &Assessment) {
+    let age_seconds = assessment.finality_age_ms as f64 / 1e3;
+    scrape.add_gauge("finality_age_seconds", "Time since the last block", age_seconds);
+    scrape.add_gauge("pending_transactions", "Distinct unfinalized transactions", assessment.pending_count as f64);
+    scrape.add_gauge("isolated", "1 while the node reaches too few validators", assessment.is_isolated.into());
+    scrape.add_gauge("voting", "1 while the node votes", assessment.is_voting.into());
+    if assessment.can_observe_network() || status.network_height > status.finalized_height {
+        let halt_seconds = if assessment.is_halted { age_seconds } else { 0.0 };
+        scrape.add_gauge("halt_seconds", "The duration of the network's halt, or 0", halt_seconds);
+    }
+    let is_live = assessment.state == NodeState::Live && status.finalized_height > 0;
+    if let Some(latency_ms) = assessment.finality_latency_ms.filter(|_| is_live) {
+        let help = "The local time of the last block's finality, less the block's time";
+        scrape.add_gauge("clock_offset_seconds", help, latency_ms as f64 / 1e3);
+    }
+    if assessment.can_observe_network() {
+        let margin = assessment.margin_stake as f64 / assessment.membership.sum_stake() as f64;
+        scrape.add_gauge("quorum_margin_ratio", "Share of stake whose further loss halts finality", margin);
+    }
+    let help = "1 for each validator that is disconnected, diverged or silent";
+    let set_unavailable = scrape.add_family("unavailable_validator", help, ["validator", "operator"]);
+    for validator in assessment.list_unavailable_validators().filter_map(|id| assessment.membership.get_active(id)) {
+        set_unavailable([&validator.name, &validator.operator], 1.0);
+    }
+}
+
 fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
     let dispute_height = status.disputes.iter().map(|summary| summary.height).max().unwrap_or(0);
     // A block also stays without a quorum when an implementation is offline, which is no dispute between executors.
@@ -96,7 +155,6 @@ fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
         status.fork_height.unwrap_or(0) as f64,
     );
     scrape.add_gauge("round", "The round at the height being decided", status.round.into());
-    scrape.add_gauge("finality_age_seconds", "Time since the last block", status.finality_age_ms as f64 / 1e3);
     scrape.add_gauge("backlog_transactions", "Unfinalized transactions in all lanes", status.backlog_count as f64);
     scrape.add_gauge("intake_capacity", "Transactions that this node still accepts", status.intake_capacity as f64);
     scrape.add_gauge("abstaining", "1 while the validator must not sign", status.is_abstaining.into());
@@ -110,19 +168,11 @@ fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
     }
 }
 
-fn add_stake_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
-    // Swaps count from when they are seen in votes, as in the quorum rule.
-    let mut membership = Membership::clone(&status.membership);
-    for declaration in &status.declarations {
-        if let Some(validator) = membership.validators.get_mut(usize::from(declaration.validator)) {
-            validator.entry.implementation = declaration.implementation;
-        }
-    }
+fn add_stake_gauges(scrape: &mut Scrape, status: &ReplicaStatus, assessment: &Assessment) {
+    let membership = &assessment.membership;
     let diverged_ids: BTreeSet<_> = status.diverged_validators.iter().copied().collect();
-    let reachable_ids: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
-    let available_ids = &reachable_ids - &diverged_ids;
-    let evaluate = |ids: &BTreeSet<_>| evaluate_quorum(&membership, ids.iter().copied().map(Voter::assume_best_case));
-    let (available, diverged) = (evaluate(&available_ids), evaluate(&diverged_ids));
+    let evaluate = |ids: &BTreeSet<_>| evaluate_quorum(membership, ids.iter().copied().map(Voter::assume_best_case));
+    let (available, diverged) = (evaluate(&assessment.available_validators), evaluate(&diverged_ids));
     let last_votes = status.previous_votes.as_ref().and_then(|summary| summary.results.first());
     let set_stake = scrape.add_family("stake_ratio", "Share of all stake", ["implementation", "kind"]);
     let total_stake = available.total_stake as f64;
@@ -136,6 +186,4 @@ fn add_stake_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
             set_stake([name, kind], stake as f64 / total_stake);
         }
     }
-    let margin = compute_live_margin(&membership, available_ids) as f64 / total_stake;
-    scrape.add_gauge("quorum_margin_ratio", "Share of stake whose further loss halts finality", margin);
 }

@@ -5,10 +5,11 @@ mod collectors;
 mod inbound;
 mod reports;
 mod subscribers;
+mod vote_history;
 mod vote_queue;
 mod vote_routing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qledger_consensus::{Environment, Instruction, Role, RoundMachine, Timeouts, VoteKeeper};
@@ -27,7 +28,7 @@ use self::vote_queue::VoteQueue;
 use self::vote_routing::VoteRouting;
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
-use crate::{InvalidInput, Report, Stage, Timer, VoteSummary};
+use crate::{InvalidInput, Report, Stage, Timer};
 
 /// A round that lasts this long repeats this node's messages at this interval.
 const REPEAT_INTERVAL_MS: u64 = 1500;
@@ -87,8 +88,7 @@ pub(crate) struct Consensus {
     is_stopping: bool,
     /// The last finalized height. A wrong result often arrives after finality, and must still be reported.
     previous_votes: Option<VoteKeeper>,
-    /// The heights before `previous_votes` that had conflicting results, latest first.
-    conflicts: VecDeque<VoteSummary>,
+    history: vote_history::VoteHistory,
 }
 
 impl Consensus {
@@ -116,7 +116,7 @@ impl Consensus {
             is_parent_early: false,
             is_stopping: false,
             previous_votes: None,
-            conflicts: VecDeque::new(),
+            history: Default::default(),
         }
     }
 
@@ -188,6 +188,7 @@ impl Consensus {
         self.verify_all_queued_votes(context);
         self.routing.leave_round(outbox);
         let (round, support) = (self.get_round(), self.evaluate_own_prevote(context));
+        self.archive_round();
         let is_deadlocked = self.machine.enter_round(&mut self.votes, environment, certificate);
         outbox.push_report(Report::RoundFailed { height: context.get_height(), round, is_deadlocked });
         self.start_round(context, outbox);

@@ -53,6 +53,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         executors: execution.list_statuses(),
         connected_validators: collect_sorted(context.peers.list_validators().map(|(_, id, _)| id)),
         diverged_validators: collect_sorted(diverged.chain(own_id)),
+        silent_validators: consensus.list_silent_validators(),
+        duplicate_count: 0,
         declarations: evidence.list_declarations().collect(),
         backlog_count: mempool.get_backlog_count(),
         intake_capacity: mempool.compute_intake_capacity(context),

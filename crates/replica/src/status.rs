@@ -66,10 +66,14 @@ pub struct ReplicaStatus {
     pub executors: Vec<ExecutorStatus>,
     pub connected_validators: Vec<ValidatorId>,
     pub diverged_validators: Vec<ValidatorId>,
+    /// Validators with no prevote at the last ten heights, nor since.
+    pub silent_validators: Vec<ValidatorId>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
     /// Unfinalized transactions over all lanes.
     pub backlog_count: u64,
+    /// The extra copies in `backlog_count`. The node sets it, because the replica holds only batch headers.
+    pub duplicate_count: u64,
     /// How many more transactions this node's lane accepts. Refuse submissions beyond it.
     pub intake_capacity: u64,
     /// The height being decided.

@@ -47,6 +47,17 @@ pub struct Status {
     /// block that it finalized before it started. Null while a later block is being stored.
     pub finality_latency_ms: Option<u64>,
     pub membership_epoch: u64,
+    /// The version of the execution rules for the next block.
+    #[serde(default)]
+    pub rule_version: u16,
+    /// The sum of all balances and holds. Null under rule version 1, and while the node has no state.
+    pub supply: Option<crate::Amount>,
+    /// The node gets no blocks, and reaches too few validators to know whether the network makes any.
+    #[serde(default)]
+    pub is_isolated: bool,
+    /// Whether this node is a validator that is caught up, not diverged, and voted at one of the last ten heights.
+    #[serde(default)]
+    pub is_voting: bool,
     /// Null for an observer.
     pub validator: Option<ValidatorId>,
     /// The primary implementation, after any swap.
@@ -55,8 +66,11 @@ pub struct Status {
     pub executors: Vec<ExecutorView>,
     pub connected_validator_count: usize,
     pub diverged_validators: Vec<ValidatorId>,
-    /// Unfinalized transactions over all lanes.
+    /// Unfinalized transactions over all lanes, with each copy of a resent one.
     pub backlog_count: u64,
+    /// Distinct unfinalized transactions. Above a backlog of 65,536 the copies are estimated from a sample.
+    #[serde(default)]
+    pub pending_count: u64,
     /// How many more transactions this node accepts.
     pub intake_capacity: u64,
     /// How many disputes `/v1/halt` lists.
@@ -81,11 +95,14 @@ pub struct ResultReport {
     pub evaluation: Evaluation,
 }
 
-/// An operator's validators that have no prevote for any block.
+/// Those of an operator's validators that are missing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MissingOperator {
     pub operator: String,
     pub validators: Vec<ValidatorId>,
+    /// In the order of `validators`.
+    #[serde(default)]
+    pub validator_names: Vec<String>,
     pub stake: u64,
 }
 
@@ -114,8 +131,11 @@ pub enum HaltCause {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HaltReport {
     pub state: NodeState,
-    /// Also true on a `diverged` node while no block is finalized.
+    /// Also true on a `diverged` node while no block is finalized. False on a `stalled` or isolated node.
     pub is_halted: bool,
+    /// As in the status.
+    #[serde(default)]
+    pub is_isolated: bool,
     /// Null unless halted.
     pub cause: Option<HaltCause>,
     /// The last finalized height.
@@ -123,7 +143,15 @@ pub struct HaltReport {
     pub round: Round,
     pub finality_age_ms: u64,
     pub backlog_count: u64,
+    /// As in the status.
+    #[serde(default)]
+    pub pending_count: u64,
     pub total_stake: u64,
+    /// The least stake whose further loss halts finality. Null on a node that is syncing, stalled or isolated.
+    pub margin_stake: Option<u64>,
+    /// Validators that are disconnected, diverged, or without a vote for ten heights, by descending stake.
+    #[serde(default)]
+    pub unavailable_operators: Vec<MissingOperator>,
     /// The names, indexed by implementation id.
     pub implementations: Vec<String>,
     /// The height being decided.

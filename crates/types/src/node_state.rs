@@ -15,6 +15,8 @@ pub enum NodeState {
     Diverged,
     /// The node holds a certificate that conflicts with its own chain. It neither votes nor answers clients.
     Forked,
+    /// For 5 s the replica thread or the signer has been blocked, or the disk has not stored a finalized block.
+    Stalled,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,16 +1,16 @@
 //! The node's own state. These endpoints also answer while it syncs.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use qledger_replica::{NodeState, ReplicaStatus};
-use qledger_schema::{ErrorCode, ExecutorView, HaltReport, Health, Status};
+use qledger_schema::{Amount, ErrorCode, ExecutorView, HaltReport, Health, Status};
 use qledger_types::{ChainTip, Height, ImplementationId};
 
+use crate::assessment::{Assessment, assess_node};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Query, ReadQuery};
@@ -22,6 +22,8 @@ struct Snapshot {
     state: NodeState,
     tip: Arc<ChainTip>,
     replica: Option<Arc<ReplicaStatus>>,
+    /// `Some` if `replica` is.
+    assessment: Option<Assessment>,
 }
 
 fn take_snapshot(context: &Context) -> Snapshot {
@@ -31,8 +33,12 @@ fn take_snapshot(context: &Context) -> Snapshot {
         status.fork_height.is_some()
             || context.get_caught_up_height(status).zip(tip.as_ref()).is_some_and(|(height, tip)| tip.height >= height)
     });
-    let state = ready_replica.map_or(NodeState::Syncing, |status| status.state);
-    Snapshot { state, tip: tip.unwrap_or_else(|| Arc::new(context.genesis.build_tip())), replica }
+    let is_ready = ready_replica.is_some();
+    let tip = tip.unwrap_or_else(|| Arc::new(context.genesis.build_tip()));
+    let assessment = replica.as_ref().map(|status| assess_node(status, context.node.get_status_age(), &tip));
+    let state = assessment.as_ref().map(|assessment| assessment.state);
+    let state = state.filter(|_| is_ready).unwrap_or(NodeState::Syncing);
+    Snapshot { state, tip, replica, assessment }
 }
 
 async fn wait_for_snapshot(context: &Context, min_height: Height) -> ApiResult<Snapshot> {
@@ -48,8 +54,10 @@ pub async fn get_status(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<Status>> {
-    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
-    let replica = replica.as_deref();
+    let Snapshot { state, tip, replica, assessment } =
+        wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
+    let (replica, assessment) = (replica.as_deref(), assessment.as_ref());
+    let rule_version = tip.registry.membership.get_rule_version();
     let membership = replica.map_or(&tip.registry.membership, |status| &status.membership);
     let get_name = |id: ImplementationId| membership.implementations.get(usize::from(id)).cloned();
     let executors = replica.iter().flat_map(|status| &status.executors).map(|executor| ExecutorView {
@@ -71,11 +79,18 @@ pub async fn get_status(
         block_time_ms: tip.time_ms,
         network_height: replica.map_or(sync_height, |status| status.network_height).max(tip.height),
         round: replica.map_or(0, |status| status.round),
-        finality_age_ms: replica.map_or(0, |status| status.finality_age_ms),
-        finality_latency_ms: replica.filter(|status| status.finalized_height == tip.height).and_then(|status| {
-            let now_ms = u64::try_from(UNIX_EPOCH.elapsed().ok()?.as_millis()).ok()?;
-            Some(now_ms.saturating_sub(status.finality_age_ms).saturating_sub(tip.time_ms))
-        }),
+        finality_age_ms: assessment.map_or(0, |assessment| assessment.finality_age_ms),
+        finality_latency_ms: assessment
+            .and_then(|assessment| Some(assessment.finality_latency_ms?.max(0).unsigned_abs())),
+        rule_version,
+        supply: context
+            .node
+            .get_ledger()
+            .and_then(|ledger| ledger.get_state().get_summary().auxiliary)
+            .map(|auxiliary| Amount(auxiliary.supply)),
+        is_isolated: assessment.is_some_and(|assessment| assessment.is_isolated),
+        is_voting: assessment.is_some_and(|assessment| assessment.is_voting),
+        pending_count: assessment.map_or(0, |assessment| assessment.pending_count),
         membership_epoch: tip.registry.membership.epoch,
         validator: replica.and_then(|status| status.validator),
         implementation: replica.and_then(|status| get_name(status.implementation?)),
@@ -97,9 +112,12 @@ pub async fn get_halt(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<HaltReport>> {
-    let Snapshot { state, tip, replica } = wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
-    let replica = replica.ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
-    Ok(Json(build_halt_report(&replica, state, tip.height)))
+    let Snapshot { state, tip, replica, assessment } =
+        wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
+    let (replica, assessment) = replica
+        .zip(assessment)
+        .ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
+    Ok(Json(build_halt_report(&replica, &assessment, state, tip.height)))
 }
 
 /// Get Prometheus metrics
@@ -134,12 +152,15 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
 
 /// Check that the node should get member traffic
 ///
-/// It fails while the node syncs or is partitioned. A halted or diverged node still serves reads and takes submissions.
+/// It fails while the node syncs, is stalled or is partitioned. A halted or diverged node still serves reads and takes submissions.
 #[utoipa::path(get, path = "/health/ready", security(()),
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
     match check_health(&context)? {
         _ if context.node.get_ledger().is_some_and(|ledger| ledger.is_state_damaged()) => Err(ApiError::from_damage()),
+        Health { state: NodeState::Stalled, height } => {
+            Err(ApiError::new(ErrorCode::Unhealthy, format!("the node is stalled at height {height}; check its disk")))
+        }
         Health { state: NodeState::Syncing, height } => {
             Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}")))
         }

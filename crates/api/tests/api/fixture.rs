@@ -60,6 +60,10 @@ impl NodeHandle for TestNode {
         Some(Arc::clone(&self.status.lock()))
     }
 
+    fn get_status_age(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         None
     }
@@ -168,6 +172,8 @@ impl TestNode {
             executors: Vec::new(),
             connected_validators: vec![1, 2, 3],
             diverged_validators: Vec::new(),
+            silent_validators: Vec::new(),
+            duplicate_count: 0,
             declarations: Vec::new(),
             backlog_count: 0,
             intake_capacity: 100_000_000,

@@ -119,12 +119,18 @@ fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<BTreeSet
     let client = network.build_client(TIMEOUT)?;
     run_async(async {
         let membership = Membership::clone(&*client.get_membership().await?);
-        Ok((membership, Some(list_voters(client.get_halt_report().await?))))
+        let voters = list_voters(&membership, client.get_halt_report().await?);
+        Ok((membership, Some(voters)))
     })
 }
 
-/// The validators behind the leading result of the last block, or during a halt, of the undecided one.
-fn list_voters(report: HaltReport) -> BTreeSet<ValidatorId> {
+/// The available validators. During a halt, or from a node that cannot tell, those behind the leading result.
+fn list_voters(membership: &Membership, report: HaltReport) -> BTreeSet<ValidatorId> {
+    if !report.is_halted && report.margin_stake.is_some() {
+        let is_available =
+            |id: &ValidatorId| report.unavailable_operators.iter().all(|operator| !operator.validators.contains(id));
+        return membership.list_active().map(|(id, _)| id).filter(is_available).collect();
+    }
     let summaries = report.previous_votes.filter(|_| !report.is_halted).into_iter().chain([report.votes]);
     let leading = summaries.filter_map(|votes| votes.results.into_iter().find(|support| support.result.is_some()));
     leading.flat_map(|support| support.validators).collect()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use qledger_client::{ClientError, ConnectionOptions, RawClient};
-use qledger_schema::{HaltCause, HaltReport, NodeState, Status, VoteReport};
+use qledger_schema::{HaltCause, HaltReport, MissingOperator, NodeState, Status, VoteReport};
 use serde_json::json;
 
 use crate::connection::{NetworkArguments, run_async};
@@ -37,7 +37,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         }
         let answers = nodes.iter().zip(&statuses).filter_map(|(node, status)| Some((node, status.as_ref().ok()?)));
         let best = answers.max_by_key(|(_, status)| {
-            (status.state != NodeState::Syncing, status.height, status.connected_validator_count)
+            (
+                !status.is_isolated && status.state != NodeState::Stalled,
+                status.state != NodeState::Syncing,
+                status.height,
+                status.connected_validator_count,
+            )
         });
         let halt = match best {
             Some((node, _)) => node.get_halt().await.ok(),
@@ -62,7 +67,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
 
 fn print_nodes(nodes: &[RawClient], statuses: &[Result<Status, ClientError>]) {
     let width = nodes.iter().map(|node| node.get_url().len()).max().unwrap_or(0);
-    print_line!("{:width$}  validator  executor  state       height  state root  peers   backlog", "node");
+    print_line!("{:width$}  validator  executor  state       height  state root  peers   pending", "node");
     for (node, status) in nodes.iter().zip(statuses) {
         let url = node.get_url();
         let status = match status {
@@ -76,14 +81,16 @@ fn print_nodes(nodes: &[RawClient], statuses: &[Result<Status, ClientError>]) {
             "{url:width$}  {:<9}  {:<8}  {:<8}  {:>8}  {:.10}  {:>5}  {:>8}",
             status.validator.map_or("observer".into(), |id| id.to_string()),
             status.implementation.as_deref().unwrap_or("-"),
-            format_variant(&status.state),
+            if status.is_isolated { "isolated".into() } else { format_variant(&status.state) },
             status.height,
             status.state_root,
             status.connected_validator_count,
-            status.backlog_count,
+            status.pending_count,
         );
         if status.is_abstaining {
             print_line!("  abstains, because its signing record is missing or old");
+        } else if status.validator.is_some() && status.state == NodeState::Live && !status.is_voting {
+            print_line!("  has not voted for ten blocks; check its executors, signer and clock");
         }
         if let Some(sync) = &status.sync {
             let (completed, total) = (sync.completed_chunk_count, sync.total_chunk_count);
@@ -106,13 +113,24 @@ fn print_halt_report(report: &HaltReport) {
             Some(HaltCause::MissingVotes) | None => "too few validators vote",
         };
         print_line!("\nHALTED after block {} for {age_s:.0} s: {cause}.", report.height);
-        print_line!("Nothing is being confirmed. {} transactions are pending.", report.backlog_count);
+        print_line!("Nothing is being confirmed. {} transactions are pending.", report.pending_count);
         print_line!("\nPrevotes for block {}, now in round {}:", report.votes.height, report.round);
         print_votes(&report.votes, report.total_stake);
         print_line!("\nTo restore finality:");
         report.remedies.iter().for_each(|remedy| print_line!("  - {remedy}"));
+    } else if report.is_isolated {
+        print_line!("\nThe node reaches too few validators to know the network's state. Check its connections.");
+    } else if report.state == NodeState::Stalled {
+        print_line!("\nThe node is stalled, and does not know the network's state. Check its disk and signer.");
     } else if report.height > 0 && report.state != NodeState::Syncing {
         print_line!("\nBlock {} was finalized {age_s:.1} s ago.", report.height);
+    }
+    if let Some(margin_stake) = report.margin_stake.filter(|_| !report.is_halted) {
+        print_line!(
+            "Halt margin: the loss of {} more stake halts finality.",
+            format_share(margin_stake, report.total_stake)
+        );
+        print_missing_operators(&report.unavailable_operators, report.total_stake);
     }
     if !report.declarations.is_empty() {
         print_line!("\n{} swaps are declared in votes, and not yet recorded on chain.", report.declarations.len());
@@ -137,11 +155,15 @@ fn print_votes(votes: &VoteReport, total_stake: u64) {
         print_line!("          from {}", shares.join(", "));
         support.shortfalls.iter().for_each(|shortfall| print_line!("          {shortfall}"));
     }
-    for missing in votes.missing_operators.iter().take(MAX_LISTED_OPERATORS) {
+    print_missing_operators(&votes.missing_operators, total_stake);
+}
+
+fn print_missing_operators(operators: &[MissingOperator], total_stake: u64) {
+    for missing in operators.iter().take(MAX_LISTED_OPERATORS) {
         let share = format_share(missing.stake, total_stake);
-        print_line!("  {share:>6}  no vote from {} (validators {:?})", missing.operator, missing.validators);
+        print_line!("  {share:>6}  no vote from {} ({})", missing.operator, missing.validator_names.join(", "));
     }
-    if let Some(omitted_count @ 1..) = votes.missing_operators.len().checked_sub(MAX_LISTED_OPERATORS) {
+    if let Some(omitted_count @ 1..) = operators.len().checked_sub(MAX_LISTED_OPERATORS) {
         print_line!("          and from {omitted_count} more operators, which --json lists");
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
@@ -37,6 +38,7 @@ struct Queue {
     /// False from a reset until the next [`Request::Start`].
     is_started: bool,
     is_stopped: bool,
+    job_start_time: Option<Instant>,
 }
 
 impl Queue {
@@ -55,7 +57,9 @@ struct SharedQueue {
 impl SharedQueue {
     fn wait_for_job(&self) -> Job {
         let mut queue = self.queue.lock();
+        queue.job_start_time = None;
         self.change.wait_while(&mut queue, |queue| queue.jobs.is_empty() && !queue.is_stopped);
+        queue.job_start_time = Some(Instant::now());
         queue.jobs.pop_front().filter(|_| !queue.is_stopped).unwrap_or(Job::Stop)
     }
 }
@@ -98,6 +102,11 @@ impl SignerThread {
             }
         })?;
         Ok(Self { shared, thread: Some(thread) })
+    }
+
+    /// How long the current request has taken, or zero.
+    pub fn get_request_age(&self) -> Duration {
+        self.shared.queue.lock().job_start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Never blocks. A full queue is discarded, which causes a [`SignerEvent::Reset`].

@@ -4,13 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_consensus::VoteKeeper;
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_types::{Choice, Vote};
+use qledger_types::{Choice, ValidatorId, Vote};
 
 use super::Consensus;
 use crate::{ResultSupport, VoteSummary};
-
-/// The number of finalized heights with conflicting results that are reported.
-const MAX_CONFLICT_COUNT: usize = 16;
 
 impl Consensus {
     pub fn summarize_current_votes(&self) -> VoteSummary {
@@ -24,13 +21,29 @@ impl Consensus {
     /// The finalized heights at which prevotes had different results for one block, latest first.
     pub fn list_conflicts(&self) -> Vec<VoteSummary> {
         let previous = self.previous_votes.as_ref().and_then(summarize_conflict);
-        previous.into_iter().chain(self.conflicts.iter().cloned()).take(MAX_CONFLICT_COUNT).collect()
+        self.history.list_conflicts(self.votes.get_height(), previous)
+    }
+
+    pub fn list_silent_validators(&self) -> Vec<ValidatorId> {
+        let mut silent: BTreeSet<_> = self.history.list_silent_validators().collect();
+        for vote in self.previous_votes.iter().chain([&self.votes]).flat_map(VoteKeeper::list_reported_prevotes) {
+            silent.remove(&vote.validator);
+        }
+        silent.into_iter().collect()
+    }
+
+    pub(super) fn archive_round(&mut self) {
+        if let Some(conflict) = summarize_conflict(&self.votes) {
+            self.history.record_conflict(conflict);
+        }
     }
 
     pub(super) fn archive_votes(&mut self, finished: VoteKeeper) {
+        if let Some(votes) = self.summarize_previous_votes() {
+            self.history.record_voters(&votes);
+        }
         if let Some(conflict) = self.previous_votes.replace(finished).as_ref().and_then(summarize_conflict) {
-            self.conflicts.push_front(conflict);
-            self.conflicts.truncate(MAX_CONFLICT_COUNT);
+            self.history.record_conflict(conflict);
         }
     }
 }

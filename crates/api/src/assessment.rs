@@ -1,0 +1,103 @@
+//! What a replica's snapshot shows about the node and the network. The status, the halt report and the metrics share it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use qledger_quorum::{compute_live_margin, is_at_least_one_third};
+use qledger_replica::{NodeState, ReplicaStatus};
+use qledger_types::{ChainTip, Membership, ValidatorId};
+
+/// For a node whose own state, `diverged` or `syncing`, hides whether the chain advances.
+const HALT_INTERVAL_COUNT: u64 = 5;
+/// A running replica publishes four snapshots a second, and a working disk stores a block in milliseconds.
+pub const STALL_AGE_MS: u64 = 5000;
+
+pub struct Assessment {
+    pub state: NodeState,
+    /// The node reaches too few validators to tell a halt from its own disconnection.
+    pub is_isolated: bool,
+    /// The network finalizes nothing. False on a stalled or isolated node, which cannot know.
+    pub is_halted: bool,
+    pub is_voting: bool,
+    /// Distinct unfinalized transactions.
+    pub pending_count: u64,
+    /// As of now, not of the snapshot.
+    pub finality_age_ms: u64,
+    /// From the last block's time to its finality on this node's clock, so negative if that clock is behind.
+    pub finality_latency_ms: Option<i64>,
+    /// With the swaps seen in votes, as in the quorum rule.
+    pub membership: Membership,
+    /// The validators that are connected, not diverged and not silent.
+    pub available_validators: BTreeSet<ValidatorId>,
+    /// The least available stake whose loss halts finality.
+    pub margin_stake: u64,
+}
+
+/// `durable_tip` is the ledger's, and `status_age` the time since the replica published `status`.
+pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &ChainTip) -> Assessment {
+    let status_age_ms = status_age.as_millis() as u64;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let observed_age_ms = status.finality_age_ms + status_age_ms;
+    let is_durable = status.finalized_height <= durable_tip.height;
+    let is_forked = status.state == NodeState::Forked;
+    let blocked_ms = if is_durable { status_age_ms } else { observed_age_ms };
+    let is_stalled = status.state == NodeState::Stalled || (!is_forked && blocked_ms > STALL_AGE_MS);
+
+    let membership = apply_declarations(status);
+    let reachable: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
+    let has_no_peer = status.connected_validators.is_empty() && membership.list_active().count() > reachable.len();
+    let reachable_stake = membership.sum_validator_stakes(reachable.iter().copied());
+    let is_overdue = status.state == NodeState::Halted
+        || (status.state != NodeState::Live
+            && observed_age_ms > HALT_INTERVAL_COUNT * u64::from(membership.parameters.block_interval_ms));
+    let has_stopped = is_overdue && !is_stalled && !is_forked && status.network_height <= status.finalized_height;
+    let is_isolated = has_stopped && (has_no_peer || !is_at_least_one_third(reachable_stake, membership.sum_stake()));
+    let is_halted = is_forked || (has_stopped && !is_isolated);
+
+    let mut available_validators = reachable;
+    for id in status.diverged_validators.iter().chain(&status.silent_validators) {
+        available_validators.remove(id);
+    }
+    // A node that starts during a halt may not catch up, and has observed only the time since its start.
+    let has_started_in_halt = is_halted && !status.is_caught_up && durable_tip.height > 0;
+    let block_age_ms = if has_started_in_halt { now_ms.saturating_sub(durable_tip.time_ms) } else { 0 };
+    let state = if is_stalled { NodeState::Stalled } else { status.state };
+    Assessment {
+        state,
+        is_voting: matches!(state, NodeState::Live | NodeState::Halted)
+            && !status.is_abstaining
+            && status.validator.is_some_and(|id| available_validators.contains(&id)),
+        pending_count: status.backlog_count.saturating_sub(status.duplicate_count),
+        is_isolated,
+        is_halted,
+        finality_age_ms: observed_age_ms.max(block_age_ms),
+        finality_latency_ms: (now_ms.saturating_sub(observed_age_ms).checked_signed_diff(durable_tip.time_ms))
+            .filter(|_| status.finalized_height == durable_tip.height),
+        margin_stake: if is_halted { 0 } else { compute_live_margin(&membership, available_validators.clone()) },
+        membership,
+        available_validators,
+    }
+}
+
+impl Assessment {
+    /// Whether the node's view of other validators says something about them, and not only about itself.
+    pub fn can_observe_network(&self) -> bool {
+        self.is_halted || (!self.is_isolated && matches!(self.state, NodeState::Live | NodeState::Diverged))
+    }
+
+    /// Empty unless the node can observe the network.
+    pub fn list_unavailable_validators(&self) -> impl Iterator<Item = ValidatorId> {
+        let ids = self.membership.list_active().map(|(id, _)| id);
+        ids.filter(|id| self.can_observe_network() && !self.available_validators.contains(id))
+    }
+}
+
+fn apply_declarations(status: &ReplicaStatus) -> Membership {
+    let mut membership = Membership::clone(&status.membership);
+    for declaration in &status.declarations {
+        if let Some(validator) = membership.validators.get_mut(usize::from(declaration.validator)) {
+            validator.entry.implementation = declaration.implementation;
+        }
+    }
+    membership
+}
