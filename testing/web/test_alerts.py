@@ -116,7 +116,8 @@ def test_restart_does_not_clear_the_halt_alert(devnet: Devnet, prometheus: Prome
 
 
 def test_killed_executor_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
-    child_ids = subprocess.check_output(["pgrep", "--parent", str(read_node_entry(devnet, 3)["pid"])]).split()
+    children_paths = Path(f"/proc/{read_node_entry(devnet, 3)['pid']}/task").glob("*/children")
+    child_ids = [child_id for path in children_paths for child_id in path.read_text().split()]
     os.kill(int(child_ids[0]), signal.SIGKILL)
     prometheus.wait_for_alert("QledgerExecutorFailed", 3)
 
@@ -126,9 +127,8 @@ def test_validator_with_a_retired_key_raises_an_alert(devnet: Devnet, prometheus
     subprocess.run([program, "key", "generate", key_path], check=True)
     keys = [f"--validator-key={key_path}", f"--operator-key={devnet.directory / 'operators/3.key'}"]
     run_command(devnet, "membership", "rotate", "3", *keys, f"--output={rotation_path}")
-    run_command(
-        devnet, "membership", "submit", f"--config={devnet.directory / 'nodes/1/node.toml'}", str(rotation_path)
-    )
+    config_path = devnet.directory / "nodes/1/node.toml"
+    subprocess.run([program, "membership", "submit", "--config", config_path, rotation_path], check=True)
     prometheus.wait_for_series(
         'ALERTS{alertname="QledgerNotVoting",instance="3"} and on (instance) qledger_state{state="syncing"} == 0'
     )

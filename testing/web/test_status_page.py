@@ -101,8 +101,8 @@ def test_evidence_is_text_and_request_failure_is_shown(page: Page, devnet: Devne
     def abort_request(route: Route) -> None:
         route.abort()
 
-    page.route("**/v1/membership", lambda route: route.fulfill(json=membership))
-    page.route("**/v1/evidence", lambda route: route.fulfill(json={"evidence": [entry]}))
+    page.route("**/v1/membership*", lambda route: route.fulfill(json=membership))
+    page.route("**/v1/evidence*", lambda route: route.fulfill(json={"evidence": [entry]}))
     page.goto(devnet.urls[0])
     expect(page.locator("#evidence")).to_contain_text(f"({MARKUP})double proposal at height 7, round 2block 9")
     expect(page.locator("#evidence img")).to_have_count(0)

@@ -18,6 +18,8 @@ export async function fetchJson(path) {
   return body;
 }
 
+export const sleepFor = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
 export const getElement = (id) => document.getElementById(id);
 
 // `content` is an array of elements, or text. Text enters the document only here and in `setText`.
@@ -42,9 +44,12 @@ export function setChildren(id, children) {
 
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createElement("p", "muted", emptyText);
-  const createRow = (tag, cells) => createElement("tr", "", cells.map((cell) => createElement(tag, INTEGER_PATTERN.test(cell) ? "number" : "", cell)));
-  const table = createElement("table", "", [createRow("th", columns), ...rows.map((row) => createRow("td", row))]);
-  return createElement("div", "scrollable", [table]);
+  const createRow = (tag, cells) => createElement("tr", "", cells.map((content, index) => {
+    const cell = createElement(tag, INTEGER_PATTERN.test(content) ? "number" : "", content);
+    cell.dataset.column = columns[index];
+    return cell;
+  }));
+  return createElement("table", "", [createRow("th", columns), ...rows.map((row) => createRow("td", row))]);
 }
 
 // Amounts are decimal strings that may exceed 2^53.

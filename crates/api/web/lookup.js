@@ -1,6 +1,6 @@
 // Look-up of an account, a transaction, a payment or a block. The shown result is kept current.
 
-import { createElement, createTable, fetchJson, formatInteger, getElement, setChildren } from "./common.js";
+import { createElement, createTable, fetchJson, formatInteger, getElement, setChildren, sleepFor } from "./common.js";
 
 const RECENT_ENTRY_COUNT = 8;
 const REFRESH_INTERVAL_MS = 1000;
@@ -33,7 +33,7 @@ async function lookUpAccount(id) {
   const formatEntry = (entry) => [
     entry.entry,
     formatInteger(entry.height),
-    [createElement("span", "kind", entry.kind)],
+    entry.kind,
     entry.counterparty ?? "",
     (entry.direction === "debit" ? "−" : "+") + formatInteger(entry.amount),
     formatInteger(entry.balance),
@@ -131,7 +131,7 @@ export function installLookup() {
         const elements = await lookUpText(text).catch((error) => [createElement("p", "notice bad", error.message)]);
         if (request === latestRequest) setChildren("lookup-result", elements);
       }
-      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+      await sleepFor(REFRESH_INTERVAL_MS);
     }
   });
 }

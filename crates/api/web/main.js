@@ -1,7 +1,7 @@
 // Polls the node, and renders its state, key figures and evidence.
 
 import {
-  createElement, createTable, fetchJson, formatDuration, formatInteger, getElement, setChildren, setText, setToken,
+  createElement, createTable, fetchJson, formatDuration, formatInteger, getElement, setChildren, setText, setToken, sleepFor,
 } from "./common.js";
 import { installLookup } from "./lookup.js";
 import { renderNotice } from "./notice.js";
@@ -9,6 +9,7 @@ import { renderMargin, renderVotes } from "./votes.js";
 
 const POLL_INTERVAL_MS = 700;
 const ANSWER_TIMEOUT_MS = 1500;
+const HISTORY_WAIT_MS = 200;
 const CHART_BLOCK_COUNT = 30;
 const AVERAGED_BLOCK_COUNT = 10;
 const STATE_CLASSES = { live: "good", halted: "bad", forked: "bad", stalled: "bad", diverged: "warning", syncing: "warning" };
@@ -52,7 +53,7 @@ function renderMetrics(status, isHalted) {
   setText("intake", `capacity for ${formatInteger(status.intake_capacity)} more`);
 
   const samples = [];
-  for (let height = status.height; blocks.get(height) && blocks.get(height - 1); height--) {
+  for (let height = Math.max(0, ...blocks.keys()); blocks.get(height) && blocks.get(height - 1); height--) {
     const { receiptCount, timeMs } = blocks.get(height);
     samples.unshift({ receiptCount, intervalMs: timeMs - blocks.get(height - 1).timeMs });
   }
@@ -104,7 +105,7 @@ async function fetchHaltReport() {
   }
 }
 
-// These reads are local, so that they also work on an isolated node. The state is shown without waiting for them.
+// These reads are local, so that they also work on an isolated node.
 async function loadHistory(status) {
   if (isLoadingHistory) return;
   isLoadingHistory = true;
@@ -122,7 +123,7 @@ async function loadHistory(status) {
 async function refreshPage() {
   const [status, halt] = await Promise.all([fetchJson("status"), fetchHaltReport()]);
   recordLatency(status);
-  if (status.state !== "syncing") loadHistory(status);
+  if (status.state !== "syncing") await Promise.race([loadHistory(status), sleepFor(HISTORY_WAIT_MS)]);
   if (status.is_isolated) renderState("isolated", "warning");
   else renderState(status.state, STATE_CLASSES[status.state]);
   const role = status.validator === null ? "observer" : `validator ${status.validator}`;
