@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +49,27 @@ def pause_nodes(devnet: Devnet, *node_indexes: int) -> Iterator[None]:
         yield
     finally:
         signal_nodes(devnet, signal.SIGCONT, *node_indexes)
+
+
+@contextmanager
+def run_process(*command: str) -> Iterator[None]:
+    with subprocess.Popen(command) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def delay_disk_syncs(
+    devnet: Devnet, node_index: int, delay: str, thread_name: str | None = None
+) -> AbstractContextManager[None]:
+    """Delay each sync of a node's threads, or only of those named `thread_name`."""
+    threads = Path(f"/proc/{read_node_entry(devnet, node_index)['pid']}/task").iterdir()
+    thread_ids = [
+        path.name for path in threads if not thread_name or (path / "comm").read_text().strip() == thread_name
+    ]
+    injection = ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_enter={delay}"]
+    return run_process("strace", "--quiet=all", f"--attach={','.join(thread_ids)}", *injection)
 
 
 @contextmanager

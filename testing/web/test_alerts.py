@@ -10,7 +10,6 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -18,7 +17,17 @@ from typing import Any
 import httpx
 import pytest
 
-from devnet_process import REPOSITORY, find_program, read_node_entry, run_command, run_devnet, signal_nodes, wait_until
+from devnet_process import (
+    REPOSITORY,
+    delay_disk_syncs,
+    find_program,
+    read_node_entry,
+    run_command,
+    run_devnet,
+    run_process,
+    signal_nodes,
+    wait_until,
+)
 from qledger.devnet import Devnet
 
 RULES_PATH = REPOSITORY / "deploy/alerts.yml"
@@ -41,15 +50,6 @@ class Prometheus:
 
     def wait_for_alert(self, name: str, node_index: int) -> None:
         self.wait_for_series(f'ALERTS{{alertname="{name}",instance="{node_index}"}}')
-
-
-@contextmanager
-def run_process(*command: str) -> Iterator[None]:
-    with subprocess.Popen(command) as process:
-        try:
-            yield
-        finally:
-            process.kill()
 
 
 @pytest.fixture
@@ -116,8 +116,7 @@ def test_restart_does_not_clear_the_halt_alert(devnet: Devnet, prometheus: Prome
 
 
 def test_killed_executor_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
-    children_paths = Path(f"/proc/{read_node_entry(devnet, 3)['pid']}/task").glob("*/children")
-    child_ids = [child_id for path in children_paths for child_id in path.read_text().split()]
+    child_ids = subprocess.check_output(["pgrep", "--parent", str(read_node_entry(devnet, 3)["pid"])]).split()
     os.kill(int(child_ids[0]), signal.SIGKILL)
     prometheus.wait_for_alert("QledgerExecutorFailed", 3)
 
@@ -136,9 +135,7 @@ def test_validator_with_a_retired_key_raises_an_alert(devnet: Devnet, prometheus
 
 
 def test_stalled_disk_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
-    process_id = read_node_entry(devnet, 0)["pid"]
-    injection = ["--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_enter=100s"]
-    with run_process("strace", "--follow-forks", "--quiet=all", f"--attach={process_id}", *injection):
+    with delay_disk_syncs(devnet, 0, "100s"):
         prometheus.wait_for_alert("QledgerStalled", 0)
         assert prometheus.run_query('qledger_state{instance="0",state="live"} == 0')
         assert httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "stalled"

@@ -16,7 +16,15 @@ import httpx
 import pytest
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
-from devnet_process import find_program, pause_nodes, run_command, run_devnet, signal_nodes, wait_until
+from devnet_process import (
+    delay_disk_syncs,
+    find_program,
+    pause_nodes,
+    run_command,
+    run_devnet,
+    signal_nodes,
+    wait_until,
+)
 from qledger import Client, OutcomeUnknown, Settled, Transfer
 from qledger.devnet import Devnet
 
@@ -213,21 +221,20 @@ def test_page_and_status_show_the_margin_and_missing_validators(page: Page, tmp_
         assert "the loss of 3.7% more stake" in output and "operator-3 (validator-3)" in output
 
 
-def test_late_vote_is_not_reported_as_missing(tmp_path: Path) -> None:
+def test_slow_validator_is_not_reported_as_missing(tmp_path: Path) -> None:
     with run_devnet(tmp_path / "net", "--block-interval-ms=300") as devnet:
+        missed_heights: set[int] = set()
 
-        def list_voters(report: Any) -> list[int]:
-            results = report["previous_votes"]["results"] if report["previous_votes"] else []
-            return [validator for result in results for validator in result["validators"]]
+        def has_missed_many_heights() -> bool:
+            votes = fetch_json(devnet, "halt")["previous_votes"]
+            assert votes["missing_operators"] == []
+            if all(3 not in result["validators"] for result in votes["results"]):
+                missed_heights.add(votes["height"])
+            return len(missed_heights) >= 25
 
-        def has_unreported_late_vote() -> bool:
-            report = fetch_json(devnet, "halt")
-            return list_voters(report) == [0, 1, 2] and not report["previous_votes"]["missing_operators"]
-
-        wait_until(lambda: 3 in list_voters(fetch_json(devnet, "halt")))
-        with pause_nodes(devnet, 3):
-            wait_until(has_unreported_late_vote, timeout_s=20)
-            wait_until(lambda: bool(fetch_json(devnet, "halt")["previous_votes"]["missing_operators"]))
+        wait_until(lambda: fetch_json(devnet, "status")["height"] > 3)
+        with delay_disk_syncs(devnet, 3, "1500ms", thread_name="signer"):
+            wait_until(has_missed_many_heights)
 
 
 def test_hung_node_is_not_shown_as_live(page: Page, devnet: Devnet) -> None:
@@ -266,7 +273,6 @@ def test_amounts_stay_on_one_line_at_390_pixels(page: Page, devnet: Devnet) -> N
     for amount in ("+987,654,321", "1,987,654,321"):
         assert page.locator("#lookup-result td", has_text=amount).evaluate(count_lines) == 1
     assert page.evaluate("() => document.documentElement.scrollWidth") <= 390
-    page.screenshot(path="/tmp/signals-390.png", full_page=True)  # TEMPORARY
 
 
 def test_payment_lookup_rule_version_and_supply(page: Page, devnet: Devnet) -> None:

@@ -3,11 +3,40 @@
 use std::sync::Arc;
 
 use qledger_signer::State;
+use qledger_types::{ExecutorState, ValidatorId};
 
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
 /// A node this many heights behind the network reports that it is syncing.
 pub(crate) const SYNCING_LAG: u64 = 3;
+const SILENT_HEIGHT_COUNT: u64 = 10;
+const READINESS_INTERVAL_HEIGHTS: u64 = 4;
+
+pub(crate) fn can_vote(replica: &Replica) -> bool {
+    let executors = replica.execution.list_statuses();
+    replica.context.validator.is_some()
+        && replica.signer.get_status().is_some_and(|status| status.state == State::Active)
+        && executors.iter().any(|executor| executor.is_primary && executor.state == ExecutorState::Ready)
+}
+
+/// A healthy validator's prevotes go unseen while a faster quorum decides first, so it says that it can vote.
+pub(crate) fn must_announce_readiness(replica: &Replica) -> bool {
+    let is_absent = |id| replica.consensus.list_absent_voters(READINESS_INTERVAL_HEIGHTS).contains(&id);
+    replica.context.tip.height.is_multiple_of(READINESS_INTERVAL_HEIGHTS)
+        && replica.context.validator.is_some_and(is_absent)
+        && can_vote(replica)
+}
+
+fn list_silent_validators(replica: &Replica) -> Vec<ValidatorId> {
+    let context = &replica.context;
+    let is_ready = |id: ValidatorId| match context.peers.get_peer(&context.get_key(id)) {
+        Some(peer) => {
+            (peer.ready_height).is_some_and(|height| context.tip.height.saturating_sub(height) < SILENT_HEIGHT_COUNT)
+        }
+        None => context.validator == Some(id) && can_vote(replica),
+    };
+    replica.consensus.list_absent_voters(SILENT_HEIGHT_COUNT).into_iter().filter(|id| !is_ready(*id)).collect()
+}
 
 fn compute_finality_age_ms(replica: &Replica, now: Now) -> u64 {
     let tip = &replica.context.tip;
@@ -53,7 +82,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         executors: execution.list_statuses(),
         connected_validators: collect_sorted(context.peers.list_validators().map(|(_, id, _)| id)),
         diverged_validators: collect_sorted(diverged.chain(own_id)),
-        silent_validators: consensus.list_silent_validators(),
+        silent_validators: list_silent_validators(replica),
         duplicate_count: 0,
         declarations: evidence.list_declarations().collect(),
         backlog_count: mempool.get_backlog_count(),

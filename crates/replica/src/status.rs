@@ -66,7 +66,7 @@ pub struct ReplicaStatus {
     pub executors: Vec<ExecutorStatus>,
     pub connected_validators: Vec<ValidatorId>,
     pub diverged_validators: Vec<ValidatorId>,
-    /// Validators with no prevote at the last ten heights, nor since.
+    /// Validators with no prevote at the last ten heights, and no recent claim that they can vote.
     pub silent_validators: Vec<ValidatorId>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,

@@ -81,7 +81,8 @@ impl Fixture {
 
     /// Returns the heights that the replica then requests from `peer`.
     fn claim_height(&mut self, peer: PublicKey, finalized_height: Height) -> Vec<Height> {
-        let status = PeerStatus { finalized_height, round: 0, lane_head: LaneTip::EMPTY, is_diverged: false };
+        let status =
+            PeerStatus { finalized_height, round: 0, lane_head: LaneTip::EMPTY, is_diverged: false, can_vote: false };
         let select_height = |effect| match effect {
             Effect::FetchBlock { peer: asked, height } if asked == peer => Some(height),
             _ => None,

@@ -55,7 +55,7 @@ pub struct Status {
     /// The node gets no blocks, and reaches too few validators to know whether the network makes any.
     #[serde(default)]
     pub is_isolated: bool,
-    /// Whether this node is a validator that is caught up, not diverged, and voted at one of the last ten heights.
+    /// Whether this node is a validator that votes, or would if a faster quorum did not decide first.
     #[serde(default)]
     pub is_voting: bool,
     /// Null for an observer.
@@ -149,7 +149,7 @@ pub struct HaltReport {
     pub total_stake: u64,
     /// The least stake whose further loss halts finality. Null on a node that is syncing, stalled or isolated.
     pub margin_stake: Option<u64>,
-    /// Validators that are disconnected, diverged, or without a vote for ten heights, by descending stake.
+    /// Validators that are disconnected, diverged, or unable to vote for ten heights, by descending stake.
     #[serde(default)]
     pub unavailable_operators: Vec<MissingOperator>,
     /// The names, indexed by implementation id.

@@ -126,7 +126,13 @@ fn list_status_messages() -> Vec<Message> {
     let rounds = Some(PrecommitRounds { first_round: 3, last_round: ROUND, may_have_swapped: true });
     let certificate = Box::new(build_certificate(Phase::Precommit));
     vec![
-        Message::Status(PeerStatus { finalized_height: HEIGHT, round: ROUND, lane_head: LANE_TIP, is_diverged: true }),
+        Message::Status(PeerStatus {
+            finalized_height: HEIGHT,
+            round: ROUND,
+            lane_head: LANE_TIP,
+            is_diverged: true,
+            can_vote: false,
+        }),
         Message::RecoveryQuery { nonce },
         Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote })),
         Message::Read(ReadMessage::Query { nonce: 0x31, sequence: 0x32 }),

@@ -24,12 +24,13 @@ impl Consensus {
         self.history.list_conflicts(self.votes.get_height(), previous)
     }
 
-    pub fn list_silent_validators(&self) -> Vec<ValidatorId> {
-        let mut silent: BTreeSet<_> = self.history.list_silent_validators().collect();
+    /// The validators with no prevote at `height_count` consecutive heights, nor since.
+    pub fn list_absent_voters(&self, height_count: u64) -> Vec<ValidatorId> {
+        let mut absent: BTreeSet<_> = self.history.list_absent_voters(height_count).collect();
         for vote in self.previous_votes.iter().chain([&self.votes]).flat_map(VoteKeeper::list_reported_prevotes) {
-            silent.remove(&vote.validator);
+            absent.remove(&vote.validator);
         }
-        silent.into_iter().collect()
+        absent.into_iter().collect()
     }
 
     pub(super) fn archive_round(&mut self) {

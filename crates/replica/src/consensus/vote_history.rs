@@ -8,15 +8,13 @@ use crate::VoteSummary;
 
 /// The number of finalized heights with conflicting results that are reported.
 const MAX_CONFLICT_COUNT: usize = 16;
-/// A healthy validator misses single heights, because a decision that arrives first ends its execution.
-const SILENT_HEIGHT_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct VoteHistory {
     /// Latest first. The first may be of the height being decided.
     conflicts: VecDeque<VoteSummary>,
     /// The number of consecutive heights without a prevote.
-    missed_counts: BTreeMap<ValidatorId, u32>,
+    missed_counts: BTreeMap<ValidatorId, u64>,
 }
 
 impl VoteHistory {
@@ -47,7 +45,7 @@ impl VoteHistory {
         }
     }
 
-    pub fn list_silent_validators(&self) -> impl Iterator<Item = ValidatorId> {
-        self.missed_counts.iter().filter(|(_, count)| **count >= SILENT_HEIGHT_COUNT).map(|(id, _)| *id)
+    pub fn list_absent_voters(&self, height_count: u64) -> impl Iterator<Item = ValidatorId> {
+        self.missed_counts.iter().filter(move |(_, count)| **count >= height_count).map(|(id, _)| *id)
     }
 }

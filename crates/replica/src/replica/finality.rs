@@ -98,6 +98,9 @@ impl Replica {
         self.announce_round();
 
         let status = self.build_status_message();
+        if crate::snapshot::must_announce_readiness(self) {
+            self.outbox.broadcast_message(status.clone());
+        }
         self.context.peers.list_observers().for_each(|observer| self.outbox.send_message(observer, status.clone()));
         if self.context.tip.height.is_multiple_of(OPERATION_REPEAT_HEIGHTS) {
             let proposers = self.consensus.get_round_view().proposers;

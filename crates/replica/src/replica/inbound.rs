@@ -41,6 +41,7 @@ impl Replica {
             round: self.consensus.get_round(),
             lane_head: self.mempool.get_own_head(&self.context),
             is_diverged: self.execution.is_diverged(),
+            can_vote: crate::snapshot::can_vote(self),
         })
     }
 
@@ -177,6 +178,7 @@ impl Replica {
         }
         if let Some(state) = self.context.peers.get_mut(&peer) {
             state.is_diverged = status.is_diverged;
+            state.ready_height = status.can_vote.then_some(status.finalized_height.min(self.context.tip.height));
         }
         if let Some(lane) = self.context.peers.get_validator_id(&peer) {
             self.mempool.receive_lane_head(&self.context, lane, status.lane_head);
