@@ -19,6 +19,7 @@ const CONFLICT_FILE_NAME: &str = "history-conflict";
 const DAY_MS: u64 = 86_400_000;
 /// After this time on one history, a node no longer stops for a peer's different transition.
 const JOIN_PERIOD_MS: u64 = 3_600_000;
+const FORK_DETECTION_DELAY: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const INSTRUCTION: &str =
@@ -54,7 +55,8 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
     let conflict = read_marker(node, CONFLICT_FILE_NAME)?;
     if let Some(text) = &conflict {
         let height: Height = text.parse().with_context(|| format!("the file `{CONFLICT_FILE_NAME}` is damaged"))?;
-        let is_resolved = configured.is_some_and(|trusted| trusted.height >= height);
+        let is_resolved = configured.is_some_and(|trusted| trusted.height >= height)
+            || height <= node.config.replica.resolved_fork_height;
         ensure!(is_resolved, "this node saw a conflicting certified history at height {height}; {INSTRUCTION}");
     }
     let is_exempt = is_known_validator(node, ledger.as_deref());
@@ -223,10 +225,18 @@ impl StartingPoint {
         let report_conflict = |conflict: &Conflict| {
             node.metrics.history_conflicts.inc();
             tracing::error!("{conflict}");
-            self.is_fatal(conflict, read_time_ms())
+            conflict.height > node.config.replica.resolved_fork_height && self.is_fatal(conflict, read_time_ms())
         };
         let verifier = Arc::new(ChainVerifier(node.chain_id));
         let conflict = qledger_sync::watch_conflicts(node, ledger, verifier, report_conflict).await;
+        if conflict.kind == ConflictKind::CurrentKeys {
+            // The replica finds such a fork too. It then stays up, to raise the alert and to stop its peers.
+            tokio::time::sleep(FORK_DETECTION_DELAY).await;
+            let fork = crate::fork_file::read_fork(&node.config.data_dir)?;
+            if fork.is_some_and(|fork| fork.own.height > node.config.replica.resolved_fork_height) {
+                return std::future::pending().await;
+            }
+        }
         write_marker(node, CONFLICT_FILE_NAME, &conflict.height)?;
         bail!("{conflict}; {INSTRUCTION}")
     }
