@@ -152,7 +152,7 @@ mod tests {
     fn each_pass_has_every_kind_and_disk_faults_stay_within_the_budget() {
         let draw_episodes = |seed| {
             let mut schedule = Schedule::new(seed, &[20, 62, 11, 7], false);
-            Vec::from_iter((0..90).map(|_| schedule.draw_episode()))
+            Vec::from_iter((0..10 * FaultKind::ALL.len()).map(|_| schedule.draw_episode()))
         };
         assert_eq!(draw_episodes(1), draw_episodes(1));
         assert_ne!(draw_episodes(1), draw_episodes(2));
