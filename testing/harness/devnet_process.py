@@ -73,11 +73,11 @@ def delay_disk_syncs(
 
 
 @contextmanager
-def run_devnet(directory: Path, *arguments: str, account_count: int = 1000) -> Iterator[Devnet]:
+def run_devnet(directory: Path, *arguments: str, account_count: int = 1000, timeout_s: float = 60) -> Iterator[Devnet]:
     command = [str(find_program("qledger")), "devnet", f"--dir={directory}", f"--accounts={account_count}", *arguments]
     with subprocess.Popen(command) as process:
         try:
-            wait_until(lambda: (directory / "devnet.json").exists() or process.poll() is not None)
+            wait_until(lambda: (directory / "devnet.json").exists() or process.poll() is not None, timeout_s)
             yield Devnet(directory)
         finally:
             process.send_signal(signal.SIGINT)

@@ -44,6 +44,8 @@ pub struct Context {
     pub history_workers: Budget,
     pub statement_workers: Budget,
     pub stream_workers: Budget,
+    /// Scans of whole tables share one thread.
+    pub export_worker: Budget,
     pub intake_log: Mutex<IntakeLog>,
     pub outcome_budgets: Mutex<OutcomeBudgets>,
     pub id_indexes: BlockCache<IdIndex>,
@@ -72,6 +74,7 @@ impl Context {
             history_workers: Budget::new("worker_count", limits.worker_count),
             statement_workers: Budget::new("worker_count", limits.worker_count),
             stream_workers: Budget::new("worker_count", limits.worker_count),
+            export_worker: Budget::new("export threads", 1),
             intake_log: Mutex::new(IntakeLog::new(limits.max_recent_admissions as usize)),
             outcome_budgets: Mutex::new(OutcomeBudgets::new(limits.clone())),
             id_indexes: BlockCache::default(),

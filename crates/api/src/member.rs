@@ -14,6 +14,9 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::MAX_BINARY_BODY_BYTES;
 use crate::signature_check::SignatureCheck;
 
+/// An export for a member with 600,000 accounts holds up to 70 MB.
+const MAX_EXPORTS: u32 = 16;
+
 /// An extension of every request for a non-public endpoint.
 #[derive(Clone)]
 pub struct Caller {
@@ -28,6 +31,7 @@ pub struct Caller {
 #[derive(Clone)]
 pub struct Resources {
     pub streams: Budget,
+    pub exports: Budget,
     pub waiting_transactions: Budget,
     pub request_bytes: Budget,
     pub response_bytes: Budget,
@@ -37,6 +41,7 @@ impl Resources {
     pub fn new(limits: &Limits) -> Self {
         Self {
             streams: Budget::new("max_streams", limits.max_streams),
+            exports: Budget::new("max_exports", MAX_EXPORTS),
             waiting_transactions: Budget::new("max_waiting_transactions", limits.max_waiting_transactions),
             request_bytes: Budget::new("max_request_bytes", limits.max_request_bytes),
             response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
@@ -46,6 +51,7 @@ impl Resources {
     fn create_shares(&self) -> Self {
         Self {
             streams: self.streams.create_share(0),
+            exports: self.exports.create_share(0),
             waiting_transactions: self.waiting_transactions.create_share(MAX_SUBMISSION_TRANSACTIONS as u32),
             request_bytes: self.request_bytes.create_share(MAX_BINARY_BODY_BYTES as u32),
             response_bytes: self.response_bytes.create_share(0),

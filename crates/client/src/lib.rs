@@ -5,6 +5,7 @@
 
 mod chain;
 mod client;
+mod cutoff;
 mod error;
 mod expiry;
 mod failover;

@@ -251,7 +251,7 @@ impl RawClient {
         Ok((salt, records.to_vec()))
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.read_json(self.build_request(Method::GET, path).timeout(self.request_timeout)).await
     }
 

@@ -40,7 +40,7 @@ impl Client {
     }
 
     /// Proves that `entries`, which share one height, follow `last_entry`. Returns the number of the last one.
-    async fn verify_entries(
+    pub(crate) async fn verify_entries(
         &self,
         node: &RawClient,
         id: AccountId,

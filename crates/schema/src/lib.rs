@@ -2,21 +2,27 @@
 
 mod amount;
 mod binary;
+mod cutoff;
 mod error;
+mod export;
 mod ledger;
 mod payment;
 mod request;
+mod state_proof;
 mod status;
 mod stream;
 mod transaction;
 
 pub use amount::*;
 pub use binary::*;
+pub use cutoff::*;
 pub use error::*;
+pub use export::*;
 pub use ledger::*;
 pub use payment::*;
 pub use qledger_types::{ExecutorState, NodeState};
 pub use request::*;
+pub use state_proof::*;
 pub use status::*;
 pub use stream::*;
 pub use transaction::*;

@@ -18,6 +18,7 @@ from .actions import (
 )
 from .chain import VerifiedHeader
 from .client import Client
+from .cutoff import Balance, MemberSnapshot, OpenHold
 from .errors import (
     ApiError,
     ConflictError,
@@ -56,13 +57,16 @@ __all__ = [
     "Account",
     "Action",
     "ApiError",
+    "Balance",
     "BlockEnd",
     "Client",
     "ConflictError",
     "Cursor",
     "Expired",
     "Genesis",
+    "MemberSnapshot",
     "OpenAccount",
+    "OpenHold",
     "Outcome",
     "OutcomeUnknown",
     "QledgerError",

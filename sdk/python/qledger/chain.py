@@ -75,6 +75,10 @@ class VerifiedChain:
     def get_latest_epoch(self) -> int:
         return len(self._transitions)
 
+    def count_members(self) -> int:
+        rules = self._get_membership(self.get_latest_epoch()).rules
+        return len(rules.members) if rules else 0
+
     def get_max_lifetime(self) -> int | None:
         """Return the longest lifetime of a unique body, or None under rule version 1."""
         membership = self._get_membership(self.get_latest_epoch())

@@ -10,6 +10,7 @@ from typing import Self, TypeVar
 from .actions import Action, Cancel
 from .arguments import Reference, check_bytes, check_integer
 from .chain import VerifiedChain, VerifiedHeader
+from .cutoff import CutoffReader
 from .errors import ApiError, VerificationError
 from .groups import Group, build_group_bodies
 from .headers import HeaderReader
@@ -85,6 +86,7 @@ class Client:
         self._nodes = NodeSet(genesis, urls, http, request_timeout_s, state.directory)
         self._session = Session(HeaderReader(self._chain, self._nodes), state, timeout_s, min_height, trusted_header)
         self._reader = Reader(self._session)
+        self.cutoff = CutoffReader(self._session, self._reader, self.get_account, self._fetch_entries)
         self._index = PaymentIndex(self._session, self._reader)
         self._submitter = Submitter(self._session, self._reader, self._index, expiry_confirmation_count)
         self.chain_id = self._chain.chain_id

@@ -1,7 +1,7 @@
 """Fetches accounts and receipts, and returns only what their proofs establish."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import groupby
@@ -10,7 +10,7 @@ from .chain import VerifiedHeader
 from .commitments import ACCOUNTS_TAG, compute_receipts_root, compute_state_root, open_proof, open_receipt_proof
 from .errors import ApiError, VerificationError
 from .hedging import DOWNLOAD, READ, RequestKind
-from .records import ACCOUNT, RECEIPT, RECEIPT_PARTIES, Account, Receipt
+from .records import ACCOUNT, KINDS, RECEIPT, RECEIPT_PARTIES, Account, Receipt
 from .schema import AccountView, MerkleProof, ReceiptPosition, TransactionStatus
 from .session import Session
 from .transport import Node, decode_records
@@ -18,6 +18,7 @@ from .transport import Node, decode_records
 # Above this many receipts of one block, the whole list is fetched instead of a proof for each.
 MAX_SINGLE_PROOFS = 8
 MAX_CACHED_BLOCKS = 2
+RECEIPT_KIND_OFFSET = 48
 
 
 def decode_proof(proof: MerkleProof) -> tuple[int, bytes, list[bytes]]:
@@ -57,6 +58,13 @@ class BlockReceipts:
         parties = enumerate(RECEIPT_PARTIES.iter_unpack(self._records))
         receipts = (self.get_receipt(index) for index, pair in parties if not accounts.isdisjoint(pair))
         return [receipt for receipt in receipts if receipt.involves_accounts(accounts)]
+
+    def iterate_member_receipts(self, accounts: set[int]) -> Iterator[Receipt]:
+        """Yield the receipts that name one of `accounts`, which may grow meanwhile, or add an account to any member."""
+        kinds = {code for code, kind in KINDS.items() if kind in ("open_member_account", "join_member")}
+        for index, pair in enumerate(RECEIPT_PARTIES.iter_unpack(self._records)):
+            if not accounts.isdisjoint(pair) or self._records[index * RECEIPT.size + RECEIPT_KIND_OFFSET] in kinds:
+                yield self.get_receipt(index)
 
 
 class Reader:

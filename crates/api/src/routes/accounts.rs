@@ -54,7 +54,12 @@ pub async fn get_account(
     read_account(&context, &ledger, id, query.proof).await.map(Json)
 }
 
-async fn read_account(context: &Context, ledger: &Ledger, id: AccountId, with_proof: bool) -> ApiResult<AccountView> {
+pub(super) async fn read_account(
+    context: &Context,
+    ledger: &Ledger,
+    id: AccountId,
+    with_proof: bool,
+) -> ApiResult<AccountView> {
     // The state is in memory, but may be one height ahead of what is durable. Waiting for that height here, instead of
     // in `Ledger::read_account`, blocks no thread.
     let read = ledger.get_state().read_account(id, with_proof).map_err(StorageError::from)?;

@@ -45,7 +45,7 @@ pub async fn get_block(
     read_height(&context, &height, query, read_block).await.map(Json)
 }
 
-fn read_block(ledger: &Ledger, height: Height) -> ApiResult<BlockView> {
+pub(super) fn read_block(ledger: &Ledger, height: Height) -> ApiResult<BlockView> {
     let build_view = |hash: Hash, time_ms: u64, result: ExecutionResult| BlockView {
         height,
         hash,

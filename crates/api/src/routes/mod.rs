@@ -3,6 +3,8 @@
 mod accounts;
 mod blocks;
 mod chain;
+mod cutoff;
+mod exports;
 mod payments;
 mod status;
 mod stream;
@@ -60,6 +62,11 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .routes(routes!(accounts::get_statement))
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::find_payments))
+        .routes(routes!(cutoff::find_height))
+        .routes(routes!(cutoff::get_balance))
+        .routes(routes!(cutoff::get_supply))
+        .routes(routes!(cutoff::get_state_page))
+        .routes(routes!(exports::get_export))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_receipts))
         .routes(routes!(blocks::get_block_transactions))

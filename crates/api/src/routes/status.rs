@@ -123,8 +123,9 @@ pub async fn get_halt(
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
 pub async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
-    let Resources { streams, waiting_transactions, request_bytes, response_bytes } = &context.resources;
-    for budget in [streams, waiting_transactions, context.admission_window.get_budget(), request_bytes, response_bytes]
+    let Resources { streams, exports, waiting_transactions, request_bytes, response_bytes } = &context.resources;
+    for budget in
+        [streams, exports, waiting_transactions, context.admission_window.get_budget(), request_bytes, response_bytes]
     {
         context.metrics.record_usage(budget.get_name(), budget.count_reserved());
     }

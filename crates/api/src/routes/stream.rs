@@ -33,7 +33,7 @@ use crate::member::Caller;
 const MAX_STREAM_ACCOUNTS: usize = 1024;
 const MAX_FILTER_BYTES: usize = 32 * MAX_STREAM_ACCOUNTS;
 /// Without this header nginx buffers the events.
-const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
+pub(super) const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// About 120 KB, which with the write buffer is all that a stalled reader holds.
 const MAX_PAGE_EVENTS: usize = 256;
 /// Receipts read from the ledger in one step, where no index applies.

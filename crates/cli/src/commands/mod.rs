@@ -4,6 +4,7 @@ mod account;
 mod audit;
 mod balance;
 mod bench;
+mod cutoff;
 mod devnet;
 mod dispute;
 mod evidence;
@@ -57,6 +58,9 @@ pub enum Command {
     Balance(balance::Arguments),
     /// Print an account's verified entries as CSV
     Statement(statement::Arguments),
+    /// Read balances, holds, the supply or a member's statement as of a height or time
+    #[command(subcommand)]
+    Cutoff(cutoff::Command),
     /// Look up a transaction, and save its proof
     Receipt(receipt::Arguments),
     /// Print a verified header as HEIGHT:HASH, for --trusted-header
@@ -116,6 +120,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Defund(arguments) => funding::run_defund(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),
+        Command::Cutoff(command) => cutoff::run_command(command),
         Command::Receipt(arguments) => receipt::run_command(arguments),
         Command::Header(arguments) => header::run_command(arguments),
         Command::Account(command) => account::run_command(command),

@@ -1,0 +1,235 @@
+//! A member's balances, holds, statement and stream, each as one response.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use qledger_schema::{
+    ErrorCode, ExportFormat, ExportRow, MemberBalance, MemberCursor, MemberEntry, MemberSnapshot, OpenHold,
+    PAGE_SEGMENTS, SEGMENT_RECORDS, SnapshotBuilder, StateTable,
+};
+use qledger_storage::Ledger;
+use qledger_types::{Height, MemberId, Receipt};
+use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use utoipa::{IntoParams, ToSchema};
+
+use super::blocks::read_block;
+use super::build_history_error;
+use super::cutoff::{read_page, require_history_after};
+use super::stream::PROXY_BUFFERING;
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{Path, Query};
+use crate::member::Caller;
+
+const CHUNK_ROWS: usize = 2048;
+/// Below nginx's default read timeout of 60 s.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExportKind {
+    Balances,
+    Holds,
+    Statement,
+    Stream,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExportQuery {
+    /// Answer locally, from this finalized height or a later one.
+    min_height: Option<Height>,
+    /// The last block that counts. By default, the latest. Not for `stream`.
+    height: Option<Height>,
+    /// Entries start after this block. Required for `statement` and `stream`, and refused otherwise.
+    after_height: Option<Height>,
+    /// To resume, the number of rows already received. It needs `height`, except for `stream`.
+    skip: usize,
+    #[param(inline)]
+    format: ExportFormat,
+}
+
+impl ExportQuery {
+    fn check_parameters(&self, kind: ExportKind) -> ApiResult<()> {
+        let message = if self.after_height.is_some() != matches!(kind, ExportKind::Statement | ExportKind::Stream) {
+            "after_height is required for statement and stream, and not allowed for balances and holds"
+        } else if kind == ExportKind::Stream && self.height.is_some() {
+            "height is not allowed for stream"
+        } else if kind != ExportKind::Stream && self.skip > 0 && self.height.is_none() {
+            "skip requires height, because the rows depend on it"
+        } else if self.height.is_some() && self.after_height > self.height {
+            "after_height exceeds height"
+        } else {
+            return Ok(());
+        };
+        Err(ApiError::from_request(message))
+    }
+}
+
+/// Export a member's balances, holds, statement or stream
+///
+/// Empty lines are keepalives. The last line is `{"end": HEIGHT}`, or in CSV `end,HEIGHT`. Without it, resume with `skip`.
+#[utoipa::path(get, path = "/v1/members/{member}/{export}",
+    params(("member" = u16, Path), ("export" = inline(ExportKind), Path), ExportQuery),
+    responses((status = 200, description = "One row per line",
+        content((String = "application/x-ndjson"), (String = "text/csv")))))]
+pub async fn get_export(
+    State(context): State<Arc<Context>>,
+    Extension(caller): Extension<Caller>,
+    Path((member, kind)): Path<(MemberId, ExportKind)>,
+    Query(query): Query<ExportQuery>,
+) -> ApiResult<Response> {
+    query.check_parameters(kind)?;
+    let ExportQuery { min_height, height, after_height, skip, format } = query;
+    let ledger = context.get_ledger_for_read(min_height.max(height)).await?;
+    context.require_height(&ledger, after_height.unwrap_or(0)).await?;
+    let member_count = ledger.get_head().tip.registry.membership.rules.as_ref().map_or(0, |rules| rules.members.len());
+    if !(1..=member_count).contains(&member.into()) {
+        let message = format!("member {member} does not exist: the chain has {member_count} members");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    let height = height.unwrap_or_else(|| ledger.get_height());
+    let snapshot_height = after_height.unwrap_or(height);
+    require_history_after(&ledger, snapshot_height)?;
+    let reservation = caller.member.resources.exports.reserve_units(1)?;
+    let (sender, receiver) = mpsc::channel(1);
+    let shutdown = context.shutdown.clone();
+    let mut export = Export { context, member, format, skip_count: skip, sender: sender.clone() };
+    tokio::spawn(async move {
+        let _reservation = reservation;
+        let reason = tokio::select! {
+            result = export.send_export(kind, snapshot_height, height) => match result {
+                Ok(()) => return,
+                Err(error) => error.0.error.message,
+            },
+            () = sender.closed() => return,
+            () = shutdown.cancelled() => "the node is stopping".into(),
+            () = caller.revocation.cancelled() => "the token was revoked".into(),
+        };
+        tracing::info!(member, reason, "an export ended early");
+        _ = sender.send(Err(reason)).await;
+    });
+    let chunks = futures_util::stream::unfold(receiver, |mut receiver| async move {
+        let chunk = timeout(KEEPALIVE_INTERVAL, receiver.recv()).await.unwrap_or_else(|_| Some(Ok(b"\n".into())))?;
+        Some((chunk, receiver))
+    });
+    let content_type = if format == ExportFormat::Csv { "text/csv" } else { "application/x-ndjson" };
+    let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store"), (PROXY_BUFFERING, "no")];
+    Ok((headers, [("qledger-height", height)], Body::from_stream(chunks)).into_response())
+}
+
+struct Export {
+    context: Arc<Context>,
+    member: MemberId,
+    format: ExportFormat,
+    /// Rows that are still to be skipped.
+    skip_count: usize,
+    sender: mpsc::Sender<Result<Vec<u8>, String>>,
+}
+
+fn read_receipts(ledger: &Ledger, height: Height) -> ApiResult<Vec<Receipt>> {
+    ledger.read_receipts(height, 0..u32::MAX)?.ok_or_else(|| build_history_error("receipts", height))
+}
+
+impl Export {
+    async fn send_export(&mut self, kind: ExportKind, snapshot_height: Height, height: Height) -> ApiResult<()> {
+        let format = self.format;
+        let (header, trailer) = match kind {
+            ExportKind::Balances => {
+                (format.encode_header::<MemberBalance>(), format.encode_trailer::<MemberBalance>(height))
+            }
+            ExportKind::Holds => (format.encode_header::<OpenHold>(), format.encode_trailer::<OpenHold>(height)),
+            _ => (format.encode_header::<MemberEntry>(), format.encode_trailer::<MemberEntry>(height)),
+        };
+        self.send_chunk(header).await;
+        let snapshot = self.read_snapshot(snapshot_height).await?;
+        match kind {
+            ExportKind::Balances => self.send_rows(snapshot.balances).await?,
+            ExportKind::Holds => self.send_rows(snapshot.holds).await?,
+            ExportKind::Statement => self.send_entries(snapshot, height).await?,
+            ExportKind::Stream => self.send_entries(snapshot, Height::MAX).await?,
+        }
+        self.send_chunk(trailer).await;
+        Ok(())
+    }
+
+    async fn send_chunk(&self, chunk: Vec<u8>) {
+        // A closed channel cancels the whole export.
+        _ = self.sender.send(Ok(chunk)).await;
+    }
+
+    /// Steps are short, so that all exports share one thread fairly. No ledger is held between them, because state sync
+    /// replaces it.
+    async fn run_step<T: Send + 'static>(
+        &self,
+        min_height: Height,
+        step: impl FnOnce(&Ledger) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let ledger = loop {
+            let ledger = self.context.get_ready_ledger(0).await?;
+            let deadline = tokio::time::Instant::now() + Duration::from_secs(1);
+            if self.context.wait_for_height(&ledger, min_height, deadline).await {
+                break ledger;
+            }
+            drop(ledger);
+            tokio::time::sleep_until(deadline).await;
+        };
+        self.context.export_worker.run_blocking(move || step(&ledger)).await
+    }
+
+    async fn read_snapshot(&self, height: Height) -> ApiResult<MemberSnapshot> {
+        let (member, mut last_height) = (self.member, height);
+        let mut builder = SnapshotBuilder::new(member, height);
+        for table in [StateTable::Accounts, StateTable::Holds] {
+            let (mut page, mut record_count) = (0, 1);
+            while page * PAGE_SEGMENTS * SEGMENT_RECORDS < record_count {
+                let add_page = move |ledger: &Ledger| {
+                    let segments = read_page(ledger, table, page, Some(member))?;
+                    segments.iter().for_each(|segment| builder.add_segment(table, segment));
+                    let last = &segments[segments.len() - 1];
+                    Ok((builder, last.height, last.record_count))
+                };
+                (builder, last_height, record_count) = self.run_step(last_height, add_page).await?;
+                page += 1;
+            }
+        }
+        for later_height in height + 1..=last_height {
+            let revert_block = move |ledger: &Ledger| {
+                builder.revert_block(&read_receipts(ledger, later_height)?);
+                Ok(builder)
+            };
+            builder = self.run_step(later_height, revert_block).await?;
+        }
+        self.run_step(0, |_| Ok(builder.build_snapshot())).await
+    }
+
+    async fn send_entries(&mut self, opening: MemberSnapshot, last_height: Height) -> ApiResult<()> {
+        let mut cursor = self.run_step(0, move |_| Ok(MemberCursor::from(&opening))).await?;
+        for height in cursor.get_height() + 1..=last_height {
+            let apply_block = move |ledger: &Ledger| {
+                Ok((cursor.apply_block(read_block(ledger, height)?.time_ms, &read_receipts(ledger, height)?), cursor))
+            };
+            let entries;
+            (entries, cursor) = self.run_step(height, apply_block).await?;
+            self.send_rows(entries).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_rows<T: ExportRow + Clone + Send + Sync + 'static>(&mut self, rows: Vec<T>) -> ApiResult<()> {
+        let (format, skipped_count) = (self.format, self.skip_count.min(rows.len()));
+        self.skip_count -= skipped_count;
+        for chunk in rows[skipped_count..].chunks(CHUNK_ROWS) {
+            let chunk = chunk.to_vec();
+            self.send_chunk(self.run_step(0, move |_| Ok(format.encode_rows(&chunk))).await?).await;
+        }
+        Ok(())
+    }
+}

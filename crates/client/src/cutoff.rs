@@ -1,0 +1,253 @@
+//! Verified reads at a past height: balances, holds, the supply and a member's entries.
+
+use std::ops::RangeInclusive;
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use qledger_schema::{
+    AccountView, Amount, BalanceView, Direction, ErrorCode, HeightView, MemberCursor, MemberEntry, MemberSnapshot,
+    PAGE_SEGMENTS, SEGMENT_RECORDS, STATE_PAGE_PREFIX, SnapshotBuilder, StateSegment, StateTable, SupplyView,
+    revert_entry,
+};
+use qledger_types::merkle::GROUP_SIZE;
+use qledger_types::{AccountId, Height, MemberId, Receipt, TransactionKind, compute_receipts_root};
+
+use crate::{Client, ClientError, RawClient, RequestKind, VerifiedHeader};
+
+/// Pages or blocks that are downloaded and hashed at the same time.
+const CONCURRENT_DOWNLOADS: usize = 4;
+
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("hashing does not panic")
+}
+
+impl Client {
+    /// The last block whose time is at most `time_ms`. Waits, up to the timeout, for a later block, which proves that.
+    pub async fn find_height(&self, time_ms: u64) -> Result<Height, ClientError> {
+        let attempt = |node: RawClient| async move {
+            let HeightView { height, .. } = node.get_json(&format!("/v1/height?time_ms={time_ms}")).await?;
+            let next = self.fetch_header(&node, height.saturating_add(1)).await?;
+            if !(self.fetch_header(&node, height).await?.time_ms..next.time_ms).contains(&time_ms) {
+                return Err(node.reject_response(format!("block {height} is not the last one at time_ms {time_ms}")));
+            }
+            Ok(height)
+        };
+        self.run_call(RequestKind::NextBlock, attempt).await
+    }
+
+    /// The balance and entry count after the block at `height`. Both are 0 before the account's opening.
+    pub async fn get_balance_at(&self, id: AccountId, height: Height) -> Result<BalanceView, ClientError> {
+        self.wait_for_height(height).await?;
+        let current = &self.get_account(id).await?;
+        let attempt = |node| async move { self.fetch_past_balance(&node, current, height).await };
+        let (balance, entry_count) = match self.run_call(RequestKind::Download, attempt).await {
+            // The last entry before a retained height may be pruned. The later blocks prove the balance too.
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                let mut blocks = self.stream_blocks(height + 1..=current.height);
+                let mut next_entry = None;
+                while next_entry.is_none()
+                    && let Some((_, receipts)) = blocks.try_next().await?
+                {
+                    next_entry = receipts.iter().find_map(|receipt| receipt.find_entry(id));
+                }
+                next_entry.as_ref().map_or((current.balance, current.entry_count), revert_entry)
+            }
+            result => result?,
+        };
+        Ok(BalanceView { account: id, height, balance, entry_count })
+    }
+
+    /// Proves the two consecutive entries around `height`. The node's answer only says which they are.
+    async fn fetch_past_balance(
+        &self,
+        node: &RawClient,
+        current: &AccountView,
+        height: Height,
+    ) -> Result<(Amount, u64), ClientError> {
+        let id = current.id;
+        node.with_min_height(height).check_min_height(current.height)?;
+        let claim: BalanceView = node.get_json(&format!("/v1/accounts/{id}/balance?height={height}")).await?;
+        let entry_count = claim.entry_count.min(current.entry_count);
+        let mut balance = current.balance;
+        for number in entry_count.max(1)..=current.entry_count.min(entry_count + 1) {
+            let entries = node.get_statement(id, number - 1, 1).await?.entries;
+            let is_earlier = number == entry_count;
+            let Some(entry) = entries.first().filter(|entry| (entry.height <= height) == is_earlier) else {
+                return Err(node.reject_response(format!("entry {entry_count} is not the last one at height {height}")));
+            };
+            self.verify_entries(node, id, number - 1, &entries[..1]).await?;
+            balance = match entry.direction {
+                _ if is_earlier => entry.balance,
+                Direction::Debit => Amount(entry.balance.0 + entry.amount.0),
+                Direction::Credit => Amount(entry.balance.0 - entry.amount.0),
+            };
+        }
+        Ok((balance, entry_count))
+    }
+
+    /// The sum of all balances and holds after the block at `height`. Downloads the receipts of every later block.
+    pub async fn get_supply(&self, height: Height) -> Result<Amount, ClientError> {
+        self.wait_for_height(height).await?;
+        let attempt = |node: RawClient| async move {
+            let node = node.with_min_height(height);
+            let view: SupplyView = node.get_json("/v1/supply").await?;
+            node.check_min_height(view.height)?;
+            if view.compute_state_root() != self.fetch_header(&node, view.height).await?.result.state_root {
+                return Err(
+                    node.reject_response(format!("the supply does not match the state_root of height {}", view.height))
+                );
+            }
+            Ok(view)
+        };
+        let current = self.run_call(RequestKind::Read, attempt).await?;
+        let (Amount(mut supply), mut blocks) = (current.supply, self.stream_blocks(height + 1..=current.height));
+        while let Some((_, receipts)) = blocks.try_next().await? {
+            // Blocks are reverted in ascending order, so only the final value is sure to be in range.
+            for receipt in receipts.iter().filter(|receipt| receipt.is_settled()) {
+                match receipt.get_kind() {
+                    Some(TransactionKind::Fund) => supply = supply.wrapping_sub(receipt.amount.get()),
+                    Some(TransactionKind::Defund) => supply = supply.wrapping_add(receipt.amount.get()),
+                    _ => {}
+                }
+            }
+        }
+        Ok(Amount(supply))
+    }
+
+    /// All of a member's balances and open holds after the block at `height`. The timeout applies to each page and block.
+    ///
+    /// Without `account_count` it downloads every account of the ledger, which proves that none is omitted. With it, it
+    /// downloads only the member's, and fails unless exactly that many are proved.
+    pub async fn get_member_snapshot(
+        &self,
+        member: MemberId,
+        height: Height,
+        account_count: Option<usize>,
+    ) -> Result<MemberSnapshot, ClientError> {
+        self.wait_for_height(height).await?;
+        let member_count = self.get_membership().await?.rules.as_ref().map_or(0, |rules| rules.members.len());
+        if !(1..=member_count).contains(&member.into()) {
+            return Err(ClientError::Config(format!(
+                "member {member} does not exist: the chain has {member_count} members"
+            )));
+        }
+        let (mut builder, mut last_height) = (SnapshotBuilder::new(member, height), height);
+        for (table, filter) in [(StateTable::Accounts, account_count.map(|_| member)), (StateTable::Holds, None)] {
+            let read_page = |page| {
+                self.run_call(RequestKind::Download, move |node| async move {
+                    self.fetch_page(&node.with_min_height(height), table, page, filter).await
+                })
+            };
+            // Tables never shrink, so this count covers every record that existed at `height`.
+            let first_page = read_page(0).await?;
+            let page_count = first_page[0].record_count.div_ceil(PAGE_SEGMENTS * SEGMENT_RECORDS);
+            let later_pages = stream::iter(1..page_count).map(read_page).buffered(CONCURRENT_DOWNLOADS);
+            let mut pages = stream::iter([Ok(first_page)]).chain(later_pages);
+            while let Some(segments) = pages.try_next().await? {
+                for segment in segments {
+                    builder.add_segment(table, &segment);
+                    last_height = last_height.max(segment.height);
+                }
+            }
+        }
+        let mut blocks = self.stream_blocks(height + 1..=last_height);
+        while let Some((_, receipts)) = blocks.try_next().await? {
+            builder.revert_block(&receipts);
+        }
+        let snapshot = builder.build_snapshot();
+        match (snapshot.balances.len(), account_count) {
+            (actual, Some(expected)) if actual != expected => Err(ClientError::Config(format!(
+                "{actual} accounts of member {member} are proved at height {height}, but account_count is {expected}; \
+                 read without account_count to prove the whole list"
+            ))),
+            _ => Ok(snapshot),
+        }
+    }
+
+    /// Returns at least one segment. Without `member`, they hold every record of the page.
+    async fn fetch_page(
+        &self,
+        node: &RawClient,
+        table: StateTable,
+        page: u64,
+        member: Option<MemberId>,
+    ) -> Result<Vec<StateSegment>, ClientError> {
+        let name = if table == StateTable::Accounts { "accounts" } else { "holds" };
+        let filter = member.map(|member| format!("&member={member}")).unwrap_or_default();
+        let bytes = node.get_bytes(&format!("/v1/state/{name}?page={page}{filter}")).await?;
+        let reject_page = || node.reject_response(format!("page {page} of the {name} is incomplete or not proved"));
+        let decode_page = move || borsh::from_slice::<Vec<StateSegment>>(bytes.strip_prefix(STATE_PAGE_PREFIX)?).ok();
+        let segments =
+            run_blocking(decode_page).await.filter(|segments| is_whole_page(segments, page, member.is_some()));
+        let (segments, mut roots) = (segments.ok_or_else(reject_page)?, Vec::new());
+        for segment in &segments {
+            node.check_min_height(segment.height)?;
+            roots.push(self.fetch_header(node, segment.height).await?.result.state_root);
+        }
+        let verify_page = move || {
+            segments.iter().zip(&roots).all(|(segment, root)| segment.matches_root(table, root)).then_some(segments)
+        };
+        run_blocking(verify_page).await.ok_or_else(reject_page)
+    }
+
+    /// The member's entries in each block after `cursor`, through `last_height`, with that block's height. They come
+    /// from the block's whole receipt list, so none is omitted. Waits, up to the timeout, for each new block.
+    pub fn stream_member_entries(
+        &self,
+        mut cursor: MemberCursor,
+        last_height: Height,
+    ) -> impl Stream<Item = Result<(Height, Vec<MemberEntry>), ClientError>> + Unpin {
+        self.stream_blocks(cursor.get_height().saturating_add(1)..=last_height)
+            .map_ok(move |(header, receipts)| (header.height, cursor.apply_block(header.time_ms, &receipts)))
+    }
+
+    /// Afterwards every call asks for a state at `height` or above.
+    async fn wait_for_height(&self, height: Height) -> Result<(), ClientError> {
+        self.prepare_call().await?;
+        if height > self.get_verified_height() {
+            self.get_header(height).await?;
+        }
+        Ok(())
+    }
+
+    /// Downloads finalized blocks in batches. No request is open between items, so a slow consumer causes no timeout.
+    fn stream_blocks(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> impl Stream<Item = Result<(VerifiedHeader, Vec<Receipt>), ClientError>> + Unpin {
+        let batches = stream::try_unfold(heights, move |mut heights| async move {
+            let finalized_count = self.get_verified_height().saturating_sub(*heights.start()) as usize + 1;
+            let batch = heights.by_ref().take(finalized_count.min(CONCURRENT_DOWNLOADS));
+            let blocks = futures_util::future::try_join_all(batch.map(|height| self.download_block(height))).await?;
+            Ok::<_, ClientError>((!blocks.is_empty()).then(|| (stream::iter(blocks).map(Ok), heights)))
+        });
+        Box::pin(batches.try_flatten())
+    }
+
+    /// Unlike [`Self::get_block_receipts`], it bypasses the cache and hashes on another thread.
+    async fn download_block(&self, height: Height) -> Result<(VerifiedHeader, Vec<Receipt>), ClientError> {
+        let header = self.get_header(height).await?;
+        let attempt = |node: RawClient| async move {
+            let (salt, receipts) = node.get_salted_receipts(&self.get_chain_id(), height).await?;
+            let (root, receipts) =
+                run_blocking(move || (compute_receipts_root(salt.as_ref(), &receipts), receipts)).await;
+            if root != header.result.receipts_root {
+                return Err(node.reject_response(format!("the receipts do not match the root of height {height}")));
+            }
+            Ok((header, receipts))
+        };
+        self.run_call(RequestKind::Download, attempt).await
+    }
+}
+
+/// Whether `segments` has every segment of `page`, and unless `is_filtered`, every leaf.
+fn is_whole_page(segments: &[StateSegment], page: u64, is_filtered: bool) -> bool {
+    let is_valid = |(offset, segment): (u64, &StateSegment)| {
+        let start = (page * PAGE_SEGMENTS + offset) * SEGMENT_RECORDS;
+        let end = segment.record_count.min(start + SEGMENT_RECORDS);
+        let leaves = start / GROUP_SIZE as u64..end.div_ceil(GROUP_SIZE as u64);
+        let must_be_last = end == segment.record_count || offset + 1 == PAGE_SEGMENTS;
+        must_be_last == (offset + 1 == segments.len() as u64)
+            && (is_filtered || leaves.eq(segment.leaf_indexes.iter().copied().map(u64::from)))
+    };
+    !segments.is_empty() && (0..).zip(segments).all(is_valid)
+}

@@ -1,0 +1,253 @@
+"""Verified reads at a past height: balances, holds, the supply and a member's entries."""
+
+import struct
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import count
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from .arguments import check_integer
+from .commitments import compute_hash, compute_state_root
+from .errors import ApiError, VerificationError
+from .hedging import DOWNLOAD, READ, RequestKind
+from .reader import Reader
+from .records import Account, Receipt, StatementEntry
+from .schema import U63, U64, Hex32, encode_integer
+from .session import Session
+from .state_pages import AUXILIARY_TAG, PAGE_SEGMENTS, SEGMENT_RECORDS, Segment, Table, decode_page
+from .transport import Node
+
+HOLD = struct.Struct("<II16sQ16x")
+
+
+class HeightView(Struct):
+    height: U63
+
+
+class BalanceView(Struct):
+    entry_count: U64
+
+
+class SupplyView(Struct):
+    height: U63
+    supply: str
+    accounts_root: Hex32
+    window_root: Hex32
+    payments_root: Hex32
+    holds_root: Hex32
+    payments_after: U63
+
+    def compute_root(self) -> bytes:
+        if not self.supply.isdecimal() or len(self.supply) > 20:
+            raise VerificationError("supply is not an amount")
+        auxiliary = bytes.fromhex(self.window_root + self.payments_root + self.holds_root)
+        auxiliary += encode_integer(int(self.supply), 8) + encode_integer(self.payments_after, 8)
+        return compute_state_root(
+            self.height, bytes.fromhex(self.accounts_root), compute_hash(AUXILIARY_TAG, auxiliary)
+        )
+
+
+class Balance(NamedTuple):
+    """`balance` excludes the account's holds."""
+
+    balance: int
+    entry_count: int
+
+
+class OpenHold(NamedTuple):
+    sender: int
+    reference: bytes
+    recipient: int
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class MemberSnapshot:
+    """A member's accounts, by ascending id, and their open holds, after the block at `height`."""
+
+    member: int
+    height: int
+    balances: dict[int, Balance]
+    holds: list[OpenHold]
+
+
+def list_parties(receipt: Receipt) -> list[int]:
+    """Return the accounts for which `receipt` is an entry."""
+    recipient = None if receipt.kind in ("hold", "void", "release") else receipt.recipient
+    return [] if receipt.reason else [party for party in (receipt.sender, recipient) if party is not None]
+
+
+def revert_entry(account: int, receipt: Receipt) -> Balance:
+    """Return the account's state just before `receipt`."""
+    entry = StatementEntry.from_receipt(account, receipt)
+    amount = 0 if receipt.kind in ("fund", "defund") and account == receipt.sender else receipt.amount
+    return Balance(entry.balance + (amount if entry.direction == "debit" else -amount), entry.entry - 1)
+
+
+def find_added_account(member: int, receipt: Receipt) -> int | None:
+    """Return the account that `receipt` adds to `member`. No transaction removes one."""
+    if receipt.reason or receipt.detail != member:
+        return None
+    return {"open_member_account": receipt.recipient, "join_member": receipt.sender}.get(receipt.kind)
+
+
+@dataclass(frozen=True)
+class CutoffReader:
+    """The timeout applies to each page and block."""
+
+    _session: Session
+    _reader: Reader
+    _get_account: Callable[[int], Account]
+    _fetch_entries: Callable[[Account, int, int, Node], list[StatementEntry]]
+
+    def find_height(self, time_ms: int) -> int:
+        """Return the last block whose time is at most `time_ms`. Wait for a later block, which proves that."""
+        check_integer("time_ms", time_ms, 64)
+
+        def fetch_height(node: Node) -> int:
+            height = node.fetch_json("height", {"time_ms": time_ms}, HeightView).height
+            later, earlier = (self._session.headers.fetch_header(node, height + offset) for offset in (1, 0))
+            if not earlier.time_ms <= time_ms < later.time_ms:
+                raise VerificationError(f"block {height} is not the last one at time_ms {time_ms}")
+            return height
+
+        return self._session.run_call(self._build_waiting_kind(), fetch_height)
+
+    def get_balance(self, account: int, height: int) -> Balance:
+        """Return the account's state after the block at `height`. Both values are 0 before its opening."""
+        self._wait_for_height(height)
+        current = self._get_account(account)
+        try:
+            return self._session.run_call(DOWNLOAD, partial(self._fetch_balance, current, height))
+        except ApiError as error:
+            if error.code != "history_unavailable":
+                raise
+        # The last entry before a retained height may be pruned. The later blocks prove the balance too.
+        for receipt in self._iterate_receipts(height, current.height, frozenset([account])):
+            if account in list_parties(receipt):
+                return revert_entry(account, receipt)
+        return Balance(current.balance, current.entry_count)
+
+    def _fetch_balance(self, current: Account, height: int, node: Node) -> Balance:
+        """Prove the two consecutive entries around `height`. The node's answer only says which they are."""
+        node.replace_min_height(height).check_min_height(current.height)
+        claim = node.fetch_json(f"accounts/{current.id}/balance", {"height": height}, BalanceView)
+        entry_count = min(claim.entry_count, current.entry_count)
+        for number in range(max(1, entry_count), min(current.entry_count, entry_count + 1) + 1):
+            receipt = self._fetch_entries(current, number - 1, 1, node)[0].receipt
+            if (receipt.height <= height) != (number == entry_count):
+                raise VerificationError(f"entry {entry_count} is not the last one at height {height}")
+            if number > entry_count:
+                return revert_entry(current.id, receipt)
+        return Balance(current.balance, current.entry_count)
+
+    def get_supply(self, height: int) -> int:
+        """Return the sum of all balances and holds at `height`. Download the receipts of every later block."""
+        self._wait_for_height(height)
+
+        def fetch_supply(node: Node) -> SupplyView:
+            view = node.fetch_json("supply", {"min_height": height}, SupplyView)
+            node.replace_min_height(height).check_min_height(view.height)
+            if view.compute_root() != self._session.headers.fetch_header(node, view.height).state_root:
+                raise VerificationError(f"the supply does not match the state_root of height {view.height}")
+            return view
+
+        view = self._session.run_call(READ, fetch_supply)
+        receipts, signs = self._iterate_receipts(height, view.height, frozenset()), {"fund": 1, "defund": -1}
+        return int(view.supply) - sum(signs.get(receipt.kind, 0) * receipt.amount for receipt in receipts)
+
+    def get_member_snapshot(self, member: int, height: int, *, account_count: int | None = None) -> MemberSnapshot:
+        """Return all of a member's balances and open holds after the block at `height`.
+
+        Without `account_count`, download every account of the ledger, which proves that none is omitted. With it,
+        download only the member's, and raise VerificationError unless exactly that many are proved.
+        """
+        self._wait_for_height(height)
+        self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        if not 1 <= check_integer("member", member, 16) <= (member_count := self._session.chain.count_members()):
+            raise ValueError(f"member {member} does not exist: the chain has {member_count} members")
+        balances: dict[int, Balance] = {}
+        holds: dict[tuple[int, bytes], OpenHold | None] = {}
+        last_height = height
+        for segment in self._iterate_segments("accounts", height, None if account_count is None else member):
+            last_height = max(last_height, segment.height)
+            for account, balance, entry_count in segment.iterate_member_accounts(member):
+                balances[account] = Balance(balance, entry_count)
+        for segment in self._iterate_segments("holds", height, None):
+            last_height = max(last_height, segment.height)
+            for sender, recipient, reference, amount in HOLD.iter_unpack(segment.records):
+                if amount and sender in balances:
+                    holds[sender, reference] = OpenHold(sender, reference, recipient, amount)
+        holds |= revert_receipts(member, balances, self._iterate_receipts(height, last_height, frozenset(balances)))
+        if account_count not in (None, len(balances)):
+            raise VerificationError(
+                f"{len(balances)} accounts of member {member} are proved at height {height}, but account_count is "
+                f"{account_count}; read without account_count to prove the whole list"
+            )
+        open_holds = sorted(hold for hold in holds.values() if hold and hold.sender in balances)
+        return MemberSnapshot(member, height, dict(sorted(balances.items())), open_holds)
+
+    def iterate_member_entries(
+        self, opening: MemberSnapshot, last_height: int | None = None
+    ) -> Iterator[tuple[int, StatementEntry]]:
+        """Yield each account and entry after `opening`, through `last_height` or without end. None is omitted."""
+        accounts, first_height = set(opening.balances), opening.height + 1
+        for height in count(first_height) if last_height is None else range(first_height, last_height + 1):
+            for receipt in self._reader.get_block_receipts(height).iterate_member_receipts(accounts):
+                if (added := find_added_account(opening.member, receipt)) is not None:
+                    accounts.add(added)
+                for account in filter(accounts.__contains__, list_parties(receipt)):
+                    yield account, StatementEntry.from_receipt(account, receipt)
+
+    def _build_waiting_kind(self) -> RequestKind:
+        return RequestKind.from_block_interval(self._session.nodes.block_interval_s)
+
+    def _wait_for_height(self, height: int) -> None:
+        self._session.prepare_call()
+        if check_integer("height", height, 63) > self._session.get_verified_height():
+            self._session.run_call(
+                self._build_waiting_kind(), partial(self._session.headers.fetch_header, height=height)
+            )
+
+    def _iterate_receipts(self, after_height: int, last_height: int, accounts: frozenset[int]) -> Iterator[Receipt]:
+        """Yield the settled receipts of `accounts`, or of all if it is empty."""
+        for height in range(after_height + 1, last_height + 1):
+            receipts = self._reader.get_block_receipts(height).select_receipts(accounts)
+            yield from (receipt for receipt in receipts if receipt.reason is None)
+
+    def _iterate_segments(self, table: Table, min_height: int, member: int | None) -> Iterator[Segment]:
+        def fetch_page(page: int, node: Node) -> list[Segment]:
+            node, query = node.replace_min_height(min_height), {"page": page} | ({"member": member} if member else {})
+            segments = decode_page(node.fetch_bytes(f"state/{table}", query), table, page, is_filtered=bool(member))
+            for segment in segments:
+                node.check_min_height(segment.height)
+                if segment.state_root != self._session.headers.fetch_header(node, segment.height).state_root:
+                    raise VerificationError(f"the {table} do not match the state_root of height {segment.height}")
+            return segments
+
+        # Tables never shrink, so the first page's count covers every record that existed at `min_height`.
+        yield from (first_page := self._session.run_call(DOWNLOAD, partial(fetch_page, 0)))
+        for page in range(1, -(-first_page[0].record_count // (PAGE_SEGMENTS * SEGMENT_RECORDS))):
+            yield from self._session.run_call(DOWNLOAD, partial(fetch_page, page))
+
+
+def revert_receipts(
+    member: int, balances: dict[int, Balance], receipts: Iterable[Receipt]
+) -> dict[tuple[int, bytes], OpenHold | None]:
+    """Set `balances` to their values before `receipts`. Return the earlier value of each hold that they change."""
+    reverted_accounts: set[int] = set()
+    holds: dict[tuple[int, bytes], OpenHold | None] = {}
+    for receipt in receipts:
+        for account in list_parties(receipt):
+            if account in balances and account not in reverted_accounts:
+                balances[account] = revert_entry(account, receipt)
+                reverted_accounts.add(account)
+        if (added := find_added_account(member, receipt)) is not None:
+            balances.pop(added, None)
+        if receipt.kind in ("hold", "release") and receipt.recipient is not None:
+            hold = OpenHold(receipt.sender, receipt.reference, receipt.recipient, receipt.amount)
+            holds.setdefault((hold.sender, hold.reference), hold if receipt.kind == "release" else None)
+    return holds
