@@ -11,7 +11,7 @@ import openapi_spec_validator
 import pytest
 
 from api_node import find_free_port, is_ready
-from devnet_process import find_program, run_devnet, wait_until
+from devnet_process import find_program, run_command, run_devnet, wait_until
 from qledger import Client, Receipt, Settled, Transfer
 from qledger.devnet import Devnet
 from qledger.stream import Cursor
@@ -61,9 +61,11 @@ def fetch_path(url: str, path: str) -> httpx.Response:
 
 
 def test_every_read_works_behind_nginx(proxy_url: str) -> None:
+    genesis_time_ms = fetch_path(proxy_url, "/v1/blocks/0").json()["time_ms"]
     for path, methods in fetch_path(proxy_url, "/v1/openapi.json").json()["paths"].items():
         path = path.replace("transactions/{id}", f"transactions/{'0' * 64}")
         path = path.replace("{id}", "1").replace("{height}", "1")
+        path += {"/v1/height": f"?time_ms={genesis_time_ms}", "/v1/accounts/1/balance": "?height=1"}.get(path, "")
         if "get" in methods and path != "/v1/stream" and "{" not in path:
             fetch_path(proxy_url, path)
     assert "qledger" in fetch_path(proxy_url, "/").text
@@ -73,6 +75,16 @@ def test_every_read_works_behind_nginx(proxy_url: str) -> None:
 def test_nginx_does_not_buffer_the_stream(proxy_url: str, method: str, body: object) -> None:
     with httpx.stream(method, f"{proxy_url}/v1/stream", json=body, trust_env=False, timeout=10) as response:
         assert "event: block" in response.raise_for_status().iter_lines()
+
+
+def test_member_exports_work_behind_nginx(devnet: Devnet, proxy_url: str) -> None:
+    run_command(devnet, "membership", "propose", "member", "bank", "--account=10")
+    run_command(devnet, "account", "join", "12", "--member=1")
+    assert fetch_path(proxy_url, "/v1/members/1/balances?format=csv").text.split()[1] == "12,1000000000,0,1"
+    with httpx.stream("GET", f"{proxy_url}/v1/members/1/stream?after_height=0", trust_env=False, timeout=30) as stream:
+        assert json.loads(next(filter(None, stream.iter_lines())))["kind"] == "join_member"
+    with Client(devnet.genesis, [proxy_url]) as client:
+        assert list(client.cutoff.get_member_snapshot(1, client.get_latest_header().height).balances) == [12]
 
 
 def test_sdk_works_behind_nginx(devnet: Devnet, proxy_url: str) -> None:

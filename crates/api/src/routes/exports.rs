@@ -77,7 +77,7 @@ impl ExportQuery {
 ///
 /// Empty lines are keepalives. The last line is `{"end": HEIGHT}`, or in CSV `end,HEIGHT`. Without it, resume with `skip`.
 #[utoipa::path(get, path = "/v1/members/{member}/{export}",
-    params(("member" = u16, Path), ("export" = inline(ExportKind), Path), ExportQuery),
+    params(("member" = u16, Path, maximum = 4095), ("export" = inline(ExportKind), Path), ExportQuery),
     responses((status = 200, description = "One row per line",
         content((String = "application/x-ndjson"), (String = "text/csv")))))]
 pub async fn get_export(
@@ -86,7 +86,6 @@ pub async fn get_export(
     Path((member, kind)): Path<(MemberId, ExportKind)>,
     Query(query): Query<ExportQuery>,
 ) -> ApiResult<Response> {
-    query.check_parameters(kind)?;
     let ExportQuery { min_height, height, after_height, skip, format } = query;
     let ledger = context.get_ledger_for_read(min_height.max(height)).await?;
     context.require_height(&ledger, after_height.unwrap_or(0)).await?;
@@ -95,6 +94,7 @@ pub async fn get_export(
         let message = format!("member {member} does not exist: the chain has {member_count} members");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
+    query.check_parameters(kind)?;
     let height = height.unwrap_or_else(|| ledger.get_height());
     let snapshot_height = after_height.unwrap_or(height);
     require_history_after(&ledger, snapshot_height)?;
