@@ -346,26 +346,24 @@ def test_doctored_history_fails(directory: Path, check: str, doctor_history: Doc
     assert check in check_history(history, 2).violation_counts
 
 
-def edit_closing_books(edit: Callable[[Json], object]) -> Doctor:
+def edit_export(name: str, edit: Callable[[list[Json]], object]) -> Doctor:
+    """Edit the last member's last export with that name."""
+
     def doctor_history(history: History) -> None:
-        edit(history.list_records("closing")[0].fields)
+        exchange = next(list_exchanges(history, f"members/*/{name}"))
+        rows = [json.loads(line) for line in exchange.body.splitlines() if line]
+        edit(rows)
+        exchange.body = "\n".join(map(json.dumps, rows)).encode()
 
     return doctor_history
 
 
-def omit_open_hold(books: Json) -> None:
-    """The statement still reconciles, but shows the open hold as a payment."""
-    entries = books["statements"][0]["entries"]
-    next(entry for entry in entries if (entry["kind"], entry["amount"]) == ("hold", "400"))["kind"] = "transfer"
+def find_entry(rows: list[Json], kind: str) -> Json:
+    return next(row for row in rows if row["kind"] == kind)
 
 
-def inflate_funding(books: Json) -> None:
-    """The statement still reconciles."""
-    entry, account = (
-        next(each for each in books["statements"][0]["entries"] if each["kind"] == "fund"),
-        books["accounts"][0],
-    )
-    entry["amount"], account["balance"] = str(int(entry["amount"]) + 1), str(int(account["balance"]) + 1)
+def drop_member(history: History) -> None:
+    history.exchanges = [each for each in history.exchanges if each.split_path()[:2] != ["members", "1"]]
 
 
 def change_member_quota(history: History) -> None:
@@ -382,11 +380,18 @@ def report_dispute_before_trigger(history: History) -> None:
 
 
 CLEARING_DAY_DOCTORS: list[tuple[set[str], Doctor]] = [
-    ({"reconciliation", "supply"}, edit_closing_books(lambda books: books["accounts"][0].update(balance="1"))),
-    ({"reconciliation"}, edit_closing_books(lambda books: books["statements"][1]["entries"].pop())),
-    ({"supply"}, edit_closing_books(omit_open_hold)),
-    ({"supply"}, edit_closing_books(inflate_funding)),
-    ({"supply"}, lambda history: history.records.remove(history.list_records("closing")[0])),
+    ({"reconciliation", "supply", "finalized_read"}, edit_export("balances", lambda rows: rows[0].update(balance="1"))),
+    ({"reconciliation"}, edit_export("statement", lambda rows: rows.remove(find_entry(rows, "leg")))),
+    ({"reconciliation"}, edit_export("statement", lambda rows: rows.remove(find_entry(rows, "freeze")))),
+    (
+        {"reconciliation", "supply", "statement"},
+        edit_export("statement", lambda rows: find_entry(rows, "fund").update(amount="1")),
+    ),
+    ({"reconciliation", "supply"}, edit_export("holds", lambda rows: rows.pop(0))),
+    ({"response_format"}, edit_export("holds", lambda rows: rows[-1].update(end=1))),
+    ({"supply"}, drop_member),
+    ({"supply"}, edit_json("supply", lambda view: view.update(supply="1"))),
+    ({"finalized_read"}, edit_json("height", lambda view: view.update(height=view["height"] + 1))),
     ({"chain_link", "execution", "finalized_read"}, change_member_quota),
     ({"false_dispute"}, report_dispute_before_trigger),
 ]

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use qledger_types::Action::{self, *};
-use qledger_types::MemberId;
+use qledger_types::{MemberId, Reference};
 use tokio::try_join;
 
 use super::ledger::{Account, Ledger, SETTLED};
@@ -81,8 +81,8 @@ impl Member {
         ledger.settle_action(&account, build_transfer(&other.customer, 1234)).await.map(drop)
     }
 
-    /// Posts one hold in full and one in part, voids one, lets one expire and leaves one open.
-    pub async fn use_holds(&self, ledger: &Ledger, other: &Member, hold_duration_ms: u64) -> Result<()> {
+    /// Posts one hold in full and one in part, voids one, lets one expire and returns one that stays open.
+    pub async fn use_holds(&self, ledger: &Ledger, other: &Member, hold_duration_ms: u64) -> Result<Reference> {
         let authority = &self.authority;
         let build_hold = |amount, expires_ms| Hold { to: other.customer.id, amount, expires_ms };
         let create_hold = async |amount, expires_ms| {
@@ -101,7 +101,8 @@ impl Member {
         let expires_ms = ledger.wait_for_time(0).await + hold_duration_ms;
         let hold_reference = create_hold(500, expires_ms).await?;
         ledger.wait_for_time(expires_ms).await;
-        ledger.execute_action(authority, Post { hold_reference, amount: 500 }, "unknown_hold").await.map(drop)
+        ledger.execute_action(authority, Post { hold_reference, amount: 500 }, "unknown_hold").await?;
+        Ok(open)
     }
 
     /// The second leg spends what the first credits. In the second group it exceeds that, so neither settles.
@@ -114,6 +115,15 @@ impl Member {
                 (second, first.id, 99_000, "insufficient_funds"),
             ])
             .await
+    }
+
+    /// Changes balances and holds, so that the current state is a wrong answer for the cut-off.
+    pub async fn start_next_day(&self, ledger: &Ledger, other: &Member, hold_reference: Reference) -> Result<()> {
+        try_join!(
+            ledger.settle_action(&self.authority, Post { hold_reference, amount: 10 }),
+            ledger.settle_action(&self.authority, Hold { to: other.authority.id, amount: 77, expires_ms: 0 }),
+        )
+        .map(drop)
     }
 
     pub async fn defund_account(&self, ledger: &Ledger, issuer: &Account) -> Result<()> {

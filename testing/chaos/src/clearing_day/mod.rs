@@ -15,8 +15,8 @@ use qledger_devnet::Devnet;
 use qledger_execution::Program;
 use qledger_load::keys::TestKey;
 use qledger_replica::NodeState;
-use qledger_types::{AccountId, Action, MemberId};
-use serde_json::{Value, json};
+use qledger_types::{Action, MemberId};
+use serde_json::Value;
 
 use self::ledger::{Account, Ledger, SETTLED};
 use self::member::{ACCOUNT_QUOTA, HOLD_QUOTA, Member};
@@ -114,27 +114,34 @@ fn register_members(injector: &Injector, members: &[Member], issuer: &Account) -
     })
 }
 
-/// Logs a member's proved balances and whole statements as the record `name`.
-async fn record_books(
-    recorder: &Recorder,
-    ledger: &Ledger,
-    name: &str,
-    member: &Member,
-    opened: &[Account],
-) -> Result<()> {
-    let ids: Vec<AccountId> =
-        [&member.authority, &member.customer].into_iter().chain(opened).map(|account| account.id).collect();
-    let read_all = async |suffix: &str| -> Result<Vec<Value>> {
-        let height = ledger.0.get_verified_height();
-        let read_one =
-            async |id| recorder.read_json(member.id.into(), &format!("/v1/accounts/{id}{suffix}"), height).await;
-        try_join_all(ids.iter().map(|id| read_one(*id))).await
+/// Reads the heights of the two times, the supply and each member's exports. The recorder logs every answer.
+async fn read_cut_off(recorder: &Recorder, members: &[Member], times_ms: [u64; 2]) -> Result<()> {
+    let find_height = async |time_ms| {
+        let view: Value =
+            serde_json::from_slice(&recorder.read_body(0, &format!("/v1/height?time_ms={time_ms}")).await?)?;
+        view["height"].as_u64().with_context(|| format!("{view} has no height"))
     };
-    let (accounts, statements) = tokio::try_join!(read_all("?proof=true"), read_all("/statement"))?;
-    recorder.log_record(name, json!({"member": member.id, "accounts": accounts, "statements": statements}), &[])
+    let (opening, closing) = tokio::try_join!(find_height(times_ms[0]), find_height(times_ms[1]))?;
+    for &Member { id, .. } in members {
+        for target in [
+            format!("/v1/members/{id}/balances?height={opening}"),
+            format!("/v1/members/{id}/balances?height={closing}"),
+            format!("/v1/members/{id}/holds?height={closing}"),
+            format!("/v1/members/{id}/statement?after_height={opening}&height={closing}"),
+            "/v1/supply".into(),
+        ] {
+            recorder.read_body(id.into(), &target).await?;
+        }
+    }
+    Ok(())
 }
 
-/// Returns the issuer and the members, after recording their opening balances.
+/// A time whose height is at least that of every result so far.
+fn fetch_block_time(injector: &Injector, ledger: &Ledger) -> Result<u64> {
+    Ok(injector.runtime.block_on(ledger.0.get_latest_header())?.time_ms)
+}
+
+/// Returns the issuer and the members.
 fn open_day(
     injector: &mut Injector,
     ledger: &Ledger,
@@ -148,12 +155,7 @@ fn open_day(
     let tasks = (1..=member_count).map(|id| Member::create(ledger, &issuer, id));
     let members = run_phase(injector, "the members' accounts", skip_fault, tasks)?;
     register_members(injector, &members, &issuer)?;
-    let recorder = Arc::clone(&injector.recorder);
-    let tasks = members.iter().map(async |member| {
-        member.join_accounts(ledger, &issuer).await?;
-        record_books(&recorder, ledger, "opening", member, &[]).await
-    });
-    run_phase(injector, "joins and opening balances", skip_fault, tasks)?;
+    run_phase(injector, "joins", skip_fault, members.iter().map(|member| member.join_accounts(ledger, &issuer)))?;
     Ok((issuer, members))
 }
 
@@ -163,6 +165,7 @@ fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
     let ledger = &Ledger(Client::new(injector.devnet.get_genesis().clone(), &urls, client_options)?);
     let sponsor = Account { id: options.accounts - 1, key: Arc::new(TestKey::new(options.accounts - 1)) };
     let (issuer, members) = &open_day(injector, ledger, &sponsor, if options.short { 4 } else { 60 })?;
+    let opening_time_ms = fetch_block_time(injector, ledger)?;
     let pairs = Vec::from_iter(members.iter().zip(members.iter().cycle().skip(1)));
 
     let tasks = members.iter().map(|member| member.fund_and_open_accounts(ledger, issuer));
@@ -187,7 +190,8 @@ fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
 
     let hold_duration_ms = options.get_fault_duration(20, 20).as_millis().try_into()?;
     let tasks = pairs.iter().map(|(member, other)| member.use_holds(ledger, other, hold_duration_ms));
-    run_phase(injector, "holds", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
+    let open_holds =
+        run_phase(injector, "holds", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
 
     let tasks = pairs.iter().map(|(member, other)| member.exchange_payments(ledger, other));
     run_phase(injector, "bilateral groups", |injector| crash_nodes(injector, FaultKind::KillSeveral, 3), tasks)?;
@@ -198,7 +202,16 @@ fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
 
     let tasks = members.iter().map(|member| member.defund_account(ledger, issuer));
     run_phase(injector, "defunding", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
-    let tasks =
-        members.iter().zip(&opened).map(|(member, opened)| record_books(&recorder, ledger, "closing", member, opened));
-    run_phase(injector, "closing balances and statements", skip_fault, tasks).map(drop)
+    let closing_time_ms = fetch_block_time(injector, ledger)?;
+
+    let tasks = pairs.iter().zip(open_holds).map(|((member, other), hold)| member.start_next_day(ledger, other, hold));
+    run_phase(injector, "the next day's first transactions", skip_fault, tasks)?;
+    injector.wait_for_recovery()?;
+    run_phase(
+        injector,
+        "the cut-off",
+        skip_fault,
+        [read_cut_off(&recorder, members, [opening_time_ms, closing_time_ms])],
+    )
+    .map(drop)
 }

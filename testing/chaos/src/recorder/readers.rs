@@ -114,12 +114,9 @@ impl Recorder {
     }
 
     /// A scenario's own read, from the node at `node_index` modulo the node count.
-    pub async fn read_json(&self, node_index: usize, target: &str, min_height: Height) -> Result<serde_json::Value> {
-        let response = self.read_with_retries(node_index % self.urls.len(), target, min_height).await?;
-        let view =
-            response.and_then(|response| response.parse_json()).with_context(|| format!("cannot read {target}"))?;
-        self.highest_height.fetch_max(view["height"].as_u64().unwrap_or(0), Ordering::Relaxed);
-        Ok(view)
+    pub async fn read_body(&self, node_index: usize, target: &str) -> Result<bytes::Bytes> {
+        let response = self.read_with_retries(node_index % self.urls.len(), target, self.get_height()).await?;
+        Ok(response.with_context(|| format!("cannot read {target}"))?.body)
     }
 
     async fn read_back_state(&self, node_index: usize, mut random: Random) -> Result<()> {
