@@ -66,6 +66,11 @@ pub(super) struct Checker<'a> {
     summary: Summary,
 }
 
+/// The release of a hold has none. The replay checks its receipt.
+fn has_transaction(receipt: &Receipt) -> bool {
+    receipt.get_kind() != Some(qledger_types::TransactionKind::Release)
+}
+
 impl Summary {
     /// Fails if a check had no input, so that its success would mean nothing.
     pub fn check_coverage(&self) -> Result<()> {
@@ -236,7 +241,8 @@ impl<'a> Checker<'a> {
                 self.add_violation(Promise::Receipts, format!("node {node_index} has other receipts at {height}"));
             }
         }
-        self.summary.skipped += (transactions.len() - outputs.get_receipts().len()) as u64;
+        let executed_count = outputs.get_receipts().iter().filter(|receipt| has_transaction(receipt)).count();
+        self.summary.skipped += (transactions.len() - executed_count) as u64;
         self.tip = next_tip;
         self.check_outputs(&outputs);
         Ok(())
@@ -286,7 +292,7 @@ impl<'a> Checker<'a> {
 
     fn check_outputs(&mut self, outputs: &Outputs) {
         let mut history = self.history.lock();
-        for (index, receipt) in (0..).zip(outputs.get_receipts()) {
+        for (index, receipt) in (0..).zip(outputs.get_receipts()).filter(|(_, receipt)| has_transaction(receipt)) {
             if let Err((promise, detail)) = self.check_receipt(&history, index, receipt) {
                 history.add_violation(promise, format!("receipt {index} of height {}: {detail}", self.tip.height));
             }
