@@ -19,3 +19,12 @@ A standing vote counts for no more than a plain vote that attests the same set, 
 
 A crash proves nothing about an executor. Abandoning it for ever would leave the chain dependent on all three others, so the
 old primary returns once it agrees again. The cost is one more timeout for each later block on which it crashes.
+
+**A wrong guess.** The first version compared the registered executor with the primary before any swap, when they are the same
+process, so no swap began while it had a result. 500 random seeds did not show that, because a halt is safe. A test that counts blocks finalized on standing votes did.
+
+## The first difference
+
+Bisecting the block, as `qledger dispute` does, needs two more copies of the state during a halt. A node instead asks its
+disagreeing cross-check for outputs, once per height, and compares receipts and changed accounts. That costs one execution and no
+import. It finds nothing on a node without a cross-check, or after a crash; `qledger dispute` covers those.

@@ -26,6 +26,32 @@ until [ -f devnet/devnet.json ]; do sleep 0.2; done
 export QLEDGER_DEVNET=devnet
 CONFIG=devnet/nodes/{node_index}/node.toml OPERATOR_KEY=devnet/operators/{node_index}.key
 """
+START_TLS_NETWORK = """
+qledger devnet generate --dir devnet --hosts 127.0.1.11,127.0.1.12,127.0.1.13,127.0.1.14 --accounts 100 \\
+    --block-interval-ms 200 {options} > /dev/null
+export QLEDGER_GENESIS=devnet/genesis.json QLEDGER_CA_CERTIFICATE=devnet/api.crt
+export QLEDGER_TOKEN=$(awk '{{print $2}}' devnet/api.tokens) QLEDGER_NODES=https://127.0.1.14:7301
+CONFIG=devnet/nodes/0/node.toml OPERATOR_KEY=devnet/operators/0.key
+echo "prometheus monitoring$QLEDGER_TOKEN monitoring" >> devnet/api.tokens
+start_nodes() {{
+    for index in 0 1 2 3; do qledger node run --config devnet/nodes/$index/node.toml > node$index.log 2>&1 & done
+    qledger transfer --from 1 --to 2 --amount 1 --timeout 90
+}}
+"""
+EXPECT_FIRST_DIFFERENCE = """
+until qledger status --node https://127.0.1.11:7301 | grep -E 'transaction: [0-9a-f]+. First differing account: 5\\.'
+do sleep 0.2; done
+qledger status --node https://127.0.1.11:7301 --token "monitoring$QLEDGER_TOKEN" --json > monitoring.json
+grep '"first_difference": *null' monitoring.json
+grep 'First differing' monitoring.json && exit 1
+until qledger status | grep 'operator-0 (.*Each runs .qledger swap --from flat --operator-key'; do sleep 0.2; done
+"""
+EXPECT_REFUSED_RETURN = """
+qledger swap --validators 0 --to flat --operator-key "$OPERATOR_KEY" 2> refusal.log && exit 1
+grep 'a certificate has contradicted flat' refusal.log
+qledger swap --config "$CONFIG" --to flat --operator-key "$OPERATOR_KEY" 2> refusal.log && exit 1
+grep 'a certificate has contradicted flat' refusal.log
+"""
 SEND_DURING_HALT = """
 qledger transfer --from 5 --to 6 --amount 666 --timeout 3 && exit 1
 test $? = 3
@@ -33,6 +59,12 @@ test $? = 3
 EXPECT_ONE_SETTLEMENT = """
 qledger transfer --resend "$XDG_STATE_HOME"/qledger/*/transfer-*.json
 qledger balance 6 | grep 'balance 1000000666,'
+"""
+EXPECT_STANDING_SWAP = """
+qledger transfer --from 5 --to 6 --amount 666 --timeout 90
+qledger balance 6 | grep 'balance 1000000666,'
+qledger swap --from flat --operator-key "$OPERATOR_KEY"
+qledger transfer --from 5 --to 7 --amount 666 --timeout 90
 """
 FETCH_METRICS = """
 python3 -c 'import http.client, json
@@ -103,6 +135,23 @@ def test_runbook_ends_a_dispute(tmp_path: Path) -> None:
     setup += f"{FETCH_METRICS.rstrip()} | grep -x 'qledger_disputed 1.0'\n"
     markdown = read_runbook_section("Find the cause") + read_runbook_section("Executors disagree")
     check_blocks(markdown, tmp_path, setup, EXPECT_ONE_SETTLEMENT)
+
+
+def test_runbook_ends_a_dispute_through_another_node_with_tls_and_tokens(tmp_path: Path) -> None:
+    setup = START_TLS_NETWORK.format(options=f"--executor 'flat={FAULTY_EXECUTOR}'") + "start_nodes\n"
+    setup += SEND_DURING_HALT + EXPECT_FIRST_DIFFERENCE
+    markdown = read_runbook_section("Find the cause") + read_runbook_section("Executors disagree")
+    check_blocks(markdown, tmp_path, setup, EXPECT_ONE_SETTLEMENT + EXPECT_REFUSED_RETURN)
+
+
+def test_runbook_standing_swap_ends_a_dispute(tmp_path: Path) -> None:
+    setup = START_TLS_NETWORK.format(options=f"--executor 'flat={FAULTY_EXECUTOR}'")
+    check_blocks(read_runbook_section("Standing swaps"), tmp_path, setup, "start_nodes\n" + EXPECT_STANDING_SWAP)
+
+
+def test_devnet_standing_swap_ends_a_dispute(tmp_path: Path) -> None:
+    options = f"--executor 'flat={FAULTY_EXECUTOR}' --auto-swap-after-ms 500"
+    run_script(START_DEVNET.format(options=options, node_index=0) + EXPECT_STANDING_SWAP, tmp_path)
 
 
 def test_runbook_rejoins_after_a_lost_disk(tmp_path: Path) -> None:

@@ -44,6 +44,8 @@ pub fn build_halt_report(
         remedies: if is_halted { list_remedies(status, &votes) } else { Vec::new() },
         votes,
         previous_votes: status.previous_votes.as_ref().map(|votes| build_recent_report(votes, false)),
+        contradicted_implementations: status.contradicted_implementations.clone(),
+        first_difference: status.first_difference,
         declarations: status.declarations.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }
@@ -163,6 +165,35 @@ fn list_needed_operators(membership: &Membership, present: &BTreeSet<ValidatorId
     needed.into_iter().map(|operator| operator.operator).collect::<Vec<_>>().join(", ")
 }
 
+fn describe_first_difference(status: &ReplicaStatus) -> Option<String> {
+    let difference = status.first_difference?;
+    let get_name = |id| status.membership.implementations.get(usize::from(id));
+    Some(format!(
+        "This node compared {} with {}. First differing transaction: {}. First differing account: {}.",
+        get_name(difference.primary)?,
+        get_name(difference.cross_check)?,
+        difference.transaction_id.map_or("none".into(), |id| id.to_string()),
+        difference.account.map_or("none".into(), |id| id.to_string())
+    ))
+}
+
+/// The stake that `report` lacks for Q1, the operators that voted otherwise, and their command.
+fn describe_missing_swaps(status: &ReplicaStatus, votes: &VoteReport, report: &ResultReport) -> String {
+    let others =
+        votes.results.iter().filter(|other| other.block_hash == report.block_hash && other.result != report.result);
+    let operators = group_by_operator(&status.membership, others.clone().flat_map(|other| &other.validators).copied());
+    let operators = operators.iter().map(|entry| format!("{} ({})", entry.operator, entry.stake));
+    let stakes = others.flat_map(|other| &other.stake_by_implementation);
+    let names: BTreeSet<_> = stakes.filter(|(_, stake)| **stake > 0).map(|(name, _)| name).collect();
+    let commands = names.iter().map(|name| format!("`qledger swap --from {name} --operator-key \"$OPERATOR_KEY\"`"));
+    format!(
+        " Stake still missing for Q1: {}. Operators that would have to swap, with their stake: {}. Each runs {}.",
+        (2 * report.evaluation.total_stake / 3 + 1).saturating_sub(report.evaluation.voted_stake),
+        Vec::from_iter(operators).join(", "),
+        Vec::from_iter(commands).join(" or ")
+    )
+}
+
 fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
     if let Some(height) = status.fork_height {
         return vec![format!(
@@ -189,9 +220,10 @@ fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
             remedies.push(format!(
                 "If the result of {} (state root {root:?}, receipts root {:?}) is correct, validators with another \
                  result or none must move to a correct executor with `qledger swap`, until it meets every clause. \
-                 {shortfalls}.",
+                 {shortfalls}.{}",
                 names.map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", "),
-                result.receipts_root
+                result.receipts_root,
+                describe_missing_swaps(status, votes, report)
             ));
         } else if report.evaluation.lacks_only_independence() {
             remedies.push(format!(
@@ -207,6 +239,7 @@ fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
         }
     }
     if votes.results.iter().any(|report| is_contested(votes, report)) {
+        remedies.extend(describe_first_difference(status));
         remedies.push("`qledger dispute` names the first transaction and account on which executors differ.".into());
     }
     if remedies.is_empty() {

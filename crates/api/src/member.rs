@@ -20,6 +20,8 @@ const MAX_EXPORTS: u32 = 16;
 /// An extension of every request for a non-public endpoint.
 #[derive(Clone)]
 pub struct Caller {
+    /// False for a monitoring token.
+    pub may_read_ledger: bool,
     pub member: Arc<Member>,
     /// The member's. Without tokens, the connection's.
     pub signature_check: Arc<SignatureCheck>,

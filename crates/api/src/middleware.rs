@@ -74,7 +74,7 @@ fn authorize_request(context: &Context, connection: &Connection, request: &Reque
     if context.config.tokens_file.is_none() {
         let (member, signature_check) =
             (Arc::clone(&context.anonymous_member), Arc::clone(&connection.signature_check));
-        return Ok(Caller { member, signature_check, revocation: Default::default() });
+        return Ok(Caller { may_read_ledger: true, member, signature_check, revocation: Default::default() });
     }
     let (caller, scope) = context.tokens.read().authenticate_request(request.headers())?;
     caller.member.charge_request()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use qledger_replica::ReplicaStatus;
 use qledger_schema::SyncProgress;
 use qledger_storage::Ledger;
-use qledger_types::{Height, Records, Transaction};
+use qledger_types::{Declaration, Height, Records, Signed, Transaction};
 
 pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -33,6 +33,8 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn find_invalid_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<Vec<usize>>;
     /// Queues `Event::Intake`. Returns false if the queue is full or closed.
     fn send_intake(&self, transactions: Records<Transaction>) -> bool;
+    /// Queues `Event::Swap`. Resolves once the replica has handled it, or to false if none is running.
+    fn send_declaration(&self, declaration: Signed<Declaration>) -> BoxFuture<bool>;
     /// OpenMetrics text, without "# EOF". The API appends its own qledger_api_* series.
     fn render_metrics(&self) -> String;
 }

@@ -91,7 +91,11 @@ impl Tokens {
             self.0.entry(digest).or_insert_with(|| {
                 let (signature_check, revocation) = (Arc::clone(&member.signature_check), CancellationToken::new());
                 let _revoke_on_drop = revocation.clone().drop_guard();
-                Grant { caller: Caller { member, signature_check, revocation }, scope, _revoke_on_drop }
+                Grant {
+                    caller: Caller { may_read_ledger: scope != Scope::Monitoring, member, signature_check, revocation },
+                    scope,
+                    _revoke_on_drop,
+                }
             });
         }
     }

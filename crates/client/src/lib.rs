@@ -26,6 +26,7 @@ mod store;
 mod stream;
 mod submit;
 mod survey;
+mod swap;
 
 pub use chain::VerifiedHeader;
 pub use client::*;

@@ -10,7 +10,9 @@ use qledger_schema::{
     SubmissionResult, TransactionRequest, TransactionStatus, TransitionPage, decode_records, decode_salted_records,
     encode_records,
 };
-use qledger_types::{AccountId, Hash, Height, PaymentId, Receipt, Salt, Transaction, TransactionId};
+use qledger_types::{
+    AccountId, Declaration, Hash, Height, PaymentId, Receipt, Salt, Signed, Transaction, TransactionId,
+};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
@@ -113,6 +115,11 @@ impl RawClient {
 
     pub async fn get_halt(&self) -> Result<HaltReport, ClientError> {
         self.get_json("/v1/halt").await
+    }
+
+    pub async fn submit_declaration(&self, declaration: &Signed<Declaration>) -> Result<Declaration, ClientError> {
+        self.read_json(self.build_request(Method::POST, "/v1/swaps").json(declaration).timeout(self.request_timeout))
+            .await
     }
 
     pub async fn get_genesis(&self) -> Result<GenesisView, ClientError> {

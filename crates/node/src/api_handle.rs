@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qledger_api::{BoxFuture, NodeHandle};
-use qledger_replica::ReplicaStatus;
+use qledger_replica::{Event, ReplicaStatus};
 use qledger_schema::SyncProgress;
 use qledger_storage::Ledger;
 use qledger_sync::SyncPhase;
-use qledger_types::{Height, Records, Transaction};
+use qledger_types::{Declaration, Height, Records, Signed, Transaction};
 
+use crate::inbox::Input;
 use crate::node::Node;
 
 /// A running replica thread publishes several snapshots a second.
@@ -68,6 +69,16 @@ impl NodeHandle for Node {
 
     fn send_intake(&self, transactions: Records<Transaction>) -> bool {
         self.status.read().is_some() && self.inbox.send_intake(transactions)
+    }
+
+    fn send_declaration(&self, declaration: Signed<Declaration>) -> BoxFuture<bool> {
+        let (reply, receiver) = tokio::sync::oneshot::channel();
+        self.inbox.send_control(Input::Call(Box::new(|session| {
+            session.process_event(Event::Swap(declaration))?;
+            let _ = reply.send(());
+            Ok(())
+        })));
+        Box::pin(async { receiver.await.is_ok() })
     }
 
     fn render_metrics(&self) -> String {

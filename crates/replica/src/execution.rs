@@ -1,6 +1,7 @@
 //! The executors, the blocks that they work on, and swaps (C22 to C24).
 
 mod candidates;
+mod differences;
 mod executors;
 mod planning;
 mod standing_swaps;
@@ -34,6 +35,7 @@ pub(crate) struct Execution {
     declaration: Option<Signed<Declaration>>,
     is_declaration_revoked: bool,
     standing: StandingState,
+    first_difference: Option<qledger_types::FirstDifference>,
 }
 
 impl Execution {
@@ -129,6 +131,7 @@ impl Execution {
     /// Discards the results of `height`, and stops the executors that contradict `value`.
     pub fn finalize_value(&mut self, outbox: &mut Outbox, height: Height, value: &Value) {
         self.plan.start_height();
+        self.first_difference = None;
         for executor in self.executors.finalize_value(value) {
             self.contradict_executor(outbox, executor, height);
         }

@@ -238,7 +238,8 @@ pub enum Event {
     },
     /// The operator installed another program for this implementation.
     ProgramReplaced(ImplementationId),
-    /// The operator's swap. Check it first with [`crate::Replica::check_declaration`].
+    /// An operator's swap. That of another validator is relayed. Check the own one first with
+    /// [`crate::Replica::check_declaration`].
     Swap(Signed<Declaration>),
     /// Check it first with [`crate::Replica::check_operation`].
     SubmitOperation(Operation),

@@ -9,6 +9,7 @@
 mod block_sync;
 mod consensus;
 mod context;
+mod contradictions;
 mod evidence;
 mod execution;
 mod fork_detector;

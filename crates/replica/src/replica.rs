@@ -7,15 +7,17 @@ mod finality;
 mod inbound;
 mod rounds;
 mod signer;
+mod swaps;
 
 use std::sync::Arc;
 
-use qledger_signer::{Request, State};
+use qledger_signer::State;
 use qledger_types::{Declaration, Message, Operation, Rejoin, Signed};
 
 use crate::block_sync::BlockSync;
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::contradictions::Contradictions;
 use crate::evidence::EvidencePool;
 use crate::execution::Execution;
 use crate::fork_detector::ForkDetector;
@@ -26,7 +28,7 @@ use crate::read_barrier::{ReadBarrier, SigningPosition};
 use crate::recovery::Recovery;
 use crate::round_environment::RoundEnvironment;
 use crate::round_trips::{RoundTrips, receive_probe};
-use crate::signing::{Purpose, SignerClient};
+use crate::signing::SignerClient;
 use crate::timers::Timers;
 use crate::upgrades::Upgrades;
 use crate::{Boot, Effect, Event, Now, ReadRefusal, ReplicaStatus, Timer, VerifiedBulk};
@@ -46,6 +48,7 @@ pub struct Replica {
     pub(crate) evidence: EvidencePool,
     pub(crate) fork_detector: ForkDetector,
     read_barrier: ReadBarrier,
+    pub(crate) contradictions: Contradictions,
     upgrades: Upgrades,
     round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
@@ -83,6 +86,7 @@ impl Replica {
             evidence: EvidencePool::new(&context, boot.operations),
             fork_detector: ForkDetector::new(&context, boot.fork),
             read_barrier: ReadBarrier::new(boot.nonce),
+            contradictions: Contradictions::default(),
             upgrades: Upgrades::default(),
             round_trips: RoundTrips::default(),
             has_new_round: false,
@@ -224,29 +228,14 @@ impl Replica {
             Event::ExecutorContradicted { executor, height } => {
                 self.execution.contradict_executor(outbox, executor, height)
             }
-            Event::ProgramReplaced(implementation) => self.execution.replace_program(outbox, implementation),
-            Event::Swap(declaration) => {
-                if self.swap_primary(&declaration) {
-                    self.signer.send_request(
-                        &mut self.outbox,
-                        Purpose::Declaration,
-                        Request::StoreDeclaration(declaration),
-                    );
-                }
+            Event::ProgramReplaced(implementation) => {
+                self.contradictions.forget_implementation(implementation);
+                self.execution.replace_program(outbox, implementation);
             }
+            Event::Swap(declaration) => self.route_declaration(declaration, true),
             Event::SubmitOperation(operation) => self.evidence.publish_operation(context, outbox, operation),
             Event::Rejoin(rejoin) => self.recovery.permit_rejoin(context, rejoin),
         }
-    }
-
-    /// Returns whether `declaration` is valid.
-    fn swap_primary(&mut self, declaration: &Signed<Declaration>) -> bool {
-        let is_valid = self.check_declaration(declaration).is_ok();
-        if is_valid {
-            self.evidence.record_declaration(&self.context, declaration.clone());
-            self.execution.swap_primary(declaration.clone());
-        }
-        is_valid
     }
 
     fn advance_state(&mut self) {
@@ -306,6 +295,9 @@ impl Replica {
         if self.execution.begin_resolution(block_hash, self.mempool.get_last_ordinal()) {
             let cut = self.mempool.resolve_cut(context, block_hash, &block.body.cut);
             self.execution.finish_resolution(outbox, block_hash, &block.header, context.get_membership(), cut);
+        }
+        if self.consensus.get_round() > 0 {
+            self.execution.compare_outputs(&block_hash);
         }
         self.execution.execute_block(context, outbox, &block_hash);
     }

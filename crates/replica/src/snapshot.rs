@@ -84,6 +84,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         diverged_validators: collect_sorted(diverged.chain(own_id)),
         silent_validators: list_silent_validators(replica),
         duplicate_count: 0,
+        contradicted_implementations: list_contradicted(replica),
+        first_difference: execution.get_first_difference(),
         declarations: evidence.list_declarations().collect(),
         backlog_count: mempool.get_backlog_count(),
         intake_capacity: mempool.compute_intake_capacity(context),
@@ -94,6 +96,15 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         pending_operations: evidence.list_gossiped().cloned().collect(),
         membership,
     }
+}
+
+fn list_contradicted(replica: &Replica) -> Vec<qledger_types::ImplementationId> {
+    let executors = replica.execution.list_statuses().into_iter();
+    let local = executors.filter(|status| status.state == crate::ExecutorState::Contradicted);
+    let mut ids =
+        collect_sorted(local.map(|status| status.implementation).chain(replica.contradictions.list_contradicted()));
+    ids.dedup();
+    ids
 }
 
 fn collect_sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {

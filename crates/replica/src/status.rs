@@ -70,6 +70,10 @@ pub struct ReplicaStatus {
     pub silent_validators: Vec<ValidatorId>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
+    /// Those that lost a dispute or contradicted a certificate, since this node started or replaced their program.
+    pub contradicted_implementations: Vec<ImplementationId>,
+    /// Between two of this node's executors, at the current height.
+    pub first_difference: Option<qledger_types::FirstDifference>,
     /// Unfinalized transactions over all lanes.
     pub backlog_count: u64,
     /// The extra copies in `backlog_count`. The node sets it, because the replica holds only batch headers.

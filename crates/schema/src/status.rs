@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use qledger_quorum::Evaluation;
-use qledger_types::{Declaration, ExecutionResult, ExecutorState, Hash, Height, NodeState, Round, ValidatorId};
+use qledger_types::{
+    Declaration, ExecutionResult, ExecutorState, FirstDifference, Hash, Height, ImplementationId, NodeState, Round,
+    ValidatorId,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -162,6 +165,11 @@ pub struct HaltReport {
     pub remedies: Vec<String>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
+    /// The ids of those that a certificate has contradicted, since this node started or replaced their program.
+    #[serde(default)]
+    pub contradicted_implementations: Vec<ImplementationId>,
+    /// Null unless two of this node's executors disagree at the height being decided, and for a monitoring token.
+    pub first_difference: Option<FirstDifference>,
     /// The latest finalized heights at which validators disagreed about a result.
     pub disputes: Vec<VoteReport>,
 }

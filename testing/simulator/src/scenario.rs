@@ -292,6 +292,12 @@ impl Scenario {
         }
         if seed % STANDING_SWAP_PERIOD < 2 {
             scenario.standing_swap_after_ms = Some(select_item(rng, &[0, 300, 2000]));
+            // Only the majority implementation has warm cross-checks, so half of these seeds make it faulty.
+            if seed.is_multiple_of(STANDING_SWAP_PERIOD) && scenario.bug.is_none() {
+                scenario.add_bugs(rng);
+                let implementation = scenario.byzantine_implementation.unwrap_or(0);
+                scenario.bug = scenario.bug.map(|bug| ExecutorBug { implementation, ..bug });
+            }
         }
         if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
             scenario.use_small_quotas();

@@ -8,6 +8,7 @@ mod exports;
 mod payments;
 mod status;
 mod stream;
+mod swaps;
 mod transactions;
 
 use std::sync::Arc;
@@ -75,6 +76,7 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .routes(routes!(chain::get_transitions))
         .routes(routes!(chain::get_evidence))
         .routes(routes!(stream::get_stream, stream::post_stream))
+        .routes(routes!(swaps::submit_declaration))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_halt))
         .routes(routes!(status::get_metrics))

@@ -109,14 +109,18 @@ pub async fn get_status(
 #[utoipa::path(get, path = "/v1/halt", params(ReadQuery),
     responses((status = 200, description = "The votes as this node sees them", body = HaltReport)))]
 pub async fn get_halt(
+    axum::Extension(caller): axum::Extension<crate::member::Caller>,
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<HaltReport>> {
     let Snapshot { state, tip, replica, assessment } =
         wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
-    let (replica, assessment) = replica
+    let (mut replica, assessment) = replica
         .zip(assessment)
         .ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
+    if !caller.may_read_ledger && replica.first_difference.is_some() {
+        Arc::make_mut(&mut replica).first_difference = None;
+    }
     Ok(Json(build_halt_report(&replica, &assessment, state, tip.height)))
 }
 

@@ -105,6 +105,10 @@ impl NodeHandle for TestNode {
         is_open
     }
 
+    fn send_declaration(&self, _: qledger_types::Signed<qledger_types::Declaration>) -> BoxFuture<bool> {
+        Box::pin(async { true })
+    }
+
     fn render_metrics(&self) -> String {
         "qledger_test 1\n".into()
     }
@@ -157,6 +161,8 @@ impl TestNode {
             }
         };
         let status = ReplicaStatus {
+            contradicted_implementations: Vec::new(),
+            first_difference: None,
             state: NodeState::Live,
             is_caught_up: true,
             finalized_height: 0,

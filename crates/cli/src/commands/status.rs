@@ -41,6 +41,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 !status.is_isolated && status.state != NodeState::Stalled,
                 status.state != NodeState::Syncing,
                 status.height,
+                // Only a node with a cross-check can compare outputs.
+                status.executors.len() > 1,
                 status.connected_validator_count,
             )
         });

@@ -69,6 +69,8 @@ pub struct AdminStatus {
     pub connected_validators: Vec<ValidatorId>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
+    #[serde(default)]
+    pub contradicted_implementations: Vec<ImplementationId>,
     pub backlog_count: u64,
     pub current_votes: VoteSummary,
 }

@@ -184,6 +184,7 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         executors: status.executors,
         programs: node.programs.list_programs(),
         connected_validators: status.connected_validators,
+        contradicted_implementations: status.contradicted_implementations,
         declarations: status.declarations,
         backlog_count: status.backlog_count,
         current_votes: status.current_votes,

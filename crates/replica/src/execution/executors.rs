@@ -36,6 +36,8 @@ pub(super) struct Executor {
     state: ExecutorState,
     /// The block of the latest request.
     requested: Option<Hash>,
+    /// The block for which this cross-check must return its outputs.
+    compared_block: Option<Hash>,
     /// Discarded with the process, so that a block is executed again after a swap or a patch.
     executions: VecDeque<ExecutedBlock>,
     failure_count: u32,
@@ -232,6 +234,7 @@ impl Executors {
             id,
             state: ExecutorState::Importing,
             requested: None,
+            compared_block: None,
             executions: VecDeque::new(),
             failure_count: previous.as_ref().map_or(0, |process| process.failure_count),
             restart_at_ms: 0,
@@ -303,7 +306,8 @@ impl Executors {
     /// Asks every running executor for its result of this block, unless it has one or was asked last.
     pub fn request_execution(&mut self, request: &Arc<ExecutionRequest>, outbox: &mut Outbox) {
         for process in self.processes.values_mut().filter(|process| process.is_running()) {
-            let with_outputs = Some(process.id.implementation) == self.primary;
+            let with_outputs =
+                Some(process.id.implementation) == self.primary || process.compared_block == Some(request.block_hash);
             let execution = process.find_execution(&request.block_hash);
             let is_answered = execution.is_some_and(|execution| execution.outputs.is_some() || !with_outputs);
             if !is_answered && process.requested != Some(request.block_hash) {
@@ -315,6 +319,15 @@ impl Executors {
                 });
             }
         }
+    }
+
+    /// The outputs of an executor that disagrees with `value`. [`Self::request_execution`] asks for missing ones.
+    pub fn poll_differing_outputs(&mut self, value: &Value) -> Option<(ImplementationId, Arc<Outputs>)> {
+        let process = self.processes.values_mut().find(|process| process.has_other_result(value))?;
+        if process.compared_block.replace(value.block_hash) != Some(value.block_hash) {
+            process.requested = None;
+        }
+        Some((process.id.implementation, process.find_execution(&value.block_hash)?.outputs.clone()?))
     }
 
     pub fn find_primary_execution(&self, block_hash: &Hash) -> Option<&ExecutedBlock> {

@@ -64,6 +64,7 @@ impl Replica {
         self.consensus.add_certificate(&finalized.certificate);
         finalized.certificate.list_votes().for_each(|vote| context.peers.record_vote(&vote));
         self.execution.finalize_value(outbox, height, &value);
+        self.contradictions.finalize_height(context.get_membership(), &finalized.certificate);
         self.execution.finalize_standing_swap(context, outbox, &finalized.certificate);
 
         let has_new_membership = registry.membership.epoch != context.get_membership().epoch;

@@ -2,8 +2,8 @@
 
 use qledger_quorum::verify_vote;
 use qledger_types::{
-    CollectorMessage, Height, Message, PeerStatus, Proposal, PublicKey, RecoveryAnswer, Round, Signed, ValidatorId,
-    Vote,
+    CollectorMessage, Height, Message, Operation, PeerStatus, Proposal, PublicKey, RecoveryAnswer, Round, Signed,
+    ValidatorId, Vote,
 };
 
 use super::Replica;
@@ -127,6 +127,7 @@ impl Replica {
             (Message::CertificateRequest { height }, _) => self.consensus.send_certificates(outbox, peer, height),
             (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, batch),
             (Message::RelayedBatch(relayed), _) => self.mempool.receive_relayed_batch(context, outbox, relayed.batch),
+            (Message::Operation(Operation::Declaration(declaration)), _) => self.route_declaration(declaration, false),
             (Message::Operation(operation), _) => self.evidence.receive_operation(context, outbox, operation),
             // The sender may have rotated its key or left in the block that it voted on.
             (Message::Vote { proposal: Some(proposal), .. } | Message::LateProposal(proposal), None) => {

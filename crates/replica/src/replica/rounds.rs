@@ -64,6 +64,7 @@ impl Replica {
     }
 
     fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
+        self.contradictions.record_failed_round(&self.consensus.summarize_current_votes());
         let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
         if let Some((value, support)) =
             self.consensus.enter_round(&self.context, &mut self.outbox, &environment, certificate)

@@ -96,3 +96,19 @@ fn relayed_late_vote_of_a_former_key_is_ignored_without_a_rejection() {
         fixture.take_effects(|effect| matches!(effect, Effect::Report(Report::InvalidInput { .. })).then_some(()));
     assert_eq!((rejections.len(), fixture.get_status().declarations), (0, vec![]));
 }
+
+#[test]
+fn relayed_declaration_swaps_only_with_an_ordinary_operator_signature() {
+    let mut fixture = Fixture::boot_validator(VALIDATOR, Options::default());
+    let build_declaration = |validator| Declaration { validator, implementation: 3, sequence: 1 };
+    let sign_declaration = |content: Declaration| content.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR));
+    let mut deliver_declaration = |declaration| {
+        fixture.deliver_message(0, Message::Operation(qledger_types::Operation::Declaration(declaration)));
+        fixture.get_status().implementation
+    };
+    for declaration in list_unauthorized(build_declaration) {
+        assert_eq!(deliver_declaration(declaration), Some(1));
+    }
+    assert_eq!(deliver_declaration(sign_declaration(Declaration::build_standing(VALIDATOR, 3))), Some(1));
+    assert_eq!(deliver_declaration(sign_declaration(build_declaration(VALIDATOR))), Some(3));
+}

@@ -64,14 +64,12 @@ fn print_outputs(names: [&str; 2], executions: [&Execution; 2]) {
         }
     };
     let receipts = [left, right].map(Outputs::get_receipts);
-    let receipt_count = receipts[0].len().max(receipts[1].len());
-    if let Some(index) = (0..receipt_count).find(|index| receipts[0].get(*index) != receipts[1].get(*index)) {
+    if let Some(index) = left.find_differing_receipt(right) {
         print_pair(format!("first receipt: index {index}"), receipts.map(|list| list.get(index).map(describe_receipt)));
     }
     let changes: [BTreeMap<_, _>; 2] = [left, right]
         .map(|outputs| outputs.get_changes().iter().map(|change| (change.id.get(), change.account)).collect());
-    let differing_ids = changes.iter().flat_map(BTreeMap::keys).filter(|id| changes[0].get(id) != changes[1].get(id));
-    match differing_ids.min() {
+    match &left.find_differing_account(right) {
         Some(id) => {
             print_pair(format!("first account: {id}"), changes.each_ref().map(|map| map.get(id).map(describe_account)))
         }

@@ -2,9 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qledger_node::key_file::open_key;
-use qledger_types::{Declaration, Genesis, Hash, PublicKey, Signable, Signed, ValidatorId};
+use qledger_types::{
+    Declaration, Genesis, Hash, ImplementationId, Membership, PublicKey, Signable, Signed, ValidatorId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::find_implementation;
@@ -41,10 +43,30 @@ struct DeclarationFile {
     declaration: Signed<Declaration>,
 }
 
-pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>> {
+/// Its sequence follows those in `recorded` and `pending`.
+pub fn build_next_declaration(
+    recorded: &Membership,
+    pending: &[Declaration],
+    validator: ValidatorId,
+    implementation: ImplementationId,
+) -> Result<Declaration> {
+    let own = pending.iter().filter(|declaration| declaration.validator == validator);
+    let latest = own
+        .map(|declaration| declaration.sequence)
+        .fold(recorded.validators[usize::from(validator)].declaration_sequence, u64::max);
+    let sequence = latest.checked_add(1).context("the declaration sequence is exhausted")?;
+    Ok(Declaration { validator, implementation, sequence })
+}
+
+pub fn read_declaration_file(path: &Path, expected_chain_id: Hash) -> Result<Signed<Declaration>> {
     let DeclarationFile { version, chain_id, declaration } = read_json(path)?;
     check_version(path, version, DECLARATION_FILE_VERSION)?;
-    check_chain_id(path, chain_id, node.status.chain_id)?;
+    check_chain_id(path, chain_id, expected_chain_id)?;
+    Ok(declaration)
+}
+
+pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>> {
+    let declaration = read_declaration_file(path, node.status.chain_id)?;
     let (actual, expected) = (declaration.validator, node.validator);
     ensure!(actual == expected, "{} is for validator {actual}, expected {expected}", path.display());
     node.verify_declaration(declaration)

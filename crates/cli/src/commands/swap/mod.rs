@@ -3,12 +3,14 @@
 mod declaration;
 mod effect;
 mod nodes;
+mod remote;
 mod standing;
+mod target;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use qledger_node::admin::ProgramReplacement;
 use qledger_types::{Declaration, ImplementationId, Signed, ValidatorId};
 
@@ -16,20 +18,19 @@ use self::declaration::{SignArguments, read_declaration, sign_offline};
 use self::effect::{Targets, check_quorum_remains, print_effect};
 use self::nodes::{Node, Selection, select_nodes};
 use self::standing::{StandingArguments, print_standing_swap};
+use self::target::TargetPolicy;
 use super::executor::resolve_program;
+use crate::connection::{NetworkArguments, run_async};
 use crate::output::{convert_to_exit_code, print_line, print_progress};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-#[command(group = clap::ArgGroup::new("nodes").required(true).args(["devnet", "config"]))]
-#[command(group = clap::ArgGroup::new("selection").multiple(true).args(["from", "validators"]))]
+#[command(group = clap::ArgGroup::new("selection").required(true).multiple(true).args(["config", "from", "validators", "declaration"]))]
 pub struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
-    /// Swap validators of this devnet, with its operator keys
-    #[arg(long, value_name = "DIR", requires = "selection")]
-    devnet: Option<PathBuf>,
-    /// Swap the running node that has this configuration
+    /// Swap the running node that has this configuration, through its local socket [default: through a node's API, or
+    /// with --devnet alone through every node's socket]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Only validators that now run this implementation
@@ -48,10 +49,10 @@ pub struct Arguments {
     #[arg(long = "program-argument", value_name = "ARGUMENT", requires = "program", allow_hyphen_values = true)]
     program_arguments: Vec<String>,
     /// The operator key, which signs the declaration
-    #[arg(long, value_name = "FILE", conflicts_with = "devnet")]
+    #[arg(long, value_name = "FILE")]
     operator_key: Option<PathBuf>,
     /// A declaration from `qledger swap sign`, instead of the operator key
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["devnet", "operator_key", "to"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["operator_key", "to"])]
     declaration: Option<PathBuf>,
     /// Show the effect on the quorum rule, and change nothing
     #[arg(long)]
@@ -59,6 +60,11 @@ pub struct Arguments {
     /// Swap although too few implementations remain for any quorum. Finality then halts until another swap
     #[arg(long)]
     allow_no_quorum: bool,
+    /// Swap to an implementation that a certificate has contradicted, because its program has been patched since
+    #[arg(long)]
+    allow_contradicted: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 #[derive(clap::Subcommand)]
@@ -81,21 +87,32 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Some(Command::Standing(arguments)) => return print_standing_swap(arguments).map(|()| ExitCode::SUCCESS),
         None => {}
     }
-    let Selection { nodes, unreachable_count, membership } = select_nodes(&arguments)?;
+    let has_signer = arguments.operator_key.is_some() || arguments.declaration.is_some();
+    if arguments.config.is_none() && (has_signer || arguments.network.devnet.is_none()) {
+        return run_async(remote::swap_through_api(&arguments));
+    }
+    swap_through_sockets(&arguments)
+}
+
+fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
+    let Selection { genesis, nodes, unreachable_count, membership } = select_nodes(arguments)?;
     let names = &membership.implementations;
     let presigned = arguments.declaration.as_deref().map(|path| read_declaration(path, &nodes[0])).transpose()?;
     let requested = arguments.to.as_deref().map(|name| find_implementation(names, name)).transpose()?;
     let requested = requested.or(presigned.as_ref().map(|declaration| declaration.implementation));
-    let program = arguments.program.map(|path| resolve_program(&path, arguments.program_arguments)).transpose()?;
+    let program = arguments
+        .program
+        .as_ref()
+        .map(|path| resolve_program(path, arguments.program_arguments.clone()))
+        .transpose()?;
 
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for node in &nodes {
-        let suggestion = node.suggest_target()?;
-        let target = requested.unwrap_or(if program.is_some() { node.implementation } else { suggestion });
-        if target == node.implementation && program.is_none() {
-            let (validator, name) = (node.validator, &names[usize::from(target)]);
-            bail!("validator {validator} already runs {name}; name another implementation, or a build with --program");
-        }
+        let contradicted = &node.status.contradicted_implementations;
+        let policy =
+            TargetPolicy { arguments, genesis: &genesis, recorded: &node.status.membership, contradicted, requested };
+        let (suggestion, target) =
+            policy.select_target(node.validator, node.implementation, &node.list_ready_executors())?;
         suggested.insert(node.validator, suggestion);
         targets.insert(node.validator, target);
     }
@@ -117,7 +134,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Ok(SwapRequest { node, declaration, replacement })
     });
     let swapped_count = send_requests(requests.collect::<Result<_>>()?);
-    let selected_count = nodes.len() + unreachable_count;
+    report_swaps(swapped_count, nodes.len() + unreachable_count)
+}
+
+fn report_swaps(swapped_count: usize, selected_count: usize) -> Result<ExitCode> {
     print_line!("\nSwapped {swapped_count} of {selected_count} validators. `qledger status` shows their progress.");
     Ok(convert_to_exit_code(swapped_count == selected_count))
 }

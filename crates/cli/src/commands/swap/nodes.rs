@@ -4,17 +4,19 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use qledger_devnet::Layout;
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
-use qledger_quorum::{plan_cross_checks, verify_declaration};
+use qledger_quorum::verify_declaration;
 use qledger_schema::ExecutorState;
-use qledger_types::{ChainVerifier, Declaration, ImplementationId, Membership, Signable, Signed, ValidatorId};
+use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Membership, Signable, Signed, ValidatorId};
 
+use super::Arguments;
+use super::declaration::build_next_declaration;
 use super::effect::apply_targets;
-use super::{Arguments, find_implementation};
+use super::target::select_validators;
 use crate::output::print_progress;
 
 /// A node that is slower than this does not delay the swap of the others.
@@ -40,24 +42,15 @@ impl Node {
         Some(Self { admin, operator_key_path, status, validator, implementation })
     }
 
-    /// The best ready cross-check executor, which a swap promotes without an import; else the best candidate.
-    pub fn suggest_target(&self) -> Result<ImplementationId> {
-        let mut candidates = plan_cross_checks(&self.status.membership, self.validator).candidates;
-        candidates.retain(|candidate| *candidate != self.implementation);
-        let is_warm = |candidate: &&ImplementationId| {
-            let mut executors = self.status.executors.iter();
-            executors.any(|executor| executor.implementation == **candidate && executor.state == ExecutorState::Ready)
-        };
-        candidates.iter().find(is_warm).or(candidates.first()).copied().context("there is no other implementation")
+    pub fn list_ready_executors(&self) -> Vec<ImplementationId> {
+        let ready = self.status.executors.iter().filter(|executor| executor.state == ExecutorState::Ready);
+        ready.map(|executor| executor.implementation).collect()
     }
 
     pub fn sign_declaration(&self, implementation: ImplementationId) -> Result<Signed<Declaration>> {
         let path = self.operator_key_path.as_ref().context("--operator-key or --declaration is required")?;
-        let recorded = self.status.membership.validators[usize::from(self.validator)].declaration_sequence;
-        let pending = self.status.declarations.iter().filter(|declaration| declaration.validator == self.validator);
-        let latest = pending.map(|declaration| declaration.sequence).fold(recorded, u64::max);
-        let sequence = latest.checked_add(1).context("the declaration sequence is exhausted")?;
-        let declaration = Declaration { validator: self.validator, implementation, sequence };
+        let declaration =
+            build_next_declaration(&self.status.membership, &self.status.declarations, self.validator, implementation)?;
         self.verify_declaration(declaration.try_sign(&self.status.chain_id, &open_key(path)?)?)
     }
 
@@ -68,6 +61,7 @@ impl Node {
 }
 
 pub struct Selection {
+    pub genesis: Genesis,
     /// Not empty.
     pub nodes: Vec<Node>,
     /// The selected validators that did not answer.
@@ -77,35 +71,31 @@ pub struct Selection {
 }
 
 pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
-    let mut nodes = match (&arguments.devnet, &arguments.config) {
-        (Some(directory), _) => query_devnet(&Layout::open(directory)?),
-        (None, config_path) => {
-            let config = Config::load(config_path.as_deref().context("--devnet or --config is required")?)?;
-            let admin = AdminClient::new(config.data_dir);
+    let (mut nodes, genesis) = match &arguments.config {
+        Some(config_path) => {
+            let config = Config::load(config_path)?;
+            let admin = AdminClient::new(config.data_dir.clone());
             let status = admin.get_status()?;
-            vec![Node::new(admin, arguments.operator_key.clone(), status).context("the node is no validator")?]
+            let node = Node::new(admin, arguments.operator_key.clone(), status).context("the node is no validator")?;
+            (vec![node], config.load_genesis()?)
+        }
+        None => {
+            let layout = arguments.network.get_layout()?.context("--devnet or --config is required")?;
+            (query_devnet(&layout), layout.load_genesis()?)
         }
     };
     let membership = build_current_membership(&nodes)?;
-    let from =
-        arguments.from.as_deref().map(|name| find_implementation(&membership.implementations, name)).transpose()?;
-    if let Some(id) = arguments.validators.iter().find(|id| membership.get_active(**id).is_none()) {
-        bail!("--validators names {id}, which is no active validator");
-    }
-    let is_selected = |id: ValidatorId, implementation| {
-        from.is_none_or(|from| from == implementation)
-            && (arguments.validators.is_empty() || arguments.validators.contains(&id))
-    };
+    let selected = select_validators(arguments, &membership)?;
     let mut unreachable_count = 0;
-    for (id, validator) in membership.list_active().filter(|_| arguments.devnet.is_some()) {
-        if is_selected(id, validator.implementation) && nodes.iter().all(|node| node.validator != id) {
+    for &id in selected.iter().filter(|_| arguments.config.is_none()) {
+        if nodes.iter().all(|node| node.validator != id) {
             print_progress!("error: validator {id} did not answer, and is not swapped");
             unreachable_count += 1;
         }
     }
-    nodes.retain(|node| is_selected(node.validator, node.implementation));
+    nodes.retain(|node| selected.contains(&node.validator));
     ensure!(!nodes.is_empty(), "no running validator matches --from and --validators");
-    Ok(Selection { nodes, unreachable_count, membership })
+    Ok(Selection { genesis, nodes, unreachable_count, membership })
 }
 
 /// A node knows its own swap before any vote carries it to the others.

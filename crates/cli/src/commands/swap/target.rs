@@ -1,0 +1,69 @@
+//! Selects the validators to swap, and the new implementation of each.
+
+use anyhow::{Context, Result, bail, ensure};
+use qledger_quorum::plan_cross_checks;
+use qledger_types::{Genesis, ImplementationId, Membership, ValidatorId};
+
+use super::{Arguments, find_implementation};
+use crate::output::print_progress;
+
+/// The active validators that match `--from` and `--validators`.
+pub fn select_validators(arguments: &Arguments, membership: &Membership) -> Result<Vec<ValidatorId>> {
+    let from =
+        arguments.from.as_deref().map(|name| find_implementation(&membership.implementations, name)).transpose()?;
+    if let Some(id) = arguments.validators.iter().find(|id| membership.get_active(**id).is_none()) {
+        bail!("--validators names {id}, which is no active validator");
+    }
+    let running = membership.list_active().filter(|(_, member)| from.is_none_or(|from| from == member.implementation));
+    Ok(running
+        .map(|(id, _)| id)
+        .filter(|id| arguments.validators.is_empty() || arguments.validators.contains(id))
+        .collect())
+}
+
+pub struct TargetPolicy<'a> {
+    pub arguments: &'a Arguments,
+    pub genesis: &'a Genesis,
+    /// Without pending swaps, so that it yields the cross-checks that were warm before the halt.
+    pub recorded: &'a Membership,
+    pub contradicted: &'a [ImplementationId],
+    /// From `--to` or `--declaration`.
+    pub requested: Option<ImplementationId>,
+}
+
+impl TargetPolicy<'_> {
+    /// Returns the best implementation, and the one to swap to. A `ready` executor needs no import.
+    pub fn select_target(
+        &self,
+        validator: ValidatorId,
+        current: ImplementationId,
+        ready: &[ImplementationId],
+    ) -> Result<(ImplementationId, ImplementationId)> {
+        // A restarted node knows no contradiction, but the chain shows which implementation the validator has left.
+        let original = self.genesis.validators.get(usize::from(validator)).map(|entry| entry.implementation);
+        let mut candidates = plan_cross_checks(self.recorded, validator).candidates;
+        candidates.retain(|id| *id != current && Some(*id) != original && !self.contradicted.contains(id));
+        let best = candidates.iter().find(|id| ready.contains(id)).or(candidates.first()).copied();
+        if self.arguments.program.is_some() {
+            return Ok((best.unwrap_or(current), self.requested.unwrap_or(current)));
+        }
+        let target = self
+            .requested
+            .or(best)
+            .with_context(|| format!("validator {validator} has no default target; add --to"))?;
+        let name = &self.recorded.implementations[usize::from(target)];
+        ensure!(
+            target != current,
+            "validator {validator} already runs {name}; name another implementation, or a build with --program"
+        );
+        ensure!(
+            self.arguments.allow_contradicted || !self.contradicted.contains(&target),
+            "a certificate has contradicted {name}, so nothing was swapped. Name a patched build with --program, or \
+             add --allow-contradicted if validator {validator} has one installed"
+        );
+        if original == Some(target) {
+            print_progress!("warning: validator {validator} returns to {name}, with the program that its node has now");
+        }
+        Ok((best.unwrap_or(target), target))
+    }
+}

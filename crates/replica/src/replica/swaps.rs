@@ -1,0 +1,45 @@
+//! Applies the own operator's declarations, and relays those of other validators (SW3).
+
+use qledger_quorum::verify_declaration;
+use qledger_signer::Request;
+use qledger_types::{Declaration, Message, Operation, Signed};
+
+use super::Replica;
+use crate::signing::Purpose;
+
+/// How many validators relay a declaration whose own validator is not connected to this node.
+const RELAY_COUNT: usize = 3;
+
+impl Replica {
+    /// Only a declaration that `is_local`, rather than from a peer, may take two hops.
+    pub(super) fn route_declaration(&mut self, declaration: Signed<Declaration>, is_local: bool) {
+        let context = &self.context;
+        if Some(declaration.validator) == context.validator {
+            return self.swap_primary(declaration, is_local);
+        }
+        if !self.evidence.is_new_declaration(context, &declaration)
+            || verify_declaration(context.get_membership(), &*context.verifier, &declaration).is_err()
+        {
+            return;
+        }
+        let target = context.get_key(declaration.validator);
+        let message = Message::Operation(Operation::Declaration(declaration));
+        if context.peers.get_peer(&target).is_some() {
+            self.outbox.send_message(target, message);
+        } else if is_local {
+            for (_, relay, _) in context.peers.list_validators().take(RELAY_COUNT) {
+                self.outbox.send_message(context.get_key(relay), message.clone());
+            }
+        }
+    }
+
+    fn swap_primary(&mut self, declaration: Signed<Declaration>, is_local: bool) {
+        // A peer's repetitions must not cause a sync of the signing record each.
+        let is_repetition = !is_local && self.execution.get_own_declaration(&self.context) == Some(&declaration);
+        if !is_repetition && self.check_declaration(&declaration).is_ok() {
+            self.evidence.record_declaration(&self.context, declaration.clone());
+            self.execution.swap_primary(declaration.clone());
+            self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(declaration));
+        }
+    }
+}
