@@ -22,6 +22,7 @@ pub const SCENARIO: RecordedScenario = RecordedScenario {
     name: "two-gateways",
     description: "two gateways that keep losing their state pay the same orders exactly once, under random faults",
     default_rate: 300,
+    required_counter: "orders_paid_once",
     build_rules: |block_interval_ms| {
         Some(Rules { max_lifetime_ms: PAYMENT_WINDOW_MS.max(16 * block_interval_ms), ..Rules::default() })
     },

@@ -29,6 +29,7 @@ pub const SCENARIO: RecordedScenario = RecordedScenario {
     name: "clearing-day",
     description: "60 members fund, freeze, hold and settle groups through crashes and a halt; their statements reconcile",
     default_rate: 1000,
+    required_counter: "reconciled_members",
     build_rules: |_| None,
     configure_nodes: install_bug,
     run: run_day,

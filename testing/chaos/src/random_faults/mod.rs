@@ -31,6 +31,8 @@ pub struct RecordedScenario {
     pub description: &'static str,
     /// The recorder's transactions per second without `--rate`.
     pub default_rate: u64,
+    /// The entry of the checker's summary that shows that this scenario's own checks ran.
+    pub required_counter: &'static str,
     /// The rules of genesis.
     pub build_rules: fn(block_interval_ms: u32) -> Option<Rules>,
     pub configure_nodes: fn(&Devnet) -> Result<()>,
@@ -42,6 +44,7 @@ pub const SCENARIO: RecordedScenario = RecordedScenario {
     name: "random-faults",
     description: "kills, pauses, partitions, clock steps, and lost or copied disks, verified by the history checker",
     default_rate: 2000,
+    required_counter: "command_transfer_exit_0",
     build_rules: |_| Some(Rules::default()),
     configure_nodes: |_| Ok(()),
     run: inject_faults,
@@ -167,9 +170,13 @@ pub fn run_scenario(scenario: &RecordedScenario, options: &Options) -> Result<Ex
     let history_directory = options.history.clone().unwrap_or_else(|| directory.join("history"));
     timeline.log(format!("the network's files and logs are in {}", directory.display()));
 
-    let FaultReport { counts, errors } = record_faults(scenario, &directory, &history_directory, options, &timeline)?;
+    let FaultReport { counts, mut errors } =
+        record_faults(scenario, &directory, &history_directory, options, &timeline)?;
     let verdict = check_history(&history_directory)?;
     timeline.log(format!("checked: {}", verdict["summary"]));
+    if verdict["summary"][scenario.required_counter].as_u64().unwrap_or(0) == 0 {
+        errors.push(format!("the checker's count of {} is 0", scenario.required_counter));
+    }
     let violations = verdict["violations"].as_array().context("the checker's report has no violations field")?;
     let passed = errors.is_empty() && violations.is_empty();
     let keeps_directory = !passed || options.dir.is_some();
