@@ -29,7 +29,7 @@ impl Client {
                 if let Some(outcome) = outcomes.get_mut(&receipt.id) {
                     *outcome = TransactionOutcome::Executed(ReceiptView::new(height, index, receipt));
                 }
-                if let Some(id) = receipt.get_consumed_payment().filter(|id| payment_ids.contains(id)) {
+                if let Some(id) = receipt.get_decided_payment().filter(|id| payment_ids.contains(id)) {
                     results.insert(id, ReceiptView::new(height, index, receipt));
                 }
             }

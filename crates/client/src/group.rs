@@ -39,10 +39,19 @@ pub enum PreparedGroup {
 }
 
 impl Group {
-    /// A sender must check bodies that another built before it signs any. Their heights and deadlines are not checked.
+    /// A sender must check bodies that another built before it signs any. Their deadlines are not checked.
+    /// `unused_through` must be its own knowledge, as from [`Client::find_payment`]: a later height could pay twice.
     pub fn check_bodies(&self, bodies: &[TransactionBody]) -> Result<(), ClientError> {
         check_group(bodies.iter()).map_err(build_config_error)?;
         let payments = self.list_payments().map_err(build_config_error)?;
+        let known_height = self.unused_through.ok_or_else(|| build_config_error("unused_through is not set"))?;
+        let signed_height = bodies.iter().map(|body| body.list_heights().start() - 1).max().unwrap_or(0);
+        if signed_height > known_height {
+            return Err(ClientError::Config(format!(
+                "a leg has unused_through {signed_height}, but the reference is known to be unused only through height \
+                 {known_height}"
+            )));
+        }
         let is_expected = |(payment, body): (&Payment, _)| {
             Payment::from_body(body)
                 .is_some_and(|actual| actual.id == payment.id && is_retry(actual.action, payment.action))

@@ -34,7 +34,7 @@ impl TransactionOutcome {
     /// The receipt that consumed the payment id, or else why the payment has no known result.
     pub(crate) fn into_payment_result(self) -> Result<ReceiptView, String> {
         match self {
-            Self::Executed(receipt) if !has_consumed_reference(&receipt) => {
+            Self::Executed(receipt) if !is_payment_result(&receipt) => {
                 Err(format!("{} leaves the reference unused", receipt.reason.unwrap_or_default()))
             }
             Self::Executed(receipt) | Self::Cancelled(receipt) | Self::Mismatch(receipt) => Ok(receipt),
@@ -49,7 +49,7 @@ pub(crate) fn is_duplicate(receipt: &ReceiptView) -> bool {
     receipt.reason.as_deref() == get_rejection_reason(STATUS_DUPLICATE)
 }
 
-pub(crate) fn has_consumed_reference(receipt: &ReceiptView) -> bool {
+pub(crate) fn is_payment_result(receipt: &ReceiptView) -> bool {
     let reasons = [STATUS_UNKNOWN_SENDER, STATUS_WRONG_KEY, STATUS_DUPLICATE].map(get_rejection_reason);
-    receipt.unique && !reasons.contains(&receipt.reason.as_deref())
+    receipt.reason.is_none() || (receipt.unique && !reasons.contains(&receipt.reason.as_deref()))
 }

@@ -65,9 +65,12 @@ impl Client {
     }
 
     pub(crate) async fn find_earlier_results(&self, payments: &mut [Payment]) -> Result<PaymentResults, ClientError> {
-        let is_stale =
-            |payment: &Payment| payment.unused_through.and_then(|known| self.select_lifetime(known)).is_none();
-        self.search_selected(payments, is_stale).await
+        // A cancel would succeed after a settled body of version 1, which only the index records.
+        let needs_lookup = |payment: &Payment| {
+            payment.action == Action::Cancel
+                || payment.unused_through.and_then(|known| self.select_lifetime(known)).is_none()
+        };
+        self.search_selected(payments, needs_lookup).await
     }
 
     async fn search_selected(
@@ -127,7 +130,7 @@ impl Client {
             let last_missing = known_from.saturating_sub(1);
             if receipt.is_none()
                 && last_missing > payment.unused_through.unwrap_or(0)
-                && last_missing > *version_1_height
+                && (payment.action == Action::Cancel || last_missing > *version_1_height)
             {
                 let message = format!(
                     "the node knows references only from height {known_from}; list an archive node, or give \
@@ -162,7 +165,7 @@ impl Client {
         claims.sort_unstable_by_key(|claim| claim.height);
         let mut record_receipt = |claim: &ReceiptClaim, receipt: &Receipt| {
             let view = ReceiptView::new(claim.height, claim.index, receipt);
-            results.extend(receipt.get_consumed_payment().map(|id| (id, view)));
+            results.extend(receipt.get_decided_payment().map(|id| (id, view)));
         };
         match self.fetch_claimed_receipts(&node, &claims).await {
             Ok(receipts) => claims.iter().zip(&receipts).for_each(|(claim, receipt)| record_receipt(claim, receipt)),

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
-use crate::outcome::{has_consumed_reference, is_duplicate};
+use crate::outcome::{is_duplicate, is_payment_result};
 use crate::payment_lookup::MISSING_RESULT_MESSAGE;
 use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
 
@@ -60,7 +60,7 @@ impl Tracker<'_> {
     fn get_undecided_payment(&self) -> Option<Payment> {
         let progress = self.progress.lock();
         let is_undecided = match &progress.outcome {
-            Some(TransactionOutcome::Executed(receipt)) => !has_consumed_reference(receipt),
+            Some(TransactionOutcome::Executed(receipt)) => !is_payment_result(receipt),
             Some(TransactionOutcome::Refused(_)) => false,
             _ => progress.has_answer,
         };

@@ -95,6 +95,13 @@ impl Receipt {
         has_consumed.then_some(PaymentId { from: self.from.get(), reference: self.reference })
     }
 
+    /// The consumed payment id, or the sender and nonzero reference of a settled body of version 1 (K18).
+    pub fn get_decided_payment(&self) -> Option<PaymentId> {
+        let is_settled_body = self.status == 0 && self.kind != TransactionKind::Release as u8;
+        let id = PaymentId { from: self.from.get(), reference: self.reference };
+        self.get_consumed_payment().or((is_settled_body && id.reference != Reference::ZERO).then_some(id))
+    }
+
     /// The sender's entry, then the recipient's (V15). A rejected receipt has none.
     pub fn list_entries(&self) -> impl Iterator<Item = Entry> + use<> {
         let amount = i128::from(self.amount.get());

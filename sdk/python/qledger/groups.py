@@ -59,7 +59,10 @@ class Group:
         return orders
 
     def sign_legs(self, chain_id: bytes, key: SecretKey, prepared: Sequence[Transaction]) -> list[Transaction]:
-        """Offline, check that `prepared` is exactly this group, and add the signatures of `key`."""
+        """Offline, check that `prepared` is exactly this group, and add the signatures of `key`.
+
+        `unused_through` must be the signer's own knowledge: a later height from the preparer could pay twice.
+        """
         orders, bodies = self.list_orders(), [leg.data[: BODY.size] for leg in prepared]
         if len(prepared) != len(orders):
             raise ValueError(f"prepared has {len(prepared)} legs, expected {len(orders)}")
@@ -68,6 +71,11 @@ class Group:
             actual, action = leg.decode_order(), order.action._replace(target=order.action.target + group_hash)
             if actual is None or (leg.chain_id, *actual[:3]) != (chain_id, order.id, action, order.deadline_ms):
                 raise ValueError(f"prepared[{index}] is not {self.legs[index]} of this group and chain")
+            if self.unused_through is None or (actual.unused_through or 0) > self.unused_through:
+                raise ValueError(
+                    f"prepared[{index}] has unused_through {actual.unused_through}, "
+                    f"expected at most the group's unused_through, which is {self.unused_through}"
+                )
         if all(leg.public_key != key.public_key for leg in prepared):
             raise ValueError(f"no leg has public key {key.public_key.hex()}")
         pairs = zip(prepared, bodies, strict=True)

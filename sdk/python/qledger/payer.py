@@ -49,7 +49,7 @@ class Payer:
             for request, outcome in zip(unused, submitted, strict=True):
                 if (
                     isinstance(outcome, Settled | Rejected | Cancelled | Mismatch)
-                    and outcome.receipt.has_consumed_reference()
+                    and outcome.receipt.is_payment_result()
                 ):
                     results[request.id] = outcome.receipt
                     if isinstance(outcome, Settled | Rejected) and request.action != cancel:

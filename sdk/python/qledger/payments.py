@@ -82,7 +82,10 @@ class PaymentIndex:
         lifetimes = {
             known: self.select_lifetime(known) for known in {height, *(item.unused_through for item in orders)}
         }
-        results = self.search_indexes([order for order in orders if lifetimes[order.unused_through] is None])
+        # A cancel would succeed after a settled body of version 1, which only the index records.
+        results = self.search_indexes(
+            [order for order in orders if lifetimes[order.unused_through] is None or order.action.kind == CANCEL_KIND]
+        )
 
         def refresh_order(order: Order) -> Order:
             if order.id in results:
@@ -102,7 +105,7 @@ class PaymentIndex:
             for node, claims in list(answers):
                 positions = [position for payment_id, position in claims.items() if payment_id not in results]
                 receipts = self._verify_claims(replace(node, call_ended=None), positions, height)
-                results |= {(item.sender, item.reference): item for item in receipts if item.has_consumed_reference()}
+                results |= {(item.sender, item.reference): item for item in receipts if item.is_payment_result()}
         self.session.state.save_head()
         return results
 
@@ -117,7 +120,8 @@ class PaymentIndex:
         node.check_min_height(min(status.height for status in statuses))
         version_1_height = self.session.chain.find_last_version_1_height()
         for order, status in pairs:
-            if status.receipt is None and status.known_from - 1 > max(order.unused_through or 0, version_1_height):
+            skipped_height = 0 if order.action.kind == CANCEL_KIND else version_1_height
+            if status.receipt is None and status.known_from - 1 > max(order.unused_through or 0, skipped_height):
                 message = f"the node knows references only from height {status.known_from}"
                 raise ApiError(410, "history_unavailable", f"{message}; list an archive node, or give unused_through")
 

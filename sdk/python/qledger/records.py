@@ -107,9 +107,11 @@ class Receipt:
         values += record[50] == 1, record[52] | record[53] << 8
         return cls(height, index, time_ms, transaction_id, reference, KINDS[kind], reason, sender, recipient, *values)
 
-    def has_consumed_reference(self) -> bool:
-        """Whether this receipt is the one result of its sender and reference (V20)."""
-        return self.is_unique and self.reason not in ("unknown_sender", "wrong_key", "duplicate")
+    def is_payment_result(self) -> bool:
+        """Whether this receipt is the one result of its sender and reference (K18)."""
+        if not self.is_unique:
+            return self.reason is None and self.kind != "release" and any(self.reference)
+        return self.reason not in ("unknown_sender", "wrong_key", "duplicate")
 
     def involves_accounts(self, accounts: frozenset[int]) -> bool:
         """A rejected transfer does not involve its recipient."""

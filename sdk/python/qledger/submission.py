@@ -57,7 +57,7 @@ class Tracker:
 
     def get_undecided_order(self) -> Order | None:
         """Return the order, if other bytes may have given it a result."""
-        has_result = isinstance(self.outcome, Settled | Rejected) and self.outcome.receipt.has_consumed_reference()
+        has_result = isinstance(self.outcome, Settled | Rejected) and self.outcome.receipt.is_payment_result()
         is_undecided = self.has_answer and not has_result and not isinstance(self.outcome, Refused)
         return self.transaction.decode_order() if is_undecided else None
 
@@ -221,7 +221,7 @@ class Submitter:
                 if block.get_id(index) in outcomes:
                     outcomes[block.get_id(index)] = convert_receipt(block.get_receipt(index))
             for receipt in block.select_receipts(senders) if senders else []:
-                if receipt.has_consumed_reference() and (receipt.sender, receipt.reference) in payment_ids:
+                if receipt.is_payment_result() and (receipt.sender, receipt.reference) in payment_ids:
                     results[receipt.sender, receipt.reference] = receipt
         # Other bytes may have paid the same reference.
         compared = zip(orders, self.index.compare_results(list(orders.values()), results, {}), strict=True)

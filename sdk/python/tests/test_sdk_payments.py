@@ -35,6 +35,7 @@ from qledger import (
     Transaction,
     Transfer,
     Void,
+    sign_transaction,
 )
 from qledger.devnet import Devnet
 from qledger.payments import PaymentList, PaymentStatus
@@ -128,6 +129,11 @@ def test_group_of_two_signers_settles_once(devnet: Devnet, client: Client, tmp_p
     first, second = keys
     group = Group(uuid4(), [Leg(first, second, 10), Leg(second, first, 15), Leg(first, 1, 1)])
     legs = client.prepare_group(group)
+    unused_through = legs[0].list_heights().start - 1
+    for known_height in (None, unused_through - 1):
+        with pytest.raises(ValueError, match="unused_through"):
+            replace(group, unused_through=known_height).sign_legs(client.chain_id, keys[first], legs)
+    group = replace(group, unused_through=unused_through)
     altered = [legs[0], Transaction(client.chain_id, legs[1].data[:8] + b"\1" + legs[1].data[9:]), legs[2]]
     with pytest.raises(ValueError, match="is not Leg"):
         group.sign_legs(client.chain_id, keys[first], altered)
@@ -182,3 +188,13 @@ def test_expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails(
 
     monkeypatch.setattr(Node, "post_json", refuse_lookup)
     assert isinstance(client.submit_transaction(expired), OutcomeUnknown)
+
+
+def test_cancel_finds_a_settled_body_of_version_1(devnet: Devnet, client: Client) -> None:
+    (account, key), reference = devnet.open_funded_account(10), uuid4().bytes
+    height = client.get_latest_header().height
+    transaction = sign_transaction(client.chain_id, key, account, Transfer(1, 5), height + 600, reference=reference)
+    outcome = client.submit_transaction(transaction)
+    assert isinstance(outcome, Settled)
+    for unused_through in (height, None):
+        assert client.cancel_payment(key, account, reference, unused_through=unused_through) == outcome

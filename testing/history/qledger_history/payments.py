@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qledger_model.records import Status
-from qledger_model.version2.records import Receipt
+from qledger_model.version2.records import Kind, Receipt
 
 from .chain import Chain
 from .history import RECEIPT, Array, decode_receipt
@@ -26,6 +26,18 @@ def build_consumed_mask(receipts: Array) -> Array:
     return np.asarray((receipts["is_unique"] == 1) & ~np.isin(receipts["status"], statuses))
 
 
+def build_result_mask(receipts: Array) -> Array:
+    """K18."""
+    is_settled = (receipts["status"] == Status.SETTLED) & (receipts["kind"] <= Kind.LEG)
+    has_reference = receipts["reference"] != np.void(bytes(16))
+    return np.asarray(build_consumed_mask(receipts) | (is_settled & has_reference))
+
+
+def rank_result(consumption: Consumption) -> tuple[bool, bool]:
+    receipt = consumption.receipt
+    return receipt.status != Status.SETTLED or receipt.kind == Kind.CANCEL, not receipt.is_unique
+
+
 def hash_payment_ids(receipts: Array) -> Array:
     halves = receipts["reference"].copy().view("<u8").reshape(-1, 2)
     return np.asarray((halves[:, 0] * HASH_MULTIPLIER + halves[:, 1]) * HASH_MULTIPLIER + receipts["from"])
@@ -33,7 +45,7 @@ def hash_payment_ids(receipts: Array) -> Array:
 
 class PaymentIndex:
     def __init__(self, chain: Chain, report: Report) -> None:
-        indexes = [np.flatnonzero(build_consumed_mask(block.receipts)) for block in chain.blocks]
+        indexes = [np.flatnonzero(build_result_mask(block.receipts)) for block in chain.blocks]
         pairs = zip(chain.blocks, indexes, strict=True)
         hashes = np.concatenate([hash_payment_ids(block.receipts[rows]) for block, rows in pairs])
         order = np.argsort(hashes, kind="stable")
@@ -41,9 +53,12 @@ class PaymentIndex:
         self._heights = np.repeat(np.arange(len(indexes)), list(map(len, indexes)))[order]
         for row in np.flatnonzero(self._hashes[1:] == self._hashes[:-1]).tolist():
             receipt = self._get_consumption(row).receipt
-            if len(consumptions := self._list_consumptions(receipt.sender, receipt.reference)) > 1:
+            consumptions = self._list_consumptions(receipt.sender, receipt.reference) if receipt.is_unique else []
+            if sum(each.receipt.is_unique for each in consumptions) > 1:
                 report.add_violation("payment_once", f"one payment id has several results: {consumptions}")
-        report.summary["unique_payments"] = len(hashes)
+        report.summary["unique_payments"] = sum(
+            int(build_consumed_mask(block.receipts).sum()) for block in chain.blocks
+        )
 
     def _get_consumption(self, row: int) -> Consumption:
         height, index = int(self._heights[row]), int(self._indexes[row])
@@ -58,4 +73,4 @@ class PaymentIndex:
         return [each for each in candidates if (each.receipt.sender, each.receipt.reference) == (sender, reference)]
 
     def find_consumption(self, sender: int, reference: bytes) -> Consumption | None:
-        return next(iter(self._list_consumptions(sender, reference)), None)
+        return min(self._list_consumptions(sender, reference), key=rank_result, default=None)

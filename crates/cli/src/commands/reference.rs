@@ -71,7 +71,10 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
         if outcome.is_settled() {
             print_progress!("error: the payment has settled, so it cannot be cancelled");
         } else {
-            print_progress!("The payment did not settle, and now cannot.");
+            print_progress!(
+                "The payment did not settle, and now cannot, unless a transaction that was signed in version 1 with \
+                 this reference is still in flight."
+            );
         }
         Ok(convert_to_exit_code(!outcome.is_settled()))
     })

@@ -118,8 +118,11 @@ fn senders_check_and_sign_a_group_offline() {
     workspace.write_file("b.json", &workspace.read_file("a.json"));
     workspace.write_file("altered.json", &workspace.read_file("a.json").replace("\"4\"", "\"9\""));
 
+    let height = &workspace.run_for_json("balance 2")["height"];
     devnet.stop_all().unwrap();
-    let sign = format!("group sign --reference {UUID}");
+    let sign_online = format!("group sign --reference {UUID} a.json --legs legs.csv --key a.key");
+    workspace.assert_failure(&format!("{sign_online} --unused-through 0"), 1, "unused only through height 0");
+    let sign = format!("group sign --reference {UUID} --unused-through {height}");
     workspace.assert_failure(&format!("{sign} a.json --legs other.csv --key a.key"), 1, "leg 1 of 2 differs");
     workspace.assert_failure(&format!("{sign} altered.json --legs other.csv --key a.key"), 1, "was altered");
     workspace.run_command(&format!("{sign} a.json --legs legs.csv --key a.key"));
@@ -131,5 +134,6 @@ fn senders_check_and_sign_a_group_offline() {
         workspace.run_for_json("group submit a.json b.json"),
         workspace.run_for_json("group submit b.json a.json")
     );
+    workspace.assert_failure(&sign_online, 1, "already has a result");
     workspace.assert_received(3, 6);
 }

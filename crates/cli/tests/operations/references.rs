@@ -129,3 +129,24 @@ async fn two_clients_that_share_only_their_orders_pay_each_once() {
     assert!(outcomes.0 == outcomes.1 && outcomes.0 == clients[0].cancel_payments(&payments, &get_key).await);
     assert_eq!(clients[0].get_account(2).await.unwrap().balance.0, 1_000_005_000);
 }
+
+#[tokio::test]
+async fn cancel_finds_a_settled_body_of_version_1() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet_with_rules(Some(Rules::default()));
+    let (client, key, payment) = (build_client(&devnet), TestKey::new(1), build_payment(1, 5));
+    let body = TransactionBody::new(1, key.get_public_key(), payment.action, payment.id.reference, 600);
+    let sign_body = |body: TransactionBody| body.try_sign(&client.get_chain_id(), &key).unwrap();
+    assert!(client.submit_transaction(&sign_body(body)).await.is_settled());
+    for option in ["", "--unused-through 0"] {
+        workspace.assert_failure(&format!("cancel --from 1 --reference {} {option}", body.reference), 1, "has settled");
+    }
+    workspace.run_command(&format!("transfer --from 1 --to 2 --amount 5 --reference {}", body.reference));
+    workspace.assert_received(2, 5);
+
+    // A cancel cannot stop a body of version 1, so the later settlement becomes the result.
+    workspace.run_command(&format!("cancel --from 1 --reference {UUID}"));
+    let late_body = TransactionBody { reference: Reference::parse_text(UUID).unwrap(), ..body };
+    assert!(client.submit_transaction(&sign_body(late_body)).await.is_settled());
+    workspace.run_command(&format!("payment --from 1 --reference {UUID}"));
+}

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use qledger_types::{AccountId, Height, Receipt, TransactionId};
+use qledger_types::{AccountId, Height, PaymentId, Receipt, TransactionId};
 
 pub type Posting = u128;
 
@@ -68,16 +68,23 @@ pub fn build_statement_range(account: AccountId, first_entry: u64) -> Range<Post
     encode_entry_key(account, first_entry)..(u128::from(account) + 1) << (ENTRY_COUNT_BITS + KEY_SHIFT)
 }
 
+/// A unique payment shares the key of its release receipt, so that one search finds both. Any number of bodies of
+/// version 1 can have one reference, so they take the adjacent key.
+pub fn compute_payment_key(payment: &PaymentId, is_unique: bool) -> TransactionId {
+    let mut key = payment.compute_release_id();
+    let last_bit_index = Height::BITS + HASH_PREFIX_BITS - 1;
+    key.0[last_bit_index as usize / 8] ^= u8::from(!is_unique) << (7 - last_bit_index % 8);
+    key
+}
+
 /// Unsorted.
 pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
     let mut postings = Vec::with_capacity(3 * receipts.len());
     for (index, receipt) in receipts.iter().enumerate() {
         let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | index as u64);
         postings.push(encode_id_key(receipt.id.get_expiry_height(), get_hash_prefix(&receipt.id)) | position);
-        // A payment shares the key of its release receipt, so that one search finds both.
-        let payment_key =
-            receipt.get_consumed_payment().map(|payment| build_id_range(&payment.compute_release_id()).start);
-        postings.extend(payment_key.map(|key| key | position));
+        let payment_key = receipt.get_decided_payment().map(|id| compute_payment_key(&id, receipt.is_unique == 1));
+        postings.extend(payment_key.map(|key| build_id_range(&key).start | position));
         postings
             .extend(receipt.list_entries().map(|entry| encode_entry_key(entry.account, entry.entry_count) | position));
     }

@@ -18,6 +18,8 @@ use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum, read_replaceable_bytes, remove_file};
 use crate::monitor::Monitor;
 
+/// Runs without the version lack the references of version 1 transactions, so they are deleted and rebuilt.
+const NAME_SUFFIX: &str = ".v2.run";
 const PAGE_POSTINGS: u64 = 256;
 const POSTING_BYTES: usize = size_of::<Posting>();
 const PAGE_BYTES: u64 = 4 + PAGE_POSTINGS * POSTING_BYTES as u64;
@@ -48,13 +50,17 @@ impl Drop for Run {
 
 impl Run {
     fn new(directory: &Path, heights: Range<Height>, posting_count: u64) -> Self {
-        let path = directory.join(format!("{:012}-{}-{posting_count}.run", heights.start, heights.end - heights.start));
+        let path = directory.join(format!(
+            "{:012}-{}-{posting_count}{NAME_SUFFIX}",
+            heights.start,
+            heights.end - heights.start
+        ));
         Self { heights, posting_count, path, is_obsolete: false.into() }
     }
 
     /// Returns `None` unless the file has a run's name and the length that the name implies.
     pub fn open(path: &Path) -> Option<Self> {
-        let name = path.file_name()?.to_str()?.strip_suffix(".run")?;
+        let name = path.file_name()?.to_str()?.strip_suffix(NAME_SUFFIX)?;
         let fields: Vec<u64> = name.split('-').map(|field| field.parse().ok()).collect::<Option<_>>()?;
         let [first_height, height_count @ (1..), posting_count] = fields[..] else { return None };
         let run = Self::new(path.parent()?, first_height..first_height.checked_add(height_count)?, posting_count);

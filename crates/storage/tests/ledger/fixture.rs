@@ -95,7 +95,7 @@ fn the_version_1_fixture_opens_whole_and_accepts_the_next_block() {
     }
     let statistics = ledger.get_statistics();
     assert_eq!((statistics.checkpoint_height, statistics.damaged_record_count), (CHECKPOINT_HEIGHT, 0));
-    assert!(!index_files.is_empty() && index_files.iter().all(|path| path.exists()));
+    assert!(!index_files.is_empty() && !index_files.iter().any(|path| path.exists()), "the runs were not rebuilt");
     node.commit_blocks(&ledger, &chain, LAST_HEIGHT + 1..=LAST_HEIGHT + 1);
     assert_eq!(ledger.get_state().get_summary().state_root, chain.tip.result.state_root);
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::{Client, Group, Leg, PreparedGroup, TransactionOutcome};
+use qledger_client::{Client, Group, Leg, PaymentLookup, PreparedGroup, TransactionOutcome};
 use qledger_types::{AccountId, Hash, Height, Reference, Signature, SignatureLibrary, Transaction};
 
 use self::file::{list_missing_signers, print_legs, read_legs, write_legs};
@@ -27,7 +27,7 @@ pub enum Command {
     Send(SendArguments),
     /// Write the unsigned group of a CSV file, for several senders to sign
     Prepare(PrepareArguments),
-    /// Check a prepared group against your own CSV file, and sign your legs. It needs no node
+    /// Check a prepared group against your own CSV file, and sign your legs. With --unused-through it needs no node
     Sign(SignArguments),
     /// Merge signed copies of a group, and settle it
     Submit(SubmitArguments),
@@ -86,9 +86,15 @@ pub struct SignArguments {
     /// Your own copy of the agreed CSV file. Nothing is signed unless the group has exactly its rows, in order
     #[arg(long, value_name = "FILE")]
     legs: PathBuf,
-    /// The agreed reference. Sign each reference once, or first check it with `qledger payment`
+    /// The agreed reference
     #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
     reference: Reference,
+    /// To sign offline: the height at which `qledger payment` found no result, after the group was prepared
+    #[arg(long, value_name = "HEIGHT")]
+    unused_through: Option<Height>,
+    /// How long to try, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout: u32,
     /// A sender's key file; repeatable
     #[arg(long = "key", value_name = "FILE", required = true)]
     key_paths: Vec<PathBuf>,
@@ -150,11 +156,29 @@ async fn prepare_group(arguments: PrepareArguments) -> Result<()> {
     print_legs(&legs)
 }
 
+/// The preparer's height is not trusted: after a settlement, a later one would let the group settle again.
+fn find_unused_height(arguments: &SignArguments, group: &Group) -> Result<Height> {
+    if let Some(height) = arguments.unused_through {
+        return Ok(height);
+    }
+    let client = arguments.network.build_client(std::time::Duration::from_secs(arguments.timeout.into()))?;
+    run_async(async {
+        match client.find_payment(group.list_payments()?[0].id, None).await? {
+            PaymentLookup::UnusedThrough(height) => Ok(height),
+            PaymentLookup::Found(receipt) => {
+                anyhow::bail!("reference {} already has a result in block {}", group.reference, receipt.height)
+            }
+        }
+    })
+}
+
 fn sign_group(arguments: &SignArguments) -> Result<()> {
     let chain_id = arguments.network.load_genesis()?.compute_chain_id();
     let (mut legs, keys) = (read_legs(&arguments.file, chain_id)?, open_keys(&arguments.key_paths)?);
     let expected_legs = read_csv_legs(&arguments.legs, None, None)?;
-    let expected = Group { reference: arguments.reference, legs: expected_legs, deadline_ms: 0, unused_through: None };
+    let mut expected =
+        Group { reference: arguments.reference, legs: expected_legs, deadline_ms: 0, unused_through: None };
+    expected.unused_through = Some(find_unused_height(arguments, &expected).context("nothing was signed")?);
     expected.check_bodies(&Vec::from_iter(legs.iter().map(|leg| leg.body))).context("nothing was signed")?;
     for (public_key, key) in &keys {
         ensure!(legs.iter().any(|leg| leg.body.key == *public_key), "nothing was signed: no leg has key {public_key}");
