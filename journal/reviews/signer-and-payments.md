@@ -25,12 +25,13 @@ Each test failed before its fix.
 | The signer signed two proposals for one slot, once an early proposal for the next height had replaced the record of the first (G4) | `an_early_proposal_keeps_its_slot_after_the_next_one_replaces_it` |
 | `pay --unused-through` did not apply to the markers, so no batch could be paid through pruned nodes | `batch_with_unused_through_is_paid_once_through_a_pruned_node` |
 | Intake was split every 4,096 transactions, also inside a bulk. Valid signatures then failed, and took the slow search | `intake_is_split_only_between_bulks` |
+| `cancel` exited with 0 for the reference of a settled body of version 1, which the index omitted. Older index runs are now rebuilt, and histories have version 3 | `cancel_finds_a_settled_body_of_version_1` |
+
+`group sign` accepted any `unused_through`, so a preparer could have a settled group signed and settled again. A signer now looks the reference up,
+or gives its own height. This was found by reading, and its tests were written with the fix.
 
 ## Open at the time of the review
 
-- **`cancel` exits with 0 for the reference of a settled body of version 1** (reproduced). Such a body consumes no payment id, and the index omits it.
-- **`group sign` does not check `unused_through`** (read). A preparer that obtains signatures for one reference again, after the payment window,
-  can settle the group twice.
 - The Python client does not wait out a rate limit during a lookup, as the Rust client does, so fewer nodes may answer (read).
 - A read error in the last batch segment or the membership log fails the rewrite of its tail, and so the start (read).
 

@@ -67,7 +67,7 @@ def check_history(history: History, job_count: int) -> Report:
     command_answers = list_command_answers(history)
     timeline = HeightTimeline(answers + command_answers + list_served_blocks(history))
     check_heights(history, answers, timeline, report)
-    key_changes, payments = list_key_changes(history, chain), PaymentIndex(chain, report)
+    key_changes, payments = list_key_changes(history, chain), PaymentIndex(chain, history.version, report)
     check_documents(history, chain, payments, answers + command_answers, report)
     for exchange in history.exchanges:
         if exchange.status not in (0, 200):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from qledger_model.version2.records import RECEIPT_LAYOUT, Receipt
 
-HISTORY_VERSION = 2
+HISTORY_VERSION = 3
 FRAME_HEADER = struct.Struct("<II")
 LIST_HEADER = struct.Struct("<4sHHQQ32s")
 
@@ -112,6 +112,7 @@ class History:
     commands: list[Command]
     records: list[Record]
     final_height: int
+    version: int
 
     def list_records(self, name: str) -> list[Record]:
         return [record for record in self.records if record.name == name]
@@ -182,6 +183,7 @@ def load_history(directory: Path) -> History:
             commands=commands,
             records=records,
             final_height=events[-1].value,
+            version=manifest["version"],
         )
     except (OSError, EOFError, ValueError, KeyError, TypeError, struct.error, zlib.error) as error:
         raise HistoryError(f"cannot read the history in {directory}: {error!r}") from error

@@ -44,8 +44,10 @@ def hash_payment_ids(receipts: Array) -> Array:
 
 
 class PaymentIndex:
-    def __init__(self, chain: Chain, report: Report) -> None:
-        indexes = [np.flatnonzero(build_result_mask(block.receipts)) for block in chain.blocks]
+    def __init__(self, chain: Chain, history_version: int, report: Report) -> None:
+        # In an earlier history, lookups return only unique payments.
+        build_mask = build_result_mask if history_version >= 3 else build_consumed_mask
+        indexes = [np.flatnonzero(build_mask(block.receipts)) for block in chain.blocks]
         pairs = zip(chain.blocks, indexes, strict=True)
         hashes = np.concatenate([hash_payment_ids(block.receipts[rows]) for block, rows in pairs])
         order = np.argsort(hashes, kind="stable")

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use zerocopy::IntoBytes;
 
-const HISTORY_VERSION: u32 = 2;
+const HISTORY_VERSION: u32 = 3;
 const TRANSACTION_BYTES: u64 = size_of::<Transaction>() as u64;
 
 /// `(first index, count)` in `transactions.bin`.
