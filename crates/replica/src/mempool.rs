@@ -318,8 +318,9 @@ impl Mempool {
         self.sealer.request_seal(view, outbox, round, lane);
         let upcoming_proposer = if round.has_proposal { self.next_proposer } else { round.proposers[0] };
         self.sealer.send_batches(view, outbox, upcoming_proposer, |id| !self.forwarder.is_avoided(context, id));
-        for unavailable_lane in self.fetches.send_requests(view, outbox, round) {
-            self.cuts.suspect_lane(context, unavailable_lane);
+        self.fetches.send_requests(view, outbox, round);
+        for late_lane in self.fetches.poll_late_lanes(view, outbox) {
+            self.cuts.suspect_lane(context, late_lane);
         }
         let proposers = [round.proposers[0], round.proposers[1], self.next_proposer];
         self.cuts.send_report(view, outbox, round, proposers);

@@ -22,6 +22,9 @@ struct Arguments {
     seconds: u64,
     #[arg(long, default_value_t = 1000)]
     block_interval_ms: u32,
+    /// What one connection carries per round trip.
+    #[arg(long)]
+    window_bytes: Option<u64>,
     /// Submit only to this many validators.
     #[arg(long)]
     entry_nodes: Option<usize>,
@@ -49,6 +52,9 @@ fn main() {
     }
     if arguments.direct_votes {
         scenario.settings.max_direct_voters = u64::MAX;
+    }
+    if let Some((model, window_bytes)) = scenario.cost_model.as_mut().zip(arguments.window_bytes) {
+        model.window_bytes = window_bytes;
     }
     let load = scenario.load.as_mut().expect("the scenario is loaded");
     load.entry_nodes.retain(|node| *node != 0 || arguments.fault.is_none());

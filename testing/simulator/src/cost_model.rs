@@ -15,6 +15,8 @@ const BULK_OVERHEAD_BYTES: u64 = 220;
 pub struct CostModel {
     pub round_trips_ms: Vec<Vec<u64>>,
     pub link_bytes_per_second: u64,
+    /// What one connection carries per round trip.
+    pub window_bytes: u64,
     /// The kernel's and TLS's time for one message, on each side.
     pub message_us: u64,
     /// One signature that is verified alone.
@@ -30,6 +32,7 @@ impl Default for CostModel {
         Self {
             round_trips_ms: vec![vec![1, 20, 60, 80], vec![20, 1, 40, 60], vec![60, 40, 1, 20], vec![80, 60, 20, 1]],
             link_bytes_per_second: 150_000_000,
+            window_bytes: 1_200_000,
             message_us: 75,
             signature_us: 40,
             batched_signature_us: 3,
@@ -70,6 +73,7 @@ pub struct Resources {
     /// Replaces the model's `link_bytes_per_second`.
     pub link_bytes_per_second: Option<u64>,
     uplink_us: u64,
+    bulk_connections_us: rustc_hash::FxHashMap<NodeIndex, u64>,
     downlink_us: u64,
     message_core_us: u64,
     transaction_core_us: u64,
@@ -109,6 +113,9 @@ impl CostModel {
         let sent_us = if cost.is_bulk { queued_us } else { written_us + transfer_us };
         let region_count = self.round_trips_ms.len();
         let flight_us = self.round_trips_ms[sender % region_count][receiver % region_count] * 500;
+        let window_us = cost.byte_count * 2 * flight_us / self.window_bytes;
+        let connection_us = resources.bulk_connections_us.entry(receiver).or_default();
+        let sent_us = if cost.is_bulk { reserve_time(connection_us, sent_us, window_us) } else { sent_us };
         (sent_us + flight_us).div_ceil(1000) - now_ms
     }
 

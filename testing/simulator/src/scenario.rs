@@ -221,7 +221,11 @@ impl Scenario {
 
     /// Equal stakes in the 62/20/11/7 split, under the default cost model, with a load through every validator.
     pub fn build_loaded(seed: u64, validator_count: usize, transfers_per_second: u64, duration_ms: u64) -> Self {
-        let find_implementation = |id| [62, 82, 93].partition_point(|percent| percent * validator_count <= id * 100);
+        let find_implementation = |id: usize| {
+            [62, 82, 93]
+                .partition_point(|percent| percent * validator_count <= id * 100)
+                .max((id + 4).saturating_sub(validator_count))
+        };
         let stakes = (0..validator_count).map(|id| (find_implementation(id) as ImplementationId, 1000));
         let period_ms = LOAD_START_MS..LOAD_START_MS + duration_ms;
         Self {

@@ -104,7 +104,7 @@ impl Cuts {
             .any(|cut| cut.lane != own_head.lane)
     }
 
-    /// A block needed batches of `lane` that neither this node nor the first peer that it asked had.
+    /// A block needed batches of `lane` that neither this node nor a near peer had.
     pub fn suspect_lane(&mut self, context: &Context, lane: ValidatorId) {
         let (now_ms, suspicion) = (context.now.monotonic_ms, self.suspicions.entry(lane).or_default());
         if now_ms >= suspicion.end_ms {

@@ -17,6 +17,8 @@ use crate::{Effect, Timer};
 const MAX_REQUESTED_TRANSACTIONS: u64 = 8 * MAX_BATCH_TRANSACTIONS as u64;
 /// A reply's timeout allows for this rate, about 9 MB/s.
 const MIN_TRANSACTIONS_PER_MS: u64 = 50;
+/// The time in which a near peer supplies what a relay dropped.
+const NEAR_REPLY_MS: u64 = 100;
 /// The timeout doubles with each unanswered request up to these limits.
 const MAX_BLOCK_TIMEOUT_MS: u64 = 400;
 const MAX_GAP_TIMEOUT_MS: u64 = 3200;
@@ -187,6 +189,7 @@ pub(super) struct Fetches {
     active: BTreeMap<(Purpose, ValidatorId), Fetch>,
     /// The block that the fetches with [`Purpose::Block`] are for.
     block_hash: Option<Hash>,
+    block_deadline_ms: Option<u64>,
     next_request_ms: u64,
 }
 
@@ -214,6 +217,10 @@ impl Fetches {
     }
 
     pub fn require_batches(&mut self, view: View, block_hash: Hash, missing: &[LaneCut]) {
+        if self.block_hash != Some(block_hash) {
+            let wait_ms = view.pacing.fetch_delay_ms.saturating_add(NEAR_REPLY_MS);
+            self.block_deadline_ms = Some(view.context.now.monotonic_ms.saturating_add(wait_ms));
+        }
         self.select_block(Some(block_hash));
         for cut in missing {
             self.start_fetch(view, Purpose::Block, cut.lane, cut.tip);
@@ -256,6 +263,14 @@ impl Fetches {
                 }
             }
         }
+        // The lane advances without a request, so the rest is in a queue, which a request would only lengthen.
+        if !was_requested
+            && view.lanes.get_lane(id).is_some_and(|lane| lane.get_head() == *batch)
+            && let Some(fetch) = self.active.get_mut(&(Purpose::Gap, id))
+        {
+            let request_ms = view.context.now.monotonic_ms.saturating_add(view.pacing.fetch_delay_ms);
+            fetch.next_request_ms = fetch.next_request_ms.max(request_ms);
+        }
         was_requested
     }
 
@@ -275,25 +290,30 @@ impl Fetches {
         }
     }
 
-    /// Sends the requests that are due. Returns the lanes for which a block's request has timed out.
-    pub fn send_requests(&mut self, view: View, outbox: &mut Outbox, round: &RoundView) -> Vec<ValidatorId> {
-        let mut unavailable_lanes = Vec::new();
+    /// Returns, once per block, the lanes that are still incomplete when a near peer would have answered.
+    pub fn poll_late_lanes(&mut self, view: View, outbox: &mut Outbox) -> Vec<ValidatorId> {
+        if self.block_deadline_ms.take_if(|time_ms| outbox.timers.poll_timer(Timer::BatchFetch, *time_ms)).is_none() {
+            return Vec::new();
+        }
+        let late = self.active.iter().filter(|((purpose, id), fetch)| {
+            let ancestry = view.lanes.get_lane(*id).map(|lane| lane.trace_ancestry(fetch.target));
+            *purpose == Purpose::Block && matches!(ancestry, Some(Ancestry::Missing { .. }))
+        });
+        late.map(|((_, id), _)| *id).collect()
+    }
+
+    pub fn send_requests(&mut self, view: View, outbox: &mut Outbox, round: &RoundView) {
         if self.active.is_empty() || !outbox.timers.poll_timer(Timer::BatchFetch, self.next_request_ms) {
-            return unavailable_lanes;
+            return;
         }
         self.active.retain(|&(purpose, lane), fetch| {
             if fetch.next_request_ms > view.context.now.monotonic_ms {
                 return true;
             }
-            let is_active = fetch.send_request(view, outbox, (purpose, lane), round.proposers[0]).is_some();
-            if is_active && purpose == Purpose::Block && fetch.unanswered_count > 1 {
-                unavailable_lanes.push(lane);
-            }
-            is_active
+            fetch.send_request(view, outbox, (purpose, lane), round.proposers[0]).is_some()
         });
         self.next_request_ms = self.active.values().map(|fetch| fetch.next_request_ms).min().unwrap_or(u64::MAX);
         outbox.timers.set_timer(Timer::BatchFetch, self.next_request_ms);
-        unavailable_lanes
     }
 }
 

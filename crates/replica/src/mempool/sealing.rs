@@ -109,6 +109,9 @@ impl Sealer {
         let burst_ms = lanes.get_active_count().saturating_mul(ROTATION_STEP_MS).max(MIN_SENDER_BURST_MS);
         let (quota, count) = (Quota::from_duration(sender_rate, burst_ms), forward.len() as u64);
         let is_accepted = self.compute_credit(view) > 0
+            && context
+                .validator
+                .is_some_and(|lane| lanes.compute_intake_capacity(lane) > self.count_queued().saturating_add(count))
             && self.sender_buckets.entry(sender).or_default().try_charge_count(quota, context.now.monotonic_ms, count);
         if is_accepted {
             self.accept_transactions(view, forward);

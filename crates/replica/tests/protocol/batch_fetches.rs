@@ -46,7 +46,7 @@ fn gap_fetch_returns_to_the_owner_every_fourth_request() {
 
 /// A near peer has what a relay dropped. If it lacks the batch too, the owner has sent selectively.
 #[test]
-fn lane_is_reported_once_a_request_for_a_block_times_out() {
+fn lane_is_reported_once_a_block_has_waited_for_it() {
     let mut fixture = Fixture::boot_validator(0, Options::default());
     fixture.complete_recovery();
     let body = Body { cut: vec![LaneCut { lane: 3, tip: MISSING_BATCH }], operations: Vec::new() };
