@@ -1,5 +1,7 @@
 # Lanes
 
+This is the design of 63c837c, with its rule numbers. `dissemination.md` has what replaced its reports, forwarding and fetching.
+
 ## Problem
 
 A leader that sends a 2.6 MB block (15,000 transfers) to 319 peers in one second needs 6.7 Gbit/s (computed), and puts

@@ -1,4 +1,4 @@
-//! The lane count, rates and delays that follow from the network's size and load. `journal/lanes.md` has the reasons.
+//! The lane count, rates and delays that follow from the network's size and load. See `journal/dissemination.md`.
 
 use qledger_mempool::{compute_bandwidth_rate, compute_group_size};
 
