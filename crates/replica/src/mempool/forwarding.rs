@@ -24,7 +24,7 @@ const REFUSAL_AVOIDANCE_MS: u64 = 1000;
 const FAILURE_AVOIDANCE_MS: u64 = 15_000;
 /// Covers the owner's sync, the flight to a far region and scheduling delays.
 const TIMEOUT_MARGIN_MS: u64 = 120;
-/// Each timeout doubles the next ones, so that an overloaded network is not sent everything twice.
+/// Repeated timeouts double the next ones, so that an overloaded network is not sent everything twice.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
 const BACKOFF_HALF_LIFE_MS: u64 = 4000;
 /// Bounds the duplicates that a proposer causes by leaving lanes out.
@@ -43,7 +43,7 @@ pub(super) struct Forwarder {
     pub pending: PendingForwards,
     receivers: BTreeMap<ValidatorId, Receiver>,
     next_forward_ms: u64,
-    /// Timeouts are doubled for each started [`BACKOFF_HALF_LIFE_MS`] until this time.
+    /// Timeouts are doubled for each full [`BACKOFF_HALF_LIFE_MS`] until this time, so not after one faulty lane.
     backoff_end_ms: u64,
 }
 
@@ -73,7 +73,7 @@ impl Forwarder {
     fn compute_timeout_ms(&self, view: View, interval_ms: u64) -> u64 {
         let backoff_ms = self.backoff_end_ms.saturating_sub(view.context.now.monotonic_ms);
         let queue_ms = view.pacing.fetch_delay_ms.saturating_mul(2).saturating_add(TIMEOUT_MARGIN_MS);
-        interval_ms.saturating_add(queue_ms).saturating_mul(1 << backoff_ms.div_ceil(BACKOFF_HALF_LIFE_MS))
+        interval_ms.saturating_add(queue_ms).saturating_mul(1 << (backoff_ms.saturating_sub(1) / BACKOFF_HALF_LIFE_MS))
     }
 
     fn double_timeout(&mut self, now_ms: u64) {
