@@ -86,7 +86,7 @@ impl Lane {
     }
 
     /// The transactions in `tip` and its held ancestors above the sequence number `base_sequence`.
-    fn count_transactions_above(&self, tip: LaneTip, base_sequence: u64) -> u64 {
+    pub(crate) fn count_transactions_above(&self, tip: LaneTip, base_sequence: u64) -> u64 {
         let ancestors = self.walk_back(tip).take_while(|(batch, _)| batch.sequence > base_sequence);
         ancestors.map(|(_, entry)| u64::from(entry.transaction_count)).sum()
     }

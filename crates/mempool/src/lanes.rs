@@ -124,6 +124,11 @@ impl Lanes {
         self.backlog_count > limit && self.lanes.iter().map(count_eligible).sum::<u64>() > limit
     }
 
+    /// The held transactions up to `lane_tips`.
+    pub fn count_included(&self, lane_tips: &[LaneTip]) -> u64 {
+        self.lanes.iter().zip(lane_tips).map(|(lane, tip)| lane.count_transactions_above(*tip, 0)).sum()
+    }
+
     /// Grows with every admitted batch.
     pub fn get_last_ordinal(&self) -> u64 {
         self.last_ordinal
@@ -279,7 +284,7 @@ impl Lanes {
         let (quota, mut orphans_by_lane) = (self.get_quota(), Vec::new());
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
             // Batches that are not held cannot be counted, so a node that catches up charges too little.
-            let included_count = lane.walk_back(*tip).map(|(_, entry)| u64::from(entry.transaction_count)).sum();
+            let included_count = lane.count_transactions_above(*tip, 0);
             lane.bucket.charge_count(quota, self.now_ms, included_count);
             let mut orphans = lane.finalize_tip(*tip);
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);

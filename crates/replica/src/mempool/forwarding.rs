@@ -203,13 +203,12 @@ impl Forwarder {
             budget = budget.saturating_sub(if is_skipped { forward.range.len() } else { 0 });
             is_skipped
         });
-        if !skipped.is_empty() {
+        // A block that leaves most of the backlog out has a slow proposer, and other lanes would fare no better.
+        if !skipped.is_empty() && view.lanes.count_included(lane_tips) >= view.lanes.get_backlog_count() / 2 {
             self.double_timeout(view.context.now.monotonic_ms);
+            skipped.iter().for_each(|(lane, _)| self.avoid_lane(view.context, *lane, FAILURE_AVOIDANCE_MS));
         }
-        for (lane, forward) in skipped {
-            self.avoid_lane(view.context, lane, FAILURE_AVOIDANCE_MS);
-            resubmit_forward(outbox, forward);
-        }
+        skipped.into_iter().for_each(|(_, forward)| resubmit_forward(outbox, forward));
     }
 
     pub fn resubmit_orphaned(&mut self, outbox: &mut Outbox, lane: ValidatorId, orphans: &BTreeSet<Hash>) {
