@@ -22,6 +22,8 @@ pub struct Settings {
     /// Up to this many validators, each sends its votes to all others. Larger networks use vote collectors
     /// (`journal/votes.md`).
     pub max_direct_voters: u64,
+    /// When false, a due block is proposed only once its parent is durable, and not on its prevote quorum.
+    pub early_proposals: bool,
     /// The cap on how far a block's time may be behind the local clock at its prevote (C8).
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
@@ -63,6 +65,7 @@ impl Default for Settings {
             base_timeout_ms: 500,
             max_timeout_ms: 4000,
             max_direct_voters: 32,
+            early_proposals: true,
             clock_tolerance_ms: 10_000,
             backlog_limit: 30_000_000,
             seal_interval_ms: None,

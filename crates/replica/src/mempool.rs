@@ -12,8 +12,8 @@ use std::sync::Arc;
 use qledger_mempool::{CutError, Lane, Lanes, LoadMeter, ResolvedCut};
 use qledger_registry::select_proposer;
 use qledger_types::{
-    Batch, BatchHeader, BatchRequest, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, Transaction,
-    ValidatorId,
+    Batch, BatchHeader, BatchRequest, ChainTip, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey,
+    Transaction, ValidatorId,
 };
 
 use self::cuts::Cuts;
@@ -241,6 +241,19 @@ impl Mempool {
     pub fn poll_cut(&mut self, context: &Context, outbox: &mut Outbox, round: &RoundView) -> Option<Vec<LaneCut>> {
         let own_head = LaneCut { lane: context.validator?, tip: self.get_own_head(context) };
         self.cuts.poll_cut(View::new(context, &self.lanes, &self.load), outbox, round, own_head)
+    }
+
+    /// The cut on top of `parent`, the unfinalized child of the tip. `None` if both blocks together would fill one.
+    pub fn build_cut_after(&mut self, context: &Context, parent: &ChainTip) -> Option<Vec<LaneCut>> {
+        let own_head = LaneCut { lane: context.validator?, tip: self.get_own_head(context) };
+        let mut cut = self.cuts.build_cut(View::new(context, &self.lanes, &self.load), own_head);
+        cut.lanes.retain(|cut| {
+            let base = parent.registry.progress.lane_tips.get(usize::from(cut.lane));
+            self.lanes.get_lane(cut.lane).zip(base).is_some_and(|(lane, base)| {
+                cut.tip.sequence > base.sequence && (*base == lane.get_finalized() || lane.is_preferred(base))
+            })
+        });
+        (!cut.is_full).then_some(cut.lanes)
     }
 
     /// A relay cannot be charged for the owner's detached branch, so a batch that would walk one is left to a fetch.

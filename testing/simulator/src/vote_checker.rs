@@ -68,7 +68,10 @@ impl VoteChecker {
     }
 
     pub fn exempt_heights(&mut self, validator: ValidatorId, first_height: Height) {
-        self.exemptions.extend((first_height..=self.get_signed_height(validator)).map(|height| (validator, height)));
+        // An early proposal lies one height above the validator's votes.
+        let proposed = self.proposals.range((validator, 0, 0)..=(validator, Height::MAX, 0)).next_back();
+        let last_height = self.get_signed_height(validator).max(proposed.map_or(0, |((_, height, _), _)| *height));
+        self.exemptions.extend((first_height..=last_height).map(|height| (validator, height)));
     }
 
     pub fn record_rejoin(&mut self, validator: ValidatorId, height: Height) {
@@ -246,7 +249,11 @@ impl World {
 
     fn check_proposal(&mut self, node: NodeIndex, proposal: &Proposal) -> Checked {
         let Proposal { height, round, proposer, block_hash } = *proposal;
-        self.check_signing_allowed(node, height, round)?;
+        if self.nodes[node].disk.record.early_proposal == Some(*proposal) {
+            self.coverage.increment_count(Counter::EarlyProposal);
+        } else {
+            self.check_signing_allowed(node, height, round)?;
+        }
         let earlier = self.vote_checker.proposals.insert((proposer, height, round), block_hash);
         if earlier.is_some_and(|earlier| earlier != block_hash) {
             let is_exempt = self.vote_checker.exemptions.contains(&(proposer, height));

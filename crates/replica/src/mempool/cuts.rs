@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_mempool::{CutLimits, TipReports};
+use qledger_mempool::{Cut, CutLimits, TipReports};
 use qledger_types::{Height, HeldTip, LaneCut, MAX_VALIDATORS, Message, ValidatorId};
 
 use super::View;
@@ -71,7 +71,7 @@ impl Cuts {
         round: &RoundView,
         own_head: LaneCut,
     ) -> Option<Vec<LaneCut>> {
-        let View { context, lanes, pacing } = view;
+        let lanes = view.lanes;
         let is_due =
             outbox.timers.poll_timer(Timer::BlockDue, round.due_ms) || self.has_omitted_batches(view, round, own_head);
         if !is_due {
@@ -80,11 +80,16 @@ impl Cuts {
             }
             self.next_cut_check_ms = outbox.timers.start_timer(Timer::FullCutCheck, FULL_CUT_INTERVAL_MS);
         }
+        let cut = self.build_cut(view, own_head);
+        (is_due || cut.is_full).then_some(cut.lanes)
+    }
+
+    pub fn build_cut(&mut self, view: View, own_head: LaneCut) -> Cut {
+        let View { context, lanes, pacing } = view;
         // A proposer is sent reports from one height ahead.
         self.reports.remove_reports_below(context.tip.height);
         let max_arrival_ms = context.now.monotonic_ms.saturating_sub(pacing.min_batch_age_ms);
-        let cut = self.reports.build_cut(context.get_membership(), lanes, CutLimits { max_arrival_ms, own_head });
-        (is_due || cut.is_full).then_some(cut.lanes)
+        self.reports.build_cut(context.get_membership(), lanes, CutLimits { max_arrival_ms, own_head })
     }
 
     /// C7: whether the parent omitted batches that this node held well before the parent's time. Checks once per height.
