@@ -45,6 +45,8 @@ pub(super) struct Forwarder {
     next_forward_ms: u64,
     /// Timeouts are doubled for each full [`BACKOFF_HALF_LIFE_MS`] until this time, so not after one faulty lane.
     backoff_end_ms: u64,
+    /// The latest block's omissions were attributed to its proposer. That is never so twice in a row.
+    was_proposer_slow: bool,
 }
 
 fn resubmit_forward(outbox: &mut Outbox, forward: SealedForward) {
@@ -196,6 +198,18 @@ impl Forwarder {
                 forward.batch.sequence <= tip.sequence && lane.is_preferred(tip) && lane.is_preferred(&forward.batch)
             })
         });
+        // A block that omits old batches of several lanes had a slow proposer. The next one follows at once (C7).
+        let omitted_lanes = (0..).zip(lane_tips).filter(|(id, tip)| {
+            let find_arrival_ms = |lane: &qledger_mempool::Lane| {
+                Some(lane.walk_back(lane.get_preferred(tip.sequence.saturating_add(1))?).next()?.1.arrival_ms)
+            };
+            let arrival_ms = view.lanes.get_lane(*id).and_then(find_arrival_ms);
+            arrival_ms.is_some_and(|arrival_ms| arrival_ms.saturating_add(timeout_ms) <= cut_ms)
+        });
+        self.was_proposer_slow = !self.was_proposer_slow && omitted_lanes.count() > 1;
+        if self.was_proposer_slow {
+            return;
+        }
         let skipped = self.pending.take_sealed(|lane, forward| {
             let is_skipped = budget > 0
                 && lane_tips.get(usize::from(lane)).is_some_and(|tip| forward.batch.sequence > tip.sequence)
