@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    Certificate, Choice, ExecutionResult, Hash, ImplementationSet, Lock, Phase, Round, RoundCertificate, ValidatorId,
-    Value,
+    Certificate, Choice, ExecutionResult, Hash, ImplementationSet, LaneCut, Lock, Phase, Round, RoundCertificate,
+    ValidatorId, Value,
 };
 
 use crate::VoteKeeper;
@@ -46,6 +46,8 @@ pub trait Environment {
     fn get_block_status(&self, block_hash: &Hash) -> BlockStatus;
     /// The time that the block's size adds to each deadline.
     fn estimate_work_ms(&self, block_hash: &Hash) -> u64;
+    /// Whether this node holds the batch at the tip of `cut`.
+    fn has_batch(&self, cut: &LaneCut) -> bool;
     /// Whether `validator` is connected and has not reported `diverged`.
     fn is_available(&self, validator: ValidatorId) -> bool;
 }
@@ -115,6 +117,7 @@ impl Deadlines {
 #[derive(Debug, Default)]
 struct RoundState {
     start_ms: u64,
+    /// The proposal is complete, and its delay was recorded.
     has_proposal_delay: bool,
     has_prevoted_on_timeout: bool,
     prevote_deadline_ms: Option<u64>,
@@ -225,7 +228,7 @@ impl RoundMachine {
         signer: Option<(ValidatorId, Role)>,
     ) -> Instruction {
         let proposal = votes.get_proposal(votes.get_round());
-        if proposal.is_some() {
+        if !self.round.has_proposal_delay && is_proposal_complete(votes, environment) {
             self.record_proposal_delay(environment.get_monotonic_ms());
         }
         let mut step = Step {
@@ -240,6 +243,14 @@ impl RoundMachine {
         let instruction = signature.or_else(|| step.choose_round_change());
         instruction.unwrap_or(Instruction::Wait { deadline_ms: step.deadlines.earliest_ms })
     }
+}
+
+/// C15: whether everything that the round's proposer must send has arrived: its proposal, and its own lane's batches.
+fn is_proposal_complete(votes: &VoteKeeper, environment: &impl Environment) -> bool {
+    votes.get_proposal(votes.get_round()).is_some_and(|proposal| {
+        let mut cuts = votes.get_block(&proposal.block_hash).into_iter().flat_map(|block| &block.body.cut);
+        cuts.find(|cut| cut.lane == proposal.proposer).is_none_or(|cut| environment.has_batch(cut))
+    })
 }
 
 /// The inputs of one poll.
@@ -296,7 +307,7 @@ impl<E: Environment> Step<'_, E> {
     fn poll_overdue_proposal(&mut self) -> bool {
         let round = self.votes.get_round();
         round < MEASURED_ROUND_COUNT
-            && self.votes.get_proposal(round).is_none()
+            && !self.machine.round.has_proposal_delay
             && self.machine.compute_overdue_time_ms().is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms))
     }
 

@@ -46,6 +46,10 @@ impl Environment for TestEnvironment {
         0
     }
 
+    fn has_batch(&self, _: &LaneCut) -> bool {
+        true
+    }
+
     fn is_available(&self, validator: ValidatorId) -> bool {
         !self.unavailable_ids.contains(&validator)
     }

@@ -243,6 +243,10 @@ impl Mempool {
         self.cuts.poll_cut(View::new(context, &self.lanes, &self.load), outbox, round, own_head)
     }
 
+    pub fn has_batch(&self, cut: &LaneCut) -> bool {
+        self.lanes.get_lane(cut.lane).is_some_and(|lane| lane.is_held(&cut.tip))
+    }
+
     /// The cut on top of `parent`, the unfinalized child of the tip. `None` if both blocks together would fill one.
     pub fn build_cut_after(&mut self, context: &Context, parent: &ChainTip) -> Option<Vec<LaneCut>> {
         let own_head = LaneCut { lane: context.validator?, tip: self.get_own_head(context) };

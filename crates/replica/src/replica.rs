@@ -248,7 +248,8 @@ impl Replica {
                     .into_iter()
                     .for_each(|(peer, message)| self.receive_message(peer, message));
             }
-            let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
+            let environment =
+                RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
             self.consensus.advance_votes(&self.context, &mut self.outbox, &environment);
             self.route_findings();
             self.advance_execution();

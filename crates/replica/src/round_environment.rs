@@ -1,14 +1,16 @@
 //! The read-only view of clocks, peers and execution results that the round machine decides on.
 
 use qledger_consensus::{BlockStatus, Environment};
-use qledger_types::{Hash, ValidatorId};
+use qledger_types::{Hash, LaneCut, ValidatorId};
 
 use crate::context::Context;
 use crate::execution::Execution;
+use crate::mempool::Mempool;
 
 pub(crate) struct RoundEnvironment<'a> {
     pub context: &'a Context,
     pub execution: &'a Execution,
+    pub mempool: &'a Mempool,
 }
 
 impl Environment for RoundEnvironment<'_> {
@@ -26,6 +28,10 @@ impl Environment for RoundEnvironment<'_> {
 
     fn estimate_work_ms(&self, block_hash: &Hash) -> u64 {
         self.execution.estimate_work_ms(block_hash)
+    }
+
+    fn has_batch(&self, cut: &LaneCut) -> bool {
+        self.mempool.has_batch(cut)
     }
 
     fn is_available(&self, validator: ValidatorId) -> bool {

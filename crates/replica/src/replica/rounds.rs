@@ -39,7 +39,8 @@ impl Replica {
         {
             return Some(Action::Sign(Box::new(request)));
         }
-        let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
+        let environment =
+            RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
         self.consensus.poll_action(
             &mut self.outbox,
             &environment,
@@ -85,7 +86,8 @@ impl Replica {
 
     fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
         self.contradictions.record_failed_round(&self.consensus.summarize_current_votes());
-        let environment = RoundEnvironment { context: &self.context, execution: &self.execution };
+        let environment =
+            RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
         if let Some((value, support)) =
             self.consensus.enter_round(&self.context, &mut self.outbox, &environment, certificate)
         {
