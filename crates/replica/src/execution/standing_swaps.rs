@@ -82,7 +82,10 @@ impl Execution {
     pub fn advance_standing_swap(&mut self, context: &Context, outbox: &mut Outbox, votes: &VoteKeeper) {
         if self.get_own_declaration(context).is_some() {
             self.standing.active = None;
-        } else if let Some(proposal) = votes.get_proposal(votes.get_round()) {
+        } else if let Some(proposal) = votes.get_proposal(votes.get_round())
+            // After a decision, the reported prevotes include a collector's unsigned claims (K7).
+            && votes.get_decision().is_none()
+        {
             if self.standing.active.is_none() {
                 if let Some(declaration) = self.poll_standing_target(context, outbox, votes, proposal.block_hash)
                     && !self.is_registered_result_shared(votes, proposal.block_hash)
