@@ -291,3 +291,17 @@ fn c12_vote_is_not_repeated_after_a_quorum_for_another_value() {
     fixture.add_votes(Phase::Precommit, choice, &[OWN_ID]);
     assert_eq!(get_choice(fixture.poll_after(0)), None);
 }
+
+#[test]
+fn k7_claimed_prevoters_appear_only_in_reports() {
+    let mut votes = Fixture::new().votes;
+    votes.add_certificate(&Certificate {
+        height: 1,
+        round: 0,
+        phase: Phase::Precommit,
+        value: build_value(0),
+        endorsements: Vec::new(),
+    });
+    votes.report_prevoters(&[ALL_IMPLEMENTATIONS; 4]);
+    assert_eq!((votes.list_reported_prevotes().count(), votes.list_current_prevotes().count()), (4, 0));
+}
