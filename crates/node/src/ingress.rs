@@ -1,35 +1,26 @@
 //! Decodes peers' messages and queues them, within a byte budget per peer and channel and a control message rate.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use qledger_network::{BoxFuture, Channel, Handler, RateLimiter, Role};
 use qledger_replica::Event;
-use qledger_types::{MAX_MESSAGE_BYTES, Message, PublicKey};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use qledger_types::{BatchHeader, Message, PublicKey};
 
 use crate::inbox::Input;
+use crate::ingress_budget::IngressBudgets;
 use crate::node::Node;
 use crate::sync_server::SyncServer;
 
 /// Keeps a flood from occupying the replica thread. An honest validator sends at most a few hundred.
 const CONTROL_MESSAGES_PER_SECOND: u32 = 1000;
 const CONTROL_BURST_COUNT: u32 = 500;
-/// A peer has at most 32 control messages in the queue, so its flood delays other peers' votes very little.
-const CONTROL_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES;
-const MIN_CONTROL_COST_BYTES: usize = CONTROL_BUDGET_BYTES / 32;
-/// About 11 full batches, enough for one lane to keep several verification threads busy.
-const BULK_BUDGET_BYTES: usize = 8 << 20;
-const MIN_BULK_COST_BYTES: usize = BULK_BUDGET_BYTES / 512;
 
 pub struct Ingress {
     node: Arc<Node>,
     sync_server: SyncServer,
-    /// By peer, and whether the channel is the bulk one. An entry outlives its connection while permits are out.
-    budgets: Mutex<HashMap<(PublicKey, bool), Arc<Semaphore>>>,
+    budgets: IngressBudgets,
     /// By validator. All other peers share `None`, so that their number does not raise the load.
     control_limiter: RateLimiter<Option<PublicKey>>,
 }
@@ -37,17 +28,20 @@ pub struct Ingress {
 impl Ingress {
     pub fn new(node: Arc<Node>, sync_server: SyncServer) -> Self {
         let control_limiter = RateLimiter::new(CONTROL_MESSAGES_PER_SECOND, CONTROL_BURST_COUNT);
-        Self { node, sync_server, budgets: Mutex::default(), control_limiter }
+        Self { node, sync_server, budgets: IngressBudgets::default(), control_limiter }
     }
 
-    async fn reserve_budget(&self, peer: PublicKey, is_bulk: bool, length: usize) -> OwnedSemaphorePermit {
-        let (minimum, total) = if is_bulk {
-            (MIN_BULK_COST_BYTES, BULK_BUDGET_BYTES)
-        } else {
-            (MIN_CONTROL_COST_BYTES, CONTROL_BUDGET_BYTES)
-        };
-        let budget = self.budgets.lock().entry((peer, is_bulk)).or_insert_with(|| Semaphore::new(total).into()).clone();
-        budget.acquire_many_owned(length.clamp(minimum, total) as u32).await.expect("the semaphore is never closed")
+    /// Anyone can replay a finalized batch, so it must not use its owner's budget.
+    fn is_finalized(&self, header: &BatchHeader) -> bool {
+        self.node.get_ledger().is_some_and(|ledger| {
+            let head = ledger.get_head();
+            head.tip
+                .registry
+                .progress
+                .lane_tips
+                .get(usize::from(header.lane))
+                .is_some_and(|tip| header.sequence <= tip.sequence)
+        })
     }
 
     /// Whether an invalid batch of `signer` would have a consequence: its relay is not penalized for it.
@@ -69,7 +63,7 @@ impl Ingress {
                 tokio::time::sleep(delay).await;
             }
         }
-        let permit = self.reserve_budget(peer, is_bulk, bytes.len()).await;
+        let permit = self.budgets.reserve_bytes(peer, is_bulk, bytes.len()).await;
         match borsh::from_slice::<Message>(&bytes) {
             Err(error) => node.peer_log.record_invalid_input(&peer, &format!("malformed message: {error}")),
             Ok(message) if message.is_bulk() != is_bulk => {
@@ -79,13 +73,22 @@ impl Ingress {
             Ok(message) if !role.is_served() && !matches!(message, Message::Status(_)) => {}
             Ok(Message::Batch(_) | Message::RelayedBatch(_)) if !is_validator => {}
             Ok(Message::RelayedBatch(relayed)) if !self.is_accountable(&relayed.batch.get_header().signer) => {}
+            Ok(Message::RelayedBatch(relayed)) if self.is_finalized(relayed.batch.get_header()) => {}
             Ok(message) if is_bulk => {
+                let (permit, mut owner_permit) = (self.budgets.reserve_decoded(peer, permit, &message).await, None);
                 if let Message::RelayedBatch(relayed) = &message {
                     node.batch_relay.relay_batch(node, peer, relayed);
+                    owner_permit = self.budgets.try_reserve_relayed(relayed.batch.get_header().signer, &message);
+                    if owner_permit.is_none() {
+                        return;
+                    }
                 }
                 let node = node.clone();
                 self.node.verification.verify_message(peer, message, move |verdict| match verdict {
-                    Ok(message) => node.inbox.send_bulk(Event::Bulk { peer, message }, permit),
+                    Ok(message) => {
+                        drop(owner_permit);
+                        node.inbox.send_bulk(Event::Bulk { peer, message }, permit)
+                    }
                     Err((offender, reason)) => node.peer_log.record_invalid_input(&offender, &reason),
                 });
             }
@@ -100,7 +103,7 @@ impl Handler for Ingress {
     }
 
     fn handle_disconnected(&self, peer: PublicKey) {
-        self.budgets.lock().retain(|_, budget| Arc::strong_count(budget) > 1);
+        self.budgets.remove_unused();
         self.node.inbox.send_control(Input::Event(Event::PeerDisconnected(peer), None));
     }
 

@@ -19,6 +19,7 @@ mod fork_file;
 mod handover;
 mod inbox;
 mod ingress;
+mod ingress_budget;
 mod interceptor;
 pub mod key_file;
 mod logging;

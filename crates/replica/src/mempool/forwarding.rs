@@ -186,12 +186,14 @@ impl Forwarder {
     /// Takes back the forwards that the block just finalized left out, although they were sent a timeout before it was
     /// due at `cut_ms`: an owner may have sent the batch to nobody else. `view.lanes` must still be at the parent block.
     pub fn resubmit_skipped(&mut self, view: View, outbox: &mut Outbox, cut_ms: u64) {
-        if view.lanes.may_fill_block() {
+        let lane_tips = &view.context.tip.registry.progress.lane_tips;
+        let included_count = view.lanes.count_included(lane_tips);
+        let free_count = view.context.get_membership().get_block_limit().saturating_sub(included_count);
+        if free_count < MAX_BATCH_TRANSACTIONS as u64 {
             return;
         }
         let (timeout_ms, mut budget) =
             (self.compute_timeout_ms(view, view.pacing.seal_interval_ms), MAX_RESUBMITTED_PER_BLOCK);
-        let lane_tips = &view.context.tip.registry.progress.lane_tips;
         // These are final, unless the block has taken another branch.
         self.pending.take_sealed(|id, forward| {
             view.lanes.get_lane(id).zip(lane_tips.get(usize::from(id))).is_some_and(|(lane, tip)| {
@@ -218,7 +220,7 @@ impl Forwarder {
             is_skipped
         });
         // A block that leaves most of the backlog out has a slow proposer, and other lanes would fare no better.
-        if !skipped.is_empty() && view.lanes.count_included(lane_tips) >= view.lanes.get_backlog_count() / 2 {
+        if !skipped.is_empty() && included_count >= view.lanes.get_backlog_count() / 2 {
             self.double_timeout(view.context.now.monotonic_ms);
             skipped.iter().for_each(|(lane, _)| self.avoid_lane(view.context, *lane, FAILURE_AVOIDANCE_MS));
         }

@@ -150,6 +150,22 @@ fn forward_in_a_skipped_or_orphaned_batch_is_resubmitted_once() {
     }
 }
 
+/// Only a full block excuses a skipped forward, and not a backlog that the owner sent to the entry node alone.
+#[test]
+fn private_backlog_of_an_owner_does_not_prevent_the_resubmission() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let lane = submit_and_forward(&mut fixture);
+    let tip = deliver_sealed_forward(&mut fixture, lane);
+    let (mut head, block_limit) = (tip, fixture.tip.registry.membership.get_block_limit());
+    for _ in 0..=block_limit / 4096 {
+        let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(lane), lane, head, build_transactions(4096));
+        head = LaneTip { sequence: head.sequence + 1, hash: batch.compute_hash() };
+        fixture.deliver_message(lane, Message::Batch(batch.into()));
+    }
+    assert!(fixture.get_status().backlog_count > block_limit);
+    assert_eq!(finalize_blocks(&mut fixture, Vec::new()), [(tip.hash, 3..13)]);
+}
+
 #[test]
 fn stopping_validator_refuses_forwards_and_sends_its_intake() {
     let mut fixture = Fixture::boot_validator(0, Options::default());
