@@ -82,7 +82,7 @@ def read_with_http(devnet: Devnet, height: int) -> int:
     return len(httpx.get(url, timeout=60, trust_env=False).content.split()) - 2
 
 
-def measure_reads(devnet: Devnet, account_count: int, seconds: int) -> None:
+def measure_reads(devnet: Devnet, account_count: int, seconds: int, *, includes_sdk: bool) -> None:
     def time_read(name: str, height: int) -> str:
         start = time.monotonic()
         assert readers[name](height) == account_count
@@ -95,15 +95,16 @@ def measure_reads(devnet: Devnet, account_count: int, seconds: int) -> None:
         "SDK with a count": partial(read_with_sdk, devnet, account_count),
         "SDK": partial(read_with_sdk, devnet, None),
     }
-    for name in readers:
+    for name in list(readers)[: None if includes_sdk else 3]:
         print(f"idle, {name}: {time_read(name, get_height(devnet))}", flush=True)
     first_height = get_height(devnet)
     with ThreadPoolExecutor() as pool:
-        for is_reading in (False, True) * 2:
+        for name in ("", "command with a count", "command") * 3:
             bench, durations = pool.submit(run_bench, devnet, "--rate=15000", f"--seconds={seconds}"), []
-            while is_reading and not bench.done():
-                durations.append(time_read("command", get_height(devnet)))
-            print(f"15,000 transfers/s: p99 {bench.result()['p99_ms']:.0f} ms, reads {durations}", flush=True)
+            while name and not bench.done():
+                durations.append(time_read(name, get_height(devnet)))
+            p99_ms, load_average = bench.result()["p99_ms"], os.getloadavg()[0]
+            print(f"15,000/s, load average {load_average:.0f}: p99 {p99_ms:.0f} ms; {name} {durations}", flush=True)
     for name in list(readers)[:3]:
         print(f"{get_height(devnet) - first_height} blocks old, {name}: {time_read(name, first_height)}", flush=True)
 
@@ -112,7 +113,8 @@ def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--accounts", type=int, default=40_000_000)
     parser.add_argument("--member-accounts", type=int, default=600_000)
-    parser.add_argument("--seconds", type=int, default=15, help="the duration of each of the four loaded runs")
+    parser.add_argument("--seconds", type=int, default=15, help="the duration of each of the nine loaded runs")
+    parser.add_argument("--sdk", action="store_true", help="also time the Python SDK")
     arguments = parser.parse_args()
     # Evenly spread accounts share the fewest Merkle nodes.
     accounts = range(0, arguments.accounts, arguments.accounts // arguments.member_accounts)[
@@ -128,7 +130,7 @@ def run_benchmark() -> None:
         with devnet.create_client() as client, ThreadPoolExecutor(16) as pool:
             bulks = (accounts[start : start + BULK_SIZE] for start in range(0, len(accounts), BULK_SIZE))
             list(pool.map(partial(join_member, devnet, client.chain_id), bulks))
-        measure_reads(devnet, len(accounts), arguments.seconds)
+        measure_reads(devnet, len(accounts), arguments.seconds, includes_sdk=arguments.sdk)
 
 
 if __name__ == "__main__":
