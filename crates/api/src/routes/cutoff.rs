@@ -130,10 +130,8 @@ pub struct PageQuery {
     /// Answer locally, from this finalized height or a later one. Without it the read is linearizable.
     min_height: Option<Height>,
     /// Page `n` starts at record `131072 n`.
-    #[param(maximum = 32_767)]
     page: u16,
     /// Omit leaves that hold no account of this member.
-    #[param(maximum = 4095)]
     member: Option<MemberId>,
 }
 

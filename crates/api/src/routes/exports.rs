@@ -77,7 +77,7 @@ impl ExportQuery {
 ///
 /// Empty lines are keepalives. The last line is `{"end": HEIGHT}`, or in CSV `end,HEIGHT`. Without it, resume with `skip`.
 #[utoipa::path(get, path = "/v1/members/{member}/{export}",
-    params(("member" = u16, Path, maximum = 4095), ("export" = inline(ExportKind), Path), ExportQuery),
+    params(("member" = u16, Path), ("export" = inline(ExportKind), Path), ExportQuery),
     responses((status = 200, description = "One row per line",
         content((String = "application/x-ndjson"), (String = "text/csv")))))]
 pub async fn get_export(

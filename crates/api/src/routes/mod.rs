@@ -22,7 +22,7 @@ use qledger_schema::{BINARY_CONTENT_TYPE, BinaryRecord, ErrorCode, ErrorResponse
 use qledger_types::{Hash, Height};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, KnownFormat, Ref, RefOr, ResponseBuilder, Schema, SchemaFormat};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -89,10 +89,30 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .build();
     for operation in document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
         operation.responses.responses.insert("default".into(), error.clone().into());
+        for parameter in operation.parameters.iter_mut().flatten() {
+            if let RefOr::T(parameter) = parameter {
+                parameter.schema.iter_mut().for_each(set_integer_maximum);
+            }
+        }
     }
+    document.components.get_or_insert_default().schemas.values_mut().for_each(set_integer_maximum);
     let token_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("member_token", token_scheme);
     (router, document)
+}
+
+/// Tools ignore the `uint` formats, and would take an overflowing value for valid.
+fn set_integer_maximum(schema: &mut RefOr<Schema>) {
+    let RefOr::T(Schema::Object(schema)) = schema else {
+        return;
+    };
+    let maximum: u64 = match schema.format {
+        Some(SchemaFormat::KnownFormat(KnownFormat::UInt16)) => u16::MAX.into(),
+        Some(SchemaFormat::KnownFormat(KnownFormat::UInt32)) => u32::MAX.into(),
+        Some(SchemaFormat::KnownFormat(KnownFormat::UInt64)) => u64::MAX,
+        _ => return,
+    };
+    schema.maximum.get_or_insert(maximum.into());
 }
 
 pub fn build_router(context: &Arc<Context>) -> Router {
