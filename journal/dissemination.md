@@ -63,6 +63,10 @@ Measured once each, with one-second blocks. Blocks hold at most 131,072 transact
   follows the time that a block waited. Simulated with 40 validators and small TCP windows, p99 fell from 1.80 to 1.62 s.
 - **A lane that advances can still censor.** The first rule took a forward back only if a block took nothing from its lane. A forking owner then
   delayed transfers to 2.9 s in the simulator. With any skipped forward taken back, it reaches 2.0 s.
+- **A skipped forward is not always the lane's fault.** After one slow proposer, every entry node avoided its healthy lane, and the simulated p99 of a
+  window reached 2.0 s instead of 1.4. A slow relay can still make a healthy lane time out, which costs duplicates.
+- **Limits per relay do not limit an owner.** A model-written review found that one owner could fill the queues of all its relays at chosen targets,
+  and could disable resubmission with a backlog that only the entry node held. Receivers now budget by owner, and only a full block excuses a skip.
 - **A relay must not answer for the owner.** It sends before it verifies, so an invalid transaction or a long detached branch would have penalized honest relays.
 
 ## The simulator's cost model
