@@ -31,8 +31,9 @@ Metrics = dict[str, float]
 
 def stop_nodes(directory: Path) -> None:
     for path in directory.glob("nodes/*/pid"):
-        process_id = int(path.read_text())
-        with suppress(OSError):
+        # A power loss leaves the file empty.
+        with suppress(OSError, ValueError):
+            process_id = int(path.read_text())
             if str(directory) in Path(f"/proc/{process_id}/cmdline").read_text():
                 os.kill(process_id, signal.SIGKILL)
 

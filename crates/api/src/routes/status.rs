@@ -86,7 +86,9 @@ pub async fn get_status(
         supply: context
             .node
             .get_ledger()
-            .and_then(|ledger| ledger.get_state().get_summary().auxiliary)
+            .map(|ledger| (ledger.get_state().get_summary(), ledger.get_height()))
+            // The state is one height ahead while a block is being synced.
+            .and_then(|(summary, durable_height)| summary.auxiliary.filter(|_| summary.height <= durable_height))
             .map(|auxiliary| Amount(auxiliary.supply)),
         is_isolated: assessment.is_some_and(|assessment| assessment.is_isolated),
         is_voting: assessment.is_some_and(|assessment| assessment.is_voting),
