@@ -48,7 +48,7 @@ struct Body {
 }
 
 fn build_account(balance: i8) -> Account {
-    Account::new(PublicKey::ZERO, (balance as u64))
+    Account::new(PublicKey::ZERO, balance as u64)
 }
 
 /// Negative selectors count from just beyond the initial accounts.

@@ -130,7 +130,9 @@ impl Network {
     pub fn inject_message(&mut self, message: &Message, recipients: u8) {
         // The node's verification pool drops these before the replica sees them.
         let is_refused = match message {
-            Message::Batch(batch) | Message::RelayedBatch(qledger_types::RelayedBatch { batch, .. }) => !batch.get_header().is_signed_by(&batch.get_header().signer, &CachingVerifier),
+            Message::Batch(batch) | Message::RelayedBatch(qledger_types::RelayedBatch { batch, .. }) => {
+                !batch.get_header().is_signed_by(&batch.get_header().signer, &CachingVerifier)
+            }
             Message::Forward(transactions) => transactions.len() > MAX_BATCH_TRANSACTIONS,
             _ => false,
         };
