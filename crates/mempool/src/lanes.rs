@@ -164,6 +164,11 @@ impl Lanes {
             && is_below(lane.get_batch_count() as u64, 90, MAX_OWNER_BATCHES)
     }
 
+    /// The maximum length of an observer's forward: a quarter of a bucket, which an idle lane accepts (C27).
+    pub fn compute_forward_limit(&self) -> u64 {
+        self.get_quota().burst_count.div_ceil(4)
+    }
+
     /// Returns the batch's position, unless it is known, stale or not signed by its lane's current key.
     pub fn check_batch(&self, header: &BatchHeader) -> Option<LaneTip> {
         let batch = LaneTip { sequence: header.sequence, hash: header.compute_hash() };

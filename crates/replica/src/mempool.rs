@@ -211,7 +211,9 @@ impl Mempool {
         let Some(first) = forward.first() else { return };
         match context.peers.get_validator_id(&peer) {
             Some(sender) if self.sealer.try_accept_forward(view, sender, forward) => {}
-            None if self.sealer.is_open(view, self.forwarder.count_unsealed()) => self.forwarder.add_intake(forward),
+            None if self.sealer.has_forward_capacity(view, self.forwarder.count_unsealed(), forward) => {
+                self.forwarder.add_intake(forward)
+            }
             _ => {
                 let first_id = first.body.compute_id(&context.chain_id);
                 outbox.send_message(peer, Message::Lane(LaneMessage::ForwardRefusal(first_id)));

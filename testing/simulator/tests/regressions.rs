@@ -61,3 +61,16 @@ fn operator_counts_declaration_sequences_per_validator() {
         scenario.heal_ms = 20_000;
     });
 }
+
+/// A flooder outside the membership is an observer, and forwards its accumulated intake.
+#[test]
+fn flood_through_an_observer_does_not_block_honest_lanes() {
+    assert_no_violation(60, |scenario| {
+        scenario.use_small_quotas();
+        scenario.byzantine = [3, 4].into();
+        scenario.behaviors = vec![Behavior::FloodLanes];
+        scenario.faults = vec![Fault::MembershipChange];
+        scenario.mean_fault_gap_ms = 300;
+        scenario.heal_ms = 20_000;
+    });
+}

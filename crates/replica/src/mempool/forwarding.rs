@@ -173,8 +173,10 @@ impl Forwarder {
             let round_trip_ms = view.get_round_trip_ms(lane).filter(|_| !self.is_avoided(context, lane))?;
             let bucket = self.receivers.get(&lane).copied().unwrap_or_default().bucket;
             let quota = build_bandwidth_quota(pacing.bandwidth_rate / 2);
-            // What an observer sends is routed again, so the receiver's lane does not limit it.
-            let credit = context.validator.map_or(u64::MAX, |_| bucket.compute_credit(quota, context.now.monotonic_ms));
+            // What an observer sends is routed again, so only its length is limited, and not its bandwidth.
+            let credit = context
+                .validator
+                .map_or(lanes.compute_forward_limit(), |_| bucket.compute_credit(quota, context.now.monotonic_ms));
             // Each sender ranks equally near lanes differently, which spreads the load over them.
             let rank = context.public_key.0.get(usize::from(lane) % 31).copied();
             Some((Some((round_trip_ms / REGION_GAP_MS, rank)), lane, credit))

@@ -81,10 +81,15 @@ impl Sealer {
     }
 
     /// Whether the lane, with `reserved_count` more transactions, has capacity beyond what it keeps for local clients.
-    pub fn is_open(&self, view: View, reserved_count: u64) -> bool {
+    fn is_open(&self, view: View, reserved_count: u64) -> bool {
         let unsealed_count = self.count_queued().saturating_add(reserved_count);
         !self.is_stopping
             && view.context.validator.is_some_and(|lane| view.lanes.accepts_forwards(lane, unsealed_count))
+    }
+
+    /// Whether the lane, with `reserved_count` more transactions, is still open for the last transaction of `forward`.
+    pub fn has_forward_capacity(&self, view: View, reserved_count: u64, forward: &[Transaction]) -> bool {
+        self.is_open(view, reserved_count.saturating_add(forward.len().saturating_sub(1) as u64))
     }
 
     /// How many transactions the lane takes now, if others could take them instead.
@@ -109,6 +114,7 @@ impl Sealer {
         let burst_ms = lanes.get_active_count().saturating_mul(ROTATION_STEP_MS).max(MIN_SENDER_BURST_MS);
         let (quota, count) = (Quota::from_duration(sender_rate, burst_ms), forward.len() as u64);
         let is_accepted = self.compute_credit(view) > 0
+            && self.has_forward_capacity(view, 0, forward)
             && context
                 .validator
                 .is_some_and(|lane| lanes.compute_intake_capacity(lane) > self.count_queued().saturating_add(count))

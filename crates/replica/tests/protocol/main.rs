@@ -7,6 +7,7 @@ mod disputes;
 mod double_proposals;
 mod fixture;
 mod former_keys;
+mod forward_limits;
 mod forwarding;
 mod operator_commands;
 mod proposals;
