@@ -100,3 +100,20 @@ A proposer is bound only by the block limit, which gives it its share of the sta
 
 Simulated: one of four validators floods for 120 s, with quotas that allow it 9,520 transactions. The test passes with both limits. It gets 152,055 finalized
 without the limit on cuts, and 15,203 without the receivers' limit on forwards. Seeds 0 to 19,999 pass, an eighth of them with small quotas.
+
+## A forward's length (C27)
+
+Simulator seeds 415831, 437999 and 488535 of commit 81efb9b each ended with a transaction that had no result. The first guess, a lost
+forward or batch, was wrong: no validator had intake capacity. A receiver checked that its lane had unreserved capacity, but not that
+the forward fitted into it. A flooder that had been removed, and was therefore an observer, forwarded 4,096 transactions to lanes with
+a bucket of 400. That used the reserve for local clients, and each lane then repaid its debt for 90 s or more. With the default bucket,
+2.8 million at 320 validators, one forward is under 1% of the reserve (calculated).
+
+| Option | Verdict |
+|---|---|
+| Accept a prefix of the forward | The sender finds a forward only as a whole in one batch, and a refusal has no count |
+| Only the sender limits the length | Does not bind a Byzantine sender |
+| Only the receiver counts the length | An observer has no lane, so it would repeat an oversized forward indefinitely |
+| **The receiver counts the length, and an observer sends at most a quarter of a bucket at once** | Chosen. The observer derives the bucket from its own settings, which must match the validators' |
+
+Simulated, with small quotas, two flooders and membership changes: over 20 of 200 seeds failed before, and none after.
