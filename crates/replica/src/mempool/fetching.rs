@@ -35,9 +35,10 @@ enum Purpose {
 /// The search for the ancestors of one batch.
 struct Fetch {
     target: LaneTip,
-    /// Consecutive ancestors of a target, newest first, each with its transaction count, or 0 without its header.
+    /// Ancestors of a target, newest first, each with its transaction count, or 0 without its header.
+    /// Only held batches are omitted between them.
     chain: Vec<(LaneTip, u32)>,
-    /// A header has shown that the parent of the chain's oldest batch is in the preferred branch.
+    /// Every unfinalized ancestor of the chain's oldest batch is held.
     is_linked: bool,
     /// The payloads of the latest request that are still missing.
     requested: Vec<LaneTip>,
@@ -53,7 +54,16 @@ impl Fetch {
     /// Drops what has arrived from the chain, and returns its oldest batch, unless nothing can be fetched.
     fn update_chain(&mut self, lane: &Lane) -> Option<LaneTip> {
         let finalized_sequence = lane.get_finalized().sequence;
-        while self.chain.pop_if(|(batch, _)| batch.sequence <= finalized_sequence || lane.is_held(batch)).is_some() {}
+        let pop_oldest = || self.chain.pop_if(|(batch, _)| batch.sequence <= finalized_sequence || lane.is_held(batch));
+        let newest_dropped = std::iter::from_fn(pop_oldest).last();
+        // The search continues below the dropped batches, or the next request would be for the same headers.
+        if let Some((dropped, _)) = newest_dropped.filter(|_| !self.is_linked && !self.chain.is_empty()) {
+            match lane.trace_ancestry(dropped) {
+                Ancestry::Complete => self.is_linked = true,
+                Ancestry::Missing { batch, .. } => self.chain.push((batch, 0)),
+                Ancestry::Conflicting => self.chain.clear(),
+            }
+        }
         if self.chain.is_empty() {
             let Ancestry::Missing { batch, .. } = lane.trace_ancestry(self.target) else { return None };
             if batch.sequence.saturating_sub(finalized_sequence) > MAX_LANE_BATCHES as u64 {

@@ -224,3 +224,26 @@ fn batch_that_bypassed_verification_is_refused() {
     fixture.deliver_message(OWNER, message);
     assert_eq!(fixture.get_status().backlog_count, BATCH_TRANSACTION_COUNT as u64);
 }
+
+/// The first header reply ends at the preferred head's sequence number, in a held batch of the owner's branch.
+fn assert_forked_branch_is_fetched(held_indexes: std::ops::Range<usize>, preferred_batch_count: usize) {
+    let branch = seal_descendants(LaneTip::EMPTY, 1, 8, 1);
+    let preferred_branch = seal_descendants(LaneTip::EMPTY, 2, preferred_batch_count, 1);
+    let mut pair = Pair::boot_validators(branch.clone(), &[&branch[held_indexes], &preferred_branch].concat());
+    pair.advance_time(1000);
+    let missing_count = list_hashes(&branch).iter().filter(|hash| !pair.held_hashes.contains(hash)).count();
+    assert_eq!(missing_count, 0, "request_count is {}", pair.request_count);
+    assert!(pair.request_count <= 3, "request_count is {}, expected at most 3", pair.request_count);
+}
+
+#[test]
+fn fetch_links_to_a_held_branch_that_is_not_preferred() {
+    assert_forked_branch_is_fetched(0..2, 1);
+    assert_forked_branch_is_fetched(0..7, 4);
+}
+
+#[test]
+fn fetch_continues_below_held_batches_of_a_branch_that_is_not_preferred() {
+    assert_forked_branch_is_fetched(2..6, 4);
+    assert_forked_branch_is_fetched(1..6, 4);
+}
