@@ -292,3 +292,20 @@ The scenarios changed, so the seeds above no longer select the same faults. All 
 | 31,955 | A node rejected an honest peer's message | A relayed late vote with a declaration was verified under the current membership, in which its key had been rotated | `relayed_late_vote_of_a_former_key_is_ignored_without_a_rejection` |
 
 After these changes, 20,997 new seeds between 35,001 and 55,999 passed. Seed 5,000, with 320 validators, passed before the last one.
+
+## A header request that repeated forever
+
+Seeds 397,483 and 468,018, on 81efb9b, halted at heights 2 and 10 for one reason. A lane had forked, and a validator whose vote the quorum needed held the
+start of the proposed branch but preferred the other. Its header request (C30) reached down to its preferred head's sequence number, so the reply ended at a
+held batch. The fetch dropped held batches from its chain, but only a preferred one linked it. So it requested the same headers again at once, and never a payload.
+
+| Option | Result |
+|---|---|
+| Any held batch links the chain | Rejected by reasoning. A gap may lie below it, and payloads must arrive oldest first to fit the quota (C31) |
+| Follow the held batch's ancestors. Link if they are complete, and otherwise continue at the first missing one | Kept |
+
+Both seeds pass on 6fd915e without the fix, although the defect is still there. So a temporary build of 81efb9b enabled the fix only from 30 s, after both heals.
+The next block was finalized 27 ms and 256 ms later, and both seeds passed (simulated). The simulator is unchanged.
+
+`fetch_links_to_a_held_branch_that_is_not_preferred` and `fetch_continues_below_held_batches_of_a_branch_that_is_not_preferred` fail without the fix.
+Seeds 0 to 1,999 pass with it (measured, one run).
