@@ -18,8 +18,14 @@ signatures. Queued peer messages share one step. Verification stayed on the repl
 |---|---|---|---|---|
 | 320 | To everyone (`max_direct_voters = 2048`) | No | 397, 616 ms | 3,498 |
 | 320 | 11 collectors | No | 261, 491 ms | 338 |
-| 128 | 7 collectors | No (`early_proposals = false`) | 198, 287 ms | 330 |
+| 128 | 7 collectors | No | 198, 287 ms | 330 |
 | 128 | 7 collectors | Yes | 191, 264 ms | 352 |
+| 320, later code | 11 collectors | No | 258, 456 ms | 386 |
+| 320, later code | 11 collectors | Yes | 270, 553 ms | 433 |
+
+Early proposals were expected to save 50 ms at 320 validators. They gave 44 instead of 36 blocks and a worse p99, so `early_proposals` is off. The cause was not
+isolated; the collectors' one message core may saturate. Two pairs of runs with 64 real validators on one overloaded machine (250 ms blocks, 200 transfers/s) decided
+nothing: p99 was 7.1 and 0.31 s with collectors, and 2.6 and 2.8 s without (measured).
 
 At 20 validators with one-second blocks, three collectors *cost* 55 ms, because some regions have none. Hence the threshold of 32, which is a guess.
 

@@ -34,9 +34,9 @@ struct Arguments {
     /// Every validator sends its votes to all others.
     #[arg(long)]
     direct_votes: bool,
-    /// Propose only once the parent is durable.
+    /// Propose a due block on its parent's prevote quorum.
     #[arg(long)]
-    no_early_proposals: bool,
+    early_proposals: bool,
     /// Every validator reports every lane's head.
     #[arg(long)]
     reported_tips: bool,
@@ -53,7 +53,7 @@ fn main() {
     if arguments.direct {
         scenario.settings.max_direct_validators = u64::MAX;
     }
-    scenario.settings.early_proposals = !arguments.no_early_proposals;
+    scenario.settings.early_proposals = arguments.early_proposals;
     if arguments.direct_votes {
         scenario.settings.max_direct_voters = u64::MAX;
     }

@@ -290,6 +290,7 @@ impl Scenario {
             scenario.settings.max_direct_validators = 0;
         }
         scenario.settings.optimistic_tips = seed % 11 != 10;
+        scenario.settings.early_proposals = !seed.is_multiple_of(5);
         if seed % COLLECTOR_PERIOD >= COLLECTOR_PERIOD / 2 {
             scenario.settings.max_direct_voters = 0;
             scenario.behaviors.push(Behavior::CorruptCollector);
