@@ -31,7 +31,8 @@ fn boot_prevoter(validator: ValidatorId) -> (Fixture, Value) {
 
 /// Delivers the certificate of validators 0 to 35. Validator 36 is also listed as a prevoter.
 fn deliver_certificate(fixture: &mut Fixture, phase: Phase, value: Value) {
-    let endorsements = (0..36).map(|id| Endorsement::from(&sign_vote(id, ROUND, phase, Choice::Value(value)))).collect();
+    let endorsements =
+        (0..36).map(|id| Endorsement::from(&sign_vote(id, ROUND, phase, Choice::Value(value)))).collect();
     let certificate = Certificate { height: 1, round: ROUND, phase, value, endorsements };
     let collected = CollectedVotes { certificate, prevoters: vec![ImplementationSet(0b1111); 37] };
     fixture.deliver_message(COLLECTOR, Message::Collector(CollectorMessage::Collected(collected.into())));

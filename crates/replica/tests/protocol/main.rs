@@ -3,6 +3,7 @@
 mod batch_fetches;
 mod blocked_lanes;
 mod catch_up;
+mod collectors;
 mod disputes;
 mod double_proposals;
 mod fixture;
