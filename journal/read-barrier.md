@@ -23,6 +23,18 @@ height, even in different rounds. So answers carry rounds, and each round is eva
 completed a quorum. To remove it, a node would have to wait for a supermajority to hold each certificate before it sends any receipt, which
 adds a message delay to every transfer.
 
+## The block that ends a halt
+
+L4 first applied during a halt as soon as every connected validator had answered, whatever the answers were. The wrong guess was that waiting
+could then add nothing. In six simulator seeds, liars denied their precommits for the block that ended a halt, an honest validator reported its
+precommit or a higher height, and the node answered at the old height. The block arrived within 0.5 s of each read (simulated).
+
+| Option | Outcome |
+|---|---|
+| Refuse if an answer reports a higher height | Rejected: one liar could block all reads during a halt |
+| Always wait 0.5 s | Rejected: it delays every read while the 62% implementation is down, although no connected validator reports a block |
+| Skip the wait only if every answer confirms the height | Chosen. A liar or an unfinalized precommit delays reads during such a halt by 0.5 s |
+
 ## Figures
 
 - Simulated, in the component's test: 320 validators at round trips of 1, 20, 60 and 80 ms, one liar, one dead peer and continuous reads. A read

@@ -130,6 +130,24 @@ fn denied_precommit_does_not_hide_a_block_that_is_about_to_arrive() {
     assert_eq!(fixture.results, [(300, Ok(1))]);
 }
 
+/// Validators 1 and 2 deny their precommits for height 1. Validator 0 has precommitted it, has finalized it, or recovers.
+#[test]
+fn denied_precommit_does_not_hide_the_block_that_ends_a_halt() {
+    for honest_bound in [build_precommit(1, 5), Some(PrecommitBound { height: 2, rounds: None }), None] {
+        for own_id in [3, OBSERVER] {
+            let mut fixture = Fixture::new(&DEFAULT_STAKES, own_id);
+            fixture.advance_time(fixture.context.get_halt_age_ms());
+            fixture.bounds[0] = honest_bound;
+            fixture.component.request_barrier();
+            fixture.advance_time(READ_FALLBACK_DELAY_MS - 1);
+            Arc::make_mut(&mut fixture.context.tip).height = 1;
+            fixture.advance_time(2);
+            let results = Vec::from_iter(fixture.results.iter().map(|(_, result)| *result));
+            assert_eq!(results, [Ok(1)], "own_id {own_id}, honest_bound {honest_bound:?}");
+        }
+    }
+}
+
 #[test]
 fn liars_and_dead_peers_delay_only_the_first_barrier() {
     let mut fixture = Fixture::with_equal_stakes(16);
