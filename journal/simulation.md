@@ -309,3 +309,21 @@ The next block was finalized 27 ms and 256 ms later, and both seeds passed (simu
 
 `fetch_links_to_a_held_branch_that_is_not_preferred` and `fetch_continues_below_held_batches_of_a_branch_that_is_not_preferred` fail without the fix.
 Seeds 0 to 1,999 pass with it (measured, one run).
+
+## An early proposal that was taken for a finalized parent
+
+Seeds 13,178,134, 13,377,846 and 13,397,927, on bf269a5, halted for one reason. A validator proposed early for height `h + 1` (C7), and its peers recorded that
+as a claim to have finalized `h`. The round at `h` then failed, and the proposer entered the next with a round certificate that its peers lacked. Claims only
+rise, so they discarded its claims of that round and never requested the certificate (C14). They requested block `h` forever instead.
+
+| Option | Result |
+|---|---|
+| Also request certificates from peers that claim a later height, or let a status lower a claim | Rejected by reasoning. The false claim would still raise `network_height` and cause block requests |
+| A proposal of round 0 claims only that its grandparent is finalized | Kept |
+
+`early_proposal_does_not_mask_a_later_round_claim_of_its_sender` fails without the fix. The three seeds and seeds 0 to 1,999 pass with it (simulated, one run).
+The last two seeds still send the same early proposal at the same time. The first takes another schedule.
+
+The changed schedules failed `lagging_nodes_install_a_later_state`, in which only 1 of 20 random seeds had installed a state. Over 300 seeds of that scenario,
+28 states were installed without the fix and 33 with it (simulated). Those 20 seeds keep their property checks. The test now scripts a restore from an
+old backup, and requires 3 installations in 20 schedules. Requiring one in every schedule failed, because block sync can finish first.

@@ -1,6 +1,6 @@
 //! The seeded subset of the simulation that runs with every test suite.
 
-use qledger_simulator::{Behavior, Counter, Fault, Scenario, run_scenario, run_seeds};
+use qledger_simulator::{Behavior, Counter, Fault, Scenario, ScriptedFault, run_scenario, run_seeds};
 use qledger_types::testing::DEFAULT_STAKES;
 
 #[test]
@@ -63,9 +63,8 @@ fn checker_reports_a_fork_beyond_the_fault_budget() {
     assert!(summary.violations.iter().any(|(_, violation)| violation.contains("a fork")), "{:?}", summary.violations);
 }
 
-/// Generated scenarios rarely reach the lag that starts a state sync.
 #[test]
-fn lagging_nodes_install_a_later_state() {
+fn short_block_interval_violates_no_property_under_faults() {
     let summary = run_seeds(0..20, |seed| {
         let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
         scenario.block_interval_ms = 50;
@@ -73,5 +72,18 @@ fn lagging_nodes_install_a_later_state() {
         run_scenario(&scenario, false)
     });
     assert_eq!(summary.violations, []);
-    assert!(summary.coverage.get_count(Counter::StateInstalled) > 0, "{:?}", summary.coverage);
+}
+
+/// Random faults rarely reach the lag that starts a state sync. Block sync may finish first, so some seeds install none.
+#[test]
+fn lagging_nodes_install_a_later_state() {
+    let summary = run_seeds(0..20, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        scenario.block_interval_ms = 50;
+        let restore = ScriptedFault::Restore { nodes: vec![3], downtime_ms: 100 };
+        scenario.script = vec![(1000, ScriptedFault::BackUp), (9000, restore)];
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::StateInstalled) >= 3, "{:?}", summary.coverage);
 }
