@@ -18,6 +18,8 @@ use crate::traffic::ScatteredZipf;
 /// Enough readers for each read to take 20 ms. A read that finds none free is late, which its latency includes.
 const READS_PER_SECOND_PER_READER: u64 = 50;
 const MAX_READER_COUNT: u64 = 512;
+/// A linearizable read waits for up to two round trips between regions, so it needs this many times the readers.
+const LINEARIZABLE_READER_FACTOR: u64 = 12;
 /// A read fails after this many stall timeouts.
 const READ_TIMEOUT_FACTOR: u32 = 3;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,7 +33,9 @@ pub async fn run_reads(run: Arc<Run>) -> Result<Option<ReadReport>> {
     let accounts = ScatteredZipf::for_accounts(run.target.genesis.account_count.try_into()?, &mut rng)?;
     let next_index = Arc::new(AtomicU64::new(0));
     let mut readers = JoinSet::new();
-    for _ in 0..run.options.read_rate.div_ceil(READS_PER_SECOND_PER_READER).min(MAX_READER_COUNT) {
+    let reader_count = run.options.read_rate.div_ceil(READS_PER_SECOND_PER_READER).min(MAX_READER_COUNT);
+    let reader_factor = if run.options.has_linearizable_reads { LINEARIZABLE_READER_FACTOR } else { 1 };
+    for _ in 0..reader_count * reader_factor {
         let reader_rng = Xoshiro256PlusPlus::from_rng(&mut rng);
         readers.spawn(run_reader(run.clone(), accounts.clone(), next_index.clone(), reader_rng));
     }
