@@ -237,6 +237,13 @@ def test_slow_validator_is_not_reported_as_missing(tmp_path: Path) -> None:
             wait_until(has_missed_many_heights)
 
 
+def test_paused_validator_is_reported_as_missing(tmp_path: Path) -> None:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=300") as devnet:
+        wait_until(lambda: fetch_json(devnet, "status")["height"] > 3)
+        with pause_nodes(devnet, 3):
+            wait_until(lambda: "operator-3" in str(fetch_json(devnet, "halt")["previous_votes"]["missing_operators"]))
+
+
 def test_hung_node_is_not_shown_as_live(page: Page, devnet: Devnet) -> None:
     page.goto(devnet.urls[3])
     expect(page.locator("#state")).to_have_text("live")
