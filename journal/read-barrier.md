@@ -32,8 +32,8 @@ precommit or a higher height, and the node answered at the old height. The block
 | Option | Outcome |
 |---|---|
 | Refuse if an answer reports a higher height | Rejected: one liar could block all reads during a halt |
-| Always wait 0.5 s | Rejected: it delays every read while the 62% implementation is down, although no connected validator reports a block |
-| Skip the wait only if every answer confirms the height | Chosen. A liar or an unfinalized precommit delays reads during such a halt by 0.5 s |
+| Always wait 0.5 s | Chosen, although it delays every read while the 62% implementation is down. The simulator no longer exempts halted nodes |
+| Skip the wait only if every answer confirms the height | Tried in d686cf3. Seed 20,381,902 still read a stale height: the only honest precommitter had rotated its key in that block, so the reader could not ask it |
 
 ## Figures
 

@@ -208,15 +208,9 @@ impl Barrier {
     fn find_result(&self, context: &Context) -> Option<Result<Height, ReadRefusal>> {
         let (membership, height) = (context.get_membership(), context.tip.height);
         let age_ms = context.now.monotonic_ms.saturating_sub(self.start_ms);
-        // An answer that does not confirm `height` may be the only honest report of the block that ended the halt.
-        let is_unanimous = || {
-            list_connected(context).all(|id| self.answers.has_answer(id))
-                && self.answers.list_unconfirming(height).next().is_none()
-        };
-        let may_fall_back = age_ms >= READ_FALLBACK_DELAY_MS || (context.is_halted() && is_unanimous());
         // L3 and L4.
         if self.answers.has_supermajority(membership, height)
-            || (may_fall_back && self.answers.excludes_every_quorum(membership, height))
+            || (age_ms >= READ_FALLBACK_DELAY_MS && self.answers.excludes_every_quorum(membership, height))
         {
             return Some(Ok(height));
         }

@@ -11,8 +11,6 @@ use crate::world::{Task, World};
 use crate::{Checked, Counter, require};
 
 const MAX_READ_GAP_MS: u64 = 200;
-/// No node counts as halted with a younger tip.
-const MIN_HALT_AGE_MS: u64 = 1500;
 
 #[derive(Clone, Copy)]
 struct Read {
@@ -72,8 +70,7 @@ impl World {
         let (Ok(height), Some(status)) = (result, self.get_status(node)) else { return Ok(()) };
         self.coverage.add_count(Counter::ReadAnsweredDuringHalt, status.state == NodeState::Halted);
         // L4 relies on truthful answers, and L3 on under a third of Byzantine stake.
-        let may_have_fallen_back =
-            self.now_ms >= read.time_ms + READ_FALLBACK_DELAY_MS || status.finality_age_ms >= MIN_HALT_AGE_MS;
+        let may_have_fallen_back = self.now_ms >= read.time_ms + READ_FALLBACK_DELAY_MS;
         let membership = &self.checker.get_tip_at(height).registry.membership;
         let is_promised = self.scenario.byzantine.is_empty()
             || (!may_have_fallen_back && is_under_one_third(membership, |id| self.scenario.byzantine.contains(&id)));

@@ -167,7 +167,20 @@ fn minority_that_every_quorum_needs_answers_during_a_halt() {
     fixture.context.peers.disconnect_peer(&fixture.context.get_key(0));
     assert_eq!(fixture.run_barrier(), (READ_FALLBACK_DELAY_MS, Ok(0)));
     fixture.advance_time(fixture.context.get_halt_age_ms());
-    assert_eq!(fixture.run_barrier(), (2, Ok(0)));
+    assert_eq!(fixture.run_barrier(), (READ_FALLBACK_DELAY_MS, Ok(0)));
+}
+
+/// Validators 1 and 2 deny their precommits for height 1, and validator 0 is disconnected, as after its key rotation.
+#[test]
+fn disconnected_voter_does_not_hide_the_block_that_ends_a_halt() {
+    let mut fixture = Fixture::new(&DEFAULT_STAKES, 3);
+    fixture.advance_time(fixture.context.get_halt_age_ms());
+    fixture.context.peers.disconnect_peer(&fixture.context.get_key(0));
+    fixture.component.request_barrier();
+    fixture.advance_time(200);
+    Arc::make_mut(&mut fixture.context.tip).height = 1;
+    fixture.advance_time(READ_FALLBACK_DELAY_MS);
+    assert_eq!(Vec::from_iter(fixture.results.iter().map(|(_, result)| *result)), [Ok(1)]);
 }
 
 /// Validators 0 and 1 are all of two implementations, but the others can swap to those.
