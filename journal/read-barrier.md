@@ -13,7 +13,7 @@ Query counts are calculated, for 320 equal validators in four regions.
 | A third of each of the two smallest implementations, which Q2 needs | about 21 | Rejected. Swaps on the other side of a partition form a quorum without them, with no liar at all |
 | A third of the stake | 107 | One liar can make a lagging node answer from the past |
 | Over two thirds | 214 | Tolerates liars, but refuses every read while the 62% implementation is down |
-| Over two thirds, and a third after 0.5 s or in a halt | 222 with spares | Chosen |
+| Over two thirds, and a third after 0.5 s | 222 with spares | Chosen |
 | Leases | none per read | Rejected: safety would depend on clocks |
 
 ## A precommit that did not finalize

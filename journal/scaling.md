@@ -72,3 +72,17 @@ One run on fresh machines with default settings (db7833b, measured). Every check
 The machines, the lane limit and the code all differ, and there was no budget to alternate them, so a regression is not excluded. Under load, single
 TCP connects between regions took 30 to 55 ms longer than the configured round trip. By calculation the new rate quotas do not bind at these rates. The README no
 longer claims 75,000/s.
+
+## A third set of 320 machines, with collectors and sealing by active lanes
+
+4b1c6bf and 63c837c ran on the same machines, one after the other. [docs/performance.md](../docs/performance.md) has the figures.
+
+| Option or question | Result | Verdict |
+|---|---|---|
+| Early proposals, with 100 ms blocks | p99 0.31 and 0.31 s with them; 0.30 to 0.32 s without | No gain, and they caused three simulated halts. Off by default since c616cb3 |
+| Replica steps per second | 456 with 100 ms blocks and 150 with one-second blocks, from about 3,000 to 6,300 | The replica thread is no longer the limit |
+| 45,000 linearizable reads/s | About 85% were never sent | The benchmark had readers for 20 ms per read |
+| 2,813 readers per region instead of 225, on 60 validators | No linearizable read failed, against 63 to 72%. With `min_height`, the transfers' p99 was 2.9 to 5.1 s, in the first run after the start | Only linearizable reads get the larger pool. The tail is probably the burst of TLS handshakes; it was not traced |
+
+On Local at 15,000/s with 45,000 reads/s, alternating runs gave 81 to 96 µs of CPU per transfer against 75 to 77 µs for 63c837c. In one of the three, on a
+contended host, the readers fell behind by over 1% of the reads. The added CPU time was not profiled.
