@@ -327,3 +327,16 @@ The last two seeds still send the same early proposal at the same time. The firs
 The changed schedules failed `lagging_nodes_install_a_later_state`, in which only 1 of 20 random seeds had installed a state. Over 300 seeds of that scenario,
 28 states were installed without the fix and 33 with it (simulated). Those 20 seeds keep their property checks. The test now scripts a restore from an
 old backup, and requires 3 installations in 20 schedules. Requiring one in every schedule failed, because block sync can finish first.
+
+## Three sweeps of 1,024,000 new seeds
+
+No seed forked. The sweeps omit the seeds with 320 validators (5,000 modulo 10,000).
+
+| Revision | Failures | Outcome |
+|---|---|---|
+| 4b1c6bf | Six stale reads (10,497,314, 10,625,812, 10,696,923, 11,445,578, 11,538,003 and 12,216,728), and the three halts above | d686cf3 and b1b487a |
+| b1b487a | One stale read (20,381,902) | c93c08d removed the [exception for halts](read-barrier.md) from the rule and from the simulator's check |
+| c93c08d | One halt (30,662,337) | A limit in the fault model. The seed still fails |
+
+In the last, four of five validators, with 93% of the stake, executed a block, and at least three precommitted it. The fifth adopted their lock during its recovery (C20),
+without the batches. All four were then restored from a backup, and learned the lock back from it. The simulator's `MassRestore` should not require progress after that.
