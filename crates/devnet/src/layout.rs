@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
-use qledger_node::config::StandingSwap;
+use qledger_node::config::{StandingSwap, remove_retired_settings};
 use qledger_node::key_file::read_key;
 use qledger_types::{Genesis, SecretKey};
 
@@ -113,6 +113,7 @@ impl Layout {
     pub fn merge_config(&self, node_index: usize, overrides: &toml::Table) -> Result<()> {
         let mut table = self.read_config_table(node_index)?;
         merge_tables(&mut table, overrides);
+        remove_retired_settings(&mut table, "the overrides");
         let config: Config = table.try_into()?;
         config.validate_settings()?;
         config.save_file(&self.get_config_path(node_index))
@@ -122,7 +123,9 @@ impl Layout {
     fn read_config_table(&self, node_index: usize) -> Result<toml::Table> {
         let path = self.get_config_path(node_index);
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        toml::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))
+        let mut table = toml::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))?;
+        remove_retired_settings(&mut table, path.display());
+        Ok(table)
     }
 
     pub fn load_operator_key(&self, node_index: usize) -> Result<SecretKey> {

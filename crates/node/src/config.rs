@@ -20,6 +20,27 @@ use crate::signer::RemoteSignerConfig;
 pub const CONFIG_VERSION: u32 = 1;
 pub const MAX_THREAD_COUNT: usize = 1024;
 
+/// The dotted names of settings that an earlier release accepted. They are ignored with a warning.
+const RETIRED_SETTINGS: &[&str] = &[
+    // One name per line, sorted.
+    "replica.early_proposals",
+];
+
+/// Removes each retired setting from `table`, and prints a warning that names `source`. Returns whether there was any.
+pub fn remove_retired_settings(table: &mut toml::Table, source: impl std::fmt::Display) -> bool {
+    let names = Vec::from_iter(RETIRED_SETTINGS.iter().filter(|name| remove_setting(table, name).is_some()));
+    // Not through `tracing`, because the configuration is what sets up the log.
+    names.iter().for_each(|name| eprintln!("warning: {name} is retired and has no effect; remove it from {source}"));
+    !names.is_empty()
+}
+
+fn remove_setting(table: &mut toml::Table, dotted_name: &str) -> Option<toml::Value> {
+    match dotted_name.split_once('.') {
+        Some((section, name)) => remove_setting(table.get_mut(section)?.as_table_mut()?, name),
+        None => table.remove(dotted_name),
+    }
+}
+
 fn get_default_trust_period_days() -> u32 {
     14
 }
@@ -188,7 +209,11 @@ impl Config {
     /// Parses and validates the file. It opens no file that the configuration names; see [`Self::check_files`].
     pub fn load(path: &Path) -> Result<Self> {
         let load = || {
-            let mut config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            let text = std::fs::read_to_string(path)?;
+            let mut table = toml::from_str(&text)?;
+            let has_retired_settings = remove_retired_settings(&mut table, path.display());
+            // Only errors from the text have line numbers.
+            let mut config: Self = if has_retired_settings { table.try_into()? } else { toml::from_str(&text)? };
             config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
             config.validate_settings()?;
             anyhow::Ok(config)
@@ -321,6 +346,16 @@ mod tests {
         assert!(config.data_dir.is_absolute() && config.data_dir.ends_with("data"));
         assert!(config.api.listen_address.ip().is_loopback());
         assert_eq!(load_text(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn retired_settings_are_ignored_and_hide_no_unknown_setting() {
+        for name in RETIRED_SETTINGS {
+            let text = format!("{MINIMAL}replica.base_timeout_ms = 77\n{name} = 'any value'\n");
+            assert_eq!(load_text(&text).unwrap().replica.base_timeout_ms, 77, "{name}");
+            let message = format!("{:#}", load_text(&format!("{text}{name}_typo = 1")).unwrap_err());
+            assert!(message.contains("_typo"), "{message}");
+        }
     }
 
     #[test]
