@@ -48,11 +48,15 @@ impl TransactionKind {
     pub fn from_code(code: u8) -> Option<Self> {
         KIND_NAMES.get(usize::from(code).checked_sub(1)?).map(|(kind, _)| *kind)
     }
+
+    pub fn get_name(self) -> &'static str {
+        KIND_NAMES[self as usize - 1].1
+    }
 }
 
 impl std::fmt::Display for TransactionKind {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.pad(KIND_NAMES[*self as usize - 1].1)
+        formatter.pad(self.get_name())
     }
 }
 
