@@ -31,6 +31,8 @@ tests:
       - { series: 'qledger_evidence_found_total{instance="witness"}', values: "0x4 1x15" }
       - { series: 'qledger_foreign_votes_total{instance="duplicate"}', values: "0x4 1x15" }
       - { series: 'qledger_history_conflicts_total{instance="conflict"}', values: "0x4 1x15" }
+      - { series: 'qledger_api_reload_failed{instance="tokens"}', values: "0x4 1x15" }
+      - { series: 'qledger_observers_reload_failed{instance="observers"}', values: "0x4 1x15" }
       - { series: 'qledger_damaged_records_total{instance="damaged"}', values: "0x4 1x15" }
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: [] }
@@ -46,6 +48,8 @@ tests:
           - { labels: '{alertname="QledgerEquivocation",instance="witness"}', value: 1 }
           - { labels: '{alertname="QledgerDuplicateValidator",instance="duplicate"}', value: 1 }
           - { labels: '{alertname="QledgerConflictingHistory",instance="conflict"}', value: 1 }
+          - { labels: '{alertname="QledgerReloadFailed",instance="tokens"}', value: 1 }
+          - { labels: '{alertname="QledgerReloadFailed",instance="observers"}', value: 1 }
           - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }
   - name: a restart does not clear the halt alert, and a block does
     interval: 1m

@@ -89,6 +89,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The disk of data_dir has {{ $value | humanizePercentage }} free. The node stops when it is full.
+      - alert: QledgerReloadFailed
+        expr: qledger_api_reload_failed == 1 or qledger_observers_reload_failed == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The tokens file, the TLS certificate or the observers file is invalid. The node's log has the cause.
       - alert: QledgerEquivocation
         expr: increase(qledger_evidence_found_total[1h]) > 0
         labels: { severity: warning }

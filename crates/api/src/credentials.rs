@@ -43,16 +43,17 @@ pub fn load_tls(config: &ApiConfig) -> Result<Option<TlsAcceptor>, ConfigError> 
     Ok(Some(Arc::new(config).into()))
 }
 
-/// Passes the valid lines to `apply_file` even if it fails for another, so that a typo cannot keep a deleted token valid.
+/// Always passes the valid lines to `apply_file`, and none for an unreadable file, so that no mistake in an edit keeps
+/// a deleted token valid.
 pub fn load_tokens(path: &Path, apply_file: impl FnOnce(TokensFile)) -> Result<(), ConfigError> {
-    let text = std::fs::read_to_string(path).map_err(|error| ConfigError::from_file("tokens_file", path, error))?;
-    let mut file = TokensFile::parse_text(&text);
-    let error = file.error.take();
+    let content = std::fs::read(path);
+    let mut file = TokensFile::parse_bytes(content.as_deref().unwrap_or_default());
+    let error = content.err().map(|error| error.to_string()).or(file.error.take());
     apply_file(file);
     error.map_or(Ok(()), |reason| Err(ConfigError::from_file("tokens_file", path, reason)))
 }
 
-/// An unusable certificate or an unreadable tokens file leaves the previous one in use.
+/// An unusable certificate leaves the previous one in use.
 pub fn install_credentials(context: &Context) -> Result<(), ConfigError> {
     let tls_result = load_tls(&context.config).map(|tls| *context.tls.write() = tls);
     let tokens_path = context.config.tokens_file.as_ref();

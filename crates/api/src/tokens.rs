@@ -32,8 +32,8 @@ pub struct TokensFile {
 }
 
 impl TokensFile {
-    pub fn parse_text(text: &str) -> Self {
-        let mut file = Self::default();
+    pub fn parse_bytes(bytes: &[u8]) -> Self {
+        let (mut file, text) = (Self::default(), String::from_utf8_lossy(bytes));
         for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
             if let Err(reason) = file.parse_line(line) {
                 file.error.get_or_insert(format!("line {line_number} {reason}"));
@@ -49,6 +49,7 @@ impl TokensFile {
         let (name, token, scope) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] => return Ok(()),
             [first, ..] if first.starts_with('#') => return Ok(()),
+            _ if line.contains(char::REPLACEMENT_CHARACTER) => return Err("is not UTF-8".into()),
             [name, token] => (name, token, Scope::Member),
             [name, token, scope] if scope.eq_ignore_ascii_case("monitoring") => (name, token, Scope::Monitoring),
             _ => return Err("is not `NAME TOKEN` or `NAME TOKEN monitoring`".into()),

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
+use qledger_node::key_file::PinError;
 use serde::Serialize;
 
 /// The exit status for an invalid command line, including a refused output path. This run sent nothing.
@@ -14,6 +15,8 @@ pub const USAGE_ERROR_STATUS: u8 = 2;
 pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
 /// The exit status when a command succeeded, but its output could not be written. A payment has settled.
 pub const OUTPUT_FAILURE_STATUS: u8 = 4;
+/// The exit status when a service must not be restarted, because that could lock its PKCS#11 token (`EX_CONFIG`).
+const PIN_ERROR_STATUS: u8 = 78;
 
 static HAS_OUTPUT_FAILED: AtomicBool = AtomicBool::new(false);
 
@@ -27,16 +30,30 @@ macro_rules! print_line {
 macro_rules! print_progress {
     ($($argument:tt)*) => {{
         use std::io::Write;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
+        let _ = writeln!(std::io::stderr(), "{}", $crate::output::escape_controls(&format!($($argument)*)));
     }};
 }
 
 pub(crate) use {print_line, print_progress};
 
+/// Text from a file or a node must not control the terminal. The escapes are JSON's, so JSON output keeps its value.
+pub fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        let is_bidirectional_control = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if is_bidirectional_control || (character.is_control() && !matches!(character, '\n' | '\t')) {
+            escaped.push_str(&format!("\\u{:04x}", u32::from(character)));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
 /// A line that cannot be written goes to standard error, because it may hold the only copy of a transaction id.
 pub fn write_line(line: &str) {
     use io::Write;
-    if !check_stdout_write(writeln!(io::stdout(), "{line}")) {
+    if !check_stdout_write(writeln!(io::stdout(), "{}", escape_controls(line))) {
         print_progress!("{line}");
     }
 }
@@ -76,6 +93,14 @@ impl<T> ExitStatusContext for Result<T> {
     fn with_exit_status(self, status: u8, message: impl Into<String>) -> Self {
         self.with_context(|| StatusMessage { status, message: message.into() })
     }
+}
+
+/// Gives a service's [`PinError`] its own exit status.
+pub fn mark_pin_error(error: anyhow::Error) -> anyhow::Error {
+    if !error.is::<PinError>() {
+        return error;
+    }
+    error.context(StatusMessage { status: PIN_ERROR_STATUS, message: "correct the PIN before the next start".into() })
 }
 
 /// Prints a command's error, and returns the exit status of the process.

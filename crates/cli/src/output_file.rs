@@ -19,6 +19,7 @@ use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, USAGE_ERROR_STATUS
 pub struct OutputFile {
     path: PathBuf,
     is_replaceable: Box<dyn Fn(File) -> bool + Send + Sync>,
+    is_secret: bool,
 }
 
 enum Destination {
@@ -56,10 +57,15 @@ impl OutputFile {
     }
 
     fn prepare(path: &Path, is_replaceable: impl Fn(File) -> bool + Send + Sync + 'static) -> Result<Self> {
-        let output = Self { path: path.into(), is_replaceable: Box::new(is_replaceable) };
+        let output = Self { path: path.into(), is_replaceable: Box::new(is_replaceable), is_secret: false };
         (output.open_destination())
             .with_exit_status(USAGE_ERROR_STATUS, format!("cannot use {} as an output file", path.display()))?;
         Ok(output)
+    }
+
+    /// The file gets mode 0600, also if it replaces one with another mode.
+    pub fn restrict_to_owner(self) -> Self {
+        Self { is_secret: true, ..self }
     }
 
     pub fn get_path(&self) -> &Path {
@@ -115,6 +121,7 @@ impl OutputFile {
         };
         let directory = resolved_path.parent().context("it has no parent directory")?;
         ensure!(directory.is_dir(), "directory {} does not exist", directory.display());
+        let permissions = if self.is_secret { Permissions::from_mode(0o600) } else { permissions };
         let temporary_file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
         Ok(Destination::Regular { temporary_file, resolved_path })
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use prometheus_client::metrics::gauge::Gauge;
 use qledger_network::Network;
 use qledger_types::PublicKey;
 
@@ -31,7 +32,7 @@ pub fn restrict_data_dir(data_dir: &Path) -> Result<()> {
 }
 
 pub fn read_observers(path: &Path) -> Result<HashSet<PublicKey>> {
-    let read = || parse_observers(&fs::read_to_string(path)?);
+    let read = || parse_observers(&String::from_utf8_lossy(&fs::read(path)?));
     read().with_context(|| format!("cannot load network.observers_file {}", path.display()))
 }
 
@@ -49,7 +50,7 @@ fn parse_observers(text: &str) -> Result<HashSet<PublicKey>> {
 }
 
 /// An unusable file admits no observer: otherwise a typing error would keep a deleted key admitted.
-pub async fn watch_observers(network: Network, path: PathBuf) {
+pub async fn watch_observers(network: Network, path: PathBuf, reload_failed: Gauge) {
     let mut previous = None;
     loop {
         let path = path.clone();
@@ -60,6 +61,7 @@ pub async fn watch_observers(network: Network, path: PathBuf) {
                 Ok(keys) => tracing::info!(observer_count = keys.len(), "loaded network.observers_file"),
                 Err(reason) => tracing::error!(reason, "admitting no observer"),
             }
+            reload_failed.set(outcome.is_err().into());
             network.set_observers(outcome.clone().unwrap_or_default());
             previous = Some(outcome);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qledger_pkcs11::TokenKey;
-pub use qledger_pkcs11::is_uri as is_pkcs11_uri;
+pub use qledger_pkcs11::{PinError, is_uri as is_pkcs11_uri};
 use qledger_types::{SecretKey, SigningKey};
 
 const PREFIX: &str = "qledger-secret-key-v1:";
@@ -20,6 +20,14 @@ pub fn open_key(location: &Path) -> Result<Arc<dyn SigningKey>> {
         return Ok(Arc::new(TokenKey::open(&location.to_string_lossy())?));
     }
     Ok(Arc::new(read_key(location)?))
+}
+
+/// Like [`open_key`], and signs an empty message, which is valid in no domain. A token shows a public key even if it
+/// cannot sign with it.
+pub(crate) fn open_tested_key(location: &Path) -> Result<Arc<dyn SigningKey>> {
+    let key = open_key(location)?;
+    key.sign_message(&[])?;
+    Ok(key)
 }
 
 /// The file that must stay private for the key at `location`: the key file, or a token's PIN file.

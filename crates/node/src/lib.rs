@@ -13,6 +13,7 @@ mod batch_sealer;
 mod batch_sender;
 mod chain_source;
 pub mod config;
+mod dependency_check;
 mod driver;
 mod duplicate_counter;
 mod fork_file;
@@ -40,6 +41,7 @@ mod vote_verifier;
 mod waiting_reads;
 
 pub use config::Config;
+pub use dependency_check::check_dependencies;
 pub use interceptor::Interceptor;
 pub use logging::install_subscriber;
 pub use run::{run, run_with};

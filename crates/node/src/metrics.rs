@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use qledger_replica::Stage;
@@ -25,6 +26,7 @@ pub struct Metrics {
     pub executor_failures: Counter,
     pub foreign_votes: Counter,
     pub history_conflicts: Counter,
+    pub observers_reload_failed: Gauge,
     pub failed_rounds: Family<Label, Counter>,
 }
 
@@ -71,6 +73,11 @@ impl Metrics {
                 registry,
                 "foreign_votes",
                 "Votes that another process signed with this key",
+            ),
+            observers_reload_failed: register_metric(
+                registry,
+                "observers_reload_failed",
+                "1 if observers_file is invalid",
             ),
             history_conflicts: register_metric(registry, "history_conflicts", "Conflicting certified histories seen"),
             failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),

@@ -19,7 +19,7 @@ use crate::handover::{begin_handover, finish_handover};
 use crate::inbox::Inbox;
 use crate::ingress::Ingress;
 use crate::interceptor::Identity;
-use crate::key_file::open_key;
+use crate::key_file::open_tested_key;
 use crate::logging::{PeerLog, install_subscriber};
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -104,7 +104,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     let chain_id = genesis.compute_chain_id();
     let remote_signer = config.signer.as_ref().map(|signer| RemoteSigner::start(signer, chain_id)).transpose()?;
     let key = match (&config.key_path, &remote_signer) {
-        (Some(key_path), _) => open_key(key_path)?,
+        (Some(key_path), _) => open_tested_key(key_path)?,
         (None, Some(remote_signer)) => remote_signer.clone(),
         (None, None) => Arc::new(SecretKey::generate()),
     };
@@ -148,7 +148,11 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;
     node.connect_validators(&node.genesis.build_membership());
     if let Some(path) = &node.config.network.observers_file {
-        node.runtime.spawn(watch_observers(node.network.clone(), path.clone()));
+        node.runtime.spawn(watch_observers(
+            node.network.clone(),
+            path.clone(),
+            node.metrics.observers_reload_failed.clone(),
+        ));
     }
     let ingress = Ingress::new(node.clone(), SyncServer::start(&node)?);
     node.network.start_tasks(listener, Arc::new(ingress), &node.runtime);

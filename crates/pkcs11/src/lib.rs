@@ -2,30 +2,35 @@
 
 #![forbid(unsafe_code)]
 
+mod login;
+mod module;
 mod uri;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
-use cryptoki::error::{Error, RvError};
+use cryptoki::context::Pkcs11;
+use cryptoki::error::Error;
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
 use cryptoki::slot::Slot;
-use cryptoki::types::AuthPin;
 use parking_lot::Mutex;
 use qledger_types::{KeyError, PublicKey, Signature, SigningKey};
 
+pub use crate::login::PinError;
+use crate::login::PinSource;
+use crate::module::Module;
 use crate::uri::KeyUri;
 
 /// The DER of the object identifier of Ed25519 (RFC 8410).
 const ED25519_PARAMETERS: &[u8] = b"\x06\x03\x2b\x65\x70";
 
-/// A process may initialize each library only once.
-static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
+/// After a failure, signing fails at once for this long, so that retries do not flood a token that is recovering.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Whether an argument that names a key is a PKCS#11 URI, and not the path of a file.
 pub fn is_uri(location: &Path) -> bool {
@@ -52,7 +57,9 @@ impl TokenKey {
     pub fn generate(uri: &str) -> Result<Self> {
         let mut token = Token::new(uri)?;
         ensure!(token.pin.is_some(), "the PKCS#11 URI needs `pin-source` to create a key");
-        let session = token.open_session(Pkcs11::open_rw_session)?;
+        let shared_module = token.module.clone();
+        let module = shared_module.lock();
+        let session = token.open_session(&module, Pkcs11::open_rw_session)?;
         let [mut public, mut private] =
             [ObjectClass::PUBLIC_KEY, ObjectClass::PRIVATE_KEY].map(|class| token.build_template(class));
         let is_unused = session.find_objects(&public)?.is_empty() && session.find_objects(&private)?.is_empty();
@@ -63,13 +70,15 @@ impl TokenKey {
         session
             .generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)
             .context("the PKCS#11 token cannot create an Ed25519 key")?;
+        drop((session, module));
         Self::from_token(token)
     }
 
     fn from_token(mut token: Token) -> Result<Self> {
-        let session = token.open_session(Pkcs11::open_ro_session)?;
-        let handle = token.find_key(&session, ObjectClass::PUBLIC_KEY)?;
-        let attributes = session.get_attributes(handle, &[AttributeType::EcPoint])?;
+        let attributes = token.call_module(|token, module| {
+            let session = token.open_session(module, Pkcs11::open_ro_session)?;
+            Ok(session.get_attributes(token.find_key(&session, ObjectClass::PUBLIC_KEY)?, &[AttributeType::EcPoint])?)
+        })?;
         let [Attribute::EcPoint(point)] = attributes.as_slice() else { bail!("the PKCS#11 key has no CKA_EC_POINT") };
         // Tokens return the 32 bytes either raw or as a DER octet string.
         let bytes = point.strip_prefix(b"\x04\x20").filter(|bytes| bytes.len() == 32).unwrap_or(point);
@@ -106,25 +115,38 @@ impl std::fmt::Debug for TokenKey {
 
 struct Token {
     uri: KeyUri,
-    module: Pkcs11,
-    pin: Option<AuthPin>,
-    /// Dropped after an error, so that signing resumes once a token has restarted.
-    signing_session: Option<(Session, ObjectHandle)>,
+    uri_text: String,
+    module: Arc<Mutex<Module>>,
+    pin: Option<PinSource>,
+    last_failure: Option<(Instant, String)>,
 }
 
 impl Token {
-    fn new(uri: &str) -> Result<Self> {
-        let uri: KeyUri = uri.parse().context("invalid PKCS#11 URI")?;
-        let module = load_module(&uri.module_path)
+    fn new(uri_text: &str) -> Result<Self> {
+        let uri: KeyUri = uri_text.parse().context("invalid PKCS#11 URI")?;
+        let module = Module::load_shared(&uri.module_path)
             .with_context(|| format!("cannot load PKCS#11 module {}", uri.module_path.display()))?;
-        let pin = uri.pin_path.as_deref().map(read_pin).transpose()?;
-        Ok(Self { uri, module, pin, signing_session: None })
+        let pin = uri.pin_path.clone().map(PinSource::new);
+        Ok(Self { uri, uri_text: uri_text.into(), module, pin, last_failure: None })
     }
 
-    fn find_slot(&self) -> Result<Slot> {
+    /// Resets the library after an error, so that the next call finds a token that has returned.
+    fn call_module<T>(&mut self, call: impl FnOnce(&mut Self, &mut Module) -> Result<T>) -> Result<T> {
+        if let Some((_, reason)) = self.last_failure.as_ref().filter(|(time, _)| time.elapsed() < RETRY_DELAY) {
+            bail!("{reason}");
+        }
+        let shared_module = self.module.clone();
+        let mut module = shared_module.lock();
+        call(self, &mut module).inspect_err(|error| {
+            module.reset_library();
+            self.last_failure = Some((Instant::now(), format!("{error:#}")));
+        })
+    }
+
+    fn find_slot(&self, library: &Pkcs11) -> Result<Slot> {
         let mut slots = Vec::new();
-        for slot in self.module.get_slots_with_initialized_token()? {
-            let information = self.module.get_token_info(slot)?;
+        for slot in library.get_slots_with_initialized_token()? {
+            let information = library.get_token_info(slot)?;
             let fields = [
                 (&self.uri.token, information.label()),
                 (&self.uri.serial, information.serial_number()),
@@ -139,17 +161,15 @@ impl Token {
         Ok(slot)
     }
 
-    fn open_session(&mut self, open: fn(&Pkcs11, Slot) -> Result<Session, Error>) -> Result<Session> {
-        let session = open(&self.module, self.find_slot()?).context("cannot open a PKCS#11 session")?;
-        match self.pin.as_ref().map_or(Ok(()), |pin| session.login(UserType::User, Some(pin))) {
-            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
-            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
-                // Further attempts would lock the token.
-                self.pin = None;
-                bail!("the PKCS#11 token refused the PIN in `pin-source`")
-            }
-            Err(error) => Err(error).context("cannot log in to the PKCS#11 token"),
+    fn open_session(&mut self, module: &Module, open: fn(&Pkcs11, Slot) -> Result<Session, Error>) -> Result<Session> {
+        let library = module.initialize_library()?;
+        let slot = self.find_slot(library)?;
+        let session = open(library, slot).context("cannot open a PKCS#11 session")?;
+        if let Some(source) = &mut self.pin {
+            let is_final_attempt = library.get_token_info(slot)?.user_pin_final_try();
+            source.submit_pin(is_final_attempt, |pin| session.login(UserType::User, Some(pin)))?;
         }
+        Ok(session)
     }
 
     fn build_template(&self, class: ObjectClass) -> Vec<Attribute> {
@@ -170,34 +190,14 @@ impl Token {
     }
 
     fn sign_message(&mut self, message: &[u8]) -> Result<Vec<u8>> {
-        let (session, handle) = match self.signing_session.take() {
-            Some(signing_session) => signing_session,
-            None => {
-                let session = self.open_session(Pkcs11::open_ro_session)?;
-                let handle = self.find_key(&session, ObjectClass::PRIVATE_KEY)?;
-                (session, handle)
+        self.call_module(|token, module| {
+            if !module.signing_sessions.contains_key(&token.uri_text) {
+                let session = token.open_session(module, Pkcs11::open_ro_session)?;
+                let handle = token.find_key(&session, ObjectClass::PRIVATE_KEY)?;
+                module.signing_sessions.insert(token.uri_text.clone(), (session, handle));
             }
-        };
-        let signature =
-            session.sign(&Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)), handle, message)?;
-        self.signing_session = Some((session, handle));
-        Ok(signature)
+            let (session, handle) = &module.signing_sessions[&token.uri_text];
+            Ok(session.sign(&Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)), *handle, message)?)
+        })
     }
-}
-
-fn load_module(path: &Path) -> Result<Pkcs11> {
-    let mut modules = MODULES.lock();
-    let path = path.canonicalize()?;
-    if let Some(module) = modules.get(&path) {
-        return Ok(module.clone());
-    }
-    let module = Pkcs11::new(&path)?;
-    module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
-    modules.insert(path, module.clone());
-    Ok(module)
-}
-
-fn read_pin(path: &Path) -> Result<AuthPin> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read pin-source {}", path.display()))?;
-    Ok(AuthPin::new(text.trim_end_matches(['\r', '\n']).into()))
 }

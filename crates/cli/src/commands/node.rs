@@ -4,14 +4,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
 use qledger_node::key_file::open_key;
 use qledger_storage::DataDirectory;
 use qledger_types::{Genesis, Rejoin, Signable, SigningKey};
 
+use super::executor::BuiltInExecutor;
 use super::genesis::accounts::open_genesis_checkpoint;
-use crate::output::print_line;
+use crate::output::{mark_pin_error, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,7 +22,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Check a configuration and the files it names, without starting anything
+    /// Check a configuration and its files, sign with the key, and start each executor in its sandbox
     Check {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -38,7 +40,7 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Run { config } => qledger_node::run(Config::load(&config)?)?,
+        Command::Run { config } => qledger_node::run(Config::load(&config)?).map_err(mark_pin_error)?,
         Command::Check { config } => check_config(&config)?,
         Command::Rejoin { config, operator_key } => permit_rejoin(&Config::load(&config)?, &open_key(&operator_key)?)?,
     }
@@ -51,7 +53,7 @@ fn check_config(path: &Path) -> Result<()> {
     let genesis = config.load_genesis()?;
     if let Some(checkpoint_path) = &config.genesis_checkpoint_path {
         match open_genesis_checkpoint(&genesis, checkpoint_path) {
-            // This check precedes every start of the service, and damage must not prevent one.
+            // The node also starts without it.
             Err(error) if DataDirectory::is_initialized(&config.data_dir) => {
                 print_line!(
                     "warning: genesis_checkpoint_path is unusable, so the node relies on other checkpoints: {error:#}"
@@ -61,6 +63,7 @@ fn check_config(path: &Path) -> Result<()> {
         }
     }
     let role = describe_role(&config, &genesis)?;
+    qledger_node::check_dependencies(&config, &genesis, |name| BuiltInExecutor::from_str(name, false).is_ok())?;
     print_line!("{} is valid", path.display());
     print_line!("  network  {:?}, chain {}", genesis.network_name, genesis.compute_chain_id());
     print_line!("  role     {role}");

@@ -11,7 +11,7 @@ use qledger_types::PublicKey;
 
 use super::key::parse_public_key;
 use crate::files::read_genesis;
-use crate::output::print_line;
+use crate::output::{mark_pin_error, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,7 +32,7 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { genesis, key, data_dir: data_directory, listen_address, client_keys } = arguments;
-    let (genesis, key) = (read_genesis(&genesis)?, open_key(&key)?);
+    let (genesis, key) = (read_genesis(&genesis)?, open_key(&key).map_err(mark_pin_error)?);
     let public_key = key.get_public_key();
     let _log_guard = qledger_node::install_subscriber(&Default::default());
     let server = SignerServer::bind(ServerOptions { genesis, key, data_directory, listen_address, client_keys })?;

@@ -118,11 +118,12 @@ fn node_without_a_key_votes_through_a_signer_and_survives_its_restart() {
     let (validator_key, client_key_path) = (devnet.get_genesis().validators[0].key, workspace.get_path("client.key"));
     let signer_config = Some(RemoteSignerConfig { address, validator_key, client_key_path });
     layout.edit_config(0, |config| (config.key_path, config.signer) = (None, signer_config)).unwrap();
-    assert!(workspace.run_command("node check --config devnet/nodes/0/node.toml").contains("validator 0"));
+    workspace.assert_failure("node check --config devnet/nodes/0/node.toml", 1, "cannot use the signer");
 
     devnet.start_node(0).unwrap();
     let signer = SignerProcess::start(&workspace, &arguments);
     devnet.wait_until_ready(TIMEOUT).unwrap();
+    assert!(workspace.run_command("node check --config devnet/nodes/0/node.toml").contains("validator 0"));
     workspace.run_command(&transfer);
 
     drop(signer);

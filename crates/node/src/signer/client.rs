@@ -13,8 +13,8 @@ use qledger_signer::{Request, Response};
 use qledger_types::{Hash, KeyError, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{Hello, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
-use crate::key_file::open_key;
+use super::wire::{BUSY_REASON, Hello, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
+use crate::key_file::open_tested_key;
 
 /// Also the delay between two attempts to connect.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,16 +45,28 @@ pub struct RemoteSigner {
 }
 
 impl RemoteSigner {
-    /// Connects in the background, and again after every failure.
-    pub fn start(config: &RemoteSignerConfig, chain_id: Hash) -> Result<Arc<Self>> {
-        let signer = Arc::new(Self {
+    fn new(config: &RemoteSignerConfig, chain_id: Hash) -> Result<Self> {
+        Ok(Self {
             config: config.clone(),
             chain_id,
             incarnation: rand::random(),
-            tls: Tls::new(open_key(&config.client_key_path)?)?,
+            tls: Tls::new(open_tested_key(&config.client_key_path)?)?,
             consensus_stream: Mutex::default(),
             key_stream: Mutex::default(),
-        });
+        })
+    }
+
+    /// The TLS handshake proves that the validator key signs.
+    pub(crate) fn check_connection(config: &RemoteSignerConfig, chain_id: Hash) -> Result<()> {
+        match Self::new(config, chain_id)?.open_stream(Purpose::Key, KEY_TIMEOUT) {
+            Err(error) if error.to_string().ends_with(BUSY_REASON) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    /// Connects in the background, and again after every failure.
+    pub fn start(config: &RemoteSignerConfig, chain_id: Hash) -> Result<Arc<Self>> {
+        let signer = Arc::new(Self::new(config, chain_id)?);
         let weak_signer = Arc::downgrade(&signer);
         std::thread::Builder::new().name("signer-key".into()).spawn(move || maintain_key_stream(&weak_signer))?;
         Ok(signer)

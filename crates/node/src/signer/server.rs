@@ -14,7 +14,9 @@ use qledger_storage::DataDirectory;
 use qledger_types::{ChainVerifier, Genesis, Hash, PublicKey, Signature, SigningKey};
 
 use super::local::LocalSigner;
-use super::wire::{Hello, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake, read_frame, write_frame};
+use super::wire::{
+    BUSY_REASON, Hello, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake, read_frame, write_frame,
+};
 
 /// A further connection closes the oldest, so that idle sockets cannot lock the node out.
 const MAX_PENDING_HANDSHAKES: usize = 32;
@@ -151,7 +153,7 @@ impl SignerServer {
         let mut client = self.client.lock();
         if client.incarnation != hello.incarnation {
             let is_connected = client.sockets.iter().any(|socket| socket.strong_count() > 0);
-            ensure!(!is_connected || client.last_frame_time.elapsed() > SILENCE_TIMEOUT, "another node is connected");
+            ensure!(!is_connected || client.last_frame_time.elapsed() > SILENCE_TIMEOUT, BUSY_REASON);
             client.sockets.iter().for_each(close_socket);
             client.incarnation = hello.incarnation;
             tracing::info!(address = %socket.peer_addr()?, %client_key, "a node connected");

@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{Domain, Hash, encode};
 
 pub(super) const WIRE_VERSION: u16 = 1;
+/// The refusal of a [`Hello`] that is otherwise valid.
+pub(super) const BUSY_REASON: &str = "another node is connected";
 /// Above the largest membership, of 2,048 validators with 64 former keys each, and its certificate.
 const MAX_FRAME_BYTES: u32 = 8 << 20;
 

@@ -88,11 +88,9 @@ pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
     let chain_id = genesis.compute_chain_id();
     let declaration = Declaration { validator, implementation, sequence }.try_sign(&chain_id, &key)?;
     let is_own_declaration = move |existing: DeclarationFile| existing.declaration.validator == validator;
-    OutputFile::prepare_json(&arguments.output, is_own_declaration)?.write_json(&DeclarationFile {
-        version: DECLARATION_FILE_VERSION,
-        chain_id,
-        declaration,
-    })?;
+    OutputFile::prepare_json(&arguments.output, is_own_declaration)?
+        .restrict_to_owner()
+        .write_json(&DeclarationFile { version: DECLARATION_FILE_VERSION, chain_id, declaration })?;
     print_line!("Signed: validator {validator} swaps to {to}, with sequence number {sequence}.");
     Ok(())
 }

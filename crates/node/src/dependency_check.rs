@@ -1,0 +1,38 @@
+//! The part of `qledger node check` that uses the node's dependencies as a running node would.
+
+use anyhow::{Context, Result};
+use qledger_execution::{ExecutorProcess, Program};
+use qledger_types::Genesis;
+use rustix::fs::Access;
+
+use crate::Config;
+use crate::key_file::open_tested_key;
+use crate::signer::RemoteSigner;
+
+/// Signs with the key or connects to the signer, and starts each executor in its sandbox. `is_built_in` selects the
+/// implementations that the current binary has. A running node is not disturbed.
+pub fn check_dependencies(config: &Config, genesis: &Genesis, is_built_in: impl Fn(&str) -> bool) -> Result<()> {
+    let chain_id = genesis.compute_chain_id();
+    config.key_path.as_deref().map(open_tested_key).transpose().context("key_path is unusable")?;
+    if let Some(signer) = &config.signer {
+        RemoteSigner::check_connection(signer, chain_id)
+            .with_context(|| format!("cannot use the signer at {}", signer.address))?;
+    }
+    if config.data_dir.exists() {
+        rustix::fs::access(config.data_dir.join("."), Access::READ_OK | Access::WRITE_OK)
+            .with_context(|| format!("cannot write to data_dir {}", config.data_dir.display()))?;
+    }
+    let (mut programs, current_binary) = (config.executors.clone(), std::env::current_exe()?);
+    for name in genesis.implementations.iter().filter(|name| is_built_in(name)) {
+        programs.entry(name.clone()).or_insert_with(|| Program::from_binary(current_binary.clone(), name));
+    }
+    programs.iter().try_for_each(|(name, program)| {
+        ExecutorProcess::start(program, &chain_id, 1, None)
+            .and_then(|process| process.check_name(name, &genesis.implementations))
+            .with_context(|| {
+                format!(
+                    "executor {name} does not start in its sandbox, which needs the landlock_* and seccomp system calls"
+                )
+            })
+    })
+}

@@ -1,0 +1,209 @@
+"""What real nodes report while a dependency fails, and their recovery without a restart."""
+
+import base64
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+
+from api_node import find_free_port, is_ready, is_running, restart_node
+from devnet_process import find_program, read_node_entry, run_command, run_devnet, run_process, signal_nodes, wait_until
+from qledger.devnet import Devnet
+
+# The other three validators finalize without it.
+TESTED_NODE = 3
+FIRST_TOKEN, SECOND_TOKEN = (digit * 32 for digit in "12")
+
+
+@pytest.fixture
+def devnet(tmp_path: Path) -> Iterator[Devnet]:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=200", account_count=100) as devnet:
+        yield devnet
+
+
+def run_program(*arguments: str | Path, prefix: tuple[str, ...] = ()) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([*prefix, find_program("qledger"), *arguments], capture_output=True, text=True, timeout=30)
+
+
+def send_request(url: str, path: str, token: str = FIRST_TOKEN) -> httpx.Response:
+    return httpx.get(url + path, headers={"Authorization": f"Bearer {token}"}, trust_env=False, timeout=20)
+
+
+def fetch_json(url: str, path: str) -> Any:
+    """Return an empty object while the node does not listen."""
+    with suppress(httpx.TransportError):
+        return send_request(url, path).json()
+    return {}
+
+
+def get_config_path(devnet: Devnet, node_index: int = TESTED_NODE) -> Path:
+    return devnet.directory / f"nodes/{node_index}/node.toml"
+
+
+def replace_key_setting(config_path: Path, setting: str) -> None:
+    config_path.write_text(re.sub(r"(?m)^key_path = .*$", setting, config_path.read_text()))
+
+
+def stop_node(devnet: Devnet, node_index: int) -> None:
+    signal_nodes(devnet, signal.SIGKILL, node_index)
+    wait_until(lambda: not is_running(read_node_entry(devnet, node_index)["pid"]))
+
+
+def move_key_to_token(devnet: Devnet, node_index: int) -> Path:
+    """Stop the node and import its key into a new SoftHSM token. Return the directory of the token's files."""
+    stop_node(devnet, node_index)
+    softhsm_config_path = Path(os.environ["SOFTHSM2_CONF"])
+    token_directory, pem_path, pin_path = (softhsm_config_path.with_name(name) for name in ("hsm", "key.pem", "pin"))
+    token_directory.mkdir()
+    softhsm_config_path.write_text(f"directories.tokendir = {token_directory}\n")
+    seed = (devnet.directory / f"nodes/{node_index}/validator.key").read_text().strip().split(":")[1]
+    encoded_key = base64.b64encode(bytes.fromhex(f"302e020100300506032b657004220420{seed}")).decode()
+    pem_path.write_text(f"-----BEGIN PRIVATE KEY-----\n{encoded_key}\n-----END PRIVATE KEY-----\n")
+    pin_path.write_text("1234")
+    for arguments in (
+        ["--init-token", "--free", "--label=bank", "--so-pin=5678"],
+        [f"--import={pem_path}", "--token=bank", "--label=key", "--id=01"],
+    ):
+        subprocess.run(["softhsm2-util", "--pin=1234", *arguments], check=True)
+    uri = f"pkcs11:token=bank;object=key?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source={pin_path}"
+    replace_key_setting(get_config_path(devnet, node_index), f"key_path = {json.dumps(uri)}")
+    return token_directory
+
+
+@pytest.fixture(autouse=True)
+def set_softhsm_config(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SOFTHSM2_CONF", str(tmp_path / "softhsm.conf"))
+
+
+@contextmanager
+def remove_temporarily(path: Path) -> Iterator[None]:
+    moved_path = path.rename(path.with_suffix(".moved"))
+    try:
+        yield
+    finally:
+        moved_path.rename(path)
+
+
+def test_finality_resumes_after_an_outage_of_a_required_token(devnet: Devnet) -> None:
+    token_directory = move_key_to_token(devnet, 0)
+    with run_process(*read_node_entry(devnet, 0)["command"]):
+        run_command(devnet, "transfer", "--from=1", "--to=2", "--amount=1")
+        with remove_temporarily(token_directory):
+            time.sleep(3)
+            wait_until(lambda: fetch_json(devnet.urls[1], "/v1/status")["state"] == "halted")
+        run_command(devnet, "transfer", "--from=1", "--to=2", "--amount=1")
+        wait_until(lambda: is_ready(devnet.urls[0]))
+
+
+@pytest.mark.parametrize("subcommand", ["check", "run"])
+def test_key_that_cannot_sign_is_refused(devnet: Devnet, subcommand: str) -> None:
+    move_key_to_token(devnet, TESTED_NODE)
+    config_path = get_config_path(devnet)
+    assert "is valid" in run_program("node", "check", "--config", config_path).stdout
+    config_path.write_text(re.sub(r'&pin-source=[^"]*', "", config_path.read_text()))
+    result = run_program("node", subcommand, "--config", config_path)
+    assert result.returncode == 1 and "cannot sign with PKCS#11 key" in result.stderr
+
+
+def test_service_is_not_restarted_with_a_refused_pin(devnet: Devnet) -> None:
+    move_key_to_token(devnet, TESTED_NODE).with_name("pin").write_text("4321")
+    result = run_program("node", "run", "--config", get_config_path(devnet))
+    assert result.returncode == 78 and "refused the PIN" in result.stderr
+    unit = (Path(__file__).parents[2] / "deploy/qledger.service").read_text()
+    assert "\nRestartPreventExitStatus=78\n" in unit and "\nExecStartPre=" not in unit
+
+
+def test_check_uses_the_sandbox_the_executors_and_the_signer(devnet: Devnet) -> None:
+    config_path = get_config_path(devnet)
+    original_config = config_path.read_text()
+
+    def run_check(*prefix: str) -> str:
+        result = run_program("node", "check", "--config", config_path, prefix=prefix)
+        return result.stderr if result.returncode == 1 else result.stdout
+
+    assert "is valid" in run_check()
+    for system_call in ("seccomp", "landlock_restrict_self"):
+        injection = (f"--trace={system_call}", f"--inject={system_call}:error=EPERM")
+        assert "does not start in its sandbox" in run_check("strace", "--follow-forks", "--quiet=all", *injection)
+    config_path.write_text(f'{original_config}\n[executors.tree]\npath = "/bin/false"\n')
+    assert "executor tree does not start" in run_check()
+    config_path.write_text(original_config)
+    signer_command = move_key_to_signer(devnet)
+    assert "cannot use the signer" in run_check()
+    with run_process(*signer_command):
+        wait_until(lambda: "is valid" in run_check())
+        with run_process(*read_node_entry(devnet, TESTED_NODE)["command"]):
+            wait_until(lambda: is_ready(devnet.urls[TESTED_NODE]))
+            assert "is valid" in run_check()
+
+
+def move_key_to_signer(devnet: Devnet) -> list[str]:
+    """Stop the tested node and configure a remote signer for it. Return the signer's command."""
+    stop_node(devnet, TESTED_NODE)
+    directory, address = get_config_path(devnet).parent, f"127.0.0.1:{find_free_port()}"
+    client_key = run_program("key", "generate", directory / "client.key").stdout.strip()
+    validator_key = run_program("key", "show", directory / "validator.key").stdout.strip()
+    setting = f'signer = {{ address = "{address}", validator_key = "{validator_key}", client_key_path = "client.key" }}'
+    replace_key_setting(get_config_path(devnet), setting)
+    return [
+        *(str(find_program("qledger")), "signer", f"--genesis={devnet.directory / 'genesis.json'}"),
+        *(f"--key={directory / 'validator.key'}", f"--data-dir={directory / 'signer'}"),
+        *(f"--listen-address={address}", f"--client-key={client_key}"),
+    ]
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_failed_reload_keeps_no_deleted_token(devnet: Devnet, tmp_path: Path, is_readable: bool) -> None:
+    url, tokens_path = devnet.urls[TESTED_NODE], tmp_path / "tokens"
+    tokens_path.write_text(f"first {FIRST_TOKEN}\nsecond {SECOND_TOKEN}\n")
+    edited_content = f"# Z\xfcrich\nsecond {SECOND_TOKEN}\nm\xfcller {'3' * 32}\n".encode("latin-1")
+    with restart_node(devnet, TESTED_NODE, {"tokens_file": tokens_path}):
+        if is_readable:
+            tokens_path.write_bytes(edited_content)
+        else:
+            tokens_path.unlink()
+        wait_until(lambda: send_request(url, "/v1/status").status_code == 401, 20)
+        tokens_path.write_bytes(edited_content)
+        wait_until(lambda: "qledger_api_reload_failed 1" in send_request(url, "/metrics", SECOND_TOKEN).text)
+
+
+def test_invalid_observers_file_sets_a_gauge(devnet: Devnet) -> None:
+    for content, expected_value in [(b"auditor 12\n", 1), (b"# Z\xfcrich\n", 0)]:
+        (devnet.directory / "observers.txt").write_bytes(content)
+        wait_for_metric(devnet.urls[0], f"qledger_observers_reload_failed {expected_value}")
+
+
+def wait_for_metric(url: str, expected_text: str) -> None:
+    wait_until(lambda: f"\n{expected_text}" in send_request(url, "/metrics").text, 30)
+
+
+def test_signed_declaration_is_private(devnet: Devnet, tmp_path: Path) -> None:
+    output_path = tmp_path / "swap.json"
+    files = [f"--genesis={devnet.directory}/genesis.json", f"--operator-key={devnet.directory}/operators/0.key"]
+    for _ in ("new file", "replaced file"):
+        run_program("swap", "sign", "--validator=0", "--to=tree", *files, "--output", output_path).check_returncode()
+        assert output_path.stat().st_mode & 0o777 == 0o600
+        output_path.chmod(0o644)
+
+
+def test_control_characters_in_files_do_not_reach_the_terminal(devnet: Devnet, tmp_path: Path) -> None:
+    path, controls = tmp_path / "input", "\x1b\x07\x9b\u202e"
+    for content, arguments in [
+        (
+            f"from,marker{controls},amount\n1,2,3\n",
+            ["pay", f"--devnet={devnet.directory}", "--batch-id=b", "--total=3"],
+        ),
+        (f"marker{controls} = 1\n", ["node", "check", "--config"]),
+    ]:
+        path.write_text(content)
+        message = run_program(*arguments, path).stderr
+        assert "marker" in message and not set(message) & set(controls)
