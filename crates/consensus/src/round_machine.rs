@@ -26,16 +26,16 @@ pub const MAX_CLOCK_LEAD_MS: u64 = 250;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BlockStatus {
     Invalid,
-    /// Batches are missing.
+    /// Batches are missing or not synced yet. No vote may name the block (C9).
     Unresolved,
     Executing,
     /// The primary executor is not running.
     Failed,
-    /// `is_durable` says that every batch of the block is synced, and that the outputs passed the node's check (V26).
+    /// `has_passed_check` says that the outputs passed the node's check (V26).
     Executed {
         result: ExecutionResult,
         attested: ImplementationSet,
-        is_durable: bool,
+        has_passed_check: bool,
     },
 }
 
@@ -390,13 +390,14 @@ impl<E: Environment> Step<'_, E> {
     /// C10: the value of the round's prevote quorum if this node computed it, and otherwise `nil`.
     fn choose_precommit(&mut self) -> Option<Instruction> {
         if let Some(quorum) = self.find_round_quorum()
-            && let BlockStatus::Executed { result, attested, is_durable } =
+            && let BlockStatus::Executed { result, attested, has_passed_check } =
                 self.environment.get_block_status(&quorum.value.block_hash)
         {
             if result != quorum.value.result {
                 return Some(NIL_PRECOMMIT);
             }
-            return is_durable.then_some(Instruction::Precommit { choice: Choice::Value(quorum.value), attested });
+            return has_passed_check
+                .then_some(Instruction::Precommit { choice: Choice::Value(quorum.value), attested });
         }
         self.poll_phase_end(Phase::Prevote).then_some(NIL_PRECOMMIT)
     }

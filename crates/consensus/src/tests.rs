@@ -66,8 +66,11 @@ impl Fixture {
     /// The own executor computes `build_value(0)`.
     fn new() -> Self {
         let membership = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_tip().registry.membership;
-        let block_status =
-            BlockStatus::Executed { result: build_value(0).result, attested: ALL_IMPLEMENTATIONS, is_durable: true };
+        let block_status = BlockStatus::Executed {
+            result: build_value(0).result,
+            attested: ALL_IMPLEMENTATIONS,
+            has_passed_check: true,
+        };
         Self {
             machine: RoundMachine::new(TIMEOUTS),
             votes: VoteKeeper::new(1, membership),
@@ -184,14 +187,17 @@ fn c9_lock_yields_only_to_a_quorum_from_a_later_round() {
 }
 
 #[test]
-fn c10_precommit_needs_the_own_result_and_synced_batches() {
+fn c10_precommit_needs_the_own_result_and_a_passed_check() {
     let quorum_choice = Choice::Value(build_value(0));
-    for (root_byte, is_durable, expected) in
+    for (root_byte, has_passed_check, expected) in
         [(0, true, Some(quorum_choice)), (0, false, None), (9, true, Some(Choice::Nil))]
     {
         let mut fixture = Fixture::new();
-        fixture.environment.block_status =
-            BlockStatus::Executed { result: build_value(root_byte).result, attested: ALL_IMPLEMENTATIONS, is_durable };
+        fixture.environment.block_status = BlockStatus::Executed {
+            result: build_value(root_byte).result,
+            attested: ALL_IMPLEMENTATIONS,
+            has_passed_check,
+        };
         fixture.add_proposal(None);
         fixture.add_votes(Phase::Prevote, quorum_choice, &[0, 1, 2, 3]);
         assert_eq!(get_choice(fixture.poll_after(0)), expected.map(|choice| (Phase::Precommit, choice)));

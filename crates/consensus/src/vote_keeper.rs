@@ -27,6 +27,8 @@ pub struct VoteKeeper {
     round_certificate: Option<Arc<RoundCertificate>>,
     valid: Option<ValidBlock>,
     disputed: Option<Arc<DisputedBlock>>,
+    /// The round changes since `disputed` was adopted.
+    dispute_age_rounds: Round,
     decision: Option<Certificate>,
 }
 
@@ -41,6 +43,7 @@ impl VoteKeeper {
             round_certificate: None,
             valid: None,
             disputed: None,
+            dispute_age_rounds: 0,
             decision: None,
         }
     }
@@ -96,6 +99,11 @@ impl VoteKeeper {
     /// The block with the highest known dispute certificate.
     pub fn get_disputed(&self) -> Option<&Arc<DisputedBlock>> {
         self.disputed.as_ref()
+    }
+
+    /// How many rounds this node has entered since it adopted the highest dispute certificate.
+    pub fn get_dispute_age_rounds(&self) -> Round {
+        self.dispute_age_rounds
     }
 
     pub fn get_decision(&self) -> Option<&Certificate> {
@@ -213,7 +221,7 @@ impl VoteKeeper {
             && let Some(block) = self.blocks.get(&block_hash).cloned()
         {
             let prevotes = prevotes.list_votes().filter(|vote| vote.choice.get_block_hash() == Some(block_hash));
-            self.disputed = Some(Arc::new(DisputedBlock { block, round, prevotes: prevotes.cloned().collect() }));
+            self.add_disputed(Arc::new(DisputedBlock { block, round, prevotes: prevotes.cloned().collect() }));
         }
     }
 
@@ -243,6 +251,7 @@ impl VoteKeeper {
     pub fn add_disputed(&mut self, disputed: Arc<DisputedBlock>) {
         if self.is_above_disputed(disputed.round) {
             self.disputed = Some(disputed);
+            self.dispute_age_rounds = 0;
         }
     }
 
@@ -299,6 +308,7 @@ impl VoteKeeper {
     pub(crate) fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
         let failed_round = self.get_round();
         self.round_certificate = Some(certificate);
+        self.dispute_age_rounds = self.dispute_age_rounds.saturating_add(1);
         self.update_certificates(failed_round);
 
         let first_round = self.get_round().saturating_sub(RETAINED_ROUND_COUNT);

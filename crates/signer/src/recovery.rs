@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_quorum::{can_form_quorum, is_at_least_one_third, is_supermajority};
-use qledger_types::{Height, Membership, RecoveryStatement, Rejoin, Signed, ValidBlock, ValidatorId};
+use qledger_types::{Height, Membership, RecoveryStatement, Rejoin, Round, Signed, ValidBlock, ValidatorId};
 
 use crate::{State, Status};
 
@@ -71,6 +71,12 @@ impl<'a> Responders<'a> {
     /// The signer's own height if it is the only validator.
     pub fn find_highest_height(&self) -> Height {
         self.statements.values().map(|statement| statement.height).max().unwrap_or(self.status.height)
+    }
+
+    /// The highest round in which a responder is locked at the signer's height.
+    pub fn find_highest_lock_round(&self) -> Option<Round> {
+        let current = self.statements.values().filter(|statement| statement.height == self.status.height);
+        current.filter_map(|statement| statement.lock_round).max()
     }
 
     /// G9: every certificate that an earlier process can have seen has a signature of a responder with a full record.

@@ -379,7 +379,10 @@ impl Signer {
             }
             State::Recovering | State::Abstaining => return Err(Refusal::InsufficientStatements),
         }
-        if valid_round > status.lock.map(|lock| lock.round) && self.record.used_slot.0 <= status.height {
+        // G8 makes the round of `proof.valid` at least that of each responder's higher lock.
+        if responders.find_highest_lock_round() > status.lock.map(|lock| lock.round)
+            && self.record.used_slot.0 <= status.height
+        {
             self.record.lock.clone_from(&proof.valid);
         }
         Ok(())

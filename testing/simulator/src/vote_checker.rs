@@ -282,6 +282,9 @@ impl World {
             require!(is_exempt, "honest node {node} voted twice: {vote:?} after {earlier:?}");
             self.coverage.increment_count(Counter::DoubleSignAfterRollback);
         }
+        if let Some(block_hash) = choice.get_block_hash() {
+            self.check_batches_synced(node, phase, &self.vote_checker.blocks[&block_hash])?;
+        }
         let membership = &self.checker.get_tip_at(height - 1).registry.membership;
         let has_rejoined = self.vote_checker.rejoins.contains(&(validator, height));
         let lock = self.vote_checker.locks.get(&(validator, height)).filter(|_| !is_exempt && !has_rejoined);
@@ -320,9 +323,19 @@ impl World {
             synced_lock == Some(lock) || is_superseded,
             "node {node} precommitted {lock:?} with the synced lock {synced_lock:?}"
         );
-        for batch in self.checker.resolve_batches(&self.vote_checker.blocks[&lock.value.block_hash])? {
+        Ok(())
+    }
+
+    /// C9.
+    fn check_batches_synced(&self, node: NodeIndex, phase: Phase, block: &Block) -> Checked {
+        let disk = &self.nodes[node].disk;
+        // Another block may have been finalized, and this one's batches dropped, while the signer synced the prevote.
+        if phase == Phase::Prevote && disk.get_height() >= block.header.height {
+            return Ok(());
+        }
+        for batch in self.checker.resolve_batches(block)? {
             let hash = batch.compute_hash();
-            require!(disk.is_batch_synced(&hash), "P2: node {node} precommitted before batch {hash:?} was synced");
+            require!(disk.is_batch_synced(&hash), "C9: node {node} sent a {phase:?} before batch {hash:?} was synced");
         }
         Ok(())
     }

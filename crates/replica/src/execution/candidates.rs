@@ -108,11 +108,15 @@ impl Execution {
     }
 
     pub fn evaluate_block(&self, context: &Context, block_hash: &Hash) -> BlockStatus {
-        let resolved = match self.candidates.resolved.get(block_hash) {
+        match self.candidates.resolved.get(block_hash) {
             None => return BlockStatus::Unresolved,
             Some(None) => return BlockStatus::Invalid,
-            Some(Some(resolved)) => resolved,
-        };
+            // C9: a vote that names the block promises its batches. The sync runs beside the execution.
+            Some(Some(resolved)) if resolved.last_ordinal > self.candidates.synced_ordinal => {
+                return BlockStatus::Unresolved;
+            }
+            Some(Some(_)) => {}
+        }
         let Some(execution) = self.executors.find_primary_execution(block_hash) else {
             let is_ready = self.executors.get_primary_state() == Some(ExecutorState::Ready);
             return if is_ready { BlockStatus::Executing } else { BlockStatus::Failed };
@@ -129,7 +133,6 @@ impl Execution {
         {
             return BlockStatus::Executing;
         }
-        let is_synced = resolved.last_ordinal <= self.candidates.synced_ordinal;
-        BlockStatus::Executed { result, attested, is_durable: is_synced && execution.has_passed_check == Some(true) }
+        BlockStatus::Executed { result, attested, has_passed_check: execution.has_passed_check == Some(true) }
     }
 }

@@ -11,6 +11,10 @@ use crate::consensus::{Action, Consensus};
 use crate::round_environment::RoundEnvironment;
 use crate::signing::Purpose;
 
+/// C7: for this many rounds after a dispute certificate, its block is proposed even without the batches. Its prevoters
+/// have synced them, but their disks can be restored from backups, and a block without a quorum need not be kept.
+const DISPUTE_FETCH_ROUND_COUNT: qledger_types::Round = 8;
+
 impl Replica {
     /// Takes one step in the current round, and returns whether there was one.
     pub(super) fn advance_round(&mut self) -> bool {
@@ -69,9 +73,9 @@ impl Replica {
         if let Some(valid) = votes.get_valid() {
             return Some(Arc::clone(&valid.block));
         }
-        // Prevotes do not wait for a sync, so a power loss can destroy every copy of a disputed block's batches.
         if let Some(block) = votes.get_disputed().map(|disputed| &disputed.block)
-            && self.mempool.resolve_cut(context, block.header.compute_hash(), &block.body.cut).is_ok()
+            && (votes.get_dispute_age_rounds() < DISPUTE_FETCH_ROUND_COUNT
+                || self.mempool.resolve_cut(context, block.header.compute_hash(), &block.body.cut).is_ok())
         {
             return Consensus::build_block(context, block.header.round.min(votes.get_round()), block.body.clone());
         }

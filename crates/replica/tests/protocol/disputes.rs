@@ -93,11 +93,23 @@ fn dispute_from_a_peer_or_the_disk_needs_a_valid_certificate() {
     }
 }
 
+fn boot_without_disputed_batches() -> (Fixture, Body) {
+    let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 1, hash: Hash([1; 32]) } }];
+    let body = Body { cut, operations: Vec::new() };
+    (boot_validator(Some(Arc::new(build_dispute(body.clone())))), body)
+}
+
+#[test]
+fn proposer_without_the_disputed_batches_proposes_the_disputed_cut() {
+    let (mut fixture, body) = boot_without_disputed_batches();
+    assert_eq!(propose_in_own_round(&mut fixture).body, body);
+}
+
 #[test]
 fn disputed_cut_with_lost_batches_is_replaced() {
-    let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 1, hash: Hash([1; 32]) } }];
-    let disputed = build_dispute(Body { cut, operations: Vec::new() });
-    assert_eq!(propose_in_own_round(&mut boot_validator(Some(Arc::new(disputed)))).body, Body::default());
+    let (mut fixture, _) = boot_without_disputed_batches();
+    (3..9).for_each(|round| fixture.enter_round(round));
+    assert_eq!(propose_in_own_round(&mut fixture).body, Body::default());
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod catch_up;
 mod collectors;
 mod disputes;
 mod double_proposals;
+mod durable_prevotes;
 mod fixture;
 mod former_keys;
 mod forward_limits;

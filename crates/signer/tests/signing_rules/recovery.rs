@@ -116,3 +116,14 @@ fn a_duplicate_never_votes_while_certificates_hold_the_originals_precommits() {
         assert_eq!((status.state, status.foreign_vote_height), (Recovering, Some(height + 1)));
     }
 }
+
+#[test]
+fn a_prevote_quorum_becomes_the_lock_only_if_a_responder_is_locked_at_its_height() {
+    for (height, lock_round, is_adopted) in [(2, None, false), (1, Some(0), false), (2, Some(0), true)] {
+        let mut fixture = Fixture::new();
+        let proof = fixture.build_proof(&PEERS, (height, 0), |statement| statement.lock_round = lock_round);
+        let valid = Some(fixture.build_valid(0, 1));
+        assert_eq!(fixture.apply_proof(RecoveryProof { valid, ..proof }), Active);
+        assert_eq!(fixture.get_status().lock.is_some(), is_adopted, "height {height}, lock round {lock_round:?}");
+    }
+}

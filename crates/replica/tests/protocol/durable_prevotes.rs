@@ -1,0 +1,75 @@
+//! A prevote that names a block promises that the block's batches are synced (C9).
+
+use std::sync::Arc;
+
+use qledger_replica::{Effect, Event};
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{Batch, Block, Body, Choice, LaneCut, LaneTip, Message, Phase, Records, Transaction};
+
+use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, compute_value, sign_vote};
+
+/// Delivers a batch of lane 3, and the proposal of round 2 that cuts it.
+fn propose_batch(fixture: &mut Fixture) -> Arc<Block> {
+    let transactions = Records::from_bytes(vec![1; size_of::<Transaction>()]).unwrap();
+    let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(3), 3, LaneTip::EMPTY, transactions);
+    let cut = vec![LaneCut { lane: 3, tip: LaneTip { sequence: 1, hash: batch.compute_hash() } }];
+    let block = build_block(&fixture.tip, 2, BOOT_UNIX_MS, Body { cut, operations: Vec::new() });
+    fixture.complete_recovery();
+    fixture.deliver_message(3, Message::Batch(batch.into()));
+    fixture.deliver_proposal(&block);
+    block
+}
+
+fn take_choices(fixture: &mut Fixture) -> Vec<(Phase, Choice)> {
+    fixture.take_votes().into_iter().map(|vote| (vote.phase, vote.choice)).collect()
+}
+
+#[test]
+fn votes_for_a_value_wait_for_the_batch_sync() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    let choice = Choice::Value(compute_value(&propose_batch(&mut fixture)));
+    [0, 1, 3].into_iter().for_each(|validator| fixture.deliver_vote(sign_vote(validator, 2, Phase::Prevote, choice)));
+    fixture.advance_time(300);
+    assert_eq!(take_choices(&mut fixture), []);
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    assert_eq!(take_choices(&mut fixture), [(Phase::Prevote, choice), (Phase::Precommit, choice)]);
+}
+
+#[test]
+fn failed_prevote_waits_for_the_batch_sync() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    let executors = fixture.take_effects(|effect| match effect {
+        Effect::StartExecutor { executor, .. } => Some(executor),
+        _ => None,
+    });
+    // Without their effects, the executors stay down.
+    for executor in executors {
+        fixture.replica.step(fixture.now, Event::ExecutorFailed { executor, reason: "killed".into() });
+    }
+    let block = propose_batch(&mut fixture);
+    assert_eq!(take_choices(&mut fixture), []);
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    assert_eq!(take_choices(&mut fixture), [(Phase::Prevote, Choice::Failed(block.header.compute_hash()))]);
+}
+
+#[test]
+fn stalled_sync_gives_a_nil_prevote_at_the_deadline() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    propose_batch(&mut fixture);
+    fixture.advance_time(1499);
+    assert_eq!(take_choices(&mut fixture), []);
+    fixture.advance_time(1);
+    assert_eq!(take_choices(&mut fixture)[0], (Phase::Prevote, Choice::Nil));
+}
+
+#[test]
+fn execution_overlaps_the_batch_sync() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    propose_batch(&mut fixture);
+    let effect_names = fixture.take_effects(|effect| match effect {
+        Effect::SyncBatches { .. } => Some("SyncBatches"),
+        Effect::Execute { .. } => Some("Execute"),
+        _ => None,
+    });
+    assert_eq!(effect_names, ["SyncBatches", "Execute"]);
+}
