@@ -4,7 +4,7 @@ use qledger_types::{AccountId, Height, Reference};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{MerkleProof, ReceiptView, TransactionState};
+use crate::{MerkleProof, PaymentView, ReceiptView, TransactionState};
 
 /// The most payments in one lookup.
 pub const MAX_PAYMENT_LOOKUPS: usize = 4096;
@@ -26,6 +26,9 @@ pub struct PaymentStatus {
     pub height: Height,
     /// The node searched every block from this height to `height`. It is 1 on a node with the whole history.
     pub known_from: Height,
+    /// What became of the order, whereas `status` describes one transaction. It has no proof, so `proof=true` omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view: Option<PaymentView>,
     /// The receipt that consumed the reference.
     pub receipt: Option<ReceiptView>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

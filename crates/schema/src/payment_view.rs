@@ -81,21 +81,6 @@ pub struct PaymentView {
     pub is_complete: bool,
 }
 
-impl ReceiptView {
-    pub fn is_duplicate(&self) -> bool {
-        self.reason.as_deref() == qledger_types::get_rejection_reason(qledger_types::STATUS_DUPLICATE)
-    }
-
-    /// Whether its view depends on other receipts (W1).
-    pub fn has_related_receipts(&self) -> bool {
-        match self.kind {
-            Kind::Leg => !self.is_duplicate(),
-            Kind::Hold | Kind::Post | Kind::Void => self.reason.is_none(),
-            _ => self.cause == Some(ReleaseCause::Post),
-        }
-    }
-}
-
 impl PaymentView {
     /// `related` holds the receipts of W1, or is `None` if they are not available (W7).
     pub fn new(result: &ReceiptView, related: Option<&[ReceiptView]>) -> Self {
@@ -131,7 +116,7 @@ impl PaymentView {
             released_height: None,
             legs: Vec::new(),
             duplicate: None,
-            is_complete: related.is_some() || !result.has_related_receipts(),
+            is_complete: related.is_some() || result.locate_related().is_none(),
         };
         if kind == Kind::Leg {
             view.set_legs(related.filter(|legs| !legs.is_empty()).unwrap_or(std::slice::from_ref(result)));

@@ -1,9 +1,10 @@
 //! The hold table (V4), as a persistent tree: a snapshot costs nothing, and an update copies only the changed paths.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof, RecordTree};
-use qledger_types::{Hash, HashTag, Hold, HoldChange};
+use qledger_types::{AccountId, Hash, HashTag, Hold, HoldChange};
 use zerocopy::FromZeros;
 
 /// Both are powers of two, so that every full node is a complete subtree of E14.
@@ -132,6 +133,40 @@ impl HoldTable {
     }
 }
 
+/// The sum of each account's open holds. An account without any has no entry.
+#[derive(Default)]
+pub(crate) struct HeldAmounts(HashMap<AccountId, u64>);
+
+impl HeldAmounts {
+    pub fn from_table(table: &HoldTable) -> Self {
+        let mut amounts = Self::default();
+        table.list_slots().for_each(|hold| amounts.add_amount(hold.from.get(), hold.amount.get()));
+        amounts
+    }
+
+    pub fn get_amount(&self, account: AccountId) -> u64 {
+        self.0.get(&account).copied().unwrap_or(0)
+    }
+
+    /// `previous` is the table before `changes`.
+    pub fn apply_changes(&mut self, previous: &HoldTable, changes: &[HoldChange]) {
+        for change in changes {
+            if let Some(replaced) = previous.get_slot(get_slot_index(change)) {
+                self.add_amount(replaced.from.get(), replaced.amount.get().wrapping_neg());
+            }
+            self.add_amount(change.hold.from.get(), change.hold.amount.get());
+        }
+    }
+
+    /// Modulo 2^64, because a hold that moves to a lower slot is counted twice until its old slot is freed.
+    fn add_amount(&mut self, account: AccountId, amount: u64) {
+        match self.get_amount(account).wrapping_add(amount) {
+            0 => self.0.remove(&account),
+            sum => self.0.insert(account, sum),
+        };
+    }
+}
+
 fn build_change(slot_index: u32, hold: &Hold) -> HoldChange {
     HoldChange { slot_index: slot_index.into(), hold: *hold }
 }
@@ -139,6 +174,27 @@ fn build_change(slot_index: u32, hold: &Hold) -> HoldChange {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn held_amounts_follow_created_moved_and_released_holds() {
+        let build_hold =
+            |from: u32, amount: u64| Hold { from: from.into(), amount: amount.into(), ..Hold::new_zeroed() };
+        let (mut table, mut amounts) = (HoldTable::default(), HeldAmounts::default());
+        for (slots, expected) in [
+            ([(1, 5), (1, 7), (2, u64::MAX - 12)], [0, 12, u64::MAX - 12]),
+            ([(2, u64::MAX - 12), (1, 7), (0, 0)], [0, 7, u64::MAX - 12]),
+            ([(0, 0), (0, 3), (0, 0)], [3, 0, 0]),
+        ] {
+            let changes =
+                (0..).zip(slots).map(|(index, (from, amount))| build_change(index, &build_hold(from, amount)));
+            let changes = Vec::from_iter(changes);
+            amounts.apply_changes(&table, &changes);
+            table.apply_changes(&changes);
+            assert_eq!([0, 1, 2].map(|account| amounts.get_amount(account)), expected);
+            assert_eq!(amounts.0, HeldAmounts::from_table(&table).0);
+        }
+        assert_eq!(amounts.0.len(), 1);
+    }
 
     #[test]
     fn root_and_proofs_match_a_plain_list() {

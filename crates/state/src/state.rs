@@ -11,6 +11,7 @@ use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
 use qledger_types::{Account, AccountChange, AccountId, Hash, Height, WriteSet};
 
 use crate::delta::{Delta, SharedShard};
+use crate::holds::HeldAmounts;
 use crate::layout::{ChunkKind, ChunkRange};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
 use crate::update::Update;
@@ -26,6 +27,8 @@ pub struct AccountRead {
     pub summary: StateSummary,
     /// `None` if the id is not below `summary.account_count`.
     pub account: Option<Account>,
+    /// The sum of its open holds.
+    pub held: u64,
     /// Present if the account exists and a proof was requested.
     pub proof: Option<RecordProof<Account>>,
 }
@@ -45,6 +48,7 @@ pub(crate) struct Head {
     pub checkpoint: Arc<Checkpoint>,
     pub shards: Arc<Vec<SharedShard>>,
     pub holds: HoldTable,
+    pub held_amounts: HeldAmounts,
     /// From the shard roots up to the root.
     pub top_levels: Vec<Vec<Hash>>,
     /// The last block's changes, until all are merged into the shards.
@@ -81,11 +85,13 @@ impl CertifiedState {
             replay: Window::new(&checkpoint, WindowKind::Replay, bucket_leaves)?,
             payments: Window::new(&checkpoint, WindowKind::Payments, bucket_leaves)?,
         });
+        let holds = checkpoint.read_holds()?;
         let head = RwLock::new(Head {
             summary: checkpoint.get_summary(),
             top_levels: build_top_levels(checkpoint.get_manifest().chunk_roots[..shards.len()].to_vec()),
             shards: Arc::new(shards.into_iter().map(|shard| Arc::new(RwLock::new(shard))).collect()),
-            holds: checkpoint.read_holds()?,
+            held_amounts: HeldAmounts::from_table(&holds),
+            holds,
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
         });
@@ -114,10 +120,10 @@ impl CertifiedState {
     /// Fails only if the account's leaf in the checkpoint is damaged.
     pub fn read_account(&self, id: AccountId, with_proof: bool) -> Result<AccountRead, StateError> {
         let head = self.shared.head.read();
-        let (summary, id) = (head.summary, id as usize);
+        let (summary, held, id) = (head.summary, head.held_amounts.get_amount(id), id as usize);
         let account_count = summary.account_count as usize;
         if id >= account_count {
-            return Ok(AccountRead { summary, account: None, proof: None });
+            return Ok(AccountRead { summary, account: None, held, proof: None });
         }
         let (shard, delta) = (head.shards[id / SHARD_ACCOUNTS].read(), Delta::find_covering(&head.deltas, id));
         let get_node = |level: usize, index: usize| match level.checked_sub(SHARD_DEPTH) {
@@ -140,7 +146,7 @@ impl CertifiedState {
             let siblings = positions.map(|(level, index)| get_node(level, index as usize)).collect();
             RecordProof { record_count: summary.account_count, group, siblings }
         });
-        Ok(AccountRead { summary, account, proof })
+        Ok(AccountRead { summary, account, held, proof })
     }
 
     /// Each account, or `None` for an unknown id, all at the returned height.

@@ -61,8 +61,19 @@ impl CertifiedState {
         let Update { summary, shards, holds, top_levels, deltas, window_update, payments_update, .. } =
             prepared.filter(is_match).map_or_else(|| self.prepare_update(&windows, height, outputs, state_root), Ok)?;
         let checkpoint = self.get_checkpoint();
-        *self.shared.head.write() =
-            Head { summary, checkpoint, shards: Arc::clone(&shards), holds, top_levels, deltas: Arc::clone(&deltas) };
+        let mut head = self.shared.head.write();
+        let mut held_amounts = std::mem::take(&mut head.held_amounts);
+        held_amounts.apply_changes(&head.holds, outputs.get_hold_changes());
+        *head = Head {
+            summary,
+            checkpoint,
+            shards: Arc::clone(&shards),
+            holds,
+            held_amounts,
+            top_levels,
+            deltas: Arc::clone(&deltas),
+        };
+        drop(head);
         self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
         self.shared.head.write().deltas = Arc::default();
         windows.replay.commit_update(window_update);

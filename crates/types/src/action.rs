@@ -107,6 +107,14 @@ fn read_field<const N: usize>(target: &[u8; 32], offset: usize) -> [u8; N] {
 }
 
 impl Action {
+    /// Whether both are the same order (K18). A leg's `group_hash` depends on the height of signing, so it may differ.
+    pub fn is_retry_of(mut self, first: Self) -> bool {
+        if let (Self::Leg { group_hash, .. }, Self::Leg { group_hash: first_hash, .. }) = (&mut self, first) {
+            *group_hash = first_hash;
+        }
+        self == first
+    }
+
     pub fn get_kind(&self) -> TransactionKind {
         match self {
             Self::Transfer { .. } => TransactionKind::Transfer,

@@ -5,6 +5,7 @@ mod blocks;
 mod chain;
 mod cutoff;
 mod exports;
+mod payment_view;
 mod payments;
 mod status;
 mod stream;
@@ -20,9 +21,10 @@ use axum::routing::get;
 use axum::{Json, Router};
 use qledger_schema::{BINARY_CONTENT_TYPE, BinaryRecord, ErrorCode, ErrorResponse, encode_records};
 use qledger_types::{Hash, Height};
+use serde_json::Value;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, Content, KnownFormat, Ref, RefOr, ResponseBuilder, Schema, SchemaFormat};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -89,34 +91,34 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .build();
     for operation in document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
         operation.responses.responses.insert("default".into(), error.clone().into());
-        for parameter in operation.parameters.iter_mut().flatten() {
-            if let RefOr::T(parameter) = parameter {
-                parameter.schema.iter_mut().for_each(set_integer_maximum);
-            }
-        }
     }
-    document.components.get_or_insert_default().schemas.values_mut().for_each(set_integer_maximum);
     let token_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("member_token", token_scheme);
     (router, document)
 }
 
-/// Tools ignore the `uint` formats, and would take an overflowing value for valid.
-fn set_integer_maximum(schema: &mut RefOr<Schema>) {
-    let RefOr::T(Schema::Object(schema)) = schema else {
-        return;
-    };
-    let maximum: u64 = match schema.format {
-        Some(SchemaFormat::KnownFormat(KnownFormat::UInt16)) => u16::MAX.into(),
-        Some(SchemaFormat::KnownFormat(KnownFormat::UInt32)) => u32::MAX.into(),
-        Some(SchemaFormat::KnownFormat(KnownFormat::UInt64)) => u64::MAX,
-        _ => return,
-    };
-    schema.maximum.get_or_insert(maximum.into());
+/// Code generators know only `int32` and `int64`, and take any other format for 32 signed bits. So each unsigned
+/// format becomes a standard one with a `maximum`.
+fn replace_unsigned_formats(value: &mut Value) {
+    let bit_count = value["format"]
+        .as_str()
+        .and_then(|format| format.strip_prefix('u')?.trim_start_matches('-').strip_prefix("int")?.parse::<u32>().ok());
+    if let (Some(bit_count), Some(schema)) = (bit_count, value.as_object_mut()) {
+        schema.insert("format".into(), if bit_count < 32 { "int32" } else { "int64" }.into());
+        // No height, time or count reaches 2^63, and amounts are strings.
+        schema.entry("maximum").or_insert((u64::MAX >> (64 - bit_count.min(63))).into());
+    }
+    match value {
+        Value::Object(fields) => fields.values_mut().for_each(replace_unsigned_formats),
+        Value::Array(items) => items.iter_mut().for_each(replace_unsigned_formats),
+        _ => {}
+    }
 }
 
 pub fn build_router(context: &Arc<Context>) -> Router {
     let (router, document) = collect_routes();
+    let mut document = serde_json::json!(document);
+    replace_unsigned_formats(&mut document);
     let document = Arc::new(document);
     router
         .merge(crate::web::build_router())

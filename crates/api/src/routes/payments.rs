@@ -5,15 +5,14 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::{Extension, Json};
-use qledger_schema::{
-    ErrorCode, MAX_PAYMENT_LOOKUPS, PaymentKey, PaymentList, PaymentStatus, ReceiptView, TransactionState,
-};
+use qledger_schema::{ErrorCode, MAX_PAYMENT_LOOKUPS, PaymentKey, PaymentList, PaymentStatus, TransactionState};
 use qledger_storage::{Ledger, LocatedReceipt};
 use qledger_types::{AccountId, Height, PaymentId, Reference};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::build_history_error;
+use super::payment_view::{build_receipt_view, read_view};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, ReadQuery, read_body};
@@ -32,7 +31,6 @@ pub struct PaymentQuery {
 
 fn read_payments(ledger: &Ledger, payments: &[PaymentId], with_proof: bool) -> ApiResult<Vec<PaymentStatus>> {
     let lookup = ledger.find_payments(payments)?;
-    let build_view = |located: LocatedReceipt| ReceiptView::new(located.height, located.index, &located.receipt);
     let build_proof = |located: Option<LocatedReceipt>| {
         let Some(LocatedReceipt { height, index, .. }) = located.filter(|_| with_proof) else { return Ok(None) };
         let path = ledger.prove_receipt(height, index)?.ok_or_else(|| build_history_error("receipts", height))?;
@@ -40,16 +38,17 @@ fn read_payments(ledger: &Ledger, payments: &[PaymentId], with_proof: bool) -> A
     };
     (payments.iter().zip(&lookup.records))
         .map(|(payment, record)| {
-            let receipt = record.result.map(build_view);
+            let receipt = record.result.map(build_receipt_view);
             Ok(PaymentStatus {
                 from: payment.from,
                 reference: payment.reference,
                 status: receipt.as_ref().map_or(TransactionState::Unknown, |receipt| receipt.status),
                 height: lookup.height,
                 known_from: lookup.known_from,
+                view: None,
                 receipt,
                 proof: build_proof(record.result)?,
-                release: record.release.map(build_view),
+                release: record.release.map(build_receipt_view),
                 release_proof: build_proof(record.release)?,
             })
         })
@@ -70,11 +69,18 @@ pub async fn get_payment(
 ) -> ApiResult<Json<PaymentStatus>> {
     let reference = Reference::parse_text(&reference).map_err(ApiError::from_request)?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
-    let read = move || read_payments(&ledger, &[PaymentId { from, reference }], query.proof);
-    Ok(Json(context.history_workers.run_blocking(read).await?.remove(0)))
+    let read = move || {
+        let mut status = read_payments(&ledger, &[PaymentId { from, reference }], query.proof)?.remove(0);
+        let receipt = status.receipt.as_ref().filter(|_| !query.proof);
+        status.view = receipt.map(|receipt| read_view(&ledger, receipt, status.height)).transpose()?;
+        Ok(Json(status))
+    };
+    context.history_workers.run_blocking(read).await
 }
 
 /// Find up to 4,096 unique payments
+///
+/// The statuses have no `view`.
 #[utoipa::path(post, path = "/v1/payments/lookup", params(ReadQuery), request_body = Vec<PaymentKey>,
     responses((status = 200, description = "One status for each payment, in order", body = PaymentList)))]
 pub async fn find_payments(

@@ -1,0 +1,79 @@
+//! What one receipt says about its order, and where the receipts are that say the rest (W1, W4).
+
+use std::ops::Range;
+
+use qledger_types::{Action, PaymentId, STATUS_DUPLICATE, TransactionKind as Kind, get_rejection_reason};
+
+use crate::{Frozen, ReceiptView, ReleaseCause};
+
+/// Where a result's related receipts are.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Related {
+    /// In the result's block.
+    Indexes(Range<u32>),
+    /// Look the payment id up, and call [`ReceiptView::locate_release`].
+    Release,
+    /// Read the body, and call [`ReceiptView::locate_group`].
+    Group,
+}
+
+impl ReceiptView {
+    pub fn get_payment_id(&self) -> PaymentId {
+        PaymentId { from: self.from, reference: self.reference }
+    }
+
+    pub fn is_duplicate(&self) -> bool {
+        self.reason.as_deref() == get_rejection_reason(STATUS_DUPLICATE)
+    }
+
+    pub fn get_operation(&self) -> &'static str {
+        match (self.frozen, self.cause) {
+            (Some(Frozen { debits: false, credits: false }), _) => "unfreeze",
+            (Some(Frozen { debits: true, credits: false }), _) => "freeze_debits_only",
+            (Some(Frozen { debits: false, credits: true }), _) => "freeze_credits_only",
+            (_, Some(ReleaseCause::Post)) => "release_on_post",
+            (_, Some(ReleaseCause::Void)) => "release_on_void",
+            (_, Some(ReleaseCause::Expiry)) => "release_on_expiry",
+            _ => self.kind.get_name(),
+        }
+    }
+
+    /// `None` for a kind whose receipt omits a field of its action.
+    pub fn extract_action(&self) -> Option<Action> {
+        let amount = self.amount.0;
+        Some(match self.kind {
+            Kind::Transfer => Action::Transfer { to: self.to?, amount },
+            Kind::Fund => Action::Fund { to: self.to?, amount },
+            Kind::Defund => Action::Defund { to: self.to?, amount },
+            Kind::JoinMember => Action::JoinMember { member: self.member? },
+            Kind::Freeze => Action::Freeze { to: self.to?, debits: self.frozen?.debits, credits: self.frozen?.credits },
+            Kind::Cancel => Action::Cancel,
+            _ => return None,
+        })
+    }
+
+    /// `None` if its view depends on no other receipt.
+    pub fn locate_related(&self) -> Option<Related> {
+        match self.kind {
+            Kind::Leg if !self.is_duplicate() => Some(Related::Group),
+            _ if self.reason.is_some() => None,
+            Kind::Hold => Some(Related::Release),
+            Kind::Post | Kind::Void => Some(Related::Indexes(self.index.saturating_sub(1)..self.index)),
+            _ => (self.cause == Some(ReleaseCause::Post)).then(|| Related::Indexes(self.index + 1..self.index + 2)),
+        }
+    }
+
+    /// The indexes of this leg's group. `action` is that of its body.
+    pub fn locate_group(&self, action: Action) -> Option<Range<u32>> {
+        let Action::Leg { leg_index, leg_count, .. } = action else { return None };
+        self.index.checked_sub(leg_index.into()).map(|start| start..start + u32::from(leg_count))
+    }
+
+    /// The indexes of `release` and of the post or void that caused it, or `None` if it did not release this hold.
+    pub fn locate_release(&self, release: &Self) -> Option<Range<u32>> {
+        let receipt_count = if release.cause? == ReleaseCause::Expiry { 1 } else { 2 };
+        let is_later = (release.height, release.index) > (self.height, self.index);
+        (is_later && release.get_payment_id() == self.get_payment_id())
+            .then(|| release.index..release.index + receipt_count)
+    }
+}
