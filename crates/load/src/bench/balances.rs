@@ -1,6 +1,6 @@
 //! Recomputes balances from the amounts in the certified receipts.
 
-use qledger_types::{AccountId, Height, NO_ACCOUNT, Receipt};
+use qledger_types::{AccountId, Entry, Height, Receipt, TransactionKind};
 use rustc_hash::FxHashMap;
 
 use crate::genesis_state::INITIAL_BALANCE;
@@ -17,11 +17,13 @@ pub struct BalanceModel {
     /// The last block applied.
     pub height: Height,
     genesis_account_count: u64,
+    /// By sender, the amounts of the latest consecutive `group_failed` legs. The next leg may have seen them spent (V17).
+    failed_leg_debits: FxHashMap<AccountId, u64>,
 }
 
 impl BalanceModel {
     pub fn new(genesis_account_count: u64, height: Height) -> Self {
-        Self { accounts: FxHashMap::default(), height, genesis_account_count }
+        Self { accounts: FxHashMap::default(), height, genesis_account_count, failed_leg_debits: FxHashMap::default() }
     }
 
     pub fn apply_block(&mut self, height: Height, receipts: &[Receipt], report_violation: impl Fn(String)) {
@@ -34,21 +36,30 @@ impl BalanceModel {
     }
 
     fn apply_receipt(&mut self, receipt: &Receipt) -> Result<(), String> {
-        let (from, to, amount) = (receipt.from.get(), receipt.to.get(), receipt.amount.get());
-        if !receipt.is_settled() {
-            let has_funds = self.accounts.get(&from).is_some_and(|sender| sender.balance >= amount);
-            if has_funds && receipt.get_rejection_reason() == Some("insufficient_funds") {
-                return Err(format!("rejected for insufficient funds, but account {from} holds at least {amount}"));
-            }
-            return Ok(());
+        let (from, amount, reason) = (receipt.from.get(), receipt.amount.get(), receipt.get_rejection_reason());
+        let total_debit = amount.saturating_add(self.failed_leg_debits.get(&from).copied().unwrap_or(0));
+        if reason == Some("group_failed") {
+            self.failed_leg_debits.insert(from, total_debit);
+        } else {
+            self.failed_leg_debits.clear();
         }
-        let sender = AccountState { balance: receipt.from_balance.get(), entry_count: receipt.from_entry_count.get() };
-        let recipient = AccountState { balance: receipt.to_balance.get(), entry_count: receipt.to_entry_count.get() };
-        let debit = self.apply_entry(from, -i128::from(amount), sender);
-        debit.and(if to == NO_ACCOUNT { Ok(()) } else { self.apply_entry(to, amount.into(), recipient) })
+        if reason == Some("insufficient_funds") {
+            let payer = if receipt.get_kind() == Some(TransactionKind::Defund) { receipt.to.get() } else { from };
+            if self.accounts.get(&payer).is_some_and(|account| account.balance >= total_debit) {
+                return Err(format!(
+                    "rejected for insufficient funds, but account {payer} holds at least {total_debit}"
+                ));
+            }
+        }
+        // Both entries are applied, so that one violation causes no others.
+        receipt.list_entries().map(|entry| self.apply_entry(entry)).reduce(Result::and).unwrap_or(Ok(()))
     }
 
-    fn apply_entry(&mut self, account: AccountId, change: i128, actual: AccountState) -> Result<(), String> {
+    fn apply_entry(
+        &mut self,
+        Entry { account, balance_change: change, balance, entry_count }: Entry,
+    ) -> Result<(), String> {
+        let actual = AccountState { balance, entry_count };
         let initial_balance = if u64::from(account) < self.genesis_account_count { INITIAL_BALANCE } else { 0 };
         let initial = (actual.entry_count == 1).then_some(AccountState { balance: initial_balance, entry_count: 0 });
         // An account that was used before the run has no known earlier state.
@@ -78,6 +89,44 @@ mod tests {
             to_entry_count: entry_count.into(),
             ..Receipt::new_zeroed()
         }
+    }
+
+    #[test]
+    fn holds_and_funding_on_a_correct_ledger_are_no_violations() {
+        use qledger_types::TransactionKind::{Defund, Fund, Hold, Post, Release, Void};
+        let mut model = BalanceModel::new(2, 0);
+        // The kind, the amount, and the entry count and total balance change of the sender and of the recipient.
+        for (kind, amount, sender, recipient) in [
+            (Hold, 300u64, (1, -300), None),
+            (Release, 300, (2, 0), None),
+            (Post, 250, (3, -250), Some((1, 250))),
+            (Hold, 7, (4, -257), None),
+            (Release, 7, (5, -250), None),
+            (Void, 0, (6, -250), None),
+            (Fund, 50, (7, -250), Some((2, 300))),
+            (Defund, 900, (8, -250), Some((3, -600))),
+        ] {
+            let build_state =
+                |(entry_count, change): (u64, i64)| (entry_count, INITIAL_BALANCE.wrapping_add_signed(change));
+            let (sender, recipient) = (build_state(sender), recipient.map_or((0, 0), build_state));
+            let receipt = build_receipt(sender.0, sender.1, recipient.1);
+            let receipt =
+                Receipt { kind: kind as u8, amount: amount.into(), to_entry_count: recipient.0.into(), ..receipt };
+            assert_eq!(model.apply_receipt(&receipt), Ok(()), "{kind}");
+        }
+        // A defund depends on the balance of account 1, not on the issuer's.
+        let build_rejection =
+            |amount: u64| Receipt { kind: Defund as u8, status: 7, amount: amount.into(), ..build_receipt(0, 0, 0) };
+        assert_eq!(model.apply_receipt(&build_rejection(INITIAL_BALANCE - 599)), Ok(()));
+        assert!(model.apply_receipt(&build_rejection(INITIAL_BALANCE - 600)).is_err());
+    }
+
+    #[test]
+    fn leg_may_lack_the_funds_that_earlier_legs_of_its_group_spent() {
+        let mut model = BalanceModel::new(2, 0);
+        model.accounts.insert(0, AccountState { balance: 9, entry_count: 1 });
+        let build_leg = |status| Receipt { kind: TransactionKind::Leg as u8, status, ..build_receipt(0, 0, 0) };
+        assert_eq!([25, 7, 7].map(|status| model.apply_receipt(&build_leg(status)).is_ok()), [true, true, false]);
     }
 
     #[test]
