@@ -14,9 +14,10 @@ use qledger_types::{
 
 use crate::context::Context;
 use crate::error::ApiResult;
+use crate::first_results::apply_first_results;
 use crate::member::{Caller, Member};
 
-/// `Ok(Outcome::Unexpired)` is `pending`.
+/// `Ok(Outcome::Unexpired)` is `pending`. A receipt with another id is the first result of the transaction's reference.
 pub type Verdict = Result<Outcome, Refusal>;
 
 /// What is known about some transactions at `height`.
@@ -48,12 +49,15 @@ pub async fn admit_transactions(
     caller: &Caller,
     ledger: &Arc<Ledger>,
     transactions: impl AsRef<[Transaction]> + Send + 'static,
+    allow_incomplete_history: bool,
 ) -> ApiResult<Lookup> {
     let (transaction_count, signature_check) = (transactions.as_ref().len(), &caller.signature_check);
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
         // The request body is kept until admission ends, so that it counts against `max_request_bytes`.
-        move || Ok((screen_transactions(&context, &ledger, transactions.as_ref())?, transactions))
+        move || {
+            Ok((screen_transactions(&context, &ledger, transactions.as_ref(), allow_incomplete_history)?, transactions))
+        }
     };
     let shared_checks = async {
         let ((lookup, candidates), body) = context.submission_workers.run_blocking(work).await?;
@@ -114,12 +118,12 @@ impl Lifetimes {
 }
 
 /// The indexes of each bulk, group and single transaction.
-fn list_units(transactions: &[Transaction]) -> impl Iterator<Item = Range<usize>> {
+pub fn list_units(transactions: &[Transaction]) -> impl Iterator<Item = Range<usize>> {
     split_units(transactions).scan(0, |end, unit| Some(std::mem::replace(end, *end + unit.len())..*end))
 }
 
 /// A unit travels whole, so each of its transactions without a result shares a refusal.
-fn refuse_unit(verdicts: &mut [Verdict], refusal: Refusal) {
+pub fn refuse_unit(verdicts: &mut [Verdict], refusal: Refusal) {
     verdicts
         .iter_mut()
         .filter(|verdict| **verdict == Ok(Outcome::Unexpired))
@@ -130,6 +134,7 @@ fn screen_transactions(
     context: &Context,
     ledger: &Ledger,
     transactions: &[Transaction],
+    allow_incomplete_history: bool,
 ) -> ApiResult<(Lookup, Candidates)> {
     let ids = transactions.iter().map(|transaction| transaction.body.compute_id(&context.chain_id)).collect();
     let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
@@ -151,6 +156,8 @@ fn screen_transactions(
             lookup.verdicts[unit].fill(Err(Refusal::Malformed));
         }
     }
+
+    apply_first_results(ledger, transactions, &mut lookup, allow_incomplete_history)?;
 
     let lifetimes = Lifetimes::read_limits(context, ledger, lookup.height);
     let check_transaction = |index: usize| {

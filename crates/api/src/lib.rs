@@ -12,6 +12,7 @@ mod context;
 mod credentials;
 mod error;
 mod extract;
+mod first_results;
 mod halt;
 mod intake_log;
 mod member;

@@ -223,7 +223,10 @@ impl RawClient {
         wait: Duration,
     ) -> Result<BatchOutcomes, ClientError> {
         let request = self
-            .build_request(Method::POST, &format!("/v1/transactions/batch?wait_ms={}", wait.as_millis()))
+            .build_request(
+                Method::POST,
+                &format!("/v1/transactions/batch?allow_incomplete_history=true&wait_ms={}", wait.as_millis()),
+            )
             .header(CONTENT_TYPE, BINARY_CONTENT_TYPE)
             .body(encode_records(chain_id, 0, transactions))
             .timeout(self.request_timeout + wait);

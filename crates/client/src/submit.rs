@@ -189,6 +189,9 @@ impl Client {
                     self.record_expiry_report(node, tracker).await?;
                     build_detail(ErrorCode::Other, "the transaction has expired, which is not proved yet")
                 }
+                Outcome::Duplicate { height, .. } => {
+                    build_detail(ErrorCode::ReferenceUsed, format!("the reference has a result at height {height}"))
+                }
                 Outcome::Unknown => build_detail(
                     ErrorCode::HistoryUnavailable,
                     "the node lacks a block that could have executed the transaction; list an archive node",

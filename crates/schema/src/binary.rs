@@ -127,6 +127,10 @@ pub enum Refusal {
     OpeningBudget = 8,
     #[error("the chain runs rule version 1, which has no unique transactions")]
     RuleVersion = 9,
+    #[error("another transaction of its bulk or group has a reference with an earlier result")]
+    UsedReference = 10,
+    #[error("the node lacks blocks of the last day, which may hold a result for this reference; ask another node")]
+    HistoryIncomplete = 11,
 }
 
 impl Refusal {
@@ -142,6 +146,8 @@ impl Refusal {
             RejectionBudget,
             OpeningBudget,
             RuleVersion,
+            UsedReference,
+            HistoryIncomplete,
         ]
         .into_iter()
         .find(|refusal| *refusal as u8 == code)
@@ -154,6 +160,8 @@ impl Refusal {
             Self::ExpiryTooFar => ErrorCode::ExpiryTooFar,
             Self::UnknownSender => ErrorCode::UnknownSender,
             Self::WrongKey => ErrorCode::WrongKey,
+            Self::UsedReference => ErrorCode::ReferenceUsed,
+            Self::HistoryIncomplete => ErrorCode::HistoryIncomplete,
             Self::BacklogFull => ErrorCode::BacklogFull,
             Self::RejectionBudget | Self::OpeningBudget => ErrorCode::RateLimited,
         }
@@ -172,6 +180,12 @@ pub enum Outcome {
     Pending,
     /// The receipt at `index` of block `height` has this `status`: 0 if it settled, else a code of E9.
     Executed {
+        height: Height,
+        index: u32,
+        status: u8,
+    },
+    /// Not admitted, because another transaction gave its reference this result. That may be a different order.
+    Duplicate {
         height: Height,
         index: u32,
         status: u8,
@@ -199,6 +213,7 @@ impl From<Outcome> for SubmissionResult {
             Outcome::Pending => (0, 0, 0, 0),
             Outcome::Executed { height, index, status: 0 } => (1, 0, index, height),
             Outcome::Executed { height, index, status } => (2, status, index, height),
+            Outcome::Duplicate { height, index, status } => (6, status, index, height),
             Outcome::Expired => (3, 0, 0, 0),
             Outcome::Unknown => (4, 0, 0, 0),
             Outcome::Refused(refusal) => (5, refusal as u8, 0, 0),
@@ -217,6 +232,7 @@ impl From<SubmissionResult> for Outcome {
             }
             (3, _) => Self::Expired,
             (5, code) => Refusal::from_code(code).map_or(Self::Unknown, Self::Refused),
+            (6, status) => Self::Duplicate { height: result.height.get(), index: result.index.get(), status },
             _ => Self::Unknown,
         }
     }

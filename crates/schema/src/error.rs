@@ -15,6 +15,8 @@ pub enum ErrorCode {
     ExpiryTooFar,
     UnknownSender,
     WrongKey,
+    /// Another order has a result under the same sender and reference.
+    ReferenceUsed,
     Unauthorized,
     /// The token's scope excludes this endpoint, or the `Host` header is not allowed.
     Forbidden,
@@ -23,6 +25,8 @@ pub enum ErrorCode {
     RequestTimeout,
     /// The node does not store this part of the history. Another node may.
     HistoryUnavailable,
+    /// The node lacks blocks of the last day, so it cannot tell whether a reference is unused.
+    HistoryIncomplete,
     BodyTooLarge,
     RateLimited,
     /// The node has not caught up yet.
@@ -49,6 +53,7 @@ impl ErrorCode {
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
+            Self::ReferenceUsed => 409,
             Self::HistoryUnavailable => 410,
             Self::BodyTooLarge => 413,
             Self::InvalidSignature | Self::ExpiryTooFar | Self::UnknownSender | Self::WrongKey => 422,
@@ -56,6 +61,7 @@ impl ErrorCode {
             Self::Internal | Self::Other => 500,
             Self::Syncing
             | Self::HeightNotReached
+            | Self::HistoryIncomplete
             | Self::Partitioned
             | Self::BacklogFull
             | Self::Overloaded

@@ -32,6 +32,7 @@ pub use holds::HoldTable;
 pub use invariants::{BlockInput, Violation};
 pub use layout::{BucketSize, Layout, LayoutExtension, MAX_CHUNK_BYTES};
 pub use manifest::{Manifest, StateSummary};
+pub use mapping::Mapping;
 pub use partial::PartialCheckpoint;
 pub use segments::SegmentRead;
 pub use state::{AccountRead, CertifiedState, MergedWriteSet};

@@ -59,7 +59,7 @@ fn install_handler() {
     }
 }
 
-pub(crate) struct Mapping(MmapRaw);
+pub struct Mapping(MmapRaw);
 
 impl Mapping {
     pub fn new(file: &File) -> io::Result<Self> {

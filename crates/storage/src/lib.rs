@@ -27,8 +27,8 @@ pub use checkpoints::{Head, ServedCheckpoint};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use error::{Result, StorageError};
 pub use ledger::{
-    CandidateBlock, Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, PaymentLookup, PaymentRecord,
-    Snapshot, StatementEntry, StatementPage, StorageStatistics,
+    CandidateBlock, Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, PAYMENT_HORIZON_MS,
+    PaymentLookup, PaymentRecord, Snapshot, StatementEntry, StatementPage, StorageStatistics,
 };
 pub use manifest::MissingBatches;
 pub use membership_log::RecordedEvidence;

@@ -51,8 +51,8 @@ struct Backfill<T> {
     evidence_scan: Mutex<EvidenceScan>,
 }
 
-/// Runs until it is dropped. It always fetches missing batches, and the blocks missing between stored ones. With
-/// `is_archive` it also fetches the blocks below the oldest stored one.
+/// Runs until it is dropped. It always fetches missing batches, and the blocks missing between stored ones or from
+/// the last day. With `is_archive` it also fetches all earlier blocks.
 pub async fn run_backfill<T: Transport>(
     transport: Arc<T>,
     ledger: Arc<Ledger>,
@@ -81,7 +81,8 @@ impl<T: Transport> Backfill<T> {
     async fn run_pass(self: &Arc<Self>, is_archive: bool) -> Result<usize, StorageError> {
         let ledger = Arc::clone(&self.ledger);
         let list_missing = move || {
-            let first_height = if is_archive { 1 } else { ledger.get_first_stored_height().unwrap_or(Height::MAX) };
+            let oldest_height = ledger.get_first_stored_height().unwrap_or(Height::MAX);
+            let first_height = if is_archive || !ledger.is_horizon_covered(oldest_height)? { 1 } else { oldest_height };
             let gaps = ledger.list_history_gaps().into_iter().map(|gap| first_height.max(*gap.start())..=*gap.end());
             let gaps: Vec<_> = gaps.filter(|gap| !gap.is_empty()).collect();
             ledger.list_missing_batches(MAX_LANE_RANGES_PER_PASS).map(|ranges| (gaps, ranges))

@@ -23,6 +23,7 @@ use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult, DEFAULT_RETRY_AFTER_MS};
 use crate::extract::{MAX_BINARY_BODY_BYTES, MAX_JSON_BODY_BYTES, Path, Query, read_body};
+use crate::first_results::check_same_order;
 use crate::member::Caller;
 use crate::waiting::Wait;
 
@@ -39,11 +40,26 @@ pub struct TransactionQuery {
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
+pub struct SubmissionQuery {
+    /// Answer from this finalized height or a later one.
+    min_height: Height,
+    /// Wait up to this long for a terminal result.
+    wait_ms: u64,
+    /// Include the receipt's proof.
+    proof: bool,
+    /// Admit a payment even if the node lacks blocks of the last day. Only for a client that knows its reference's age.
+    allow_incomplete_history: bool,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
 pub struct BatchQuery {
     /// Answer from this finalized height or a later one.
     min_height: Height,
     /// Wait up to this long until no transaction is pending.
     wait_ms: u64,
+    /// Admit payments even if the node lacks blocks of the last day. Only for a client that knows its references' ages.
+    allow_incomplete_history: bool,
 }
 
 /// A body that [`decode_records`] has accepted.
@@ -74,7 +90,7 @@ async fn run_submission(
     caller.member.charge_transactions(count)?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
     let wait = Wait::reserve_transactions(context, &caller.member, query.wait_ms, count)?;
-    let mut lookup = admit_transactions(context, caller, &ledger, transactions).await?;
+    let mut lookup = admit_transactions(context, caller, &ledger, transactions, query.allow_incomplete_history).await?;
     wait.wait_for_results(context, &ledger, &mut lookup).await;
     Ok((ledger, lookup))
 }
@@ -82,12 +98,12 @@ async fn run_submission(
 /// Submit one transaction
 ///
 /// Sending the same bytes again is always safe, and returns the original result once there is one.
-#[utoipa::path(post, path = "/v1/transactions", params(TransactionQuery), request_body = TransactionRequest,
+#[utoipa::path(post, path = "/v1/transactions", params(SubmissionQuery), request_body = TransactionRequest,
     responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
 pub async fn submit_transaction(
     State(context): State<Arc<Context>>,
     Extension(caller): Extension<Caller>,
-    Query(query): Query<TransactionQuery>,
+    Query(query): Query<SubmissionQuery>,
     body: Body,
 ) -> ApiResult<Json<TransactionStatus>> {
     let request: TransactionRequest =
@@ -99,7 +115,8 @@ pub async fn submit_transaction(
     let transaction =
         request.to_transaction().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     qledger_types::check_unit(&[transaction]).map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
-    let batch_query = BatchQuery { min_height: query.min_height.unwrap_or(0), wait_ms: query.wait_ms };
+    let SubmissionQuery { min_height, wait_ms, allow_incomplete_history, .. } = query;
+    let batch_query = BatchQuery { min_height, wait_ms, allow_incomplete_history };
     let (ledger, lookup) = run_submission(&context, &caller, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {
         if let (Refusal::Malformed, Err(error)) = (refusal, check_new_key(&transaction)) {
@@ -109,6 +126,12 @@ pub async fn submit_transaction(
         let message = format!("{refusal} (from {from}, key {key}, expiry_height {expiry_height}, height {height})");
         ApiError::new(refusal.get_error_code(), message)
     })?;
+    if let LedgerOutcome::Executed(first) = outcome
+        && first.receipt.id != lookup.ids[0]
+    {
+        let ledger = Arc::clone(&ledger);
+        context.history_workers.run_blocking(move || check_same_order(&ledger, &transaction.body, &first)).await?;
+    }
     build_status(&context, ledger, &lookup, outcome, query.proof).await.map(Json)
 }
 
@@ -128,14 +151,17 @@ pub async fn submit_batch(
     decode_records::<Transaction>(&context.chain_id, &body)?;
     let (_, lookup) = run_submission(&context, &caller, query, BinarySubmission(body)).await?;
     let results: Vec<SubmissionResult> =
-        lookup.verdicts.iter().map(|verdict| convert_verdict(verdict).into()).collect();
+        lookup.verdicts.iter().zip(&lookup.ids).map(|(verdict, id)| convert_verdict(verdict, id).into()).collect();
     let needs_retry = lookup.verdicts.iter().any(|verdict| verdict.is_err_and(Refusal::is_retryable));
     let retry_after = needs_retry.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
     Ok((retry_after, BinaryList::new(&context.chain_id, lookup.height, &results)).into_response())
 }
 
-fn convert_verdict(verdict: &Verdict) -> Outcome {
+fn convert_verdict(verdict: &Verdict, id: &TransactionId) -> Outcome {
     match *verdict {
+        Ok(LedgerOutcome::Executed(LocatedReceipt { height, index, receipt })) if receipt.id != *id => {
+            Outcome::Duplicate { height, index, status: receipt.status }
+        }
         Ok(LedgerOutcome::Executed(LocatedReceipt { height, index, receipt })) => {
             Outcome::Executed { height, index, status: receipt.status }
         }

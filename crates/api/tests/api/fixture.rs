@@ -126,7 +126,7 @@ impl TestNode {
 
     /// Has the latest state of `source` without its blocks, as after a state sync.
     pub fn from_snapshot(source: &Self) -> Arc<Self> {
-        Self::build_node(Some(source), None)
+        Self::build_node(Some(source), source.genesis.rules.clone())
     }
 
     fn build_node(source: Option<&Self>, rules: Option<Rules>) -> Arc<Self> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qledger_client::{RawClient, TransactionOutcome};
-use qledger_schema::{Outcome, Refusal};
+use qledger_schema::{ErrorCode, Outcome, Refusal, TransactionRequest};
 use qledger_types::*;
 
 use crate::fixture::*;
@@ -126,4 +126,22 @@ async fn expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails() {
     let proxy = serve_router(build_proxy(&api, |_, _| {}).route("/v1/payments/lookup", refuse_lookup)).await;
     let outcome = node.build_client(&[&proxy], LONG_WAIT).submit_transaction(&expired).await;
     assert!(matches!(outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn node_without_the_last_day_admits_a_payment_only_with_the_waiver() {
+    let source = TestNode::with_rules(Rules::default());
+    source.finalize_empty_blocks(2).await;
+    let node = TestNode::from_snapshot(&source);
+    let api = node.serve_api().await;
+    let payments = [1, 2].map(|amount| build_transfer(1, 1, amount).sign(&node.chain_id, &derive_key(1)));
+    let request = TransactionRequest::from_transaction(node.chain_id, &payments[0]).unwrap();
+    let code = get_code(api.submit_transaction(&request, false, Duration::ZERO).await);
+    assert!(code == ErrorCode::HistoryIncomplete && code.is_retryable());
+    assert_eq!(node.submit_batch(&api, &payments[1..], Duration::ZERO).await, [Outcome::Pending]);
+    for height in [2, 1] {
+        node.ledger.insert_block(&source.ledger.get_block(height).unwrap().unwrap()).unwrap();
+    }
+    wait_until(async || api.submit_transaction(&request, false, Duration::ZERO).await.is_ok()).await;
+    assert_eq!(*node.intake.lock(), [payments[1], payments[0]]);
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod client_state;
 mod end_to_end;
+mod entry_lookup;
 mod fixture;
 mod genesis;
 mod member_functions;

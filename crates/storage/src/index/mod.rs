@@ -3,14 +3,15 @@
 //! Each block gets a sorted run, and aligned groups of runs merge into larger ones. A search reads the receipts of
 //! any height that no run covers, so a lagging or damaged index costs time but never changes an answer.
 
+mod payment_filter;
 pub mod posting;
 mod run;
 mod unexpired;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, Range};
-use std::path::PathBuf;
+use std::ops::{ControlFlow, Range, RangeBounds};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use qledger_types::{Height, Receipt};
 use rangemap::RangeSet;
 
 use self::posting::{Position, Posting, build_postings, decode_position};
-use self::run::{Cursor, Run};
+use self::run::{Cursor, FILTER_EXTENSION, Run};
 pub use self::unexpired::UnexpiredIds;
 use crate::block_log::BlockLog;
 use crate::error::{Result, StorageError};
@@ -31,6 +32,7 @@ pub const LARGE_MERGE_SPANS: [u64; 2] = [4096, 65_536];
 const SCRUB_STEP_PAGES: usize = 2048;
 
 pub struct Query {
+    /// A range that starts at a payment key must hold no other key.
     pub postings: Range<Posting>,
     /// The heights that can hold such postings.
     pub heights: Range<Height>,
@@ -52,6 +54,11 @@ fn is_overlapping(left: &Range<Height>, right: &Range<Height>) -> bool {
     left.start < right.end && right.start < left.end
 }
 
+fn has_run(filter_path: &Path) -> bool {
+    filter_path.extension().is_some_and(|extension| extension == FILTER_EXTENSION)
+        && Run::open(&filter_path.with_extension("run")).is_some()
+}
+
 impl Index {
     /// Deletes incomplete files, and the inputs of a merge that finished.
     pub fn open(directory: PathBuf, monitor: Arc<Monitor>) -> Result<Self> {
@@ -59,6 +66,7 @@ impl Index {
         for path in list_paths(&directory)? {
             match Run::open(&path) {
                 Some(run) => found.push(run),
+                None if has_run(&path) => {}
                 None => remove_file(&path)?,
             }
         }
@@ -87,8 +95,20 @@ impl Index {
 
     pub fn index_block(&self, height: Height, receipts: &[Receipt]) -> Result<()> {
         let run = Run::write_block(&self.directory, height, build_postings(height, receipts), &self.monitor)?;
-        self.replace_runs(run);
+        self.insert_run(run)
+    }
+
+    fn insert_run(&self, run: Run) -> Result<()> {
+        if self.monitor.filter_damage(run.load_filter(&self.monitor))?.is_some() {
+            self.replace_runs(run);
+        }
         Ok(())
+    }
+
+    /// Loads the payment filters of the runs found at the start whose number of heights is in `spans`.
+    pub fn load_filters(&self, spans: impl RangeBounds<u64>) -> Result<()> {
+        let mut runs = self.list_runs().into_iter().rev().filter(|run| spans.contains(&run.count_heights()));
+        runs.try_for_each(|run| self.drop_damaged_run(run.load_filter(&self.monitor)).map(drop))
     }
 
     /// Inserts `run` in place of the runs that it overlaps.
@@ -121,7 +141,7 @@ impl Index {
             if inputs.len() as u64 == SMALL_MERGE_SPANS[0] {
                 let heights = inputs[0].heights.start..inputs[0].heights.start + span;
                 let merged = self.drop_damaged_run(Run::merge_runs(&self.directory, heights, inputs, &self.monitor))?;
-                merged.into_iter().for_each(|run| self.replace_runs(run));
+                merged.into_iter().try_for_each(|run| self.insert_run(run))?;
             }
         }
         Ok(())
@@ -196,10 +216,14 @@ fn search_run(
     queries: &[Query],
     visit: &mut impl FnMut(usize, Posting) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>> {
+    let may_match =
+        |query: &Query| is_overlapping(&query.heights, &run.heights) && run.may_contain(query.postings.start);
+    let mut matching_queries = queries.iter().enumerate().filter(|(_, query)| may_match(query)).peekable();
+    if matching_queries.peek().is_none() {
+        return Ok(ControlFlow::Continue(()));
+    }
     let mut cursor = Cursor::open(run)?;
-    for (query_index, query) in
-        queries.iter().enumerate().filter(|(_, query)| is_overlapping(&query.heights, &run.heights))
-    {
+    for (query_index, query) in matching_queries {
         cursor.seek_posting(query.postings.start)?;
         while let Some(posting) = cursor.read_next()?.filter(|posting| *posting < query.postings.end) {
             if visit(query_index, posting).is_break() {

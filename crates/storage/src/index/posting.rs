@@ -15,6 +15,8 @@ const KEY_SHIFT: u32 = HEIGHT_BITS + INDEX_BITS;
 const ID_FLAG: u128 = 1 << 84;
 const EXPIRY_BITS: u32 = 40;
 const HASH_PREFIX_BITS: u32 = 44;
+/// The hash prefix without the bit that tells a body of version 1 from a unique one.
+pub const PAYMENT_KEY_BITS: u32 = HASH_PREFIX_BITS - 1;
 const ENTRY_COUNT_BITS: u32 = 52;
 
 const _: () = assert!(qledger_types::MAX_BLOCK_TRANSACTIONS <= 1 << INDEX_BITS);
@@ -75,6 +77,16 @@ pub fn compute_payment_key(payment: &PaymentId, is_unique: bool) -> TransactionI
     let last_bit_index = Height::BITS + HASH_PREFIX_BITS - 1;
     key.0[last_bit_index as usize / 8] ^= u8::from(!is_unique) << (7 - last_bit_index % 8);
     key
+}
+
+/// The postings of every payment id and release receipt.
+pub fn build_payments_range() -> Range<Posting> {
+    encode_id_key(0, 0)..encode_id_key(1, 0)
+}
+
+/// The key in a payment filter, which both keys of [`compute_payment_key`] share.
+pub fn get_filter_key(posting: Posting) -> Option<u64> {
+    build_payments_range().contains(&posting).then(|| decode_id_key(posting).1 >> 1)
 }
 
 /// Unsorted.

@@ -7,19 +7,21 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use qledger_files::{evict_pages, throttle_writeback};
 use qledger_types::Height;
 
-use super::posting::Posting;
+use super::payment_filter::{FilterWriter, PaymentFilter};
+use super::posting::{Posting, build_payments_range, get_filter_key};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum, read_replaceable_bytes, remove_file};
 use crate::monitor::Monitor;
 
 /// Runs without the version lack the references of version 1 transactions, so they are deleted and rebuilt.
 const NAME_SUFFIX: &str = ".v2.run";
+pub const FILTER_EXTENSION: &str = "filter1";
 const PAGE_POSTINGS: u64 = 256;
 const POSTING_BYTES: usize = size_of::<Posting>();
 const PAGE_BYTES: u64 = 4 + PAGE_POSTINGS * POSTING_BYTES as u64;
@@ -35,13 +37,15 @@ pub struct Run {
     posting_count: u64,
     path: PathBuf,
     is_obsolete: AtomicBool,
+    /// Until it is set, every payment lookup searches the run.
+    payment_filter: OnceLock<PaymentFilter>,
 }
 
 impl Drop for Run {
     /// Deleting here lets readers finish with a run that was merged or pruned meanwhile.
     fn drop(&mut self) {
         if *self.is_obsolete.get_mut()
-            && let Err(error) = remove_file(&self.path)
+            && let Err(error) = remove_file(&self.build_filter_path()).and_then(|()| remove_file(&self.path))
         {
             tracing::warn!(%error, "cannot delete an obsolete index run");
         }
@@ -55,7 +59,7 @@ impl Run {
             heights.start,
             heights.end - heights.start
         ));
-        Self { heights, posting_count, path, is_obsolete: false.into() }
+        Self { heights, posting_count, path, is_obsolete: false.into(), payment_filter: OnceLock::new() }
     }
 
     /// Returns `None` unless the file has a run's name and the length that the name implies.
@@ -88,6 +92,49 @@ impl Run {
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn build_filter_path(&self) -> PathBuf {
+        self.path.with_extension(FILTER_EXTENSION)
+    }
+
+    /// False only if the run has no posting with the payment key of `posting`.
+    pub fn may_contain(&self, posting: Posting) -> bool {
+        self.payment_filter.get().zip(get_filter_key(posting)).is_none_or(|(filter, key)| filter.may_contain(key))
+    }
+
+    /// Maps the payment filter's file, or builds the filter. Only a durable run's filter has a file.
+    pub fn load_filter(&self, monitor: &Monitor) -> Result<()> {
+        if self.payment_filter.get().is_some() {
+            return Ok(());
+        }
+        let (mut cursor, postings, path) = (Cursor::open(self)?, build_payments_range(), self.build_filter_path());
+        let key_count = cursor.seek_posting(postings.end)? - cursor.seek_posting(postings.start)?;
+        let mut write_filter = |output: &mut dyn Write| {
+            let mut writer = FilterWriter::new(output, key_count);
+            while let Some(key) = cursor.read_next()?.and_then(get_filter_key) {
+                if monitor.is_stopping() {
+                    return Err(monitor.build_stop_error());
+                }
+                writer.insert_key(key).map_write_error(&path)?;
+            }
+            writer.finish_output().map_write_error(&path)
+        };
+        let map_filter = || PaymentFilter::map_file(&File::open(&path).ok()?, key_count);
+        let filter = if self.count_heights() < MIN_DURABLE_HEIGHTS {
+            let mut bytes = Vec::new();
+            write_filter(&mut bytes)?;
+            Some(PaymentFilter::Memory(bytes))
+        } else if let Some(filter) = map_filter() {
+            Some(filter)
+        } else {
+            let file = File::create(&path).map_write_error(&path)?;
+            write_filter(&mut BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file))?;
+            file.sync_data().map_write_error(&path)?;
+            map_filter()
+        };
+        filter.into_iter().for_each(|filter| _ = self.payment_filter.set(filter));
+        Ok(())
     }
 
     pub fn mark_obsolete(&self) {
@@ -197,8 +244,8 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
-    /// Positions the cursor before the first posting that is at least `target`.
-    pub fn seek_posting(&mut self, target: Posting) -> Result<()> {
+    /// Positions the cursor before the first posting that is at least `target`, and returns that posting's index.
+    pub fn seek_posting(&mut self, target: Posting) -> Result<u64> {
         let is_in_page = self.page.first().is_some_and(|first| *first < target) && self.page.last() >= Some(&target);
         if !is_in_page && self.run.posting_count > 0 {
             let (mut low, mut high) = (0, self.run.count_pages() - 1);
@@ -213,7 +260,7 @@ impl<'a> Cursor<'a> {
             self.load_page(low)?;
         }
         self.index_in_page = self.page.partition_point(|posting| *posting < target);
-        Ok(())
+        Ok(self.next_page_index.saturating_sub(1) * PAGE_POSTINGS + self.index_in_page as u64)
     }
 
     #[inline]

@@ -24,6 +24,7 @@ impl Stores {
     fn merge_runs(&self, spans: [u64; 2]) -> Result<()> {
         let retain_heights = self.options.settings.retain_heights.unwrap_or(u64::MAX);
         let max_span = (retain_heights / RETAINED_RUN_COUNT).max(SMALL_MERGE_SPANS[0]);
+        self.index.load_filters(if spans == SMALL_MERGE_SPANS { 1..=spans[1] } else { spans[0]..=spans[1] })?;
         spans.into_iter().filter(|span| *span <= max_span).try_for_each(|span| self.index.merge_runs(span))
     }
 }

@@ -27,7 +27,8 @@ use tokio::sync::watch;
 pub use self::commit::CandidateBlock;
 use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
-pub use self::payments::{PaymentLookup, PaymentRecord};
+use self::payments::PaymentTable;
+pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
 use crate::batch_log::BatchLog;
 use crate::block_log::{BlockLog, BlockSummary, clamp_indexes};
 use crate::cache::ByteCache;
@@ -80,6 +81,13 @@ pub struct StorageStatistics {
 struct CachedBlock {
     finalized: Arc<FinalizedBlock>,
     receipt_tree: OnceLock<ReceiptTree>,
+    payment_table: OnceLock<PaymentTable>,
+}
+
+impl CachedBlock {
+    fn new(finalized: Arc<FinalizedBlock>) -> Arc<Self> {
+        Arc::new(Self { finalized, receipt_tree: OnceLock::new(), payment_table: OnceLock::new() })
+    }
 }
 
 /// The durable parts that need no chain tip to open.
@@ -107,6 +115,8 @@ struct Shared {
     height: watch::Sender<Height>,
     /// History below this height is pruned or about to be.
     retention_floor: AtomicU64,
+    /// The highest block known to be older than [`PAYMENT_HORIZON_MS`].
+    horizon_height: AtomicU64,
     /// Held across each read-modify-write of a manifest.
     manifest_lock: Mutex<()>,
     maintenance_trigger: Sender<()>,
@@ -135,7 +145,7 @@ impl Shared {
     fn cache_block(&self, finalized: Arc<FinalizedBlock>) -> Arc<CachedBlock> {
         let record_bytes = size_of_val(finalized.outputs.get_receipts()) + size_of_val(finalized.outputs.get_changes());
         let height = finalized.block.header.height;
-        let cached = Arc::new(CachedBlock { finalized, receipt_tree: OnceLock::new() });
+        let cached = CachedBlock::new(finalized);
         self.cache.lock().insert(height, Arc::clone(&cached), record_bytes as u64 + CACHE_ENTRY_BYTES);
         cached
     }
@@ -249,7 +259,7 @@ impl Ledger {
     fn load_cached_block(&self, height: Height, is_cacheable: bool) -> Result<Option<Arc<CachedBlock>>> {
         let wrap_block = |finalized| match Arc::new(finalized) {
             finalized if is_cacheable => self.shared.cache_block(finalized),
-            finalized => Arc::new(CachedBlock { finalized, receipt_tree: OnceLock::new() }),
+            finalized => CachedBlock::new(finalized),
         };
         self.shared.read_height(height, |cached| cached, |blocks| Ok(blocks.read_block(height)?.map(wrap_block)))
     }

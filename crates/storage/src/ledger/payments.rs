@@ -1,10 +1,17 @@
 //! Finds unique payments by their sender and reference.
 
-use qledger_types::{Height, PaymentId, Receipt, TransactionId, TransactionKind};
+use std::hash::BuildHasher;
+use std::sync::atomic::Ordering;
 
-use super::{Ledger, LocatedReceipt};
+use hashbrown::{DefaultHashBuilder, HashTable};
+use qledger_types::{Height, PaymentId, Receipt, Reference, TransactionId, TransactionKind};
+
+use super::{Ledger, LocatedReceipt, Shared};
 use crate::error::Result;
-use crate::index::posting::compute_payment_key;
+use crate::index::posting::{Position, compute_payment_key};
+
+/// The history that a node fetches by default, and needs before it admits a payment without a waiver: one day.
+pub const PAYMENT_HORIZON_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The receipts read for one key. Only a reference that bodies of version 1 repeat has more.
 const MAX_KEY_RECEIPTS: u64 = 16;
@@ -25,26 +32,117 @@ pub struct PaymentLookup {
     pub records: Vec<PaymentRecord>,
 }
 
-impl Ledger {
-    /// Reads the disk: one page of each index run for each payment.
-    pub fn find_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
-        let ids: Vec<_> =
-            payments.iter().flat_map(|id| [true, false].map(|is_unique| compute_payment_key(id, is_unique))).collect();
-        self.repeat_until_stable(|| self.try_find_payments(payments, &ids))
+/// The receipt indexes of a block that no index run covers yet, by sender and reference.
+pub(super) struct PaymentTable {
+    /// The high half of the hash, and the receipt index.
+    entries: HashTable<(u32, u32)>,
+    hasher: DefaultHashBuilder,
+}
+
+impl PaymentTable {
+    fn new(receipts: &[Receipt]) -> Self {
+        let (mut entries, hasher) = (HashTable::with_capacity(receipts.len()), DefaultHashBuilder::default());
+        let hash_receipt = |receipt: &Receipt| hasher.hash_one((receipt.from.get(), receipt.reference));
+        for (index, receipt) in (0..).zip(receipts) {
+            if receipt.get_decided_payment().is_some() || receipt.kind == TransactionKind::Release as u8 {
+                let hash = hash_receipt(receipt);
+                // Bodies of version 1 can repeat one reference, which would make insertion quadratic.
+                let matches = entries.iter_hash(hash).filter(|entry: &&(u32, u32)| entry.0 == (hash >> 32) as u32);
+                if receipt.is_unique == 1 || (matches.count() as u64) < MAX_KEY_RECEIPTS {
+                    entries.insert_unique(hash, ((hash >> 32) as u32, index), |entry| {
+                        hash_receipt(&receipts[entry.1 as usize])
+                    });
+                }
+            }
+        }
+        Self { entries, hasher }
     }
 
-    fn try_find_payments(&self, payments: &[PaymentId], ids: &[TransactionId]) -> Result<Option<PaymentLookup>> {
+    fn list_candidates(&self, from: u32, reference: Reference) -> impl Iterator<Item = u32> {
+        let hash = self.hasher.hash_one((from, reference));
+        self.entries.iter_hash(hash).filter(move |entry| entry.0 == (hash >> 32) as u32).map(|entry| entry.1)
+    }
+}
+
+/// What a lookup does with a stored block that is neither indexed nor cached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum UnindexedBlocks {
+    Read,
+    Skip,
+}
+
+impl Ledger {
+    /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks.
+    pub fn find_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
+        self.search_payments(payments, UnindexedBlocks::Read)
+    }
+
+    /// For admission, which must not wait for an index rebuild: unindexed blocks count as missing in `known_from`.
+    pub fn find_indexed_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
+        self.search_payments(payments, UnindexedBlocks::Skip)
+    }
+
+    /// Whether every block below `first_height` is outside retention, or [`PAYMENT_HORIZON_MS`] older than the head.
+    pub fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
+        let Shared { retention_floor, horizon_height, .. } = &*self.shared;
+        if first_height <= retention_floor.load(Ordering::Relaxed).max(horizon_height.load(Ordering::Relaxed)) {
+            return Ok(true);
+        }
+        let head_time_ms = self.get_head().certified.as_ref().map_or(0, |certified| certified.header.time_ms);
+        let first_time_ms = self.get_block_summary(first_height)?.map(|summary| summary.block.header.time_ms);
+        let is_covered =
+            first_time_ms.is_some_and(|time_ms| head_time_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS);
+        if is_covered {
+            horizon_height.fetch_max(first_height, Ordering::Relaxed);
+        }
+        Ok(is_covered)
+    }
+
+    fn search_payments(&self, payments: &[PaymentId], policy: UnindexedBlocks) -> Result<PaymentLookup> {
+        let ids: Vec<_> =
+            payments.iter().flat_map(|id| [true, false].map(|is_unique| compute_payment_key(id, is_unique))).collect();
+        self.repeat_until_stable(|| self.try_find_payments(payments, &ids, policy))
+    }
+
+    fn try_find_payments(
+        &self,
+        payments: &[PaymentId],
+        ids: &[TransactionId],
+        policy: UnindexedBlocks,
+    ) -> Result<Option<PaymentLookup>> {
         let height = self.get_height();
-        let readable = self.shared.list_readable_heights(height);
-        let Some(mut candidates) = self.search_past_ids(ids, (0..ids.len()).collect(), &readable)? else {
+        let mut readable = self.shared.list_readable_heights(height);
+        let (mut on_disk, mut candidates) = (readable.clone(), Vec::new());
+        for heights in self.shared.stores.index.subtract_indexed(readable.clone()) {
+            for block_height in heights.clone().rev() {
+                let Some(cached) = self.shared.cache.lock().get(&block_height) else {
+                    if policy == UnindexedBlocks::Skip {
+                        readable.remove(heights.start..block_height + 1);
+                        on_disk.remove(heights.start..block_height + 1);
+                    }
+                    break;
+                };
+                on_disk.remove(block_height..block_height + 1);
+                let table =
+                    cached.payment_table.get_or_init(|| PaymentTable::new(cached.finalized.outputs.get_receipts()));
+                for (payment_index, payment) in payments.iter().enumerate() {
+                    let indexes = table.list_candidates(payment.from, payment.reference);
+                    candidates
+                        .extend(indexes.map(|index| (Position { height: block_height, index }, 2 * payment_index)));
+                }
+            }
+        }
+        let Some(mut stored) = self.search_past_ids(ids, (0..ids.len()).collect(), &on_disk)? else {
             return Ok(None);
         };
-        candidates.sort_unstable();
+        stored.sort_unstable();
         let mut receipt_counts = vec![0; ids.len()];
-        candidates.retain(|(_, index)| {
+        stored.retain(|(_, index)| {
             receipt_counts[*index] += 1;
             receipt_counts[*index] <= MAX_KEY_RECEIPTS
         });
+        candidates.extend(stored);
+        candidates.sort_unstable();
         let (positions, indexes): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
         let Some(receipts) = self.read_positions(&positions)? else { return Ok(None) };
         let mut records = vec![PaymentRecord::default(); payments.len()];

@@ -250,6 +250,7 @@ impl Ledger {
             state,
             is_state_damaged: false.into(),
             head_changed: Condvar::new(),
+            horizon_height: 0.into(),
             manifest_lock: Mutex::new(()),
             maintenance_trigger,
             unexpired_ids,

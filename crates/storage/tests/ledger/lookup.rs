@@ -67,7 +67,8 @@ fn answers_are_the_same_across_merges_restarts_and_a_rebuild() {
     let ledger = node.open_ledger(&chain);
     node.commit_blocks(&ledger, &chain, 1..=281);
     check_lookups(&ledger, &chain).unwrap();
-    wait_until("the runs are merged", || node.list_files("index").len() == 1 + 1 + 9);
+    // The run of 256 heights has a filter file.
+    wait_until("the runs are merged", || node.list_files("index").len() == 2 + 1 + 9);
     wait_until("the checkpoint is written", || ledger.get_statistics().checkpoint_height == 272);
     check_lookups(&ledger, &chain).unwrap();
     drop(ledger);

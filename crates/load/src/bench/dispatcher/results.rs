@@ -53,6 +53,10 @@ impl Dispatcher {
                     self.record_result(row, TransferResult::Executed(Execution { height, index, status }), node);
                 }
                 Outcome::Expired => self.record_result(row, TransferResult::Expired, node),
+                Outcome::Duplicate { height, .. } => {
+                    self.run
+                        .record_violation(|| format!("the new reference of row {row} has a result at height {height}"));
+                }
                 Outcome::Pending => pending_rows.push(row),
                 Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
                     failed_rows.push(row)

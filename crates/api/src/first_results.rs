@@ -1,0 +1,73 @@
+//! The entry node's own check that a payment id is unused, for the results that consensus may have forgotten.
+
+use qledger_schema::{ErrorCode, Refusal};
+use qledger_storage::{Ledger, LocatedReceipt, Outcome};
+use qledger_types::{Action, Transaction, TransactionBody};
+
+use crate::admission::{Lookup, list_units, refuse_unit};
+use crate::error::{ApiError, ApiResult};
+
+/// Gives each pending unique body the first result of its payment id, and refuses the rest of its unit. A unique result
+/// above the body's `unused_through` is left to consensus, which rejects the body and settles the rest of a bulk (V13).
+pub fn apply_first_results(
+    ledger: &Ledger,
+    transactions: &[Transaction],
+    lookup: &mut Lookup,
+    allow_incomplete_history: bool,
+) -> ApiResult<()> {
+    let (indexes, payments): (Vec<_>, Vec<_>) = (transactions.iter().enumerate())
+        .filter(|(index, _)| lookup.verdicts[*index] == Ok(Outcome::Unexpired))
+        .filter_map(|(index, transaction)| Some((index, transaction.body.get_payment_id()?)))
+        .unzip();
+    if payments.is_empty() {
+        return Ok(());
+    }
+    let history = ledger.find_indexed_payments(&payments)?;
+    let is_sufficient = allow_incomplete_history || ledger.is_horizon_covered(history.known_from)?;
+    let mut refusals = vec![None; transactions.len()];
+    for (index, record) in indexes.into_iter().zip(history.records) {
+        let first_height = *transactions[index].body.list_heights().start();
+        refusals[index] = match record.result {
+            // No answer may hold a receipt above its height. The window still covers a unique one at the body's expiry.
+            Some(first) if first.receipt.is_unique == 1 && first.height >= first_height.min(lookup.height + 1) => None,
+            Some(first) if first.height > lookup.height => Some(Refusal::HistoryIncomplete),
+            Some(first) => {
+                lookup.verdicts[index] = Ok(Outcome::Executed(first));
+                Some(Refusal::UsedReference)
+            }
+            None => (!is_sufficient).then_some(Refusal::HistoryIncomplete),
+        };
+    }
+    for unit in list_units(transactions) {
+        if let Some(refusal) = refusals[unit.clone()].iter().flatten().min_by_key(|refusal| refusal.is_retryable()) {
+            refuse_unit(&mut lookup.verdicts[unit], *refusal);
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless `first`, the result of the payment id of `body`, is that of the same order. May read the disk.
+pub fn check_same_order(ledger: &Ledger, body: &TransactionBody, first: &LocatedReceipt) -> ApiResult<()> {
+    let LocatedReceipt { height, receipt, .. } = first;
+    let is_same = match body.parse_action() {
+        _ if receipt.kind != body.kind => Some(false),
+        Ok(Action::Transfer { to, amount }) => Some(receipt.to == to && receipt.amount == amount),
+        // Other receipts omit fields of the order.
+        _ => ledger.read_block_batches(*height)?.map(|batches| {
+            let mut bodies = batches.iter().flat_map(|batch| batch.get_transactions()).map(|stored| &stored.body);
+            bodies.any(|stored| {
+                (stored.reference, stored.amount, stored.target) == (body.reference, body.amount, body.target)
+                    && stored.compute_id(&ledger.get_chain_id()) == receipt.id
+            })
+        }),
+    };
+    let order = match is_same {
+        Some(true) => return Ok(()),
+        Some(false) => "a different order",
+        None => "an order that this node cannot compare",
+    };
+    let (reference, from, id) = (body.reference, body.from, receipt.id);
+    let message =
+        format!("reference {reference} of account {from} was used by {order}: transaction {id} at height {height}");
+    Err(ApiError::new(ErrorCode::ReferenceUsed, message))
+}
