@@ -11,7 +11,7 @@ import openapi_spec_validator
 import pytest
 
 from api_node import find_free_port, is_ready
-from devnet_process import find_program, run_command, run_devnet, wait_until
+from devnet_process import find_program, require_program, run_command, run_devnet, wait_until
 from qledger import Client, Receipt, Settled, Transfer
 from qledger.devnet import Devnet
 from qledger.stream import Cursor
@@ -48,7 +48,7 @@ def proxy_url(devnet: Devnet, tmp_path: Path) -> Iterator[str]:
     port = find_free_port()
     node_address, url = devnet.urls[0].removeprefix("http://"), f"http://127.0.0.1:{port}"
     (tmp_path / "nginx.conf").write_text(NGINX_CONFIGURATION.format(node_address=node_address, port=port))
-    with subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as process:
+    with subprocess.Popen([require_program("nginx"), "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as process:
         try:
             wait_until(lambda: is_ready(url))
             yield url
@@ -112,7 +112,11 @@ def test_pay_and_bench_work_behind_nginx(devnet: Devnet, proxy_url: str, tmp_pat
 
 
 def test_metrics_pass_promtool(devnet: Devnet) -> None:
-    subprocess.run(["promtool", "check", "metrics"], input=fetch_path(devnet.urls[0], "/metrics").content, check=True)
+    subprocess.run(
+        [require_program("promtool"), "check", "metrics"],
+        input=fetch_path(devnet.urls[0], "/metrics").content,
+        check=True,
+    )
 
 
 def test_openapi_document_is_valid(devnet: Devnet) -> None:

@@ -4,13 +4,12 @@ Killing the process cannot show a missing sync, because the page cache survives.
 """
 
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from devnet_process import find_program, run_devnet
+from devnet_process import find_program, require_program, run_devnet
 
 CALL_PATTERN = re.compile(r"^\d+ +(\w+)\(\d+<([^>]*)>(.*)", re.MULTILINE)
 
@@ -27,7 +26,7 @@ def classify_call(name: str, path: str, arguments: str, journal_path: Path) -> s
 
 @pytest.mark.parametrize(("rule_version", "entry_count"), [(1, 2), (2, 3)])
 def test_journal_is_synced_before_sending(tmp_path: Path, rule_version: int, entry_count: int) -> None:
-    assert shutil.which("strace"), "this test needs strace"
+    require_program("strace")
     payment_path, trace_path = tmp_path.resolve() / "batch.csv", tmp_path / "calls.txt"
     payment_path.write_text("from,to,amount\n1,2,10\n3,4,20\n")
     calls = "trace=pwrite64,write,writev,sendto,sendmsg,fsync,fdatasync"

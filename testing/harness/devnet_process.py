@@ -2,9 +2,11 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
+import unittest
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -13,6 +15,15 @@ from typing import Any
 from qledger.devnet import Devnet
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def require_program(*names: str) -> str:
+    """Return the path of the first of `names` that is installed, or else skip the test."""
+    if path := next(filter(None, map(shutil.which, names)), None):
+        return path
+    message = f"{names[0]} is not installed"
+    assert not os.environ.get("QLEDGER_TEST_NO_SKIPS"), message
+    raise unittest.SkipTest(message)
 
 
 def find_program(name: str) -> Path:
@@ -69,7 +80,7 @@ def delay_disk_syncs(
         path.name for path in threads if not thread_name or (path / "comm").read_text().strip() == thread_name
     ]
     injection = ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_enter={delay}"]
-    return run_process("strace", "--quiet=all", f"--attach={','.join(thread_ids)}", *injection)
+    return run_process(require_program("strace"), "--quiet=all", f"--attach={','.join(thread_ids)}", *injection)
 
 
 @contextmanager

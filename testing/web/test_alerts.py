@@ -22,6 +22,7 @@ from devnet_process import (
     delay_disk_syncs,
     find_program,
     read_node_entry,
+    require_program,
     run_command,
     run_devnet,
     run_process,
@@ -75,7 +76,7 @@ def prometheus(devnet: Devnet, tmp_path: Path) -> Iterator[Prometheus]:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     arguments = [f"--config.file={config_path}", f"--storage.tsdb.path={tmp_path / 'tsdb'}", "--log.level=warn"]
     with (
-        run_process("prometheus", f"--web.listen-address={address}", *arguments),
+        run_process(require_program("prometheus"), f"--web.listen-address={address}", *arguments),
         httpx.Client(base_url=f"http://{address}", trust_env=False) as client,
     ):
         prometheus = Prometheus(client)
@@ -116,7 +117,9 @@ def test_restart_does_not_clear_the_halt_alert(devnet: Devnet, prometheus: Prome
 
 
 def test_killed_executor_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
-    child_ids = subprocess.check_output(["pgrep", "--parent", str(read_node_entry(devnet, 3)["pid"])]).split()
+    child_ids = subprocess.check_output(
+        [require_program("pgrep"), "--parent", str(read_node_entry(devnet, 3)["pid"])]
+    ).split()
     os.kill(int(child_ids[0]), signal.SIGKILL)
     prometheus.wait_for_alert("QledgerExecutorFailed", 3)
 

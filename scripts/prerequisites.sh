@@ -1,0 +1,49 @@
+# Sourced by scripts/test and .ci/run: installs the programs that tests need, from Debian's packages.
+
+SOFTHSM_MODULE_PATH=/usr/lib/softhsm/libsofthsm2.so
+
+# Runs apt-get as root, or through sudo if that needs no password.
+run_apt_get() {
+  local prefix=(env DEBIAN_FRONTEND=noninteractive)
+  ((EUID == 0)) || prefix=(sudo --non-interactive "${prefix[@]}")
+  "${prefix[@]}" apt-get -qq "$@" >/dev/null
+}
+
+# Usage: install_system_packages [PACKAGE...]
+install_system_packages() {
+  local packages=("$@")
+  command -v c++ >/dev/null || packages+=(build-essential)
+  command -v "${QLEDGER_CHROMIUM:-chromium}" google-chrome >/dev/null || packages+=(chromium)
+  [ -e $SOFTHSM_MODULE_PATH ] || packages+=(softhsm2)
+  command -v pgrep >/dev/null || packages+=(procps)
+  command -v strace >/dev/null || packages+=(strace)
+  python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+  ((${#packages[@]} == 0)) || { run_apt_get update && run_apt_get install -y --no-install-recommends "${packages[@]}"; } ||
+    { echo "cannot install the Debian packages ${packages[*]}" >&2; return 1; }
+}
+
+# Unpacks the first available package, because installing it would start a server. Usage: extract_program NAME PACKAGE...
+extract_program() {
+  PATH=$PWD/target/$1/usr/bin:$PWD/target/$1/usr/sbin:$PATH
+  command -v "$1" >/dev/null && return
+  # Without root, the download uses the existing package lists.
+  run_apt_get update || true
+  mkdir -p "target/$1" || return
+  local package
+  for package in "${@:2}"; do
+    (cd "target/$1" && apt-get download -qq -o APT::Sandbox::User=root "$package" &&
+      dpkg-deb --extract "$package"_*.deb .) && return
+  done
+  echo "cannot download $1" >&2
+  return 1
+}
+
+# Installs as many as it can. Usage: install_test_programs [PACKAGE...]
+install_test_programs() {
+  local status=0
+  install_system_packages "$@" || status=1
+  extract_program promtool promtool prometheus || status=1
+  extract_program prometheus prometheus || status=1
+  extract_program nginx nginx || status=1
+  return $status
+}
