@@ -5,6 +5,7 @@ mod collusion;
 mod conflicting_requests;
 mod equivocation;
 mod flood;
+mod split_brain;
 mod sync_lie;
 mod withholding;
 
@@ -20,6 +21,7 @@ use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
 use qledger_types::{Genesis, Hash, ImplementationSet, SecretKey, ValidatorId};
 use serde::{Deserialize, Serialize};
+pub use split_brain::{PRECOMMITS_DENIED_MESSAGE, SplitBrain};
 pub use sync_lie::{SYNC_LIE_MESSAGE, SyncLie};
 pub use withholding::{WITHHELD_BATCH_MESSAGE, WITHHELD_RELAY_MESSAGE, Withholding};
 
@@ -39,6 +41,7 @@ pub enum Behavior {
     Flood {
         signal_path: PathBuf,
     },
+    SplitBrain(SplitBrain),
     SyncLie(SyncLie),
     Withholding(Withholding),
 }
@@ -82,6 +85,7 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         }
         Behavior::Withholding(withholding) => Arc::new(withholding),
         Behavior::CorruptCollector => Arc::new(collector::CorruptCollector),
+        Behavior::SplitBrain(split_brain) => Arc::new(split_brain),
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)

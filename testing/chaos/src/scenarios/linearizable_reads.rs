@@ -23,17 +23,26 @@ pub const SCENARIO: Scenario = Scenario {
     run,
 };
 
-const ACCOUNT_PATH: &str = "/v1/accounts/1";
+pub(super) const ACCOUNT_PATH: &str = "/v1/accounts/1";
 const LAG_MS: u64 = 40;
 
-struct Reader {
+pub(super) struct Reader {
     client: reqwest::Client,
     /// The highest height of any answer.
     height: Height,
 }
 
 impl Reader {
-    fn fetch_path(&self, harness: &Harness, node_index: usize, path: &str) -> Result<(StatusCode, serde_json::Value)> {
+    pub fn new() -> Result<Self> {
+        Ok(Self { client: reqwest::Client::builder().no_proxy().build()?, height: 0 })
+    }
+
+    pub fn fetch_path(
+        &self,
+        harness: &Harness,
+        node_index: usize,
+        path: &str,
+    ) -> Result<(StatusCode, serde_json::Value)> {
         let url = harness.devnet.get_layout().get_api_url(node_index)? + path;
         harness.runtime.block_on(async {
             let response = self.client.get(url).timeout(harness.scale_timeout(30)).send().await?;
@@ -42,7 +51,7 @@ impl Reader {
     }
 
     /// Returns whether the node answered. Fails if the answer is below an earlier one.
-    fn read_account(&mut self, harness: &Harness, node_index: usize) -> Result<bool> {
+    pub fn read_account(&mut self, harness: &Harness, node_index: usize) -> Result<bool> {
         let (status, body) = self.fetch_path(harness, node_index, ACCOUNT_PATH)?;
         if status == StatusCode::SERVICE_UNAVAILABLE {
             return Ok(false);
@@ -58,7 +67,7 @@ impl Reader {
     }
 
     /// Reads from each node in turn for `block_count` blocks, and returns each read's latency, retries included.
-    fn alternate_reads(
+    pub fn alternate_reads(
         &mut self,
         harness: &mut Harness,
         node_indexes: &[usize],
@@ -88,7 +97,7 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
     harness.add_node()?;
     let links = harness.runtime.block_on(start_proxies(&harness.devnet))?;
     harness.start_network()?;
-    let mut reader = Reader { client: reqwest::Client::builder().no_proxy().build()?, height: 0 };
+    let mut reader = Reader::new()?;
     let all_nodes = Vec::from_iter(0..harness.devnet.count_nodes());
     let block_count = 4 * harness.options.get_fault_duration(20, 3).as_secs();
     let latencies = reader.alternate_reads(harness, &all_nodes, block_count)?;
@@ -108,6 +117,9 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
         3,
     )?;
     for path in [ACCOUNT_PATH, "/health/ready"] {
+        if path != ACCOUNT_PATH {
+            harness.wait_for_statuses("it reports its isolation", &[isolated], |status| status.is_isolated)?;
+        }
         let (status, body) = reader.fetch_path(harness, isolated, path)?;
         ensure!(
             status == StatusCode::SERVICE_UNAVAILABLE && body.to_string().contains("cut off"),

@@ -22,6 +22,7 @@ mod outage;
 mod overload;
 mod retention;
 mod shared_bug;
+mod split_brain_reads;
 mod split_equivocation;
 mod stale_disk;
 mod standing_swap;
@@ -60,6 +61,7 @@ pub const SCENARIOS: &[Scenario] = &[
     dead_proposer::SCENARIO,
     withheld_batches::SCENARIO,
     linearizable_reads::SCENARIO,
+    split_brain_reads::SCENARIO,
     crash_all::SCENARIO,
     stale_disk::SCENARIO,
     copied_disks::SCENARIO,
