@@ -12,14 +12,14 @@ Query counts are calculated, for 320 equal validators in four regions.
 |---|---|---|
 | A third of each of the two smallest implementations, which Q2 needs | about 21 | Rejected. Swaps on the other side of a partition form a quorum without them, with no liar at all |
 | A third of the stake | 107 | One liar can make a lagging node answer from the past |
-| Over two thirds | 214 | Tolerates liars, but refuses every read while the 62% implementation is down |
-| Over two thirds, and a third after 0.5 s | 222 with spares | Chosen |
+| Over two thirds | 214 | Chosen. It tolerates liars, but refuses every read while the 62% implementation is down |
+| Over two thirds, and a third after 0.5 s | 222 with spares | Rule L4, released in d329190 and then deleted (below) |
 | Leases | none per read | Rejected: safety would depend on clocks |
 
 ## A precommit that did not finalize
 
 An answer with only a height blocks reads for a whole halt once validators with two thirds of the stake have precommitted a value at that
-height, even in different rounds. So answers carry rounds, and each round is evaluated alone. One case remains: silent validators could have
+height, even in different rounds. So under L4 answers carried rounds, and each round was evaluated alone. One case remained: silent validators could have
 completed a quorum. To remove it, a node would have to wait for a supermajority to hold each certificate before it sends any receipt, which
 adds a message delay to every transfer.
 
@@ -32,8 +32,23 @@ precommit or a higher height, and the node answered at the old height. The block
 | Option | Outcome |
 |---|---|
 | Refuse if an answer reports a higher height | Rejected: one liar could block all reads during a halt |
-| Always wait 0.5 s | Chosen, although it delays every read while the 62% implementation is down. The simulator no longer exempts halted nodes |
+| Always wait 0.5 s | Chosen at first, although it delays every read while the 62% implementation is down. The simulator no longer exempts halted nodes |
 | Skip the wait only if every answer confirms the height | Tried in d686cf3. Seed 20,381,902 still read a stale height: the only honest precommitter had rotated its key in that block, so the reader could not ask it |
+
+## Deleting L4
+
+The wrong guess behind all of the above was that a liar and a 0.5 s delay rarely coincide. A partition lasts longer than any delay: one validator
+with 4% of the stake on both sides of a 66/30 partition made the minority answer from the past. The simulator had exempted exactly the reads that
+took 0.5 s, and without that exemption 11 of its first 600 seeds failed (simulated, in a review).
+
+| Option | Outcome |
+|---|---|
+| Wait longer, or for further blocks | Unsound: the partition outlasts the wait, and the blocks may be old |
+| Wait for a block that contains a fresh nonce | Sound, but a read costs a transfer's latency, and stops in every halt |
+| Only a supermajority confirms | Chosen. An answer shrinks to one height. Reads still work in a dispute, and are refused with a third of the stake down |
+
+Readiness used to run a barrier, so that refusal would have removed every node from its load balancer, although submissions and reads with
+`min_height` work. It now depends on isolation. The cost is that a node that is cut off stays ready until it reports that, and refuses meanwhile.
 
 ## Figures
 

@@ -120,7 +120,7 @@ impl Context {
         Ok(ledger)
     }
 
-    pub async fn confirm_read_height(&self) -> ApiResult<Height> {
+    async fn confirm_read_height(&self) -> ApiResult<Height> {
         self.node.confirm_read_height().await.map_err(|reason| ApiError::new(ErrorCode::Partitioned, reason))
     }
 

@@ -1,9 +1,10 @@
 //! What surrounds every call: the survey of the listed nodes, and the loading and saving of the head.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use qledger_types::{Height, TrustedHeader};
+use qledger_types::{Height, Membership, TrustedHeader};
 use tokio::time::{Instant, timeout};
 
 use crate::failover::Fanout;
@@ -56,6 +57,19 @@ impl Client {
             return self.state.save_head().await.map(|()| self.state.get_head().height);
         }
         Ok(self.get_latest_header().await?.height)
+    }
+
+    /// The membership after the highest block of the listed nodes. Unlike [`Self::get_membership`], it never needs the
+    /// read barrier, so operators can use it while a third of the stake is down.
+    pub async fn get_recent_membership(&self) -> Result<Arc<Membership>, ClientError> {
+        if !self.prepare_submission().await? {
+            let fetch_header = |node: RawClient| async move {
+                Ok((self.fetch_latest_header(&node.with_local_reads(true)).await?.height, ()))
+            };
+            self.read_highest(fetch_header).await?;
+        }
+        self.state.save_head().await?;
+        Ok(Arc::clone(self.state.chain.lock().get_latest_membership()))
     }
 
     async fn survey_if_due(&self, is_local: bool) -> Result<bool, ClientError> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use anyhow::{Context, Result, ensure};
 pub use qledger_api::ApiConfig;
@@ -28,10 +29,17 @@ const RETIRED_SETTINGS: &[&str] = &[
 
 /// Removes each retired setting from `table`, and prints a warning that names `source`. Returns whether there was any.
 pub fn remove_retired_settings(table: &mut toml::Table, source: impl std::fmt::Display) -> bool {
-    let names = Vec::from_iter(RETIRED_SETTINGS.iter().filter(|name| remove_setting(table, name).is_some()));
-    // Not through `tracing`, because the configuration is what sets up the log.
-    names.iter().for_each(|name| eprintln!("warning: {name} is retired and has no effect; remove it from {source}"));
-    !names.is_empty()
+    // A supervisor loads every node's file many times, so each setting is reported once per process.
+    static WARNINGS: [Once; RETIRED_SETTINGS.len()] = [const { Once::new() }; RETIRED_SETTINGS.len()];
+    let mut has_retired_settings = false;
+    for (name, warning) in RETIRED_SETTINGS.iter().zip(&WARNINGS) {
+        if remove_setting(table, name).is_some() {
+            // Not through `tracing`, because the configuration is what sets up the log.
+            warning.call_once(|| eprintln!("warning: {name} is retired and has no effect; remove it from {source}"));
+            has_retired_settings = true;
+        }
+    }
+    has_retired_settings
 }
 
 fn remove_setting(table: &mut toml::Table, dotted_name: &str) -> Option<toml::Value> {

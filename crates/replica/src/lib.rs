@@ -36,7 +36,7 @@ pub use consensus::list_collectors;
 pub use fork_detector::ForkSearch;
 pub use interface::*;
 use invalid_input::InvalidInput;
-pub use read_barrier::{READ_FALLBACK_DELAY_MS, READ_TIMEOUT_MS, ReadRefusal};
+pub use read_barrier::{READ_TIMEOUT_MS, ReadRefusal};
 pub use replica::Replica;
 pub use status::*;
 pub use timers::Timer;

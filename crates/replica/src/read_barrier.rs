@@ -7,9 +7,10 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use qledger_types::{Height, Message, PrecommitBound, PrecommitRounds, PublicKey, ReadMessage, Round, ValidatorId};
+use qledger_quorum::is_supermajority;
+use qledger_types::{Height, Message, PublicKey, ReadMessage, ValidatorId};
 
-use self::answers::{Answers, can_exclude_every_quorum};
+use self::answers::Answers;
 use self::ranking::PeerRanking;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -22,15 +23,13 @@ const MIN_VALIDATOR_INTERVAL_MS: u64 = 4;
 /// Observers share one control message rate.
 const MIN_OBSERVER_INTERVAL_MS: u64 = 25;
 const MAX_REPEAT_DELAY_MS: u64 = 250;
-/// L4: how long a barrier waits for the answers that also tolerate liars.
-pub const READ_FALLBACK_DELAY_MS: u64 = 500;
 pub const READ_TIMEOUT_MS: u64 = 2000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum ReadRefusal {
     #[error(
-        "the node is cut off: it reaches validators with {reached_stake} of {total_stake} stake, so the others may \
-         have finalized blocks above its height {height}"
+        "the node is cut off from a supermajority: it reaches validators with {reached_stake} of {total_stake} stake, \
+         so a block above its height {height} may be final; a read with min_height={height} needs no confirmation"
     )]
     CutOff { height: Height, reached_stake: u64, total_stake: u64 },
     #[error(
@@ -40,14 +39,6 @@ pub enum ReadRefusal {
     Undecided { height: Height },
     #[error("the node has stopped, because it holds two conflicting certificates for height {height}")]
     Forked { height: Height },
-}
-
-/// What this validator's key has signed, according to a complete signing record.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct SigningPosition {
-    pub height: Height,
-    pub lock_round: Option<Round>,
-    pub has_pending_swap: bool,
 }
 
 struct Barrier {
@@ -61,7 +52,7 @@ struct Barrier {
 #[derive(Default)]
 pub(crate) struct ReadBarrier {
     nonce: u64,
-    own_bound: Option<PrecommitBound>,
+    own_bound: Option<Height>,
     has_waiting_reads: bool,
     last_sequence: u64,
     /// Oldest first. An answer also counts for all older barriers, so they finish in this order.
@@ -114,7 +105,7 @@ impl ReadBarrier {
         }
     }
 
-    fn record_answer(&mut self, sender: ValidatorId, sequence: u64, bound: Option<PrecommitBound>) {
+    fn record_answer(&mut self, sender: ValidatorId, sequence: u64, bound: Option<Height>) {
         for barrier in self.barriers.iter_mut().take_while(|barrier| barrier.sequence <= sequence) {
             barrier.answers.insert_answer(sender, bound);
             self.next_evaluation = None;
@@ -122,8 +113,8 @@ impl ReadBarrier {
     }
 
     /// Must end every step, so that no answer omits a precommit that was sent before it.
-    pub fn advance_barriers(&mut self, context: &Context, outbox: &mut Outbox, position: Option<SigningPosition>) {
-        self.own_bound = position.map(|position| extend_bound(self.own_bound, position));
+    pub fn advance_barriers(&mut self, context: &Context, outbox: &mut Outbox, own_bound: Option<Height>) {
+        self.own_bound = own_bound;
         self.finish_barriers(context, outbox);
         if self.has_waiting_reads && outbox.timers.poll_timer(Timer::ReadBarrier, self.next_start_ms) {
             self.start_barrier(context, outbox);
@@ -195,12 +186,7 @@ impl ReadBarrier {
             barrier.repeat_ms = now_ms.saturating_add(MAX_REPEAT_DELAY_MS);
             barrier.was_repeated = true;
         }
-        let deadlines =
-            [READ_FALLBACK_DELAY_MS, READ_TIMEOUT_MS].map(|delay_ms| barrier.start_ms.saturating_add(delay_ms));
-        deadlines
-            .into_iter()
-            .filter(|time_ms| *time_ms > now_ms)
-            .fold(barrier.repeat_ms.max(self.next_repeat_ms), u64::min)
+        barrier.repeat_ms.max(self.next_repeat_ms).min(barrier.start_ms.saturating_add(READ_TIMEOUT_MS))
     }
 }
 
@@ -208,19 +194,17 @@ impl Barrier {
     fn find_result(&self, context: &Context) -> Option<Result<Height, ReadRefusal>> {
         let (membership, height) = (context.get_membership(), context.tip.height);
         let age_ms = context.now.monotonic_ms.saturating_sub(self.start_ms);
-        // L3 and L4.
-        if self.answers.has_supermajority(membership, height)
-            || (age_ms >= READ_FALLBACK_DELAY_MS && self.answers.excludes_every_quorum(membership, height))
-        {
+        // L3.
+        if self.answers.has_supermajority(membership, height) {
             return Some(Ok(height));
         }
         // L6.
         let has_timed_out = age_ms >= READ_TIMEOUT_MS;
         let mut reached: Vec<_> = self.answers.list_responders().collect();
         reached.extend(list_connected(context).filter(|id| !has_timed_out && !self.answers.has_answer(*id)));
-        if !can_exclude_every_quorum(membership, &reached) {
-            let reached_stake = membership.sum_validator_stakes(reached);
-            return Some(Err(ReadRefusal::CutOff { height, reached_stake, total_stake: membership.sum_stake() }));
+        let (reached_stake, total_stake) = (membership.sum_validator_stakes(reached), membership.sum_stake());
+        if !is_supermajority(reached_stake, total_stake) {
+            return Some(Err(ReadRefusal::CutOff { height, reached_stake, total_stake }));
         }
         has_timed_out.then_some(Err(ReadRefusal::Undecided { height }))
     }
@@ -228,17 +212,4 @@ impl Barrier {
 
 fn list_connected(context: &Context) -> impl Iterator<Item = ValidatorId> {
     context.peers.list_validators().map(|(_, id, _)| id)
-}
-
-/// L2. The record keeps only the latest precommit, so earlier rounds are excluded only if this process observed them.
-fn extend_bound(previous: Option<PrecommitBound>, position: SigningPosition) -> PrecommitBound {
-    let observed = previous.filter(|bound| bound.height == position.height).map(|bound| bound.rounds);
-    let may_have_swapped = position.has_pending_swap;
-    let rounds = position.lock_round.map(|last_round| match observed {
-        None => PrecommitRounds { first_round: 0, last_round, may_have_swapped },
-        Some(None) => PrecommitRounds { first_round: last_round, last_round, may_have_swapped },
-        Some(Some(rounds)) if rounds.last_round == last_round => rounds,
-        Some(Some(rounds)) => PrecommitRounds { last_round, may_have_swapped, ..rounds },
-    });
-    PrecommitBound { height: position.height, rounds }
 }

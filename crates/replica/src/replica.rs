@@ -11,7 +11,6 @@ mod swaps;
 
 use std::sync::Arc;
 
-use qledger_signer::State;
 use qledger_types::{Declaration, Message, Operation, Rejoin, Signed};
 
 use crate::block_sync::BlockSync;
@@ -24,7 +23,7 @@ use crate::fork_detector::ForkDetector;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::read_barrier::{ReadBarrier, SigningPosition};
+use crate::read_barrier::ReadBarrier;
 use crate::recovery::Recovery;
 use crate::round_environment::RoundEnvironment;
 use crate::round_trips::{RoundTrips, receive_probe};
@@ -273,15 +272,8 @@ impl Replica {
         if std::mem::replace(&mut self.was_diverged, is_diverged) != is_diverged || has_idle_lane || is_stalled {
             self.outbox.broadcast_message(self.build_status_message());
         }
-        let position =
-            self.signer.get_status().filter(|status| status.state == State::Active).map(|status| SigningPosition {
-                height: status.height,
-                lock_round: status.lock.map(|lock| lock.round),
-                // The tip may have recorded a swap that is still pending at the signer's height.
-                has_pending_swap: status.height != self.context.get_height()
-                    || self.execution.get_own_declaration(&self.context).is_some(),
-            });
-        self.read_barrier.advance_barriers(&self.context, &mut self.outbox, position);
+        let bound = self.signer.get_status().and_then(|status| status.precommit_height);
+        self.read_barrier.advance_barriers(&self.context, &mut self.outbox, bound);
     }
 
     fn advance_execution(&mut self) {

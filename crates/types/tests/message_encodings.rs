@@ -123,7 +123,6 @@ fn list_status_messages() -> Vec<Message> {
         is_abstaining: true,
     });
     let latest_vote = Some(build_vote(Phase::Prevote, Choice::Nil));
-    let rounds = Some(PrecommitRounds { first_round: 3, last_round: ROUND, may_have_swapped: true });
     let certificate = Box::new(build_certificate(Phase::Precommit));
     vec![
         Message::Status(PeerStatus {
@@ -136,11 +135,7 @@ fn list_status_messages() -> Vec<Message> {
         Message::RecoveryQuery { nonce },
         Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote })),
         Message::Read(ReadMessage::Query { nonce: 0x31, sequence: 0x32 }),
-        Message::Read(ReadMessage::Answer {
-            nonce: 0x31,
-            sequence: 0x32,
-            bound: Some(PrecommitBound { height: HEIGHT, rounds }),
-        }),
+        Message::Read(ReadMessage::Answer { nonce: 0x31, sequence: 0x32, bound: Some(HEIGHT) }),
         Message::Chain(ChainMessage::Head { height: HEIGHT, value: VALUE }),
         Message::Chain(ChainMessage::Search { certificate, common_height: 1, conflict_height: 0x20 }),
         Message::RuleSupport(RuleSupport {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qledger_replica::{Effect, Event, NodeState, READ_FALLBACK_DELAY_MS, ReadRefusal};
+use qledger_replica::{Effect, Event, NodeState, ReadRefusal};
 use qledger_types::Height;
 
 use crate::node::NodeIndex;
@@ -14,8 +14,7 @@ const MAX_READ_GAP_MS: u64 = 200;
 
 #[derive(Clone, Copy)]
 struct Read {
-    time_ms: u64,
-    /// The highest height that any node had finalized at `time_ms`.
+    /// The highest height that any node had finalized when the read arrived.
     chain_height: Height,
 }
 
@@ -43,7 +42,7 @@ impl World {
         self.schedule_task(delay_ms, Task::RequestRead);
         let random_node = self.rng.usize(..self.nodes.len());
         for node in 0..self.nodes.len() {
-            let read = Read { time_ms: self.now_ms, chain_height: self.checker.get_tip().height };
+            let read = Read { chain_height: self.checker.get_tip().height };
             let is_required = self.is_healed() && !self.nodes[node].is_byzantine;
             if !self.nodes[node].is_responsive() {
                 continue;
@@ -69,11 +68,9 @@ impl World {
         });
         let (Ok(height), Some(status)) = (result, self.get_status(node)) else { return Ok(()) };
         self.coverage.add_count(Counter::ReadAnsweredDuringHalt, status.state == NodeState::Halted);
-        // L4 relies on truthful answers, and L3 on under a third of Byzantine stake.
-        let may_have_fallen_back = self.now_ms >= read.time_ms + READ_FALLBACK_DELAY_MS;
+        // P3, like P1, assumes under a third of Byzantine stake.
         let membership = &self.checker.get_tip_at(height).registry.membership;
-        let is_promised = self.scenario.byzantine.is_empty()
-            || (!may_have_fallen_back && is_under_one_third(membership, |id| self.scenario.byzantine.contains(&id)));
+        let is_promised = is_under_one_third(membership, |id| self.scenario.byzantine.contains(&id));
         require!(
             height >= read.chain_height || !is_promised,
             "P3: node {node} answered a read at height {height}, but {} was final before it arrived",

@@ -75,6 +75,8 @@ pub async fn get_evidence(
 ) -> ApiResult<Json<EvidenceList>> {
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     let status = context.node.get_replica_status();
+    // Evidence stops being pending when the replica finalizes its block, which the ledger publishes later.
+    context.require_height(&ledger, status.as_ref().map_or(0, |status| status.finalized_height)).await?;
     let height = ledger.get_height();
     let build_entry = |recorded_height, evidence: Evidence| EvidenceEntry {
         offender: evidence.get_offender(),

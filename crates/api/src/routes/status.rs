@@ -1,6 +1,7 @@
 //! The node's own state. These endpoints also answer while it syncs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -9,6 +10,7 @@ use axum::response::IntoResponse;
 use qledger_replica::{NodeState, ReplicaStatus};
 use qledger_schema::{Amount, ErrorCode, ExecutorView, HaltReport, Health, Status};
 use qledger_types::{ChainTip, Height, ImplementationId};
+use tokio::time::{Instant, sleep};
 
 use crate::assessment::{Assessment, assess_node};
 use crate::context::Context;
@@ -17,18 +19,31 @@ use crate::extract::{Query, ReadQuery};
 use crate::halt::build_halt_report;
 use crate::member::Resources;
 
+/// The replica's status, the certified state and the durable tip reach each height within milliseconds of each other.
+const ALIGNMENT_TIMEOUT: Duration = Duration::from_millis(250);
+const ALIGNMENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
 struct Snapshot {
     /// `Syncing` whenever reads are refused, whatever the replica says.
     state: NodeState,
     tip: Arc<ChainTip>,
+    /// At `tip`. `None` under rule version 1, and while the next block is being synced.
+    supply: Option<u64>,
+    /// Whether the replica and the certified state are at `tip`.
+    is_aligned: bool,
     replica: Option<Arc<ReplicaStatus>>,
     /// `Some` if `replica` is.
     assessment: Option<Assessment>,
 }
 
 fn take_snapshot(context: &Context) -> Snapshot {
+    let ledger = context.node.get_ledger();
+    let tip = ledger.as_ref().map(|ledger| Arc::clone(&ledger.get_head().tip));
+    let is_tip_height = |height| tip.as_ref().is_some_and(|tip| tip.height == height);
+    let summary = ledger.map(|ledger| ledger.get_state().get_summary()).filter(|summary| is_tip_height(summary.height));
+    let supply = summary.and_then(|summary| Some(summary.auxiliary?.supply));
     let replica = context.node.get_replica_status();
-    let tip = context.node.get_ledger().map(|ledger| Arc::clone(&ledger.get_head().tip));
+    let is_aligned = summary.is_some() && replica.as_ref().is_some_and(|status| is_tip_height(status.finalized_height));
     let ready_replica = replica.as_ref().filter(|status| {
         status.fork_height.is_some()
             || context.get_caught_up_height(status).zip(tip.as_ref()).is_some_and(|(height, tip)| tip.height >= height)
@@ -38,13 +53,23 @@ fn take_snapshot(context: &Context) -> Snapshot {
     let assessment = replica.as_ref().map(|status| assess_node(status, context.node.get_status_age(), &tip));
     let state = assessment.as_ref().map(|assessment| assessment.state);
     let state = state.filter(|_| is_ready).unwrap_or(NodeState::Syncing);
-    Snapshot { state, tip, replica, assessment }
+    Snapshot { state, tip, supply, is_aligned, replica, assessment }
 }
 
+/// Waits until the round, the votes and the supply belong to the reported height. A node that syncs or has a slow disk
+/// must still explain itself, so the wait is bounded.
 async fn wait_for_snapshot(context: &Context, min_height: Height) -> ApiResult<Snapshot> {
     context.check_min_height(min_height).await?;
-    // A state sync may have closed the ledger since that check.
-    Some(take_snapshot(context)).filter(|snapshot| snapshot.tip.height >= min_height).ok_or_else(ApiError::from_syncing)
+    let (deadline, mut snapshot) = (Instant::now() + ALIGNMENT_TIMEOUT, take_snapshot(context));
+    while !snapshot.is_aligned
+        && !matches!(snapshot.state, NodeState::Syncing | NodeState::Stalled)
+        && Instant::now() < deadline
+    {
+        sleep(ALIGNMENT_POLL_INTERVAL).await;
+        snapshot = take_snapshot(context);
+    }
+    // A state sync may have closed the ledger since the check of `min_height`.
+    Some(snapshot).filter(|snapshot| snapshot.tip.height >= min_height).ok_or_else(ApiError::from_syncing)
 }
 
 /// Get the node's status
@@ -54,7 +79,7 @@ pub async fn get_status(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<Status>> {
-    let Snapshot { state, tip, replica, assessment } =
+    let Snapshot { state, tip, supply, replica, assessment, .. } =
         wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
     let (replica, assessment) = (replica.as_deref(), assessment.as_ref());
     let rule_version = tip.registry.membership.get_rule_version();
@@ -78,18 +103,12 @@ pub async fn get_status(
         state_root: tip.result.state_root,
         block_time_ms: tip.time_ms,
         network_height: replica.map_or(sync_height, |status| status.network_height).max(tip.height),
-        round: replica.map_or(0, |status| status.round),
+        round: replica.filter(|status| status.finalized_height == tip.height).map_or(0, |status| status.round),
         finality_age_ms: assessment.map_or(0, |assessment| assessment.finality_age_ms),
         finality_latency_ms: assessment
             .and_then(|assessment| Some(assessment.finality_latency_ms?.max(0).unsigned_abs())),
         rule_version,
-        supply: context
-            .node
-            .get_ledger()
-            .map(|ledger| (ledger.get_state().get_summary(), ledger.get_height()))
-            // The state is one height ahead while a block is being synced.
-            .and_then(|(summary, durable_height)| summary.auxiliary.filter(|_| summary.height <= durable_height))
-            .map(|auxiliary| Amount(auxiliary.supply)),
+        supply: supply.map(Amount),
         is_isolated: assessment.is_some_and(|assessment| assessment.is_isolated),
         is_voting: assessment.is_some_and(|assessment| assessment.is_voting),
         pending_count: assessment.map_or(0, |assessment| assessment.pending_count),
@@ -115,7 +134,7 @@ pub async fn get_halt(
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<HaltReport>> {
-    let Snapshot { state, tip, replica, assessment } =
+    let Snapshot { state, tip, replica, assessment, .. } =
         wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
     let (mut replica, assessment) = replica
         .zip(assessment)
@@ -159,7 +178,7 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
 
 /// Check that the node should get member traffic
 ///
-/// It fails while the node syncs, is stalled or is partitioned. A halted or diverged node still serves reads and takes submissions.
+/// It fails while the node syncs, is stalled or is isolated. A halted or diverged node still serves reads and takes submissions.
 #[utoipa::path(get, path = "/health/ready", security(()),
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
@@ -179,6 +198,13 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
         {
             Err(ApiError::new(ErrorCode::Syncing, format!("the validator does not vote yet, at height {height}")))
         }
-        health => context.confirm_read_height().await.map(|_| Json(health)),
+        Health { height, .. }
+            if take_snapshot(&context).assessment.is_some_and(|assessment| assessment.is_isolated) =>
+        {
+            let message =
+                format!("the node is cut off at height {height}: it gets no blocks and reaches too few validators");
+            Err(ApiError::new(ErrorCode::Partitioned, message))
+        }
+        health => Ok(Json(health)),
     }
 }

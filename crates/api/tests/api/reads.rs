@@ -71,8 +71,7 @@ async fn only_ledger_reads_without_min_height_wait_for_the_barrier() {
             assert_eq!(build_request(&format!("{path}?min_height=0")).send().await.unwrap().status(), 200, "{path}");
         }
     }
-    assert_eq!(read_error(build_request("/health/ready")).await.1.code, ErrorCode::Partitioned);
-    for path in ["/v1/status", "/v1/halt", "/v1/genesis", "/metrics", "/health/live"] {
+    for path in ["/v1/status", "/v1/halt", "/v1/genesis", "/metrics", "/health/live", "/health/ready"] {
         assert_eq!(build_request(path).send().await.unwrap().status(), 200, "{path}");
     }
     node.submit_batch(&api, &[node.sign_transfer(1, 2, 3)], Duration::ZERO).await;
@@ -187,4 +186,31 @@ async fn validator_is_ready_only_once_it_votes_except_in_a_halt() {
     assert_eq!(get_code(api.get_bytes("/health/ready").await), ErrorCode::Syncing);
     node.update_status(|status| status.state = NodeState::Halted);
     api.get_bytes("/health/ready").await.unwrap();
+}
+
+#[tokio::test]
+async fn halted_node_is_ready_unless_it_is_isolated() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    *node.barrier_result.lock() = Err("62% of the stake is down".into());
+    node.update_status(|status| {
+        (status.state, status.validator, status.connected_validators) = (NodeState::Halted, Some(3), vec![1, 2]);
+    });
+    api.get_bytes("/health/ready").await.unwrap();
+    node.update_status(|status| status.connected_validators = vec![2]);
+    assert_eq!(get_code(api.get_bytes("/health/ready").await), ErrorCode::Partitioned);
+}
+
+#[tokio::test]
+async fn new_client_reads_the_membership_for_a_swap_without_the_barrier() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    *node.barrier_result.lock() = Err("62% of the stake is down".into());
+    for _ in 0..2 {
+        let client = node.build_client(&[&api], LONG_WAIT);
+        for _ in 0..2 {
+            assert_eq!(*client.get_recent_membership().await.unwrap(), node.genesis.build_membership());
+        }
+        node.finalize_empty_blocks(1).await;
+    }
 }

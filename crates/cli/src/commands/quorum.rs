@@ -118,7 +118,7 @@ fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<BTreeSet
     }
     let client = network.build_client(TIMEOUT)?;
     run_async(async {
-        let membership = Membership::clone(&*client.get_membership().await?);
+        let membership = Membership::clone(&*client.get_recent_membership().await?);
         let voters = list_voters(&membership, client.get_halt_report().await?);
         Ok((membership, Some(voters)))
     })

@@ -44,7 +44,7 @@ async fn another_wire_version_gets_a_reply_and_no_session() {
     let (network, key) = start_arbiter(5000);
     let hello = b"QLNW\x01\0";
     let error = wire::read_hello(&mut hello.as_slice(), CHAIN_ID).await.unwrap_err();
-    assert_eq!(error.to_string(), "peer uses wire version 1, expected 2");
+    assert_eq!(error.to_string(), "peer uses wire version 1, expected 3");
     assert_closed(send_hello(&network, LOCALHOST, &Tls::new(Arc::new(key.clone())).unwrap(), hello).await.unwrap().0)
         .await;
     assert_eq!(network.get_statistics().established_connections, 0);

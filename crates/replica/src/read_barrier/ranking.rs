@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{PrecommitBound, ValidatorId};
+use qledger_types::{Height, ValidatorId};
 
 use super::answers::confirms_height;
 use super::list_connected;
@@ -29,13 +29,7 @@ impl PeerRanking {
         self.0.entry(peer).or_default().unanswered.get_or_insert((sequence, now_ms));
     }
 
-    pub fn record_answer(
-        &mut self,
-        context: &Context,
-        peer: ValidatorId,
-        sequence: u64,
-        bound: Option<PrecommitBound>,
-    ) {
+    pub fn record_answer(&mut self, context: &Context, peer: ValidatorId, sequence: u64, bound: Option<Height>) {
         let record = self.0.entry(peer).or_default();
         if let Some((_, query_ms)) = record.unanswered.take_if(|(oldest, _)| *oldest <= sequence) {
             record.round_trip_ms = context.now.monotonic_ms.saturating_sub(query_ms);

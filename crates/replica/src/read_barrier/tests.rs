@@ -8,20 +8,15 @@ use crate::test_context::{build_context, collect_effects};
 
 const NONCE: u64 = 9;
 const OBSERVER: ValidatorId = 1000;
-const NO_PRECOMMIT: Option<PrecommitBound> = Some(PrecommitBound { height: 1, rounds: None });
+const NO_PRECOMMIT: Option<Height> = Some(0);
 const UNDECIDED: Result<Height, ReadRefusal> = Err(ReadRefusal::Undecided { height: 0 });
-
-fn build_precommit(height: Height, round: Round) -> Option<PrecommitBound> {
-    let rounds = PrecommitRounds { first_round: round, last_round: round, may_have_swapped: false };
-    Some(PrecommitBound { height, rounds: Some(rounds) })
-}
 
 /// One barrier component whose peers answer after `round_trips_ms`, with `bounds`.
 struct Fixture {
     context: Context,
     component: ReadBarrier,
     round_trips_ms: Vec<u64>,
-    bounds: Vec<Option<PrecommitBound>>,
+    bounds: Vec<Option<Height>>,
     deliveries: BTreeMap<u64, Vec<(PublicKey, ReadMessage)>>,
     start_times_ms: Vec<u64>,
     results: Vec<(u64, Result<Height, ReadRefusal>)>,
@@ -52,12 +47,11 @@ impl Fixture {
 
     fn run_millisecond(&mut self) {
         let (context, now_ms) = (&self.context, self.context.now.monotonic_ms);
-        let position = SigningPosition { height: context.get_height(), lock_round: None, has_pending_swap: false };
         let effects = collect_effects(context, |outbox| {
             for (peer, message) in self.deliveries.remove(&now_ms).unwrap_or_default() {
                 self.component.receive_message(context, outbox, peer, message);
             }
-            self.component.advance_barriers(context, outbox, Some(position));
+            self.component.advance_barriers(context, outbox, Some(context.tip.height));
         });
         for effect in effects {
             match effect {
@@ -122,7 +116,7 @@ fn disconnected_node_refuses_at_once() {
 #[test]
 fn denied_precommit_does_not_hide_a_block_that_is_about_to_arrive() {
     let mut fixture = Fixture::new(&DEFAULT_STAKES, 3);
-    fixture.bounds[..2].fill(build_precommit(1, 0));
+    fixture.bounds[..2].fill(Some(1));
     fixture.component.request_barrier();
     fixture.advance_time(300);
     Arc::make_mut(&mut fixture.context.tip).height = 1;
@@ -133,13 +127,13 @@ fn denied_precommit_does_not_hide_a_block_that_is_about_to_arrive() {
 /// Validators 1 and 2 deny their precommits for height 1. Validator 0 has precommitted it, has finalized it, or recovers.
 #[test]
 fn denied_precommit_does_not_hide_the_block_that_ends_a_halt() {
-    for honest_bound in [build_precommit(1, 5), Some(PrecommitBound { height: 2, rounds: None }), None] {
+    for honest_bound in [Some(1), Some(2), None] {
         for own_id in [3, OBSERVER] {
             let mut fixture = Fixture::new(&DEFAULT_STAKES, own_id);
             fixture.advance_time(fixture.context.get_halt_age_ms());
             fixture.bounds[0] = honest_bound;
             fixture.component.request_barrier();
-            fixture.advance_time(READ_FALLBACK_DELAY_MS - 1);
+            fixture.advance_time(READ_TIMEOUT_MS - 1);
             Arc::make_mut(&mut fixture.context.tip).height = 1;
             fixture.advance_time(2);
             let results = Vec::from_iter(fixture.results.iter().map(|(_, result)| *result));
@@ -151,8 +145,8 @@ fn denied_precommit_does_not_hide_the_block_that_ends_a_halt() {
 #[test]
 fn liars_and_dead_peers_delay_only_the_first_barrier() {
     let mut fixture = Fixture::with_equal_stakes(16);
-    fixture.bounds[1] = build_precommit(u64::MAX, 0);
-    fixture.bounds[2] = build_precommit(1, 0);
+    fixture.bounds[1] = Some(Height::MAX);
+    fixture.bounds[2] = Some(1);
     fixture.bounds[3] = None;
     fixture.silence_peer(4);
     assert_eq!(fixture.run_barrier(), (22, Ok(0)));
@@ -161,65 +155,38 @@ fn liars_and_dead_peers_delay_only_the_first_barrier() {
     }
 }
 
+/// Validator 1 may vote with the other side, and deny it.
 #[test]
-fn minority_that_every_quorum_needs_answers_during_a_halt() {
-    let mut fixture = Fixture::new(&DEFAULT_STAKES, 3);
-    fixture.context.peers.disconnect_peer(&fixture.context.get_key(0));
-    assert_eq!(fixture.run_barrier(), (READ_FALLBACK_DELAY_MS, Ok(0)));
-    fixture.advance_time(fixture.context.get_halt_age_ms());
-    assert_eq!(fixture.run_barrier(), (READ_FALLBACK_DELAY_MS, Ok(0)));
-}
-
-/// Validators 1 and 2 deny their precommits for height 1, and validator 0 is disconnected, as after its key rotation.
-#[test]
-fn disconnected_voter_does_not_hide_the_block_that_ends_a_halt() {
-    let mut fixture = Fixture::new(&DEFAULT_STAKES, 3);
-    fixture.advance_time(fixture.context.get_halt_age_ms());
-    fixture.context.peers.disconnect_peer(&fixture.context.get_key(0));
-    fixture.component.request_barrier();
-    fixture.advance_time(200);
-    Arc::make_mut(&mut fixture.context.tip).height = 1;
-    fixture.advance_time(READ_FALLBACK_DELAY_MS);
-    assert_eq!(Vec::from_iter(fixture.results.iter().map(|(_, result)| *result)), [Ok(1)]);
-}
-
-/// Validators 0 and 1 are all of two implementations, but the others can swap to those.
-#[test]
-fn two_small_implementations_do_not_exclude_a_quorum_with_swaps() {
-    let mut fixture = Fixture::new(&[(2, 5), (3, 5), (0, 30), (0, 30), (1, 30)], 0);
-    (2..5).for_each(|id| fixture.silence_peer(id));
-    assert!(matches!(fixture.run_barrier().1, Err(ReadRefusal::CutOff { reached_stake: 10, .. })));
-}
-
-#[test]
-fn precommits_block_reads_only_if_one_round_may_have_a_quorum() {
-    for (rounds, expected) in [([3, 3, 5], Ok(0)), ([3, 4, 5], Ok(0)), ([3, 3, 3], UNDECIDED)] {
-        let mut fixture = Fixture::new(&DEFAULT_STAKES, 3);
-        fixture.bounds[..3].copy_from_slice(&rounds.map(|round| build_precommit(1, round)));
-        assert_eq!(fixture.run_barrier().1, expected, "{rounds:?}");
+fn no_minority_confirms_a_read() {
+    let stakes = [(0, 30), (3, 4), (0, 32), (1, 20), (2, 11), (3, 3)];
+    for (first_absent_id, reached_stake) in [(2 as ValidatorId, 34), (3, 66)] {
+        let refusal = ReadRefusal::CutOff { height: 0, reached_stake, total_stake: 100 };
+        let (mut silent, mut disconnected) = (Fixture::new(&stakes, 0), Fixture::new(&stakes, 0));
+        for id in first_absent_id..6 {
+            silent.silence_peer(id.into());
+            disconnected.context.peers.disconnect_peer(&disconnected.context.get_key(id));
+        }
+        assert_eq!(silent.run_barrier(), (READ_TIMEOUT_MS, Err(refusal)));
+        assert_eq!(disconnected.run_barrier(), (0, Err(refusal)));
+        assert!(refusal.to_string().contains("its height 0"));
     }
 }
 
 #[test]
-fn silent_validator_may_have_completed_a_quorum() {
+fn supermajority_confirms_reads_in_one_round_trip_during_a_halt() {
     let mut fixture = Fixture::new(&DEFAULT_STAKES, 3);
-    fixture.bounds[..2].fill(build_precommit(1, 3));
-    assert_eq!(fixture.run_barrier().1, Ok(0));
-    fixture.silence_peer(2);
-    assert_eq!(fixture.run_barrier(), (READ_TIMEOUT_MS, UNDECIDED));
+    [1, 2].into_iter().for_each(|id| fixture.context.peers.disconnect_peer(&fixture.context.get_key(id)));
+    fixture.advance_time(fixture.context.get_halt_age_ms());
+    assert_eq!(fixture.run_barrier(), (2, Ok(0)));
 }
 
 #[test]
-fn bound_covers_every_round_that_this_process_did_not_observe() {
-    let observe_locks = |lock_rounds: &[Option<Round>]| {
-        let extend = |bound, &lock_round| {
-            Some(extend_bound(bound, SigningPosition { height: 1, lock_round, has_pending_swap: false }))
-        };
-        lock_rounds.iter().fold(None, extend)?.rounds.map(|rounds| rounds.first_round..=rounds.last_round)
-    };
-    assert_eq!(observe_locks(&[None]), None);
-    assert_eq!(observe_locks(&[None, Some(3), Some(3), Some(5)]), Some(3..=5));
-    assert_eq!(observe_locks(&[Some(3), Some(5)]), Some(0..=5));
+fn precommits_block_reads_only_from_a_third_of_the_stake() {
+    let mut fixture = Fixture::with_equal_stakes(12);
+    fixture.bounds[1..4].fill(Some(1));
+    assert_eq!(fixture.run_barrier().1, Ok(0));
+    fixture.bounds[4] = Some(1);
+    assert_eq!(fixture.run_barrier(), (READ_TIMEOUT_MS, UNDECIDED));
 }
 
 /// Four regions of 80 validators, with a read in every millisecond.
@@ -227,7 +194,7 @@ fn bound_covers_every_round_that_this_process_did_not_observe() {
 fn continuous_reads_among_320_validators_stay_within_the_query_budget() {
     let mut fixture = Fixture::with_equal_stakes(320);
     fixture.round_trips_ms = (0..320).map(|id| [1, 80, 60, 20][id / 80]).collect();
-    fixture.bounds[1] = build_precommit(u64::MAX, 0);
+    fixture.bounds[1] = Some(Height::MAX);
     fixture.silence_peer(2);
     (0..3).for_each(|_| assert_eq!(fixture.run_barrier().1, Ok(0)));
     fixture.query_counts.fill(0);

@@ -30,11 +30,7 @@ impl Interceptor for SplitBrain {
             Effect::Send { peer, message } if !self.majority_peers.contains(&peer) => {
                 let Message::Read(ReadMessage::Answer { nonce, sequence, .. }) = message else { return Vec::new() };
                 eprintln!("{PRECOMMITS_DENIED_MESSAGE}");
-                let answer = ReadMessage::Answer {
-                    nonce,
-                    sequence,
-                    bound: Some(qledger_types::PrecommitBound { height: 1, rounds: None }),
-                };
+                let answer = ReadMessage::Answer { nonce, sequence, bound: Some(0) };
                 vec![Effect::Send { peer, message: Message::Read(answer) }]
             }
             effect => vec![effect],

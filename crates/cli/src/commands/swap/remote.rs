@@ -27,7 +27,7 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     ensure!(key.is_some() || presigned.is_some(), "--operator-key or --declaration is required");
 
     // In this order, a swap that is recorded between the two requests is in both answers.
-    let (report, recorded) = (client.get_halt_report().await?, client.get_membership().await?);
+    let (report, recorded) = (client.get_halt_report().await?, client.get_recent_membership().await?);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
     let pending = report.declarations.iter().map(|declaration| (declaration.validator, declaration.implementation));
     let current = apply_targets(&recorded, &pending.collect());
@@ -83,7 +83,7 @@ async fn send_until_confirmed(
             last_error = client.submit_declaration(declaration).await.err().or(last_error);
         }
         tokio::time::sleep(RESEND_INTERVAL).await;
-        let (report, recorded) = (client.get_halt_report().await?, client.get_membership().await?);
+        let (report, recorded) = (client.get_halt_report().await?, client.get_recent_membership().await?);
         unconfirmed.retain(|declaration| {
             let is_recorded = recorded.get_active(declaration.validator).is_some_and(|member| {
                 member.declaration_sequence >= declaration.sequence
