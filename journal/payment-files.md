@@ -34,7 +34,8 @@ looks new, so the batch id has to be bound to its rows. These options were also 
 | Two cancels, for the id and for the digest | They are not atomic, and each adds a statement entry |
 | **A transfer to oneself, with the digest as its amount** | The new file shares no row and none of the 16 lowest senders with the first. It is then a different batch |
 
-The marker is rejected, so it changes no account, and it costs one block. One for every sender would exhaust the budget for rejections.
+That marker was rejected, so one for every sender would have exhausted the budget for rejections. It is now a settled cancel
+([creation-time.md](creation-time.md)).
 
 Skipping the rows' lookups when no marker exists would halve a new batch's requests. It pays twice for a file that has lost its 16
 lowest senders, so it was not built. A copy must also look up the successor of each rejected row, or it reports a retried row as unpaid.

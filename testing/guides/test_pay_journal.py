@@ -7,8 +7,6 @@ import re
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from devnet_process import find_program, require_program, run_devnet
 
 CALL_PATTERN = re.compile(r"^\d+ +(\w+)\(\d+<([^>]*)>(.*)", re.MULTILINE)
@@ -24,13 +22,12 @@ def classify_call(name: str, path: str, arguments: str, journal_path: Path) -> s
     return "send" if "POST /v1/transactions" in arguments else None
 
 
-@pytest.mark.parametrize(("rule_version", "entry_count"), [(1, 2), (2, 3)])
-def test_journal_is_synced_before_sending(tmp_path: Path, rule_version: int, entry_count: int) -> None:
+def test_journal_is_synced_before_sending(tmp_path: Path) -> None:
     require_program("strace")
     payment_path, trace_path = tmp_path.resolve() / "batch.csv", tmp_path / "calls.txt"
     payment_path.write_text("from,to,amount\n1,2,10\n3,4,20\n")
     calls = "trace=pwrite64,write,writev,sendto,sendmsg,fsync,fdatasync"
-    devnet_options = ["--block-interval-ms=200", f"--rule-version={rule_version}"]
+    devnet_options = ["--block-interval-ms=200"]
     with run_devnet(tmp_path / "devnet", *devnet_options, account_count=10) as devnet:
         pay_options = ["--batch-id=b", "--total=30", f"--devnet={devnet.directory}"]
         pay_command = [str(find_program("qledger")), "pay", str(payment_path), *pay_options]
@@ -41,4 +38,4 @@ def test_journal_is_synced_before_sending(tmp_path: Path, rule_version: int, ent
     events = [classify_call(name, path, arguments, journal_path) for name, path, arguments in traced_calls]
     creation_events = ["write header", "sync", "sync directory"]
     append_events = ["write frame", "sync", "write header", "sync"]
-    assert [event for event in events[: events.index("send")] if event] == creation_events + append_events * entry_count
+    assert [event for event in events[: events.index("send")] if event] == creation_events + append_events * 3

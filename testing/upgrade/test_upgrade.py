@@ -76,12 +76,14 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         url = json.loads((tmp_path / "devnet/devnet.json").read_text())["nodes"][0]["api"]
         assert "balance 1000000500" in require_success(tmp_path, "balance 2")
         key = SigningKey.generate()
-        require_success(tmp_path, f"account open --from 0 --amount 50 --new-key {bytes(key.verify_key).hex()}")
+        open_command = f"account open --from 0 --amount 50 --new-key {bytes(key.verify_key).hex()}"
+        assert "qledger upgrade" in run_qledger(tmp_path, open_command).stderr
         assert "runs rule version 1" in require_success(tmp_path, "membership list")
 
         # It is refused until every executor has imported the state.
         wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
         assert "runs rule version 2" in require_success(tmp_path, "membership list")
+        require_success(tmp_path, open_command)
 
         chain_id, height = (
             httpx.get(f"{url}/v1/genesis").json()["chain_id"],

@@ -129,6 +129,18 @@ impl VerifiedChain {
         self.transitions.last().map_or(&self.genesis_membership, |(_, membership)| membership)
     }
 
+    /// The last height and the membership of each ended epoch, in order.
+    pub fn list_epoch_ends(&self) -> impl Iterator<Item = (Height, &Arc<Membership>)> {
+        let later_memberships = self.transitions.iter().map(|(_, membership)| membership);
+        let heights = self.transitions.iter().map(|(certified, _)| certified.header.height);
+        heights.zip(std::iter::once(&self.genesis_membership).chain(later_memberships))
+    }
+
+    /// The highest cached header whose time is at most `time_ms`.
+    pub fn find_header_at(&self, time_ms: u64) -> Option<VerifiedHeader> {
+        self.headers.values().rev().chain([&self.genesis_header]).find(|header| header.time_ms <= time_ms).copied()
+    }
+
     /// The highest verified header.
     pub fn get_head(&self) -> VerifiedHeader {
         self.headers.last_key_value().map_or(self.genesis_header, |(_, header)| *header)

@@ -24,6 +24,7 @@ pub struct Client {
     pub(crate) state: Arc<ChainState>,
     pub(crate) last_survey: Arc<OnceCell<Mutex<Instant>>>,
     pub(crate) receipt_cache: Arc<crate::fetch::ReceiptCache>,
+    pub(crate) sent_payment_cache: Arc<crate::sent_payments::SentPaymentCache>,
 }
 
 impl Client {
@@ -37,6 +38,7 @@ impl Client {
             state: Arc::new(state),
             last_survey: Arc::default(),
             receipt_cache: Arc::default(),
+            sent_payment_cache: Arc::default(),
         })
     }
 

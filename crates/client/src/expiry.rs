@@ -1,42 +1,39 @@
-//! Proves that a transaction expired, from the receipts of every block that could have executed it.
+//! Proves from the sender's statement that expired bytes never settled (K19).
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use qledger_schema::ReceiptView;
-use qledger_types::{TransactionBody, TransactionId};
+use qledger_types::{AccountId, TransactionBody, TransactionId};
 
-use crate::{Client, ClientError, Payment, TransactionOutcome};
+use crate::{Client, ClientError, Payment, SentPayments, TransactionOutcome};
 
 impl Client {
-    /// Returns the outcome of each of `bodies`, whose expiry heights must be finalized. The timeout
-    /// applies to each block.
-    pub(crate) async fn scan_lifetimes(
+    /// Returns the outcome of each of `bodies`, whose expiry heights must be verified.
+    pub(crate) async fn decide_expired_bodies(
         &self,
         bodies: &[TransactionBody],
     ) -> Result<HashMap<TransactionId, TransactionOutcome>, ClientError> {
-        let ids = bodies.iter().map(|body| body.compute_id(&self.get_chain_id()));
-        let mut outcomes: HashMap<_, _> = ids.map(|id| (id, TransactionOutcome::Expired)).collect();
-        let lifetimes: HashSet<_> = bodies.iter().map(TransactionBody::list_heights).collect();
-        let heights: BTreeSet<_> = lifetimes.into_iter().flatten().collect();
-        let (unique_ids, payments): (Vec<_>, Vec<_>) = (bodies.iter())
-            .filter_map(|body| Some((body.compute_id(&self.get_chain_id()), Payment::from_body(body)?)))
-            .unzip();
-        let payment_ids: HashSet<_> = payments.iter().map(|payment| payment.id).collect();
-        let mut results = HashMap::new();
-        // In descending order each header is verified by its child's hash, without signature checks.
-        for height in heights.into_iter().rev() {
-            for (index, receipt) in (0..).zip(self.share_block_receipts(height).await?.iter()) {
-                if let Some(outcome) = outcomes.get_mut(&receipt.id) {
-                    *outcome = TransactionOutcome::Executed(ReceiptView::new(height, index, receipt));
-                }
-                if let Some(id) = receipt.get_decided_payment().filter(|id| payment_ids.contains(id)) {
-                    results.insert(id, ReceiptView::new(height, index, receipt));
-                }
-            }
+        let (height, mut outcomes) = (self.state.get_head().height, HashMap::new());
+        let mut bodies_by_sender = BTreeMap::<AccountId, HashMap<TransactionId, TransactionBody>>::new();
+        for body in bodies {
+            bodies_by_sender.entry(body.from.get()).or_default().insert(body.compute_id(&self.get_chain_id()), *body);
         }
-        // Other bytes may have paid the same reference.
-        let payment_outcomes = self.compare_results(&payments, &results, HashMap::new()).await?;
-        outcomes.extend(unique_ids.into_iter().zip(payment_outcomes).filter_map(|(id, outcome)| Some((id, outcome?))));
+        for (sender, bodies) in bodies_by_sender {
+            outcomes.extend(bodies.keys().map(|id| (*id, TransactionOutcome::Expired)));
+            let after_height = bodies.values().map(|body| body.list_heights().start() - 1).fold(height, u64::min);
+            let (unique_ids, payments): (Vec<_>, Vec<_>) =
+                bodies.iter().filter_map(|(id, body)| Some((*id, Payment::from_body(body)?))).unzip();
+            let list_results = |sent: &SentPayments| {
+                let receipts = sent.list_receipts().filter(|receipt| bodies.contains_key(&receipt.id));
+                outcomes.extend(receipts.map(|receipt| (receipt.id, TransactionOutcome::Executed(receipt))));
+                let find_result = |payment: &Payment| Some((payment.id, sent.find_receipt(&payment.id.reference)?));
+                payments.iter().filter_map(find_result).collect()
+            };
+            // Other bytes may have paid the same reference.
+            let results = self.read_sent_payments(sender, after_height, height, list_results).await?;
+            let payment_outcomes = self.compare_results(&payments, &results, bodies).await?;
+            let pairs = unique_ids.into_iter().zip(payment_outcomes);
+            outcomes.extend(pairs.filter_map(|(id, outcome)| Some((id, outcome?))));
+        }
         Ok(outcomes)
     }
 }

@@ -10,7 +10,7 @@ use qledger_types::{
 use crate::payment::build_config_error;
 use crate::payment_lookup::is_retry;
 use crate::submit::ExpiryPolicy;
-use crate::{Client, ClientError, KeySource, Payment, TransactionOutcome};
+use crate::{CheckOptions, Client, ClientError, KeySource, Payment, TransactionOutcome};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Leg {
@@ -29,6 +29,8 @@ pub struct Group {
     pub deadline_ms: u64,
     /// See [`Payment::unused_through`].
     pub unused_through: Option<Height>,
+    /// See [`Payment::created_at_ms`].
+    pub created_at_ms: Option<u64>,
 }
 
 pub enum PreparedGroup {
@@ -39,13 +41,13 @@ pub enum PreparedGroup {
 }
 
 impl Group {
-    /// A sender must check bodies that another built before it signs any. Their deadlines are not checked.
-    /// `unused_through` must be its own knowledge, as from [`Client::find_payment`]: a later height could pay twice.
+    /// [`Client::check_group`] for a sender without a node. `unused_through` must be its own knowledge, as from
+    /// [`Client::find_payment`] for each account that it signs for: a later height could pay twice.
     pub fn check_bodies(&self, bodies: &[TransactionBody]) -> Result<(), ClientError> {
         check_group(bodies.iter()).map_err(build_config_error)?;
         let payments = self.list_payments().map_err(build_config_error)?;
         let known_height = self.unused_through.ok_or_else(|| build_config_error("unused_through is not set"))?;
-        let signed_height = bodies.iter().map(|body| body.list_heights().start() - 1).max().unwrap_or(0);
+        let signed_height = get_signed_height(bodies);
         if signed_height > known_height {
             return Err(ClientError::Config(format!(
                 "a leg has unused_through {signed_height}, but the reference is known to be unused only through height \
@@ -78,14 +80,50 @@ impl Group {
                 count => Hash::from_parts(HashTag::LegReference, &[&self.reference.0, &count.to_le_bytes()]).into(),
             };
             let action = Action::Leg { to, amount, leg_index, leg_count, group_hash: GroupHash::ZERO };
-            let Self { deadline_ms, unused_through, .. } = *self;
-            Payment { deadline_ms, unused_through, ..Payment::new(from, reference, action) }
+            let Self { deadline_ms, unused_through, created_at_ms, .. } = *self;
+            Payment { deadline_ms, unused_through, created_at_ms, ..Payment::new(from, reference, action) }
         };
         Ok((0..).zip(&self.legs).map(build_payment).collect())
     }
 }
 
+/// The same legs with twice the lifetime, or `None` if that cannot grow. A lifetime counts blocks, so a shorter block
+/// interval ends it sooner. The payment ids and `unused_through` stay, so at most one of the two groups settles (K21).
+pub fn extend_group(bodies: &[TransactionBody]) -> Option<Vec<TransactionBody>> {
+    let build_transfer = |body: &TransactionBody| {
+        let Payment { id, action, unused_through, .. } = Payment::from_body(body)?;
+        let action = Action::Transfer { to: action.get_to()?, amount: body.amount.get() };
+        let transfer =
+            TransactionBody::new_unique(id, body.key, action, unused_through?, body.lifetime.get().saturating_mul(2));
+        Some(TransactionBody { deadline_ms: body.deadline_ms, ..transfer })
+    };
+    let transfers: Vec<_> = bodies.iter().map(build_transfer).collect::<Option<_>>()?;
+    build_group(&transfers).ok().filter(|extended| extended != bodies)
+}
+
+/// The highest `unused_through` of `bodies`.
+fn get_signed_height(bodies: &[TransactionBody]) -> Height {
+    bodies.iter().map(|body| body.list_heights().start() - 1).max().unwrap_or(0)
+}
+
 impl Client {
+    /// A sender must check bodies that another built before it signs any. Fails unless they are the legs of `group`,
+    /// and no sender has used its reference. Their deadlines are not checked.
+    pub async fn check_group(&self, group: &Group, bodies: &[TransactionBody]) -> Result<(), ClientError> {
+        let mut payments = group.list_payments().map_err(build_config_error)?;
+        // The preparer may have verified a later height than this client.
+        self.get_signing_height().await?;
+        let options = CheckOptions { lookup_through: Some(get_signed_height(bodies)), find_alias: None };
+        let receipts = self.check_references(&mut payments, options).await?;
+        if let Some(receipt) = payments.iter().find_map(|payment| receipts.get(&payment.id)) {
+            let (reference, from, height) = (receipt.reference, receipt.from, receipt.height);
+            let message = format!("reference {reference} already has a result in block {height}, for account {from}");
+            return Err(ClientError::Config(message));
+        }
+        let unused_through = payments.iter().map(|payment| payment.unused_through).min().flatten();
+        Group { unused_through, ..group.clone() }.check_bodies(bodies)
+    }
+
     /// Needs no secret key. Pass the signed legs, in order, to [`Self::submit_transactions`].
     pub async fn prepare_group(
         &self,
@@ -93,7 +131,7 @@ impl Client {
         get_public_key: impl Fn(AccountId) -> PublicKey,
     ) -> Result<PreparedGroup, ClientError> {
         let mut payments = group.list_payments().map_err(build_config_error)?;
-        let outcomes = self.refresh_payments(&mut payments).await?;
+        let outcomes = self.check_payments(&mut payments, CheckOptions::default()).await?;
         if let Some(outcome) = outcomes.iter().flatten().min_by_key(|outcome| outcome.is_settled()) {
             let substitute = match outcome {
                 TransactionOutcome::Executed(receipt) if outcome.is_settled() => {

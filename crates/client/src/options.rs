@@ -10,7 +10,7 @@ use crate::{ClientError, ConnectionOptions};
 #[derive(Clone)]
 pub struct ClientOptions {
     pub connection: ConnectionOptions,
-    /// For one call, over all nodes and retries. In a proof of expiry it applies to each block.
+    /// For one call, over all nodes and retries. In a proof of expiry it applies to each statement page.
     pub timeout: Duration,
     /// A node that does not answer a status request within this time is unavailable. A read is hedged after half of it.
     pub stall_timeout: Duration,
@@ -19,9 +19,6 @@ pub struct ClientOptions {
     pub min_height: Height,
     /// A block that the nodes' history must contain.
     pub trusted_header: Option<TrustedHeader>,
-    /// With `None`, the default, the client proves `expired` from the receipts of up to 1,024 blocks. With a count of
-    /// at least 2, that many nodes' reports replace the proof, so that many lying nodes can cause a second payment.
-    pub expiry_confirmation_count: Option<usize>,
 }
 
 impl Default for ClientOptions {
@@ -33,7 +30,6 @@ impl Default for ClientOptions {
             state: StateLocation::User,
             min_height: 0,
             trusted_header: None,
-            expiry_confirmation_count: None,
         }
     }
 }

@@ -13,7 +13,7 @@ pub enum TransactionOutcome {
     Cancelled(ReceiptView),
     /// The caller's error: a payment with other fields consumed the reference. This is its proved receipt.
     Mismatch(ReceiptView),
-    /// It never executed and never will, so it is safe to sign a replacement.
+    /// It never settled and never will, so it is safe to sign a replacement.
     Expired,
     /// The client's own check shows that these bytes are malformed or wrongly signed, so no block can execute them.
     Refused(ErrorDetail),

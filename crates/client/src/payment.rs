@@ -11,10 +11,10 @@ use qledger_types::{
 };
 
 use crate::submit::{ExpiryPolicy, MAX_CONCURRENT_CHUNKS};
-use crate::{Client, ClientError, TransactionOutcome};
+use crate::{CheckOptions, Client, ClientError, TransactionOutcome};
 
-/// The lifetime of a body of version 1, in blocks. Below `MAX_LIFETIME`, so that a lagging node still admits it.
-pub const DEFAULT_LIFETIME: u64 = 600;
+/// A cancel with this bit in its `deadline_ms` is a marker, which records the other 63 bits on the ledger (K23).
+pub const MARKER_FLAG: u64 = 1 << 63;
 /// A node refuses a bulk whole, so it must fit an account's budget for rejections.
 const BULK_SIZE: usize = 512;
 
@@ -28,57 +28,46 @@ pub struct Payment {
     /// The latest block time at which it can settle, in Unix milliseconds; 0 means none.
     pub deadline_ms: u64,
     /// A height up to which no block consumed `id`, such as the finalized height when the order was created. A value
-    /// that is too high can pay twice. With `None`, the client asks every listed node's index.
+    /// that is too high can pay twice.
     pub unused_through: Option<Height>,
+    /// When the order was created, in Unix milliseconds: before its first attempt, and the same in every retry.
+    /// Without this or `unused_through`, the client first asks every listed node for a result.
+    pub created_at_ms: Option<u64>,
 }
 
 impl Payment {
     pub fn new(from: AccountId, reference: Reference, action: Action) -> Self {
-        Self { id: PaymentId { from, reference }, action, deadline_ms: 0, unused_through: None }
+        Self { id: PaymentId { from, reference }, action, deadline_ms: 0, unused_through: None, created_at_ms: None }
     }
 
     /// `None` unless `body` is unique and well-formed.
     pub fn from_body(body: &TransactionBody) -> Option<Self> {
         let (id, action) = (body.get_payment_id()?, body.parse_action().ok()?);
         let unused_through = Some(body.list_heights().start() - 1);
-        Some(Self { id, action, deadline_ms: body.deadline_ms.get(), unused_through })
+        Some(Self { id, action, deadline_ms: body.deadline_ms.get(), unused_through, created_at_ms: None })
     }
 
-    fn to_cancel(self) -> Self {
+    pub(crate) fn is_marker(&self) -> bool {
+        self.action == Action::Cancel && self.deadline_ms >= MARKER_FLAG
+    }
+
+    pub fn to_cancel(self) -> Self {
         Self { action: Action::Cancel, deadline_ms: 0, ..self }
     }
 }
 
 impl Client {
-    /// Whether the chain runs rule version 2 or later, as of the latest call.
-    pub fn has_unique_payments(&self) -> bool {
-        self.get_max_lifetime().is_ok()
-    }
-
-    pub(crate) fn get_max_lifetime(&self) -> Result<u16, ClientError> {
-        let message = "the chain runs rule version 1, which has no unique payments; see `qledger upgrade`";
-        let max_lifetime = self.state.chain.lock().get_latest_membership().get_max_lifetime();
-        max_lifetime.ok_or_else(|| ClientError::Config(message.into()))
-    }
-
-    /// `None` if less than a quarter of the longest lifetime would remain. There are only two values, so that a retry
-    /// usually has the same bytes, and gets no `duplicate` receipt.
-    pub(crate) fn select_lifetime(&self, unused_through: Height) -> Option<u16> {
-        let (max_lifetime, height) = (self.get_max_lifetime().ok()?, self.state.get_head().height);
-        let is_sufficient = |lifetime: &u16| height.saturating_sub(unused_through) <= u64::from(*lifetime) * 3 / 4;
-        [max_lifetime - max_lifetime / 8 * 3, max_lifetime].into_iter().find(is_sufficient)
-    }
-
-    /// The unique body of `payment`, whose `unused_through` must be set, as by [`Self::refresh_payments`].
+    /// The unique body of `payment`, whose `unused_through` must be set, as by [`Self::check_payments`].
     pub fn build_body(&self, payment: &Payment, key: PublicKey) -> Result<TransactionBody, ClientError> {
         check_new_key(&payment.action)?;
         let unused_through = payment.unused_through.ok_or_else(|| build_config_error("unused_through is not set"))?;
-        let lifetime = self.select_lifetime(unused_through).map_or_else(|| self.get_max_lifetime(), Ok)?;
+        let window = self.get_window()?;
+        let lifetime = window.select_lifetime(unused_through).unwrap_or(window.max_lifetime);
         let body = TransactionBody::new_unique(payment.id, key, payment.action, unused_through, lifetime);
         Ok(TransactionBody { deadline_ms: payment.deadline_ms.into(), ..body })
     }
 
-    /// A body with a random reference: unique, unless the chain runs rule version 1.
+    /// A unique body with a random reference.
     pub async fn build_new_body(
         &self,
         from: AccountId,
@@ -86,11 +75,7 @@ impl Client {
         action: Action,
     ) -> Result<TransactionBody, ClientError> {
         check_new_key(&action)?;
-        let (height, reference) = (self.get_signing_height().await?, Reference(rand::random()));
-        let version_1_body = TransactionBody::new(from, key, action, reference, height + DEFAULT_LIFETIME);
-        if !self.has_unique_payments() && version_1_body.parse_action().is_ok() {
-            return Ok(version_1_body);
-        }
+        let (height, reference) = (self.refresh_window().await?.height, Reference(rand::random()));
         self.build_body(&Payment { unused_through: Some(height), ..Payment::new(from, reference, action) }, key)
     }
 
@@ -113,7 +98,7 @@ impl Client {
     /// Like [`Self::send_payment`], for any count, signed in bulks. The timeout applies to each step of each chunk of
     /// 4,096. The order of execution is not specified.
     pub async fn send_payments(&self, payments: &[Payment], keys: KeySource<'_>) -> Vec<TransactionOutcome> {
-        self.decide_payments(payments, keys, std::convert::identity).await
+        self.decide_payments(payments, keys, std::convert::identity, CheckOptions::default()).await
     }
 
     /// Decides a payment in doubt: `Cancelled`, or the result that it already has. If its fields are not known, give
@@ -123,17 +108,19 @@ impl Client {
     }
 
     pub async fn cancel_payments(&self, payments: &[Payment], keys: KeySource<'_>) -> Vec<TransactionOutcome> {
-        self.decide_payments(payments, keys, Payment::to_cancel).await
+        self.decide_payments(payments, keys, Payment::to_cancel, CheckOptions::default()).await
     }
 
-    async fn decide_payments(
+    /// Signs and sends `build_request` of each payment that has no result, and compares each result with the payment.
+    pub async fn decide_payments(
         &self,
         payments: &[Payment],
         keys: KeySource<'_>,
         build_request: fn(Payment) -> Payment,
+        options: CheckOptions<'_>,
     ) -> Vec<TransactionOutcome> {
         let chunks = Vec::from_iter(payments.chunks(CLIENT_BATCH_TRANSACTIONS).map(|chunk| async move {
-            let outcomes = Box::pin(self.decide_chunk(chunk, keys, build_request)).await;
+            let outcomes = Box::pin(self.decide_chunk(chunk, keys, build_request, options)).await;
             outcomes.unwrap_or_else(|error| vec![TransactionOutcome::from_error(error); chunk.len()])
         }));
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
@@ -144,28 +131,35 @@ impl Client {
         payments: &[Payment],
         keys: KeySource<'_>,
         build_request: fn(Payment) -> Payment,
+        options: CheckOptions<'_>,
     ) -> Result<Vec<TransactionOutcome>, ClientError> {
         let mut ids = HashSet::new();
         let mut requests = Vec::from_iter(payments.iter().copied().map(build_request));
         requests.retain(|request| ids.insert(request.id));
-        let mut receipts = self.find_earlier_results(&mut requests).await?;
-        requests.retain(|request| !receipts.contains_key(&request.id));
-
-        let transactions = self.sign_payments(&requests, keys).await?;
-        let (mut reasons, mut signed_actions) = (HashMap::new(), HashMap::new());
-        let outcomes = self.submit_chunk(&transactions, ExpiryPolicy::ReportUnknown).await;
-        for (Transaction { body, .. }, outcome) in transactions.iter().zip(outcomes) {
-            let id = PaymentId { from: body.from.get(), reference: body.reference };
-            match outcome.into_payment_result() {
-                Ok(receipt) => {
-                    signed_actions
-                        .extend(body.parse_action().map(|action| (body.compute_id(&self.get_chain_id()), action)));
-                    receipts.insert(id, receipt);
+        let mut receipts = self.check_references(&mut requests, options).await?;
+        let (mut reasons, mut signed_bodies) = (HashMap::new(), HashMap::new());
+        loop {
+            requests.retain(|request| !receipts.contains_key(&request.id));
+            let transactions = self.sign_payments(&requests, keys).await?;
+            let outcomes = self.submit_chunk(&transactions, ExpiryPolicy::ReportUnknown).await;
+            let mut has_refused_bulk = false;
+            for (Transaction { body, .. }, outcome) in transactions.iter().zip(outcomes) {
+                let id = PaymentId { from: body.from.get(), reference: body.reference };
+                match outcome.into_payment_result() {
+                    Ok(receipt) => {
+                        // An entry node refuses the whole bulk of a body whose result the window does not hold.
+                        has_refused_bulk |= !receipt.unique || receipt.height < *body.list_heights().start();
+                        signed_bodies.insert(body.compute_id(&self.get_chain_id()), *body);
+                        receipts.insert(id, receipt);
+                    }
+                    Err(reason) => drop(reasons.insert(id, TransactionOutcome::Unknown { reason })),
                 }
-                Err(reason) => drop(reasons.insert(id, TransactionOutcome::Unknown { reason })),
+            }
+            if !has_refused_bulk {
+                break;
             }
         }
-        let outcomes = self.compare_results(payments, &receipts, signed_actions).await?;
+        let outcomes = self.compare_results(payments, &receipts, signed_bodies).await?;
         let pairs = payments.iter().zip(outcomes);
         Ok(pairs.map(|(payment, outcome)| outcome.unwrap_or_else(|| reasons[&payment.id].clone())).collect())
     }

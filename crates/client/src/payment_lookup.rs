@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use qledger_schema::{ErrorCode, MAX_PAYMENT_LOOKUPS, PaymentStatus, ReceiptView};
-use qledger_types::{Action, Height, PaymentId, Receipt, TransactionId, TransactionKind};
+use qledger_schema::{ErrorCode, PaymentStatus, ReceiptView};
+use qledger_types::{Action, Height, PaymentId, Receipt, TransactionBody, TransactionId, TransactionKind};
 
 use crate::failover::{Fanout, MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
+use crate::splitting::send_in_parts;
 use crate::submit::build_detail;
 use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
 
@@ -18,12 +19,10 @@ pub(crate) const MISSING_RESULT_MESSAGE: &str = "the payment has an earlier resu
 /// The proved receipts that consumed payment ids.
 pub(crate) type PaymentResults = HashMap<PaymentId, ReceiptView>;
 
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum PaymentLookup {
-    /// The proved receipt that consumed the reference. Its kind is `cancel` if the payment was cancelled.
-    Found(ReceiptView),
-    /// No node that answered has a result up to this height. That is no proof, and the payment may be pending.
-    UnusedThrough(Height),
+pub(crate) struct IndexSearch {
+    pub receipts: PaymentResults,
+    /// The listed nodes that did not answer, or lack history for a payment.
+    pub missing_urls: Vec<String>,
 }
 
 /// One node's unverified answer.
@@ -33,124 +32,32 @@ struct IndexAnswer {
 }
 
 impl Client {
-    /// Asks every listed node. Without a receipt, it fails unless one of them has every block after `unused_through`.
-    pub async fn find_payment(
-        &self,
-        id: PaymentId,
-        unused_through: Option<Height>,
-    ) -> Result<PaymentLookup, ClientError> {
-        let height = self.get_latest_header().await?.height;
-        let payment = Payment { unused_through, ..Payment::new(id.from, id.reference, Action::Cancel) };
-        let receipt = self.search_indexes(&[payment]).await?.remove(&id);
-        Ok(receipt.map_or(PaymentLookup::UnusedThrough(height), PaymentLookup::Found))
-    }
-
-    /// Looks up each payment whose `unused_through` is missing or too old to sign. Returns the outcomes of those that
-    /// have a result, and raises `unused_through` of the others.
-    pub async fn refresh_payments(
-        &self,
-        payments: &mut [Payment],
-    ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        let receipts = self.find_earlier_results(payments).await?;
-        self.compare_results(payments, &receipts, HashMap::new()).await
-    }
-
-    /// Like [`Self::refresh_payments`], but looks up every payment.
-    pub async fn find_payments(
-        &self,
-        payments: &mut [Payment],
-    ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        let receipts = self.search_selected(payments, |_| true).await?;
-        self.compare_results(payments, &receipts, HashMap::new()).await
-    }
-
-    pub(crate) async fn find_earlier_results(&self, payments: &mut [Payment]) -> Result<PaymentResults, ClientError> {
-        // A cancel would succeed after a settled body of version 1, which only the index records.
-        let needs_lookup = |payment: &Payment| {
-            payment.action == Action::Cancel
-                || payment.unused_through.and_then(|known| self.select_lifetime(known)).is_none()
-        };
-        self.search_selected(payments, needs_lookup).await
-    }
-
-    async fn search_selected(
-        &self,
-        payments: &mut [Payment],
-        is_selected: impl Fn(&Payment) -> bool,
-    ) -> Result<PaymentResults, ClientError> {
-        let height = self.get_signing_height().await?;
-        self.get_max_lifetime()?;
-        let mut selected = Vec::from_iter(payments.iter_mut().filter(|payment| is_selected(payment)));
-        let mut receipts = HashMap::new();
-        for chunk in selected.chunks_mut(MAX_PAYMENT_LOOKUPS) {
-            let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
-            receipts.extend(self.search_indexes(&queries).await?);
-            for payment in chunk {
-                payment.unused_through = Some(receipts.get(&payment.id).map_or(height, |receipt| receipt.height - 1));
-            }
-        }
-        Ok(receipts)
-    }
-
-    /// Searches up to the verified height at least, for at most [`MAX_PAYMENT_LOOKUPS`] payments.
-    async fn search_indexes(&self, payments: &[Payment]) -> Result<PaymentResults, ClientError> {
+    /// Searches up to the verified height at least, for at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments.
+    pub(crate) async fn search_indexes(&self, payments: &[Payment]) -> Result<IndexSearch, ClientError> {
+        let ids = &Vec::from_iter(payments.iter().map(|payment| payment.id));
         let (height, answers) = (self.get_verified_height(), parking_lot::Mutex::new(Vec::new()));
         let kind = if payments.len() > MAX_READ_LOOKUPS { RequestKind::Download } else { RequestKind::Read };
         let attempt = |node: RawClient| {
             let (node, answers) = (node.with_min_height(height), &answers);
             async move {
-                let statuses = fetch_statuses(&node, payments).await?;
+                let statuses = send_in_parts(ids, |_| false, |part| fetch_statuses(&node, part)).await?;
                 let claims = payments.iter().zip(&statuses).filter_map(|(payment, status)| {
                     let &ReceiptView { id, height, index, .. } = status.receipt.as_ref()?;
                     Some((payment.id, ReceiptClaim { id, height, index }))
                 });
                 // The receipts of a node without the whole history count too.
                 answers.lock().push(IndexAnswer { node: node.clone(), claims: claims.collect() });
-                self.check_history(&node, payments, &statuses)
+                check_history(&node, payments, &statuses)
             }
         };
-        self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
+        let complete_answers = self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
+        let missing_indexes = self.node_set.list_indexes(0).filter(|index| !complete_answers.contains(&(*index, ())));
+        let missing_urls = missing_indexes.map(|index| self.node_set.get_node(index).get_url().into()).collect();
         let mut receipts = HashMap::new();
         for answer in answers.into_inner() {
             self.verify_claims(answer, height, &mut receipts).await?;
         }
-        self.state.save_head().await.map(|()| receipts)
-    }
-
-    /// Fails if `node` lacks a block that could have consumed a payment for which it has no receipt.
-    fn check_history(
-        &self,
-        node: &RawClient,
-        payments: &[Payment],
-        statuses: &[PaymentStatus],
-    ) -> Result<(), ClientError> {
-        let version_1_height = std::cell::LazyCell::new(|| self.find_last_version_1_height());
-        for (payment, PaymentStatus { known_from, height, receipt, .. }) in payments.iter().zip(statuses) {
-            node.check_min_height(*height)?;
-            let last_missing = known_from.saturating_sub(1);
-            if receipt.is_none()
-                && last_missing > payment.unused_through.unwrap_or(0)
-                && (payment.action == Action::Cancel || last_missing > *version_1_height)
-            {
-                let message = format!(
-                    "the node knows references only from height {known_from}; list an archive node, or give \
-                     unused_through, a height before the payment was first sent"
-                );
-                return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
-            }
-        }
-        Ok(())
-    }
-
-    /// No block up to this height consumed a payment id.
-    fn find_last_version_1_height(&self) -> Height {
-        if self.get_genesis().rules.is_some() {
-            return 0;
-        }
-        let chain = self.state.chain.lock();
-        let transitions = chain.list_transitions(0, chain.get_latest_epoch());
-        let upgrade = transitions.iter().find(|transition| transition.membership.rules.is_some());
-        upgrade.map_or(chain.get_head().height, |transition| transition.certified.header.height)
+        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_urls })
     }
 
     /// Proves or refutes each claim up to `searched_height`. The payment window covers the later heights.
@@ -160,12 +67,16 @@ impl Client {
         searched_height: Height,
         results: &mut PaymentResults,
     ) -> Result<(), ClientError> {
-        claims.retain(|(id, _)| !results.contains_key(id));
+        claims.retain(|(id, claim)| results.get(id).is_none_or(|result| result.id != claim.id));
         let mut claims = Vec::from_iter(claims.into_iter().map(|(_, claim)| claim));
         claims.sort_unstable_by_key(|claim| claim.height);
         let mut record_receipt = |claim: &ReceiptClaim, receipt: &Receipt| {
             let view = ReceiptView::new(claim.height, claim.index, receipt);
-            results.extend(receipt.get_decided_payment().map(|id| (id, view)));
+            if let Some(id) = receipt.get_decided_payment()
+                && results.get(&id).is_none_or(|result| rank_result(&view) < rank_result(result))
+            {
+                results.insert(id, view);
+            }
         };
         match self.fetch_claimed_receipts(&node, &claims).await {
             Ok(receipts) => claims.iter().zip(&receipts).for_each(|(claim, receipt)| record_receipt(claim, receipt)),
@@ -183,30 +94,26 @@ impl Client {
         Ok(())
     }
 
-    /// The outcome of each payment that has a receipt. `actions` holds those of the bodies that the caller knows.
+    /// The outcome of each payment that has a receipt. `bodies` holds those that the caller knows.
     pub(crate) async fn compare_results(
         &self,
         payments: &[Payment],
         receipts: &PaymentResults,
-        mut actions: HashMap<TransactionId, Action>,
+        mut bodies: HashMap<TransactionId, TransactionBody>,
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        let mut missing_ids = BTreeMap::<Height, HashSet<TransactionId>>::new();
-        for payment in payments {
-            if let Some(receipt) = receipts.get(&payment.id)
-                && receipt.kind == payment.action.get_kind()
-                && extract_action(receipt).is_none()
-                && !actions.contains_key(&receipt.id)
-            {
-                missing_ids.entry(receipt.height).or_default().insert(receipt.id);
-            }
-        }
-        for (height, ids) in &missing_ids {
-            actions.extend(self.run_call(RequestKind::Download, |node| self.fetch_actions(node, *height, ids)).await?);
-        }
+        let missing = Vec::from_iter(payments.iter().filter_map(|payment| {
+            let receipt = receipts.get(&payment.id).filter(|receipt| receipt.kind == payment.action.get_kind())?;
+            let needs_body = payment.is_marker() || extract_action(receipt).is_none();
+            (needs_body && !bodies.contains_key(&receipt.id)).then_some((receipt.height, receipt.id))
+        }));
+        bodies.extend(self.get_bodies(&missing).await?);
         let compare_result = |payment: &Payment| {
             let receipt = receipts.get(&payment.id)?.clone();
-            let action = extract_action(&receipt).or_else(|| actions.get(&receipt.id).copied());
-            Some(if receipt.kind == TransactionKind::Cancel {
+            let action = extract_action(&receipt).or_else(|| bodies.get(&receipt.id)?.parse_action().ok());
+            let is_cancel = receipt.kind == TransactionKind::Cancel;
+            Some(if is_cancel && payment.is_marker() && bodies[&receipt.id].deadline_ms.get() != payment.deadline_ms {
+                TransactionOutcome::Mismatch(receipt)
+            } else if is_cancel {
                 TransactionOutcome::Cancelled(receipt)
             } else if payment.action == Action::Cancel || action.is_some_and(|action| is_retry(payment.action, action))
             {
@@ -220,11 +127,12 @@ impl Client {
 
     /// The result of the payment that the transaction of `duplicate` repeated.
     pub(crate) async fn resolve_duplicate(&self, duplicate: &ReceiptView) -> Result<TransactionOutcome, ClientError> {
-        let ids = HashSet::from([duplicate.id]);
-        let fetch_action = |node| self.fetch_actions(node, duplicate.height, &ids);
         let action = match extract_action(duplicate) {
             Some(action) => action,
-            None => self.run_call(RequestKind::Download, fetch_action).await?[&duplicate.id],
+            None => {
+                let bodies = self.get_bodies(&[(duplicate.height, duplicate.id)]).await?;
+                bodies[&duplicate.id].parse_action().map_err(crate::payment::build_config_error)?
+            }
         };
         let outcome = self.find_outcomes(&[Payment::new(duplicate.from, duplicate.reference, action)]).await?.remove(0);
         Ok(outcome.unwrap_or_else(|| TransactionOutcome::from_error(MISSING_RESULT_MESSAGE)))
@@ -234,36 +142,64 @@ impl Client {
         &self,
         payments: &[Payment],
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        self.compare_results(payments, &self.search_indexes(payments).await?, HashMap::new()).await
+        let receipts = self.search_history(payments, self.state.get_head().height, None).await?;
+        self.compare_results(payments, &receipts, HashMap::new()).await
+    }
+
+    /// The bodies of executed transactions, each named by the height and id of its receipt. Downloads each block once.
+    pub async fn get_bodies(
+        &self,
+        receipts: &[(Height, TransactionId)],
+    ) -> Result<HashMap<TransactionId, TransactionBody>, ClientError> {
+        let (mut ids_by_height, mut bodies) = (BTreeMap::<Height, HashSet<TransactionId>>::new(), HashMap::new());
+        for (height, id) in receipts {
+            ids_by_height.entry(*height).or_default().insert(*id);
+        }
+        for (height, ids) in &ids_by_height {
+            bodies.extend(self.run_call(RequestKind::Download, |node| self.fetch_bodies(node, *height, ids)).await?);
+        }
+        Ok(bodies)
     }
 
     /// An id is the hash of its body, so the block's transactions need no other proof.
-    async fn fetch_actions(
+    async fn fetch_bodies(
         &self,
         node: RawClient,
         height: Height,
         ids: &HashSet<TransactionId>,
-    ) -> Result<HashMap<TransactionId, Action>, ClientError> {
+    ) -> Result<HashMap<TransactionId, TransactionBody>, ClientError> {
         let chain_id = self.get_chain_id();
         let transactions = node.get_block_transactions(&chain_id, height).await?;
-        let actions: HashMap<_, _> = (transactions.iter())
-            .filter_map(|transaction| {
-                Some((transaction.body.compute_id(&chain_id), transaction.body.parse_action().ok()?))
-            })
-            .filter(|(id, _)| ids.contains(id))
-            .collect();
-        if actions.len() < ids.len() {
+        let bodies = transactions.iter().map(|transaction| (transaction.body.compute_id(&chain_id), transaction.body));
+        let bodies: HashMap<_, _> = bodies.filter(|(id, _)| ids.contains(id)).collect();
+        if bodies.len() < ids.len() {
             return Err(node.reject_response(format!("block {height} lacks a transaction that has a receipt in it")));
         }
-        Ok(actions)
+        Ok(bodies)
     }
 }
 
+/// Fails if `node` lacks a block that could have decided a payment for which it has no receipt.
+fn check_history(node: &RawClient, payments: &[Payment], statuses: &[PaymentStatus]) -> Result<(), ClientError> {
+    for (payment, PaymentStatus { known_from, height, receipt, .. }) in payments.iter().zip(statuses) {
+        node.check_min_height(*height)?;
+        if receipt.is_none() && known_from.saturating_sub(1) > payment.unused_through.unwrap_or(0) {
+            let message = format!("the node knows references only from height {known_from}");
+            return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
+        }
+    }
+    Ok(())
+}
+
+/// The lowest rank is the result, so that no node can hide a settlement behind a cancel or a rejection.
+fn rank_result(receipt: &ReceiptView) -> (bool, Height, u32) {
+    (receipt.reason.is_some() || receipt.kind == TransactionKind::Cancel, receipt.height, receipt.index)
+}
+
 /// Waits out a rate limit, because a call that has another node's answer does not ask a failed node again.
-async fn fetch_statuses(node: &RawClient, payments: &[Payment]) -> Result<Vec<PaymentStatus>, ClientError> {
-    let ids = Vec::from_iter(payments.iter().map(|payment| payment.id));
+async fn fetch_statuses(node: &RawClient, ids: &[PaymentId]) -> Result<Vec<PaymentStatus>, ClientError> {
     loop {
-        match node.find_payments(&ids).await {
+        match node.find_payments(ids).await {
             Err(error) if matches!(error.get_code(), Some(ErrorCode::RateLimited | ErrorCode::Overloaded)) => {
                 tokio::time::sleep(error.get_retry_after().clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
             }

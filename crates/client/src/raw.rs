@@ -289,6 +289,13 @@ impl RawClient {
         }
         Err(match serde_json::from_slice::<ErrorResponse>(&self.read_body(response).await?) {
             Ok(response) => self.build_api_error(response.error),
+            // A proxy's refusal has no JSON body.
+            Err(_) if status == reqwest::StatusCode::PAYLOAD_TOO_LARGE => {
+                self.build_api_error(crate::submit::build_detail(
+                    qledger_schema::ErrorCode::BodyTooLarge,
+                    "HTTP status 413: the request body exceeds the limit of a proxy",
+                ))
+            }
             Err(_) => self.reject_response(format!("HTTP status {status} without a JSON error")),
         })
     }

@@ -1,7 +1,7 @@
 //! Statement pages, proved entry by entry.
 
 use qledger_schema::{AccountView, StatementEntry, StatementPage};
-use qledger_types::AccountId;
+use qledger_types::{AccountId, Receipt};
 use tokio::time::Instant;
 
 use crate::fetch::ReceiptClaim;
@@ -16,6 +16,16 @@ impl Client {
         after_entry: u64,
         limit: usize,
     ) -> Result<StatementPage, ClientError> {
+        Ok(self.read_statement_page(id, after_entry, limit).await?.0)
+    }
+
+    /// Like [`Self::get_statement`], with the receipt of each entry.
+    pub(crate) async fn read_statement_page(
+        &self,
+        id: AccountId,
+        after_entry: u64,
+        limit: usize,
+    ) -> Result<(StatementPage, Vec<Receipt>), ClientError> {
         let page_deadline = Instant::now() + self.node_set.options.timeout / 2;
         let AccountView { height, entry_count, .. } = self.get_account(id).await?;
         let attempt = |node: RawClient| async move {
@@ -25,41 +35,43 @@ impl Client {
             if entries.is_empty() && after_entry < entry_count {
                 return Err(node.reject_response(format!("the statement omits entry {}", after_entry + 1)));
             }
-            let mut last_entry = after_entry;
+            let (mut last_entry, mut receipts) = (after_entry, Vec::new());
             for block_entries in entries.chunk_by(|left, right| left.height == right.height) {
-                last_entry = self.verify_entries(&node, id, last_entry, block_entries).await?;
+                receipts.extend(self.verify_entries(&node, id, last_entry, block_entries).await?);
+                last_entry += block_entries.len() as u64;
                 if Instant::now() >= page_deadline {
                     break;
                 }
             }
             entries.truncate((last_entry - after_entry) as usize);
             let next_after_entry = (last_entry < entry_count).then_some(last_entry);
-            Ok(StatementPage { account: id, height, entry_count, entries, next_after_entry })
+            Ok((StatementPage { account: id, height, entry_count, entries, next_after_entry }, receipts))
         };
         self.run_call(RequestKind::Download, attempt).await
     }
 
-    /// Proves that `entries`, which share one height, follow `last_entry`. Returns the number of the last one.
+    /// Proves that `entries`, which share one height, follow `last_entry`. Returns their receipts.
     pub(crate) async fn verify_entries(
         &self,
         node: &RawClient,
         id: AccountId,
         mut last_entry: u64,
         entries: &[StatementEntry],
-    ) -> Result<u64, ClientError> {
+    ) -> Result<Vec<Receipt>, ClientError> {
         let header = self.fetch_header(node, entries[0].height).await?;
         let claims: Vec<_> = entries
             .iter()
             .map(|entry| ReceiptClaim { id: entry.id, height: entry.height, index: entry.index })
             .collect();
-        for (entry, receipt) in entries.iter().zip(self.fetch_claimed_receipts(node, &claims).await?) {
+        let receipts = self.fetch_claimed_receipts(node, &claims).await?;
+        for (entry, receipt) in entries.iter().zip(&receipts) {
             let is_party = receipt.find_entry(id).is_some();
-            let proved = StatementEntry::new(id, header.height, entry.index, header.time_ms, &receipt);
+            let proved = StatementEntry::new(id, header.height, entry.index, header.time_ms, receipt);
             if !is_party || proved != *entry || last_entry.checked_add(1) != Some(proved.entry) {
                 return Err(node.reject_response(format!("the statement entry after {last_entry} is wrong or missing")));
             }
             last_entry = proved.entry;
         }
-        Ok(last_entry)
+        Ok(receipts)
     }
 }

@@ -1,6 +1,5 @@
 //! Takes transactions to their terminal result: resends the same bytes, and verifies what nodes claim.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryFutureExt, stream};
@@ -15,6 +14,7 @@ use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
 use crate::outcome::{is_duplicate, is_payment_result};
 use crate::payment_lookup::MISSING_RESULT_MESSAGE;
+use crate::splitting::send_in_parts;
 use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
 
 /// How long one request waits at a node for the results.
@@ -24,7 +24,7 @@ pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
 /// How a report of `expired` is decided.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ExpiryPolicy {
-    ScanLifetime,
+    ReadStatement,
     /// For a caller that has the key: sending or cancelling the reference decides it in one block.
     ReportUnknown,
 }
@@ -41,11 +41,10 @@ struct Tracker<'a> {
 #[derive(Default)]
 struct Progress {
     outcome: Option<TransactionOutcome>,
-    /// The nodes that reported `expired` after the expiry height was certified.
-    expiry_urls: BTreeSet<String>,
+    /// Counts the reports of `expired` after the expiry height was certified.
     expiry_report_count: usize,
-    /// No node supplies a receipt, so the blocks of the transaction's lifetime must decide.
-    needs_scan: bool,
+    /// No node supplies a receipt, so the sender's statement must decide.
+    needs_statement: bool,
     /// A node has answered with something other than `pending`.
     has_answer: bool,
 }
@@ -53,7 +52,7 @@ struct Progress {
 impl Tracker<'_> {
     fn is_open(&self) -> bool {
         let progress = self.progress.lock();
-        progress.outcome.is_none() && !progress.needs_scan
+        progress.outcome.is_none() && !progress.needs_statement
     }
 
     /// The payment, if other bytes may have given it a result.
@@ -75,13 +74,13 @@ impl Tracker<'_> {
 impl Client {
     /// Sends the same bytes, to further nodes if the result is late, until it is proved or the timeout passes.
     pub async fn submit_transaction(&self, transaction: &Transaction) -> TransactionOutcome {
-        self.submit_chunk(std::slice::from_ref(transaction), ExpiryPolicy::ScanLifetime).await.remove(0)
+        self.submit_chunk(std::slice::from_ref(transaction), ExpiryPolicy::ReadStatement).await.remove(0)
     }
 
     /// Like [`Self::submit_transaction`], for any count. The timeout applies to each chunk of 4,096. The order of
     /// execution is not specified. The transactions of a bulk or group must be complete and in order.
     pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
-        let submit_chunk = |chunk| self.submit_chunk(chunk, ExpiryPolicy::ScanLifetime);
+        let submit_chunk = |chunk| self.submit_chunk(chunk, ExpiryPolicy::ReadStatement);
         let chunks = Vec::from_iter(pack_units(transactions, CLIENT_BATCH_TRANSACTIONS).map(submit_chunk));
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
     }
@@ -104,11 +103,12 @@ impl Client {
         let submission = self.run_call(kind, |node| self.submit_to_node(node, &trackers));
         let submitted = self.prepare_submission().and_then(|_| submission).await;
         let submitted = submitted.and(Box::pin(self.adopt_payment_results(&trackers)).await);
-        // Exempt from the call's timeout: a scan keeps no progress, so one that exceeded it would never finish.
-        let scanned = if policy == ExpiryPolicy::ScanLifetime { self.decide_expiries(&trackers).await } else { Ok(()) };
+        // Exempt from the call's timeout: a command keeps no progress, so a long statement would never be finished.
+        let decided =
+            if policy == ExpiryPolicy::ReadStatement { self.decide_expiries(&trackers).await } else { Ok(()) };
         let saved = self.state.save_head().await;
         let is_durable = saved.is_ok();
-        let error = saved.and(scanned).and(submitted).err();
+        let error = saved.and(decided).and(submitted).err();
         let unknown =
             TransactionOutcome::from_error(error.map_or(MISSING_RESULT_MESSAGE.into(), |error| error.to_string()));
         let is_result = |outcome: &_| {
@@ -142,7 +142,7 @@ impl Client {
 
     /// Succeeds when no tracker is open. Keeps a request open at `node` while it reports a transaction as pending.
     async fn submit_to_node(&self, node: RawClient, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
-        let wait = REQUEST_WAIT.min(self.node_set.options.timeout / 2);
+        let (chain_id, wait) = (self.get_chain_id(), REQUEST_WAIT.min(self.node_set.options.timeout / 2));
         let (mut next_request, mut last_result) = (Instant::now(), Ok(()));
         loop {
             let open = list_open_units(trackers);
@@ -155,7 +155,8 @@ impl Client {
             }
             next_request = Instant::now() + RETRY_DELAY;
             let transactions = Vec::from_iter(open.iter().map(|tracker| *tracker.transaction));
-            let outcomes = node.submit_batch(&self.get_chain_id(), &transactions, wait).await?.outcomes;
+            let submit_part = |part| node.submit_batch(&chain_id, part, wait).map_ok(|batch| batch.outcomes);
+            let outcomes = send_in_parts(&transactions, Transaction::is_linked, submit_part).await?;
             let refusal = self.record_outcomes(&node, &open, &outcomes).await?;
             let refusal = refusal.filter(|_| !outcomes.contains(&Outcome::Pending));
             last_result = refusal.map_or(Ok(()), |detail| Err(node.build_api_error(detail)));
@@ -223,16 +224,10 @@ impl Client {
         {
             return Err(node.reject_response(format!("it reports `expired` before expiry height {expiry_height}")));
         }
-        let confirmation_count = self.node_set.options.expiry_confirmation_count;
         let mut progress = tracker.progress.lock();
-        progress.expiry_urls.insert(node.get_url().into());
         progress.expiry_report_count += 1;
-        // Another node may have the receipt, which is far cheaper than a scan. A repeated report means that none does.
-        let required_count = confirmation_count.unwrap_or(2).min(self.node_set.count_nodes());
-        progress.needs_scan = progress.expiry_report_count >= required_count;
-        if confirmation_count.is_some_and(|count| progress.expiry_urls.len() >= count) {
-            progress.outcome.get_or_insert(TransactionOutcome::Expired);
-        }
+        // Another node may have the receipt, which is cheaper than a statement. A repeated report means that none does.
+        progress.needs_statement = progress.expiry_report_count >= self.node_set.count_nodes().min(2);
         Ok(())
     }
 
@@ -254,7 +249,7 @@ impl Client {
             progress.outcome.is_none() && progress.expiry_report_count > 0
         }));
         let bodies = Vec::from_iter(reported.iter().map(|tracker| tracker.transaction.body));
-        let outcomes = self.scan_lifetimes(&bodies).await?;
+        let outcomes = self.decide_expired_bodies(&bodies).await?;
         reported.iter().for_each(|tracker| tracker.set_outcome(outcomes[&tracker.id].clone()));
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The server and both clients over loopback, on a real ledger whose blocks the tests finalize.
 
 mod client;
+mod client_creation_time;
 mod client_failover;
 mod client_former_keys;
 mod client_state;

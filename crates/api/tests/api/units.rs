@@ -83,7 +83,7 @@ async fn unique_bodies_are_refused_under_rule_version_1() {
 
 #[tokio::test]
 async fn new_client_signs_and_submits_without_the_read_barrier() {
-    let node = TestNode::new();
+    let node = TestNode::with_rules(Rules::default());
     let api = node.serve_api().await;
     node.finalize_empty_blocks(1).await;
     *node.barrier_result.lock() = Err("too few validators answered".into());

@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
-use qledger_client::{Client, Payment, PaymentLookup, TransactionOutcome};
+use qledger_client::{CheckOptions, Client, Payment, PaymentLookup, TransactionOutcome};
 use qledger_types::{AccountId, Action, Height, Reference};
 
 use crate::connection::run_async;
 use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
-use crate::sending::{Report, ResultOptions, SenderKeys, mark_unknown, require_receipt, wait_for_outcome};
+use crate::sending::{
+    Report, ResultOptions, SenderKeys, mark_unknown, parse_creation_time, require_receipt, wait_for_outcome,
+};
 
 #[derive(clap::Args)]
 pub struct LookupArguments {
@@ -19,6 +21,9 @@ pub struct LookupArguments {
     /// The payment's reference
     #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
     reference: Reference,
+    /// When the order was created, such as 2027-01-31T09:00:00Z. Give the same time in every retry
+    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_creation_time)]
+    created_at_ms: Option<u64>,
     /// A height before the payment was first sent, for nodes without the whole history. A later one can miss its result
     #[arg(long, value_name = "HEIGHT")]
     unused_through: Option<Height>,
@@ -37,20 +42,28 @@ pub struct CancelArguments {
 
 impl LookupArguments {
     fn build_payment(&self) -> Payment {
-        Payment { unused_through: self.unused_through, ..Payment::new(self.from, self.reference, Action::Cancel) }
+        let Self { unused_through, created_at_ms, .. } = *self;
+        Payment { unused_through, created_at_ms, ..Payment::new(self.from, self.reference, Action::Cancel) }
     }
+}
+
+async fn find_payment(client: &Client, mut payment: Payment) -> Result<PaymentLookup> {
+    if payment.created_at_ms.is_some() {
+        client.resolve_creation_times(std::slice::from_mut(&mut payment)).await?;
+    }
+    Ok(client.find_payment(payment.id, payment.unused_through).await?)
 }
 
 pub fn run_lookup(arguments: LookupArguments) -> Result<ExitCode> {
     let (report, payment) = (Report::prepare_output(&arguments.result)?, arguments.build_payment());
     let client = arguments.result.build_client().with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
     run_async(async {
-        let receipt = match client.find_payment(payment.id, payment.unused_through).await {
+        let receipt = match find_payment(&client, payment).await {
             Ok(PaymentLookup::Found(receipt)) => Ok(receipt),
             Ok(PaymentLookup::UnusedThrough(height)) => Err(anyhow!(
                 "no node has a result for this reference at height {height}. It may be pending; `qledger cancel` decides it"
             )),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(error),
         };
         let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
         report.write_receipt(&client, &receipt).await?;
@@ -83,7 +96,7 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
 /// A payment that already has a result needs no key.
 pub async fn cancel_payment(client: &Client, payment: Payment, key_paths: &[PathBuf]) -> Result<TransactionOutcome> {
     let (mut payments, from) = ([payment], payment.id.from);
-    if let Some(outcome) = client.refresh_payments(&mut payments).await?.remove(0) {
+    if let Some(outcome) = client.check_payments(&mut payments, CheckOptions::default()).await?.remove(0) {
         return Ok(outcome);
     }
     let key = SenderKeys::load_keys(client, key_paths, [from].into()).await?.get_key(from);

@@ -64,8 +64,7 @@ async fn cancel_if_expired(
     if client.get_signing_height().await? < transaction.body.expiry_height.get() {
         return Ok(None);
     }
-    let warn =
-        |error: &_| print_progress!("Reading every block of its lifetime, because it cannot be cancelled: {error:#}");
+    let warn = |error: &_| print_progress!("Reading the sender's statement, because it cannot be cancelled: {error:#}");
     Ok(cancel_payment(client, payment, key_paths).await.inspect_err(warn).ok())
 }
 

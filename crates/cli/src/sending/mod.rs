@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use qledger_client::{Client, Payment, TransactionOutcome};
+use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
 use qledger_schema::TransactionRequest;
 use qledger_types::{AccountId, Action, Transaction, TransactionBody};
 
@@ -29,29 +29,8 @@ pub fn mark_unknown<T>(result: Result<T>) -> Result<T> {
 pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Result<ExitCode> {
     let report = Report::prepare_output(&options.result)?;
     run_async(async {
-        let prepare_transaction = async {
-            let client = options.result.build_client()?;
-            let step = match sign_action(&client, from, action, &options.payment).await? {
-                ControlFlow::Continue(signed) => ControlFlow::Continue((signed, store_transaction(&client, &signed)?)),
-                ControlFlow::Break(outcome) => ControlFlow::Break(outcome),
-            };
-            anyhow::Ok((client, step))
-        };
-        let (client, step) = match prepare_transaction.await {
-            result if options.payment.reference.is_some() => mark_unknown(result)?,
-            result => result.context("nothing was sent")?,
-        };
-        let (outcome, advice) = match step {
-            ControlFlow::Break(outcome) => (outcome, String::new()),
-            ControlFlow::Continue((transaction, path)) => {
-                let outcome = wait_for_outcome(client.submit_transaction(&transaction)).await;
-                if !matches!(outcome, TransactionOutcome::Unknown { .. } | TransactionOutcome::Refused(_)) {
-                    // A leftover file is harmless, and must not hide the result.
-                    let _ = std::fs::remove_file(&path);
-                }
-                (outcome, describe_next_step(&transaction.body, &path))
-            }
-        };
+        let client = mark_unsent(options.result.build_client(), &options.payment)?;
+        let (outcome, advice) = decide_action(&client, from, action, options).await?;
         let exit_code = report.write_outcome(&client, &outcome, &advice).await?;
         if let (TransactionOutcome::Executed(receipt), Some(key)) = (&outcome, action.get_new_key())
             && outcome.is_settled()
@@ -63,6 +42,31 @@ pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Re
     })
 }
 
+/// For an error before sending. With a reference, the command may be a retry.
+pub fn mark_unsent<T>(result: Result<T>, options: &PaymentOptions) -> Result<T> {
+    if options.reference.is_some() { mark_unknown(result) } else { result.context("nothing was sent") }
+}
+
+/// Also returns the advice for an unknown outcome.
+pub async fn decide_action(
+    client: &Client,
+    from: AccountId,
+    action: Action,
+    options: &SendOptions,
+) -> Result<(TransactionOutcome, String)> {
+    let transaction = match mark_unsent(sign_action(client, from, action, &options.payment).await, &options.payment)? {
+        ControlFlow::Break(outcome) => return Ok((outcome, String::new())),
+        ControlFlow::Continue(transaction) => transaction,
+    };
+    let path = mark_unsent(store_transaction(client, &transaction), &options.payment)?;
+    let outcome = wait_for_outcome(client.submit_transaction(&transaction)).await;
+    if !matches!(outcome, TransactionOutcome::Unknown { .. } | TransactionOutcome::Refused(_)) {
+        // A leftover file is harmless, and must not hide the result.
+        let _ = std::fs::remove_file(&path);
+    }
+    Ok((outcome, describe_next_step(&transaction.body, &path)))
+}
+
 /// Breaks with the outcome of a reference that already has a result. That needs no key.
 async fn sign_action(
     client: &Client,
@@ -70,11 +74,14 @@ async fn sign_action(
     action: Action,
     options: &PaymentOptions,
 ) -> Result<ControlFlow<TransactionOutcome, Transaction>> {
-    let unused_through = options.unused_through;
-    let mut payment =
-        options.reference.map(|reference| Payment { unused_through, ..Payment::new(from, reference, action) });
+    let PaymentOptions { unused_through, created_at_ms, .. } = *options;
+    let mut payment = options.reference.map(|reference| Payment {
+        unused_through,
+        created_at_ms,
+        ..Payment::new(from, reference, action)
+    });
     if payment.is_some()
-        && let Some(outcome) = client.refresh_payments(payment.as_mut_slice()).await?.remove(0)
+        && let Some(outcome) = client.check_payments(payment.as_mut_slice(), CheckOptions::default()).await?.remove(0)
     {
         return Ok(ControlFlow::Break(outcome));
     }

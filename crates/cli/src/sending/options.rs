@@ -17,6 +17,9 @@ pub struct PaymentOptions {
     /// Your own id for this order. A repeat returns the first receipt [default: random]
     #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
     pub reference: Option<Reference>,
+    /// When the order was created, such as 2027-01-31T09:00:00Z. Give the same time in every retry
+    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_creation_time, requires = "reference")]
+    pub created_at_ms: Option<u64>,
     /// A height before --reference was first sent, for nodes without the whole history. A later one can pay twice
     #[arg(long, value_name = "HEIGHT", requires = "reference")]
     pub unused_through: Option<Height>,
@@ -58,4 +61,10 @@ impl ResultOptions {
 pub fn parse_time_ms(text: &str) -> Result<u64> {
     let time_ms = text.parse::<jiff::Timestamp>()?.as_millisecond();
     u64::try_from(time_ms).ok().filter(|time_ms| *time_ms > 0).context("expected a time after 1970-01-01T00:00:00Z")
+}
+
+pub fn parse_creation_time(text: &str) -> Result<u64> {
+    let time_ms = parse_time_ms(text)?;
+    qledger_client::check_creation_time(time_ms)?;
+    Ok(time_ms)
 }

@@ -1,7 +1,5 @@
 use std::process::Stdio;
 
-use qledger_types::Rules;
-
 use crate::fixture::{Workspace, wait_until};
 
 /// More than two chunks.
@@ -9,12 +7,8 @@ const ROW_COUNT: u64 = 17_000;
 
 #[test]
 fn killed_runs_and_a_resaved_file_pay_each_row_once() {
-    [None, Some(Rules::default())].into_iter().for_each(check_killed_runs);
-}
-
-fn check_killed_runs(rules: Option<Rules>) {
     let workspace = Workspace::create();
-    let _devnet = workspace.start_devnet_with_rules(rules);
+    let _devnet = workspace.start_devnet();
     // Every row has 1,700 equal ones.
     let amounts = (0..ROW_COUNT).map(|index| 1 + index % 10);
     let rows: String = amounts.clone().map(|amount| format!("1,2,{amount}\n")).collect();
@@ -44,12 +38,8 @@ fn check_killed_runs(rules: Option<Rules>) {
 
 #[test]
 fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
-    [None, Some(Rules::default())].into_iter().for_each(check_halted_run);
-}
-
-fn check_halted_run(rules: Option<Rules>) {
     let workspace = Workspace::create();
-    let mut devnet = workspace.start_devnet_with_rules(rules.clone());
+    let mut devnet = workspace.start_devnet();
     let original = "from,to,amount,reference\n1,2,10,=A1\n1,500,20,\n";
     workspace.write_file("batch.csv", original);
     devnet.kill_nodes(&[2, 3]).unwrap();
@@ -74,28 +64,13 @@ fn check_halted_run(rules: Option<Rules>) {
     workspace.write_file("batch.csv", &original.replace("500", "3"));
     workspace.run_command("pay batch.csv --batch-id b --total 30");
 
-    let expected = if rules.is_some() { "already used for other rows" } else { "Restore the journal" };
+    let expected = "already used for other rows";
     workspace.write_file("batch.csv.pay-journal", "");
     workspace.assert_failure("pay batch.csv --batch-id b --total 30", 3, expected);
     std::fs::remove_file(workspace.get_path("batch.csv.pay-journal")).unwrap();
     workspace.assert_failure("pay batch.csv --batch-id b --total 30", 3, expected);
     workspace.assert_received(2, 10);
     workspace.assert_received(3, 20);
-}
-
-#[test]
-fn expired_row_is_signed_again() {
-    let workspace = Workspace::create();
-    let _devnet = workspace.start_devnet_with_rules(None);
-    workspace.run_command("key generate new.key");
-    workspace.run_command("account rotate-key 1 --new-key new.key");
-    // Only the highest sender's test key is checked in advance, so account 1's row is signed, and nodes refuse it.
-    workspace.write_file("batch.csv", "from,to,amount\n1,2,10\n5,2,20\n");
-    workspace.assert_failure("pay batch.csv --batch-id b --total 30 --lifetime 50", 3, "1 settled, 1 unknown;");
-
-    workspace.wait_for_blocks(50);
-    assert!(workspace.run_command("pay batch.csv --batch-id b --total 30 --key new.key").contains("2 settled;"));
-    workspace.assert_received(2, 30);
 }
 
 /// The row `7,{amount},{suffix}` is refused, and is read as `amount` once `suffix` is quoted.

@@ -12,7 +12,7 @@ use crate::fixture::{TIMEOUT, Workspace};
 
 pub const UUID: &str = "123e4567-e89b-12d3-a456-426614174000";
 
-fn build_client(devnet: &Devnet) -> Client {
+pub fn build_client(devnet: &Devnet) -> Client {
     let (layout, state) = (devnet.get_layout(), StateLocation::Memory);
     let options = ClientOptions { state, timeout: TIMEOUT, ..Default::default() };
     Client::new(layout.load_genesis().unwrap(), &layout.list_api_urls().unwrap(), options).unwrap()
@@ -69,12 +69,14 @@ fn cancel_exits_with_0_exactly_if_the_payment_cannot_settle() {
 }
 
 #[test]
-fn reference_is_refused_under_rule_version_1() {
+fn nothing_is_signed_under_rule_version_1() {
     let workspace = Workspace::create();
     let _devnet = workspace.start_devnet_with_rules(None);
     for command in ["transfer --to 2 --amount 5", "cancel"] {
         workspace.assert_failure(&format!("{command} --from 1 --reference {UUID}"), 3, "rule version 1");
     }
+    workspace.assert_failure("transfer --from 1 --to 2 --amount 5", 1, "qledger upgrade");
+    workspace.run_command("upgrade");
     workspace.assert_failure("transfer --from 1 --to 2 --amount 5 --deadline 2001-01-01T00:00:00Z", 1, "deadline");
     workspace.assert_received(2, 0);
 }

@@ -61,9 +61,6 @@ impl NodeSet {
         urls: &[String],
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        if let Some(count @ ..2) = options.expiry_confirmation_count {
-            return Err(ClientError::Config(format!("expiry_confirmation_count is {count}, expected at least 2")));
-        }
         let mut clients: Vec<_> =
             urls.iter().map(|url| RawClient::new(url, &options.connection)).collect::<Result<_, _>>()?;
         // A repeated URL, in any spelling of its scheme, host or default port, must not count as a second node.

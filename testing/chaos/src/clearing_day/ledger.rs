@@ -64,6 +64,7 @@ impl Ledger {
             legs: legs.iter().map(|&(sender, to, amount, _)| Leg { from: sender.id, to, amount }).collect(),
             deadline_ms: 0,
             unused_through: None,
+            created_at_ms: None,
         };
         let get_key = |id| Arc::clone(&legs.iter().find(|leg| leg.0.id == id).expect("id is a leg's sender").0.key);
         loop {

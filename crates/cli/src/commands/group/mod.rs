@@ -6,16 +6,16 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::{Client, Group, Leg, PaymentLookup, PreparedGroup, TransactionOutcome};
+use qledger_client::{Client, Group, Leg, PreparedGroup, TransactionOutcome, extend_group};
 use qledger_types::{AccountId, Hash, Height, Reference, Signature, SignatureLibrary, Transaction};
 
-use self::file::{list_missing_signers, print_legs, read_legs, write_legs};
+use self::file::{list_missing_signers, print_legs, read_variants, write_variants};
 use super::pay::read_payments;
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{convert_to_exit_code, print_json, print_line};
 use crate::sending::{
-    Report, ResultOptions, SenderKeys, describe_position, fetch_public_keys, mark_unknown, open_keys, parse_time_ms,
-    require_receipt, run_until_interrupt,
+    Report, ResultOptions, SenderKeys, describe_position, fetch_public_keys, mark_unknown, open_keys,
+    parse_creation_time, parse_time_ms, require_receipt, run_until_interrupt,
 };
 
 const UNKNOWN_OUTCOME_ADVICE: &str =
@@ -49,6 +49,9 @@ struct GroupArguments {
     /// The latest block time at which it can settle, such as 2027-01-31T16:00:00Z
     #[arg(long = "deadline", value_name = "TIME", value_parser = parse_time_ms)]
     deadline_ms: Option<u64>,
+    /// When the group was created, such as 2027-01-31T09:00:00Z. Give the same time in every retry
+    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_creation_time)]
+    created_at_ms: Option<u64>,
     /// A height before --reference was first sent, for nodes without the whole history. A later one can pay twice
     #[arg(long, value_name = "HEIGHT")]
     unused_through: Option<Height>,
@@ -89,7 +92,10 @@ pub struct SignArguments {
     /// The agreed reference
     #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
     reference: Reference,
-    /// To sign offline: the height at which `qledger payment` found no result, after the group was prepared
+    /// When the group was created, such as 2027-01-31T09:00:00Z. Give the same time in every retry
+    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_creation_time)]
+    created_at_ms: Option<u64>,
+    /// To sign offline: a height through which `qledger payment` found no result, for every account that you sign for
     #[arg(long, value_name = "HEIGHT")]
     unused_through: Option<Height>,
     /// How long to try, in seconds
@@ -128,8 +134,9 @@ fn read_csv_legs(path: &std::path::Path, from: Option<AccountId>, total: Option<
 impl GroupArguments {
     fn read_group(&self) -> Result<Group> {
         let legs = read_csv_legs(&self.file, self.from, Some(self.total)).context("nothing was sent")?;
-        let (reference, unused_through) = (self.reference, self.unused_through);
-        let group = Group { reference, legs, deadline_ms: self.deadline_ms.unwrap_or(0), unused_through };
+        let Self { reference, unused_through, created_at_ms, .. } = *self;
+        let group =
+            Group { reference, legs, deadline_ms: self.deadline_ms.unwrap_or(0), unused_through, created_at_ms };
         group.list_payments().context("nothing was sent")?;
         Ok(group)
     }
@@ -151,67 +158,82 @@ async fn prepare_group(arguments: PrepareArguments) -> Result<()> {
     let PreparedGroup::Unsigned(bodies) = client.prepare_group(&group, |from| keys[&from]).await? else {
         anyhow::bail!("a sender has already used reference {}; `qledger payment` shows its result", group.reference);
     };
-    let legs = Vec::from_iter(bodies.into_iter().map(|body| Transaction { body, signature: Signature::ZERO }));
-    write_legs(&arguments.output, client.get_chain_id(), &legs)?;
-    print_legs(&legs)
+    let build_legs = |bodies: Vec<_>| {
+        Vec::from_iter(bodies.into_iter().map(|body| Transaction { body, signature: Signature::ZERO }))
+    };
+    let variants = Vec::from_iter(std::iter::successors(Some(bodies), |bodies| extend_group(bodies)).map(build_legs));
+    write_variants(&arguments.output, client.get_chain_id(), &variants)?;
+    print_legs(&variants)
 }
 
 /// The preparer's height is not trusted: after a settlement, a later one would let the group settle again.
-fn find_unused_height(arguments: &SignArguments, group: &Group) -> Result<Height> {
-    if let Some(height) = arguments.unused_through {
-        return Ok(height);
+fn check_legs(arguments: &SignArguments, legs: &[Transaction]) -> Result<()> {
+    let SignArguments { reference, unused_through, created_at_ms, .. } = *arguments;
+    let bodies = Vec::from_iter(legs.iter().map(|leg| leg.body));
+    let legs = read_csv_legs(&arguments.legs, None, None)?;
+    let expected = Group { reference, legs, deadline_ms: 0, unused_through, created_at_ms };
+    if unused_through.is_some() {
+        return Ok(expected.check_bodies(&bodies)?);
     }
     let client = arguments.network.build_client(std::time::Duration::from_secs(arguments.timeout.into()))?;
-    run_async(async {
-        match client.find_payment(group.list_payments()?[0].id, None).await? {
-            PaymentLookup::UnusedThrough(height) => Ok(height),
-            PaymentLookup::Found(receipt) => {
-                anyhow::bail!("reference {} already has a result in block {}", group.reference, receipt.height)
-            }
-        }
-    })
+    run_async(async { Ok(client.check_group(&expected, &bodies).await?) })
 }
 
 fn sign_group(arguments: &SignArguments) -> Result<()> {
     let chain_id = arguments.network.load_genesis()?.compute_chain_id();
-    let (mut legs, keys) = (read_legs(&arguments.file, chain_id)?, open_keys(&arguments.key_paths)?);
-    let expected_legs = read_csv_legs(&arguments.legs, None, None)?;
-    let mut expected =
-        Group { reference: arguments.reference, legs: expected_legs, deadline_ms: 0, unused_through: None };
-    expected.unused_through = Some(find_unused_height(arguments, &expected).context("nothing was signed")?);
-    expected.check_bodies(&Vec::from_iter(legs.iter().map(|leg| leg.body))).context("nothing was signed")?;
+    let (mut variants, keys) = (read_variants(&arguments.file, chain_id)?, open_keys(&arguments.key_paths)?);
+    check_legs(arguments, &variants[0]).context("nothing was signed")?;
     for (public_key, key) in &keys {
-        ensure!(legs.iter().any(|leg| leg.body.key == *public_key), "nothing was signed: no leg has key {public_key}");
-        for leg in legs.iter_mut().filter(|leg| leg.body.key == *public_key) {
+        ensure!(
+            variants[0].iter().any(|leg| leg.body.key == *public_key),
+            "nothing was signed: no leg has key {public_key}"
+        );
+        for leg in variants.iter_mut().flatten().filter(|leg| leg.body.key == *public_key) {
             *leg = leg.body.try_sign(&chain_id, key)?;
         }
     }
-    write_legs(&arguments.file, chain_id, &legs)?;
-    print_legs(&legs)
+    write_variants(&arguments.file, chain_id, &variants)?;
+    print_legs(&variants)
 }
 
-fn merge_signatures(paths: &[PathBuf], chain_id: Hash) -> Result<Vec<Transaction>> {
-    let mut merged = read_legs(&paths[0], chain_id)?;
+fn merge_signatures(paths: &[PathBuf], chain_id: Hash) -> Result<Vec<Vec<Transaction>>> {
+    let mut merged = read_variants(&paths[0], chain_id)?;
     for path in paths {
-        let (legs, name) = (read_legs(path, chain_id)?, path.display());
+        let (variants, name) = (read_variants(path, chain_id)?, path.display());
         // The first body commits to all others.
-        ensure!(legs[0].body == merged[0].body, "{name} holds another group than {}", paths[0].display());
-        for (index, leg) in legs.into_iter().enumerate().filter(|(_, leg)| leg.signature != Signature::ZERO) {
-            let is_valid = SignatureLibrary::Zebra.verify_transactions(&chain_id, [&leg]);
-            ensure!(is_valid, "leg {index} in {name} has an invalid signature");
-            merged[index] = leg;
+        ensure!(variants[0][0].body == merged[0][0].body, "{name} holds another group than {}", paths[0].display());
+        for (merged_legs, legs) in merged.iter_mut().zip(variants) {
+            for (index, leg) in legs.into_iter().enumerate().filter(|(_, leg)| leg.signature != Signature::ZERO) {
+                let is_valid = SignatureLibrary::Zebra.verify_transactions(&chain_id, [&leg]);
+                ensure!(is_valid, "leg {index} in {name} has an invalid signature");
+                merged_legs[index] = leg;
+            }
         }
     }
-    let senders = list_missing_signers(&merged);
+    let senders = list_missing_signers(&merged[0]);
     ensure!(senders.is_empty(), "the accounts {senders:?} have not signed");
+    // Another program may have signed only `legs`.
+    merged.retain(|legs| list_missing_signers(legs).is_empty());
     Ok(merged)
+}
+
+/// Submits the longest variant that is executable, or else the first.
+async fn submit_variant(client: &Client, variants: &[Vec<Transaction>]) -> Result<Vec<TransactionOutcome>> {
+    let find_executable = || variants.iter().rfind(|legs| legs.iter().all(|leg| client.is_executable(&leg.body)));
+    client.get_signing_height().await?;
+    loop {
+        let outcomes = client.submit_transactions(find_executable().unwrap_or(&variants[0])).await;
+        if !outcomes.contains(&TransactionOutcome::Expired) || find_executable().is_none() {
+            return Ok(outcomes);
+        }
+    }
 }
 
 async fn submit_group(arguments: SubmitArguments) -> Result<ExitCode> {
     let report = Report::prepare_output(&arguments.result)?;
     let client = mark_unknown(arguments.result.build_client())?;
-    let legs = mark_unknown(merge_signatures(&arguments.files, client.get_chain_id()))?;
-    let outcomes = run_until_interrupt(client.submit_transactions(&legs)).await;
+    let variants = mark_unknown(merge_signatures(&arguments.files, client.get_chain_id()))?;
+    let outcomes = run_until_interrupt(submit_variant(&client, &variants)).await.and_then(|outcomes| outcomes);
     report_outcomes(&client, &report, arguments.result.json, outcomes).await
 }
 

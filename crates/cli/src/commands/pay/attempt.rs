@@ -7,6 +7,10 @@ use qledger_types::{Height, Transaction, TransactionId};
 
 use super::batch::{Order, RowId};
 
+const CANCELLED_REASON: &str = "cancelled";
+/// The reason of a removed row that a marker of this journal has closed.
+pub const REPLACED_REASON: &str = "replaced";
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Resolution {
     Settled { height: Height, index: u32 },
@@ -19,7 +23,7 @@ impl Resolution {
     pub fn from_outcome(outcome: TransactionOutcome) -> Result<(Self, Option<TransactionId>), String> {
         let (ReceiptView { id, height, index, reason, .. }, cause) = match outcome {
             TransactionOutcome::Executed(receipt) => (receipt, None),
-            TransactionOutcome::Cancelled(receipt) => (receipt, Some("cancelled".into())),
+            TransactionOutcome::Cancelled(receipt) => (receipt, Some(CANCELLED_REASON.into())),
             TransactionOutcome::Mismatch(receipt) => (receipt, Some("reference_used".into())),
             TransactionOutcome::Expired => return Ok((Self::Expired, None)),
             // A refusal is no proof: an earlier copy can execute until the expiry height.
@@ -66,6 +70,24 @@ impl Attempt {
 
     pub fn get_transaction(&self) -> Option<Transaction> {
         if let Request::Version1(_, transaction) = &self.request { Some(**transaction) } else { None }
+    }
+
+    pub fn get_next_generation(&self) -> u32 {
+        self.get_order().map_or(0, |order| order.generation + 1)
+    }
+
+    /// The height and id of the cancel that is this attempt's result.
+    pub fn get_cancel(&self) -> Option<(Height, TransactionId)> {
+        match self.resolution.as_ref()? {
+            Resolution::Rejected { height, reason, .. } if reason == CANCELLED_REASON || reason == REPLACED_REASON => {
+                Some((*height, self.receipt_id?))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn is_replaced(&self) -> bool {
+        matches!(&self.resolution, Some(Resolution::Rejected { reason, .. }) if reason == REPLACED_REASON)
     }
 
     pub fn may_have_settled(&self) -> bool {

@@ -4,13 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_client::Payment;
-use qledger_types::{AccountId, Action, Hash, HashTag, Height, Reference};
+use qledger_client::{MARKER_FLAG, Payment, SentPayments};
+use qledger_schema::ReceiptView;
+use qledger_types::{AccountId, Action, Hash, HashTag, Height, PaymentId, Reference, TransactionKind};
 
 use super::input::PaymentRow;
 
 const MAX_BATCH_ID_BYTES: usize = 256;
 const MAX_MARKERS: usize = 16;
+/// A statement is searched for every generation of a row, so their number is limited.
+pub const MAX_GENERATIONS: u32 = 128;
 
 pub fn parse_batch_id(text: &str) -> Result<String> {
     let id = text.trim();
@@ -54,10 +57,35 @@ impl Order {
         Hash::from_value(HashTag::RowReference, &(batch_id, self.row, self.generation)).into()
     }
 
+    /// This order and its possible successors.
+    pub fn list_generations(self) -> impl Iterator<Item = Self> {
+        (self.generation..MAX_GENERATIONS).map(move |generation| Self { generation, ..self })
+    }
+
     pub fn build_payment(&self, batch_id: &str) -> Payment {
         let RowId { from, to, amount, .. } = self.row;
         let payment = Payment::new(from, self.derive_reference(batch_id), Action::Transfer { to, amount });
         Payment { unused_through: self.unused_through, ..payment }
+    }
+}
+
+/// Finds the first later generation of one of `orders` that a statement has.
+pub fn build_alias_search(
+    orders: &[Order],
+    batch_id: &str,
+    is_known_file: bool,
+) -> impl Fn(PaymentId, &SentPayments) -> Option<ReceiptView> + Sync {
+    let orders_by_reference = std::sync::LazyLock::new(move || {
+        orders.iter().map(|order| (order.derive_reference(batch_id), order)).collect::<HashMap<_, _>>()
+    });
+    move |id, sent| {
+        let order = orders_by_reference[&id.reference];
+        // Saves 128 hashes per row of a new batch, in which no row has a cancel.
+        let is_possible = is_known_file || sent.has_payment(order.row.to, order.row.amount);
+        order
+            .list_generations()
+            .take_while(|_| is_possible)
+            .find_map(|order| sent.find_receipt(&order.derive_reference(batch_id)))
     }
 }
 
@@ -80,11 +108,21 @@ impl Registration {
         Self { digest, senders: senders.into_iter().take(MAX_MARKERS).collect() }
     }
 
-    /// A transfer to its own sender is rejected, so it changes no account. Its receipt keeps the digest as the amount.
+    pub fn get_marker_deadline(&self) -> u64 {
+        MARKER_FLAG | self.digest
+    }
+
+    /// Whether `receipt` is this file's marker in the older form: a rejected transfer to its own sender.
+    pub fn matches_transfer_marker(&self, receipt: &ReceiptView) -> bool {
+        (receipt.kind, receipt.to, receipt.amount.0) == (TransactionKind::Transfer, Some(receipt.from), self.digest)
+    }
+
     pub fn list_markers(&self, batch_id: &str) -> Vec<Payment> {
         let reference = Hash::from_value(HashTag::BatchReference, &batch_id).into();
-        let build_marker =
-            |&from: &AccountId| Payment::new(from, reference, Action::Transfer { to: from, amount: self.digest });
+        let build_marker = |&from: &AccountId| Payment {
+            deadline_ms: self.get_marker_deadline(),
+            ..Payment::new(from, reference, Action::Cancel)
+        };
         self.senders.iter().map(build_marker).collect()
     }
 }
@@ -101,6 +139,6 @@ mod tests {
         assert_eq!(reference.to_string(), "9360663743501385ca0dc0c372121362");
         let marker = Registration::new(&[row], false).list_markers("2027-01")[0];
         assert_eq!(marker.id.reference.to_string(), "841607b8b035f888a61c6b83ea47983c");
-        assert_eq!(marker.action, Action::Transfer { to: 1, amount: 8_088_733_953_811_504_292 });
+        assert_eq!((marker.action, marker.deadline_ms), (Action::Cancel, (1 << 63) + 8_088_733_953_811_504_292));
     }
 }

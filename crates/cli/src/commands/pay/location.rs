@@ -1,13 +1,16 @@
-//! Finds the journal of a batch.
+//! Finds the journal of a batch, and what else this machine has recorded about it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use qledger_types::{Hash, HashTag, Reference};
+use qledger_types::{AccountId, Hash, HashTag, Reference};
 
+use super::batch::RowId;
 use super::journal::Journal;
+use crate::files::{check_version, read_json};
 
 const EXTENSION: &str = "pay-journal";
 
@@ -75,4 +78,43 @@ pub fn link_journal(journal_path: &Path, state_directory: &Path, batch_id: &str)
     let create_link = |path: &Path| std::os::unix::fs::symlink(journal_path, path);
     tempfile::Builder::new().make_in(state_directory, create_link)?.persist(&link_path)?;
     Ok(qledger_files::sync_parent(&link_path)?)
+}
+
+/// The senders with which this machine first sent a batch. The ledger finds a batch only by its sender.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct SenderRecord {
+    #[serde(skip)]
+    path: PathBuf,
+    version: u32,
+    senders: BTreeSet<AccountId>,
+}
+
+impl SenderRecord {
+    pub fn new(state_directory: &Path, batch_id: &str, rows: &[RowId]) -> Self {
+        let mut credits = Vec::from_iter(rows.iter().map(|row| (row.to, row.amount)));
+        credits.sort_unstable();
+        let name = Reference::from(Hash::from_value(HashTag::BatchContent, &(batch_id, credits)));
+        let senders = rows.iter().map(|row| row.from).collect();
+        Self { path: state_directory.join(format!("batch-{name}.json")), version: 1, senders }
+    }
+
+    pub fn check_senders(&self) -> Result<()> {
+        if !self.path.try_exists()? {
+            return Ok(());
+        }
+        let stored: Self = read_json(&self.path)?;
+        check_version(&self.path, stored.version, self.version)?;
+        ensure!(
+            stored.senders == self.senders,
+            "this batch id was already used for the same recipients and amounts, from the accounts {:?}. Correct the \
+             sender, or give a new batch a new --batch-id",
+            Vec::from_iter(stored.senders.iter().take(16))
+        );
+        Ok(())
+    }
+
+    pub fn save_senders(&self) -> Result<()> {
+        let result = qledger_files::write_atomically(&self.path, &serde_json::to_vec(self)?);
+        result.with_context(|| format!("cannot write {}", self.path.display()))
+    }
 }

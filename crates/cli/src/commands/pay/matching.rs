@@ -37,6 +37,13 @@ pub fn match_attempts(rows: &[RowId], attempts: &[Attempt]) -> Result<Vec<Option
     Ok(matches)
 }
 
+/// The current attempts of the rows that the file no longer has, and that no marker of this journal has closed.
+pub fn list_removed_attempts(rows: &[RowId], attempts: &[Attempt]) -> Result<Vec<usize>> {
+    let superseded = attempts.iter().map(|attempt| attempt.replaced_index);
+    let excluded: HashSet<_> = match_attempts(rows, attempts)?.into_iter().chain(superseded).flatten().collect();
+    Ok((0..attempts.len()).filter(|index| !excluded.contains(index) && !attempts[*index].is_replaced()).collect())
+}
+
 #[cfg(test)]
 mod tests {
     use zerocopy::FromZeros;

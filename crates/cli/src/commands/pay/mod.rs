@@ -6,6 +6,7 @@ mod input;
 mod journal;
 mod location;
 mod matching;
+mod replacement;
 mod report;
 mod sender;
 mod unique;
@@ -18,8 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::DEFAULT_LIFETIME;
-use qledger_types::{AccountId, Height, MAX_LIFETIME};
+use qledger_types::{AccountId, Height};
 
 use self::attempt::{Attempt, Resolution};
 use self::batch::{list_row_ids, parse_batch_id};
@@ -35,7 +35,7 @@ use crate::output::{
     ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress,
 };
 use crate::output_file::OutputFile;
-use crate::sending::{mark_unknown, parse_time_ms};
+use crate::sending::{mark_unknown, parse_creation_time, parse_time_ms};
 
 const MAY_HAVE_PAID_MESSAGE: &str = "rows of this file may already have settled";
 
@@ -67,6 +67,9 @@ pub struct Arguments {
     /// The latest block time at which a row can settle, such as 2027-01-31T16:00:00Z
     #[arg(long = "deadline", value_name = "TIME", value_parser = parse_time_ms)]
     deadline_ms: Option<u64>,
+    /// When the batch was created, such as 2027-01-31T09:00:00Z. Give the same time in every retry
+    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_creation_time)]
+    created_at_ms: Option<u64>,
     /// A height before the batch was first sent, for nodes without the whole history. A later one can pay twice
     #[arg(long, value_name = "HEIGHT")]
     unused_through: Option<Height>,
@@ -76,10 +79,6 @@ pub struct Arguments {
     /// Check the file and print its totals, without a network
     #[arg(long)]
     dry_run: bool,
-    /// Under rule version 1: the heights for which a row with an unknown outcome can settle
-    #[arg(long, value_name = "HEIGHTS", default_value_t = DEFAULT_LIFETIME)]
-    #[arg(value_parser = clap::value_parser!(u64).range(10..MAX_LIFETIME))]
-    lifetime: u64,
     /// How long to wait for each result, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
@@ -126,7 +125,8 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         .with_context(|| format!("cannot use journal {}", journal_path.display()))?;
 
     let (arguments, journal, stop_reason) = (arguments.clone(), journal.into(), OnceLock::new());
-    let sender = Arc::new(Sender { client, arguments, batch_id, rows: list_row_ids(&rows), journal, stop_reason });
+    let (row_ids, bound) = (list_row_ids(&rows), tokio::sync::OnceCell::new());
+    let sender = Arc::new(Sender { client, arguments, batch_id, rows: row_ids, journal, bound, stop_reason });
     tokio::runtime::Runtime::new()?.block_on(send_payments(&sender))?;
     report_results(&sender, &rows, &result_file)
 }
@@ -147,7 +147,7 @@ fn report_results(sender: &Sender, rows: &[PaymentRow], result_file: &OutputFile
     let matches = match_attempts(&sender.rows, journal.get_attempts())?;
     let mut counts = BTreeMap::new();
     let write_result = result_file.write_content(|writer| {
-        counts = write_results(writer, rows, &matches, &journal, sender.client.has_unique_payments())?;
+        counts = write_results(writer, rows, &matches, &journal)?;
         Ok(())
     });
     write_result.context("run the same command again, which writes the results and pays nobody twice")?;
@@ -193,16 +193,14 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
         sender.print_earlier_count();
         return Ok(());
     }
-    mark_unknown(sender.client.get_signing_height().await.map_err(Into::into))?;
-    let is_unique = sender.client.has_unique_payments();
+    mark_unknown(sender.get_bound().await)?;
     ensure!(
-        !sender.arguments.cancel || (is_unique && sender.list_unresolved(Attempt::get_transaction).is_empty()),
+        !sender.arguments.cancel || sender.list_unresolved(Attempt::get_transaction).is_empty(),
         "nothing was sent: rows that are signed under rule version 1 cannot be cancelled"
     );
     sender.resend_transactions().await?;
     match sender.stop_reason.get() {
         Some(_) => Ok(()),
-        None if is_unique => sender.send_orders(matches).await,
-        None => sender.send_transactions(matches).await,
+        None => sender.send_orders(matches).await,
     }
 }

@@ -50,8 +50,6 @@ struct ResultRow<'a> {
     height: Option<Height>,
     index: Option<u32>,
     transaction_id: Option<String>,
-    /// The column is omitted under rule version 1.
-    #[serde(skip_serializing_if = "Option::is_none")]
     payment_reference: Option<String>,
 }
 
@@ -61,7 +59,6 @@ pub fn write_results(
     rows: &[PaymentRow],
     matches: &[Option<usize>],
     journal: &Journal,
-    has_references: bool,
 ) -> Result<BTreeMap<Status, usize>> {
     let (mut writer, mut counts) = (csv::Writer::from_writer(output), BTreeMap::new());
     for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(matches) {
@@ -79,7 +76,7 @@ pub fn write_results(
         let compute_id = || Some(attempt?.get_transaction()?.body.compute_id(&journal.get_chain_id()));
         let id = attempt.and_then(|attempt| attempt.receipt_id).or_else(compute_id);
         let format_reference = || Some(attempt?.get_order()?.derive_reference(journal.get_batch_id()?).to_string());
-        let payment_reference = has_references.then(|| format_reference().unwrap_or_default());
+        let payment_reference = format_reference();
         let (&Payment { from, to, amount, .. }, (height, index)) = (payment, position.unzip());
         let (reference, transaction_id) = (escape_formulas(&payment.reference), id.map(|id| id.to_string()));
         let line = *line;

@@ -1,11 +1,12 @@
-//! The state of one run, and what both rule versions do with it.
+//! The state of one run.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use qledger_client::{Client, TransactionOutcome};
+use qledger_client::{Client, Payment, TransactionOutcome};
+use qledger_types::{Action, Height, Reference};
 use tokio::task::{JoinSet, block_in_place};
 
 use super::Arguments;
@@ -25,11 +26,25 @@ pub struct Sender {
     pub batch_id: String,
     pub rows: Vec<RowId>,
     pub journal: Mutex<Journal>,
+    /// The result of [`Self::get_bound`].
+    pub bound: tokio::sync::OnceCell<Option<Height>>,
     /// Why a payment has no result. No new chunk starts once it is set.
     pub stop_reason: OnceLock<String>,
 }
 
 impl Sender {
+    /// The batch's bound (K16), from `--created-at` and `--unused-through`. Fails under rule version 1.
+    pub async fn get_bound(&self) -> Result<Option<Height>> {
+        let resolve_bound = || async {
+            let Arguments { unused_through, created_at_ms, .. } = self.arguments;
+            let mut payments =
+                [Payment { unused_through, created_at_ms, ..Payment::new(0, Reference::ZERO, Action::Cancel) }];
+            self.client.resolve_creation_times(&mut payments).await?;
+            Ok(payments[0].unused_through)
+        };
+        self.bound.get_or_try_init(resolve_bound).await.copied()
+    }
+
     /// Returns the results of the chunks that succeeded, in no specified order. `verb` describes a finished item.
     pub async fn run_chunks<T: Clone, R: Send + 'static, F: Future<Output = Result<R>> + Send + 'static>(
         self: &Arc<Self>,

@@ -1,17 +1,16 @@
-//! Pays rows with transactions of version 1. They consume no reference, so only the journal prevents a second payment.
+//! Rows that an earlier release signed under rule version 1. Their references were random, so no lookup finds them.
 
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use anyhow::Result;
-use qledger_types::{Action, Height, Reference, Transaction, TransactionBody};
-use tokio::task::block_in_place;
+use anyhow::{Context, Result, bail};
+use qledger_client::SentPayments;
+use qledger_schema::ReceiptView;
+use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
 
 use super::attempt::Attempt;
-use super::batch::RowId;
-use super::input::Payment;
-use super::journal::{Entry, SignedRow};
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
-use crate::sending::SenderKeys;
+use super::unique::Candidate;
 
 impl Sender {
     /// Sends the journaled bytes of every transaction that has no result.
@@ -25,42 +24,40 @@ impl Sender {
         self.run_chunks("sent again", &unresolved, MAX_CONCURRENT_CHUNKS, resend_chunk).await.map(drop)
     }
 
-    pub async fn send_transactions(self: &Arc<Self>, matches: Vec<Option<usize>>) -> Result<()> {
-        self.print_earlier_count();
-        let mut work = Vec::from_iter(self.rows.iter().copied().zip(matches));
-        work.retain(|(_, index)| {
-            let journal = self.journal.lock();
-            self.needs_attempt(index.map(|index| &journal.get_attempts()[index]))
-        });
-        let senders = work.iter().map(|(row, _)| row.from).collect();
-        let keys = Arc::new(SenderKeys::load_keys(&self.client, &self.arguments.key_paths, senders).await?);
-        let send_chunk = |sender: Arc<Self>, chunk| sender.sign_and_submit(Arc::clone(&keys), chunk);
-        self.run_chunks("sent", &work, MAX_CONCURRENT_CHUNKS, send_chunk).await.map(drop)
-    }
-
-    /// `work` holds each row and the index of the attempt that it replaces.
-    async fn sign_and_submit(self: Arc<Self>, keys: Arc<SenderKeys>, work: Vec<(RowId, Option<usize>)>) -> Result<()> {
-        let expiry_height = self.client.get_signing_height().await? + self.arguments.lifetime;
-        let sign_rows =
-            || work.iter().map(|(row, _)| self.sign_row(&keys, row, expiry_height)).collect::<Result<Vec<_>>>();
-        let transactions = block_in_place(sign_rows)?;
-        let build_record =
-            |((RowId { from, to, amount, .. }, replaced_index), transaction): (_, &Transaction)| SignedRow {
-                payment: Payment { from, to, amount, reference: String::new() },
-                transaction_bytes: zerocopy::transmute!(*transaction),
-                replaced_index,
+    /// Fails if a run with another journal may have paid one of `candidates` before the upgrade (K23).
+    pub async fn check_version_1_history(&self, candidates: &[Candidate]) -> Result<()> {
+        let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_upgrade_height());
+        if bound >= upgrade_height {
+            return Ok(());
+        }
+        let last_height = self.client.get_verified_height().min(upgrade_height + MAX_LIFETIME);
+        let journaled_ids: HashSet<_> = (self.journal.lock().get_attempts().iter())
+            .filter_map(|attempt| Some(attempt.get_transaction()?.body.compute_id(&self.client.get_chain_id())))
+            .collect();
+        let mut rows_by_sender = BTreeMap::<AccountId, HashSet<_>>::new();
+        for (order, _) in candidates {
+            rows_by_sender.entry(order.row.from).or_default().insert((Some(order.row.to), order.row.amount));
+        }
+        for (from, rows) in rows_by_sender {
+            let is_equal_payment = |receipt: &ReceiptView| {
+                !receipt.unique
+                    && receipt.kind == TransactionKind::Transfer
+                    && (bound + 1..=last_height).contains(&receipt.height)
+                    && rows.contains(&(receipt.to, receipt.amount.0))
+                    && !journaled_ids.contains(&receipt.id)
             };
-        let first_index =
-            self.append_entry(Entry::Signed(work.into_iter().zip(&transactions).map(build_record).collect()))?;
-        self.record_outcomes((first_index..).zip(self.client.submit_transactions(&transactions).await))
-    }
-
-    /// The reference is random, so that equal rows get distinct ids.
-    fn sign_row(&self, keys: &SenderKeys, row: &RowId, expiry_height: Height) -> Result<Transaction> {
-        let (key, action) = (keys.get_key(row.from), Action::Transfer { to: row.to, amount: row.amount });
-        let body =
-            TransactionBody::new(row.from, key.get_public_key(), action, Reference(rand::random()), expiry_height);
-        let body = TransactionBody { deadline_ms: self.arguments.deadline_ms.unwrap_or(0).into(), ..body };
-        Ok(body.try_sign(&self.client.get_chain_id(), &key)?)
+            let find_payment = |sent: &SentPayments| sent.list_receipts().find(is_equal_payment);
+            let payment = self.client.read_sent_payments(from, bound, last_height, find_payment).await;
+            let message = "cannot verify that the batch was not paid under rule version 1; give its --created-at";
+            if let Some(ReceiptView { to: Some(to), amount, height, .. }) = payment.context(message)? {
+                bail!(
+                    "this batch may have been paid under rule version 1: account {from} paid {} to account {to} in \
+                     block {height}. Continue that batch with its --journal. If this one was created after the upgrade \
+                     in block {upgrade_height}, give its --created-at",
+                    amount.0
+                );
+            }
+        }
+        Ok(())
     }
 }

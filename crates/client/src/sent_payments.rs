@@ -1,0 +1,111 @@
+//! What an account has sent and settled, from its verified statement. No node can omit an entry of it.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use qledger_schema::ReceiptView;
+use qledger_types::{AccountId, Height, Receipt, Reference};
+
+use crate::{Client, ClientError};
+
+const PAGE_ENTRIES: usize = 16_384;
+/// Past either limit a statement is read again, instead of being continued.
+const MAX_CACHED_SENDERS: usize = 64;
+const MAX_CACHED_RECEIPTS: usize = 1 << 21;
+
+pub(crate) type SentPaymentCache = parking_lot::Mutex<HashMap<AccountId, Arc<tokio::sync::Mutex<SentPayments>>>>;
+
+/// Holds every settled transaction of one sender in the blocks after `after_height`, through `last_height`.
+#[derive(Default)]
+pub struct SentPayments {
+    after_height: Height,
+    last_height: Height,
+    last_entry: u64,
+    /// Each with its height and index.
+    receipts: Vec<(Height, u32, Receipt)>,
+    indexes_by_reference: HashMap<Reference, usize>,
+    recipients_and_amounts: HashSet<(AccountId, u64)>,
+}
+
+impl SentPayments {
+    /// The earliest settlement with `reference`.
+    pub fn find_receipt(&self, reference: &Reference) -> Option<ReceiptView> {
+        let (height, index, receipt) = &self.receipts[*self.indexes_by_reference.get(reference)?];
+        Some(ReceiptView::new(*height, *index, receipt))
+    }
+
+    pub fn has_payment(&self, to: AccountId, amount: u64) -> bool {
+        self.recipients_and_amounts.contains(&(to, amount))
+    }
+
+    /// May include receipts from outside the requested heights.
+    pub fn list_receipts(&self) -> impl Iterator<Item = ReceiptView> {
+        self.receipts.iter().map(|(height, index, receipt)| ReceiptView::new(*height, *index, receipt))
+    }
+
+    fn insert_receipt(&mut self, height: Height, index: u32, receipt: Receipt) {
+        if let Some(id) = receipt.get_decided_payment() {
+            self.indexes_by_reference.entry(id.reference).or_insert(self.receipts.len());
+        }
+        self.recipients_and_amounts.insert((receipt.to.get(), receipt.amount.get()));
+        self.receipts.push((height, index, receipt));
+    }
+}
+
+impl Client {
+    /// Reads the statement of `sender` after `after_height` and through `last_height`, which must both be verified
+    /// heights, and returns the result of `inspect`. The timeout applies to each page.
+    pub async fn read_sent_payments<T>(
+        &self,
+        sender: AccountId,
+        after_height: Height,
+        last_height: Height,
+        inspect: impl FnOnce(&SentPayments) -> T,
+    ) -> Result<T, ClientError> {
+        let cell = {
+            let mut cache = self.sent_payment_cache.lock();
+            if cache.len() >= MAX_CACHED_SENDERS {
+                cache.retain(|id, cell| *id == sender || Arc::strong_count(cell) > 1);
+            }
+            Arc::clone(cache.entry(sender).or_default())
+        };
+        let mut sent = cell.lock().await;
+        match Box::pin(self.extend_sent_payments(&mut sent, sender, after_height, last_height)).await {
+            Ok(()) | Err(ClientError::NoAccount { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let result = inspect(&sent);
+        if sent.receipts.len() > MAX_CACHED_RECEIPTS {
+            *sent = SentPayments::default();
+        }
+        Ok(result)
+    }
+
+    /// `sent` is consistent at every await, so a call that times out keeps its progress.
+    async fn extend_sent_payments(
+        &self,
+        sent: &mut SentPayments,
+        sender: AccountId,
+        after_height: Height,
+        last_height: Height,
+    ) -> Result<(), ClientError> {
+        if !(sent.after_height..=sent.last_height).contains(&after_height) {
+            let last_entry =
+                if after_height == 0 { 0 } else { self.get_balance_at(sender, after_height).await?.entry_count };
+            *sent = SentPayments { after_height, last_height: after_height, last_entry, ..SentPayments::default() };
+        }
+        while sent.last_height < last_height {
+            let (page, receipts) = self.read_statement_page(sender, sent.last_entry, PAGE_ENTRIES).await?;
+            for (entry, receipt) in page.entries.iter().zip(receipts) {
+                (sent.last_entry, sent.last_height) = (entry.entry, entry.height - 1);
+                if receipt.from.get() == sender {
+                    sent.insert_receipt(entry.height, entry.index, receipt);
+                }
+            }
+            if page.next_after_entry.is_none() {
+                sent.last_height = page.height;
+            }
+        }
+        Ok(())
+    }
+}

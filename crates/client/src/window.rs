@@ -1,0 +1,132 @@
+//! Which heights the payment window covers, and the height of an order's creation time (K16).
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use qledger_schema::ErrorCode;
+use qledger_types::{Height, TransactionBody};
+
+use crate::{Client, ClientError, Payment};
+
+/// How far the clock that supplied a creation time may be ahead of block time.
+const CLOCK_SKEW_MS: u64 = 60_000;
+
+fn get_clock_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A time in the future would exclude the order's first attempt from the search for its result.
+pub fn check_creation_time(created_at_ms: u64) -> Result<(), ClientError> {
+    match created_at_ms.saturating_sub(get_clock_ms()) {
+        0 => Ok(()),
+        excess_ms => Err(ClientError::Config(format!(
+            "the creation time is in the future, {excess_ms} ms ahead of this machine's clock; check its UTC offset"
+        ))),
+    }
+}
+
+/// The payment window at the verified head.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PaymentWindow {
+    pub height: Height,
+    pub max_lifetime: u16,
+    /// The lowest `unused_through` that the ended epochs allow.
+    min_bound: Height,
+}
+
+impl PaymentWindow {
+    /// `None` unless the window covers `unused_through`. There are only two values, so that a retry usually has the
+    /// same bytes, and gets no `duplicate` receipt.
+    pub fn select_lifetime(&self, unused_through: Height) -> Option<u16> {
+        let Self { height, max_lifetime, min_bound } = *self;
+        let is_sufficient = |lifetime: &u16| height.saturating_sub(unused_through) <= u64::from(*lifetime) * 3 / 4;
+        let lifetime = [max_lifetime - max_lifetime / 8 * 3, max_lifetime].into_iter().find(is_sufficient);
+        lifetime.filter(|_| unused_through >= min_bound)
+    }
+
+    pub fn covers_height(&self, unused_through: Height) -> bool {
+        self.select_lifetime(unused_through).is_some()
+    }
+}
+
+impl Client {
+    /// Fails under rule version 1 (K20).
+    pub(crate) fn get_window(&self) -> Result<PaymentWindow, ClientError> {
+        let message = "the chain runs rule version 1, under which this client signs nothing; its operators must run \
+                       `qledger upgrade`";
+        let chain = self.state.chain.lock();
+        let max_lifetime = chain.get_latest_membership().get_max_lifetime();
+        let max_lifetime = max_lifetime.ok_or_else(|| ClientError::Config(message.into()))?;
+        let bounds = chain
+            .list_epoch_ends()
+            .map(|(height, membership)| height.saturating_sub(membership.get_max_lifetime().map_or(0, Height::from)));
+        Ok(PaymentWindow { height: chain.get_head().height, max_lifetime, min_bound: bounds.max().unwrap_or(0) })
+    }
+
+    /// Sends no request while the head is younger than a sixteenth of the longest lifetime.
+    pub(crate) async fn refresh_window(&self) -> Result<PaymentWindow, ClientError> {
+        let has_surveyed = self.prepare_submission().await?;
+        let is_recent = {
+            let chain = self.state.chain.lock();
+            let max_age_ms = chain.get_latest_membership().rules.as_ref().map_or(0, |rules| rules.max_lifetime_ms / 16);
+            get_clock_ms().abs_diff(chain.get_head().time_ms) < max_age_ms.into()
+        };
+        if !has_surveyed && !is_recent {
+            self.get_signing_height().await?;
+        }
+        self.state.save_head().await?;
+        self.get_window()
+    }
+
+    /// Whether the next block could execute the unique `body` (V12), as of the latest call.
+    pub fn is_executable(&self, body: &TransactionBody) -> bool {
+        self.get_window().is_ok_and(|PaymentWindow { height, max_lifetime, min_bound }| {
+            let payments_after = height.saturating_sub(max_lifetime.into()).max(min_bound);
+            *body.list_heights().start() > payments_after
+                && (height + 1..=height + Height::from(max_lifetime)).contains(&body.expiry_height.get())
+        })
+    }
+
+    /// The height of the last block under rule version 1, as of the latest call. 0 unless the chain was upgraded.
+    pub fn get_upgrade_height(&self) -> Height {
+        let chain = self.state.chain.lock();
+        let epoch_ends = chain.list_epoch_ends().take_while(|(_, membership)| membership.rules.is_none());
+        epoch_ends.last().map_or(0, |(height, _)| height)
+    }
+
+    /// Replaces each `created_at_ms` by the `unused_through` that it implies, unless a lower one is set.
+    pub async fn resolve_creation_times(&self, payments: &mut [Payment]) -> Result<(), ClientError> {
+        let times = BTreeSet::from_iter(payments.iter().filter_map(|payment| payment.created_at_ms));
+        times.last().copied().map_or(Ok(()), check_creation_time)?;
+        let (window, mut heights) = (self.refresh_window().await?, HashMap::new());
+        let mut previous = None::<(u64, Height)>;
+        for time_ms in times {
+            // The height of an earlier time is valid too, so orders of one second share a search.
+            let (first_ms, height) = match previous {
+                Some((first_ms, height)) if time_ms - first_ms < 1000 => (first_ms, height),
+                _ => (time_ms, self.find_bound(window, time_ms.saturating_sub(CLOCK_SKEW_MS)).await?),
+            };
+            previous = Some((first_ms, height));
+            heights.insert(time_ms, height);
+        }
+        for payment in payments {
+            let height = payment.created_at_ms.take().map(|time_ms| heights[&time_ms]);
+            payment.unused_through = height.into_iter().chain(payment.unused_through).min();
+        }
+        Ok(())
+    }
+
+    /// A height whose block time is at most `time_ms`, or 0.
+    async fn find_bound(&self, window: PaymentWindow, time_ms: u64) -> Result<Height, ClientError> {
+        let Some(cached) = self.state.chain.lock().find_header_at(time_ms) else { return Ok(0) };
+        let is_close = time_ms - cached.time_ms <= CLOCK_SKEW_MS && window.covers_height(cached.height);
+        if is_close || cached.height >= window.height {
+            return Ok(cached.height);
+        }
+        match self.find_height(time_ms).await {
+            // A node may still have the result. Without one, K17 fails and names the missing history.
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(cached.height),
+            result => result,
+        }
+    }
+}
