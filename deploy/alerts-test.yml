@@ -65,6 +65,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'qledger_state{instance="stalled",state="stalled"}', values: "0x4 1x15" }
+      - { series: 'qledger_signing_failed{instance="token"}', values: "0x4 1x15" }
       - { series: 'qledger_isolated{instance="isolated"}', values: "0x4 1x15" }
       - { series: 'qledger_executor_failures_total{instance="crashed"}', values: "0x9 1x10" }
       - { series: 'qledger_executor{instance="contradicted",role="cross_check",state="contradicted"}', values: "_x5 1x15" }
@@ -81,6 +82,7 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{alertname="QledgerStalled",instance="stalled"}', value: 1 }
+          - { labels: '{alertname="QledgerSigningFailed",instance="token"}', value: 1 }
           - { labels: '{alertname="QledgerIsolated",instance="isolated"}', value: 1 }
           - { labels: '{alertname="QledgerExecutorFailed",instance="crashed"}', value: 1 }
           - { labels: '{alertname="QledgerExecutorFailed",instance="contradicted"}', value: 1 }

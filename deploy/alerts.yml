@@ -14,6 +14,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node is blocked, and neither votes nor knows the network's state. Check its disk and signer.
+      - alert: QledgerSigningFailed
+        expr: qledger_signing_failed == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The validator's key fails or its signer does not answer. The node's log has the cause.
       - alert: QledgerIsolated
         expr: qledger_isolated == 1
         for: 15s

@@ -4,11 +4,12 @@ import base64
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,16 @@ import httpx
 import pytest
 
 from api_node import find_free_port, is_ready, is_running, restart_node
-from devnet_process import find_program, read_node_entry, run_command, run_devnet, run_process, signal_nodes, wait_until
+from devnet_process import (
+    delay_disk_syncs,
+    find_program,
+    read_node_entry,
+    run_command,
+    run_devnet,
+    run_process,
+    signal_nodes,
+    wait_until,
+)
 from qledger.devnet import Devnet
 
 # The other three validators finalize without it.
@@ -207,3 +217,89 @@ def test_control_characters_in_files_do_not_reach_the_terminal(devnet: Devnet, t
         path.write_text(content)
         message = run_program(*arguments, path).stderr
         assert "marker" in message and not set(message) & set(controls)
+
+
+def assert_failure_is_reported(devnet: Devnet, expected_text: str) -> None:
+    url, peer_url = devnet.urls[TESTED_NODE], devnet.urls[0]
+    wait_until(lambda: "validator-3" in str(fetch_json(peer_url, "/v1/halt")["unavailable_operators"]), 30)
+    wait_for_metric(peer_url, "qledger_quorum_margin_ratio 0.03")
+    wait_for_metric(url, "qledger_signing_failed 1")
+    status = fetch_json(url, "/v1/status")
+    assert not status["is_voting"] and not is_ready(url) and expected_text in status["problem"]
+    transfer = ["transfer", "--from=1", "--to=2", "--amount=1", "--timeout=3", f"--devnet={devnet.directory}"]
+    run_program(*transfer, f"--node={url}")
+    assert "qledger_api_admitted_transactions_total 0" in send_request(url, "/metrics").text
+
+
+def wait_until_voting(devnet: Devnet) -> None:
+    wait_until(lambda: is_ready(devnet.urls[TESTED_NODE]))
+    wait_for_metric(devnet.urls[TESTED_NODE], "qledger_voting 1")
+    wait_until(lambda: fetch_json(devnet.urls[0], "/v1/halt")["unavailable_operators"] == [])
+
+
+def test_validator_whose_token_fails_reports_it(devnet: Devnet) -> None:
+    token_directory = move_key_to_token(devnet, TESTED_NODE)
+    with run_process(*read_node_entry(devnet, TESTED_NODE)["command"]):
+        wait_until_voting(devnet)
+        with remove_temporarily(token_directory):
+            assert_failure_is_reported(devnet, "its key cannot sign")
+        wait_until_voting(devnet)
+
+
+def test_validator_whose_signer_hangs_reports_it(devnet: Devnet) -> None:
+    wait_until_voting(devnet)
+    with delay_disk_syncs(devnet, TESTED_NODE, "100s", thread_name="signer"):
+        assert_failure_is_reported(devnet, "its signer does not answer")
+    wait_until_voting(devnet)
+
+
+def test_validator_whose_executor_cannot_restart_is_not_ready(devnet: Devnet, tmp_path: Path) -> None:
+    url, program_path = devnet.urls[TESTED_NODE], tmp_path / "executor"
+    shutil.copy(find_program("qledger-executor-tree"), program_path)
+    run_program("swap", "--config", get_config_path(devnet), "--program", program_path).check_returncode()
+    list_command = ["pgrep", "--parent", str(read_node_entry(devnet, TESTED_NODE)["pid"]), "--exact", "executor"]
+    wait_until(lambda: subprocess.run(list_command).returncode == 0)
+    wait_until_voting(devnet)
+    with remove_temporarily(program_path):
+        os.kill(int(subprocess.check_output(list_command)), signal.SIGKILL)
+        wait_until(lambda: "its executor is restarting" in send_request(url, "/health/ready").text, 20)
+    wait_until_voting(devnet)
+
+
+def test_stream_of_an_isolated_node_ends_with_an_error(devnet: Devnet) -> None:
+    with httpx.stream("GET", f"{devnet.urls[TESTED_NODE]}/v1/stream", trust_env=False, timeout=20) as stream:
+        signal_nodes(devnet, signal.SIGKILL, 0, 1, 2)
+        lines = stream.iter_lines()
+        wait_until(lambda: '"partitioned"' in next(lines), 20)
+
+
+@pytest.mark.parametrize("listing_nodes", [(3,), (0,), (0, 1)])
+def test_observer_serves_reads_and_blames_no_validator(
+    devnet: Devnet, tmp_path: Path, listing_nodes: tuple[int, ...]
+) -> None:
+    port, config_path, observers_path = find_free_port(), tmp_path / "observer.toml", tmp_path / "listed.txt"
+    url, key = f"http://127.0.0.1:{port}", run_program("key", "generate", tmp_path / "observer.key").stdout
+    config_path.write_text(
+        'version = 1\ngenesis_path = "net/genesis.json"\nkey_path = "observer.key"\ndata_dir = "archive"\n'
+        'genesis_checkpoint_path = "net/genesis.checkpoint"\n'
+        f'network.listen_address = "127.0.0.1:0"\napi.listen_address = "127.0.0.1:{port}"\n'
+    )
+    observers_path.write_text("")
+    with ExitStack() as stack:
+        for node_index in listing_nodes:
+            stop_node(devnet, node_index)
+            path = get_config_path(devnet, node_index)
+            path.write_text(re.sub(r"observers_file = .*", f'observers_file = "{observers_path}"', path.read_text()))
+            stack.enter_context(run_process(*read_node_entry(devnet, node_index)["command"]))
+        stack.enter_context(run_process(str(find_program("qledger")), "node", "run", f"--config={config_path}"))
+        wait_until(lambda: bool(fetch_json(url, "/v1/status")))
+        unlisted_status = fetch_json(url, "/v1/status")
+        run_command(devnet, "transfer", "--from=1", "--to=2", "--amount=1")
+        observers_path.write_text(f"auditor {key}")
+        wait_until(lambda: fetch_json(url, "/v1/status")["state"] == "live", 40)
+        assert fetch_json(url, "/v1/accounts/2?min_height=0")["balance"] == "1000000001"
+        report = fetch_json(url, "/v1/halt")
+        assert (report["unavailable_operators"], report["margin_stake"]) == ([], None)
+        assert "network.observers_file" in unlisted_status["problem"]
+        if len(listing_nodes) == 1:
+            assert "network.observers_file" in run_program("status", f"--node={url}").stdout

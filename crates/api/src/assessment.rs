@@ -1,10 +1,12 @@
 //! What a replica's snapshot shows about the node and the network. The status, the halt report and the metrics share it.
 
+mod problems;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qledger_quorum::{compute_live_margin, is_at_least_one_third};
-use qledger_replica::{NodeState, ReplicaStatus};
+use qledger_replica::{NodeState, ReplicaStatus, VotingError};
 use qledger_types::{ChainTip, Membership, ValidatorId};
 
 /// For a node whose own state, `diverged` or `syncing`, hides whether the chain advances.
@@ -19,6 +21,11 @@ pub struct Assessment {
     /// The network finalizes nothing. False on a stalled or isolated node, which cannot know.
     pub is_halted: bool,
     pub is_voting: bool,
+    /// Omits the errors that a halt itself causes, so that load balancers keep the nodes of a halted network.
+    pub voting_error: Option<VotingError>,
+    pub is_observer: bool,
+    /// The stake of the connected validators and of this node.
+    pub reachable_stake: u64,
     /// Distinct unfinalized transactions.
     pub pending_count: u64,
     /// As of now, not of the snapshot.
@@ -30,7 +37,7 @@ pub struct Assessment {
     /// The validators that are connected, not diverged and not silent.
     pub available_validators: BTreeSet<ValidatorId>,
     /// The least available stake whose loss halts finality.
-    pub margin_stake: u64,
+    margin_stake: u64,
 }
 
 /// `durable_tip` is the ledger's, and `status_age` the time since the replica published `status`.
@@ -62,11 +69,16 @@ pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &C
     let has_started_in_halt = is_halted && !status.is_caught_up && durable_tip.height > 0;
     let block_age_ms = if has_started_in_halt { now_ms.saturating_sub(durable_tip.time_ms) } else { 0 };
     let state = if is_stalled { NodeState::Stalled } else { status.state };
+    let is_caused_by_halt = |error: &_| matches!(error, VotingError::ClosedRound | VotingError::ExecutorRestarting);
+    let voting_error = status.voting_error.filter(|error| !(is_halted && is_caused_by_halt(error)));
     Assessment {
         state,
         is_voting: matches!(state, NodeState::Live | NodeState::Halted)
-            && !status.is_abstaining
-            && status.validator.is_some_and(|id| available_validators.contains(&id)),
+            && status.validator.is_some()
+            && voting_error.is_none(),
+        voting_error,
+        is_observer: status.validator.is_none(),
+        reachable_stake,
         pending_count: status.backlog_count.saturating_sub(status.duplicate_count),
         is_isolated,
         is_halted,
@@ -85,11 +97,25 @@ impl Assessment {
         self.is_halted || (!self.is_isolated && matches!(self.state, NodeState::Live | NodeState::Diverged))
     }
 
-    /// Empty unless the node can observe the network.
+    /// An observer cannot tell a validator that is down from one that does not list it.
+    fn can_observe_validators(&self) -> bool {
+        self.can_observe_network() && (!self.is_observer || self.reachable_stake == self.membership.sum_stake())
+    }
+
+    /// `None` if the node cannot know it.
+    pub fn get_margin_stake(&self) -> Option<u64> {
+        self.can_observe_validators().then_some(self.margin_stake)
+    }
+
+    /// Empty if the node cannot know them.
     pub fn list_unavailable_validators(&self) -> impl Iterator<Item = ValidatorId> {
         let ids = self.membership.list_active().map(|(id, _)| id);
-        ids.filter(|id| self.can_observe_network() && !self.available_validators.contains(id))
+        ids.filter(|id| self.can_observe_validators() && !self.available_validators.contains(id))
     }
+}
+
+pub(crate) fn format_share(stake: u64, total_stake: u64) -> String {
+    format!("{:.1}%", 100.0 * stake as f64 / total_stake as f64)
 }
 
 fn apply_declarations(status: &ReplicaStatus) -> Membership {

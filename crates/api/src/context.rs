@@ -51,6 +51,8 @@ pub struct Context {
     pub outcome_budgets: Mutex<OutcomeBudgets>,
     pub id_indexes: BlockCache<IdIndex>,
     pub account_indexes: BlockCache<AccountIndex>,
+    /// When the node was last found to follow the chain.
+    pub following_check_time: Mutex<Option<Instant>>,
     /// The finalized height when the replica was first seen caught up, or `Height::MAX` before that.
     caught_up_height: AtomicU64,
 }
@@ -81,6 +83,7 @@ impl Context {
             outcome_budgets: Mutex::new(OutcomeBudgets::new(limits.clone())),
             id_indexes: BlockCache::default(),
             account_indexes: BlockCache::default(),
+            following_check_time: Mutex::default(),
             caught_up_height: Height::MAX.into(),
             config,
         }

@@ -36,7 +36,7 @@ pub fn build_halt_report(
         is_isolated: assessment.is_isolated,
         finality_age_ms: assessment.finality_age_ms,
         pending_count: assessment.pending_count,
-        margin_stake: assessment.can_observe_network().then_some(assessment.margin_stake),
+        margin_stake: assessment.get_margin_stake(),
         unavailable_operators: group_by_operator(membership, unavailable.iter().copied()),
         backlog_count: status.backlog_count,
         total_stake: membership.sum_stake(),

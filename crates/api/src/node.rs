@@ -18,6 +18,8 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn get_replica_status(&self) -> Option<Arc<ReplicaStatus>>;
     /// The time since the replica published that snapshot.
     fn get_status_age(&self) -> Duration;
+    /// Whether any peer has admitted this node. Unlike the snapshot, it is known before the replica runs.
+    fn has_peer(&self) -> bool;
     /// `Some` while state sync runs.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).

@@ -29,6 +29,7 @@ impl Wait {
         wait_ms: u64,
         transaction_count: usize,
     ) -> ApiResult<Self> {
+        context.check_sealing()?;
         let wait = Duration::from_millis(wait_ms.min(context.config.limits.max_wait_ms.into()));
         let _reservation =
             member.resources.waiting_transactions.reserve_units(if wait.is_zero() { 0 } else { transaction_count })?;
@@ -43,7 +44,7 @@ impl Wait {
             pending_indexes.retain(|index| matches!(lookup.verdicts[*index], Ok(Outcome::Unexpired)));
             if pending_indexes.is_empty()
                 || Instant::now() >= self.deadline
-                || !context.wait_for_height(ledger, lookup.height + 1, self.deadline).await
+                || !context.wait_while_following(ledger, lookup.height + 1, self.deadline).await.unwrap_or(false)
                 || advance_lookup(context, ledger, lookup, &pending_indexes).await.is_err()
             {
                 return;

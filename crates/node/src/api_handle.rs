@@ -25,6 +25,10 @@ impl NodeHandle for Node {
         self.status.read().as_ref().map_or(Duration::ZERO, |(_, time)| time.elapsed())
     }
 
+    fn has_peer(&self) -> bool {
+        !self.network.get_peers().is_empty()
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let progress = self.sync_progress.lock().as_ref()?.borrow().clone();
         let phase = match progress.phase {

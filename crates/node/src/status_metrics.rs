@@ -10,7 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use qledger_api::{Assessment, NodeHandle, assess_node};
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_replica::{NodeState, ReplicaStatus};
+use qledger_replica::{NodeState, ReplicaStatus, VotingError};
 
 use crate::metrics::{register_metric, render_registry};
 use crate::node::Node;
@@ -133,8 +133,8 @@ fn add_assessment_gauges(scrape: &mut Scrape, status: &ReplicaStatus, assessment
         let help = "The local time of the last block's finality, less the block's time";
         scrape.add_gauge("clock_offset_seconds", help, latency_ms as f64 / 1e3);
     }
-    if assessment.can_observe_network() {
-        let margin = assessment.margin_stake as f64 / assessment.membership.sum_stake() as f64;
+    if let Some(margin_stake) = assessment.get_margin_stake() {
+        let margin = margin_stake as f64 / assessment.membership.sum_stake() as f64;
         scrape.add_gauge("quorum_margin_ratio", "Share of stake whose further loss halts finality", margin);
     }
     let help = "1 for each validator that is disconnected, diverged or silent";
@@ -157,6 +157,8 @@ fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
     scrape.add_gauge("round", "The round at the height being decided", status.round.into());
     scrape.add_gauge("backlog_transactions", "Unfinalized transactions in all lanes", status.backlog_count as f64);
     scrape.add_gauge("intake_capacity", "Transactions that this node still accepts", status.intake_capacity as f64);
+    let cannot_sign = matches!(status.voting_error, Some(VotingError::KeyFailure | VotingError::SignerUnavailable));
+    scrape.add_gauge("signing_failed", "1 while the key fails or the signer does not answer", cannot_sign.into());
     scrape.add_gauge("abstaining", "1 while the validator must not sign", status.is_abstaining.into());
     scrape.add_gauge("disputed", "1 while the height being decided is disputed", is_disputed.into());
     scrape.add_gauge("last_dispute_height", "The latest finalized height with a dispute", dispute_height as f64);

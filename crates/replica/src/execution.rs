@@ -51,6 +51,10 @@ impl Execution {
         self.executors.can_vote()
     }
 
+    pub fn is_primary_ready(&self) -> bool {
+        self.executors.get_primary_state() == Some(ExecutorState::Ready)
+    }
+
     pub fn list_statuses(&self) -> Vec<ExecutorStatus> {
         self.executors.list_statuses()
     }

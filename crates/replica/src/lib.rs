@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), deny(clippy::indexing_slicing, clippy::arithmetic_side_effects))]
 
+mod availability;
 mod block_sync;
 mod consensus;
 mod context;
@@ -32,6 +33,7 @@ mod timers;
 mod upgrades;
 mod verified;
 
+pub use availability::VotingError;
 pub use consensus::list_collectors;
 pub use fork_detector::ForkSearch;
 pub use interface::*;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use qledger_quorum::is_supermajority;
 use qledger_signer::{RecoveryProof, Request, State, Status, is_recovery_ready};
 use qledger_types::{
     Hash, Height, Membership, Message, Phase, PublicKey, RecoveryAnswer, RecoveryStatement, Rejoin, Round, Signed,
@@ -40,6 +41,9 @@ pub(crate) struct Recovery {
     permit: Option<Signed<Rejoin>>,
     /// The finalized height at which the first recovery of this process ended.
     caught_up_height: Option<Height>,
+    /// The finalized height at which an observer caught up with the validators that admit it.
+    observer_height: Option<Height>,
+    observer_wait_end_ms: Option<u64>,
     /// The position of the latest vote of the own key that was passed to the signer.
     observed_position: Option<(Height, Round, Phase)>,
     /// The statements signed for validators since `status` last changed, so that a repeated query costs no signature.
@@ -71,8 +75,29 @@ impl Recovery {
         self.caught_up_height.is_some()
     }
 
-    pub fn get_caught_up_height(&self) -> Option<Height> {
-        self.caught_up_height
+    /// The finalized height from which the node answers clients.
+    pub fn get_serving_height(&self, context: &Context) -> Option<Height> {
+        self.observer_height.filter(|_| context.validator.is_none()).or(self.caught_up_height)
+    }
+
+    /// C18: an observer signs nothing, and only the validators that list it answer it.
+    fn update_observer(&mut self, context: &Context, outbox: &mut Outbox) {
+        if context.validator.is_some() || self.get_serving_height(context).is_some() {
+            return;
+        }
+        let is_reached = |peer: &PublicKey| {
+            let statement = self.attempt.statements.get(peer);
+            statement.is_some_and(|statement| !statement.is_abstaining && statement.height <= context.get_height())
+        };
+        let (membership, peers) = (context.get_membership(), &context.peers);
+        let reached_ids = peers.list_validators().filter(|(peer, ..)| is_reached(peer)).map(|(_, id, _)| id);
+        let connected_stake = membership.sum_validator_stakes(peers.list_validators().map(|(_, id, _)| id));
+        if is_supermajority(membership.sum_validator_stakes(reached_ids), connected_stake) {
+            let end_ms = context.now.monotonic_ms.saturating_add(REMAINING_ANSWER_WAIT_MS);
+            if outbox.timers.poll_timer(Timer::RecoveryWait, *self.observer_wait_end_ms.get_or_insert(end_ms)) {
+                self.observer_height = Some(context.tip.height);
+            }
+        }
     }
 
     /// Follows the signer's `status`, and reports its changes of state.
@@ -199,6 +224,7 @@ impl Recovery {
 
     /// Reports the end of the first recovery. The signer's height may be ahead of the block log after a loss of blocks.
     pub fn update_caught_up(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.update_observer(context, outbox);
         if let Some(status) = self.status.filter(|_| !self.is_caught_up())
             && status.state != State::Recovering
             && status.height <= context.get_height()

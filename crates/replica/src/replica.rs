@@ -52,8 +52,8 @@ pub struct Replica {
     round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
-    /// The value of `PeerStatus::is_diverged` that the peers were last sent.
-    was_diverged: bool,
+    /// The values of `is_diverged` and `can_vote` in the last `PeerStatus` broadcast.
+    announced_health: (bool, bool),
     /// The earliest time at which a lag prompts the next status broadcast.
     next_lag_status_ms: u64,
 }
@@ -89,7 +89,7 @@ impl Replica {
             upgrades: Upgrades::default(),
             round_trips: RoundTrips::default(),
             has_new_round: false,
-            was_diverged: false,
+            announced_health: (false, false),
             next_lag_status_ms: 0,
             context,
             outbox,
@@ -268,8 +268,8 @@ impl Replica {
         let has_idle_lane = self.mempool.advance_lanes(context, outbox, &round, self.recovery.is_caught_up());
         self.upgrades.announce_support(context, outbox, self.execution.get_rule_support());
         let is_stalled = self.consensus.repeat_messages(context, outbox);
-        let is_diverged = self.execution.is_diverged();
-        if std::mem::replace(&mut self.was_diverged, is_diverged) != is_diverged || has_idle_lane || is_stalled {
+        let health = (self.execution.is_diverged(), crate::availability::can_vote(self));
+        if std::mem::replace(&mut self.announced_health, health) != health || has_idle_lane || is_stalled {
             self.outbox.broadcast_message(self.build_status_message());
         }
         let bound = self.signer.get_status().and_then(|status| status.precommit_height);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qledger_signer::{Output, Request, Response, Status};
+use qledger_signer::{Output, Refusal, Request, Response, Status};
 use qledger_types::{CertifiedHeader, Membership, PublicKey, RoundCertificate};
 
 use crate::context::Context;
@@ -12,6 +12,8 @@ use crate::{Effect, Report, Timer};
 
 /// The delay before a request with the purpose of a refused one.
 const RETRY_DELAY_MS: u64 = 100;
+/// A signer that answers no request for this long is reported as unavailable.
+const OVERDUE_RESPONSE_MS: u64 = 5000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Purpose {
@@ -34,6 +36,10 @@ pub(crate) struct SignerClient {
     parents: VecDeque<(Arc<CertifiedHeader>, Arc<Membership>)>,
     /// The epoch of the membership that the signer was last given.
     supplied_epoch: Option<u64>,
+    /// The start of the wait for the next response.
+    wait_start_ms: Option<u64>,
+    /// The key's latest failure, until it signs again.
+    key_failure: Option<String>,
 }
 
 impl SignerClient {
@@ -45,6 +51,8 @@ impl SignerClient {
             retry_times_ms: BTreeMap::new(),
             parents: parents.into_iter().collect(),
             supplied_epoch: None,
+            wait_start_ms: None,
+            key_failure: None,
         };
         client.start_signer(context, outbox);
         client
@@ -61,6 +69,15 @@ impl SignerClient {
 
     pub fn get_status(&self) -> Option<&Status> {
         self.status.as_ref()
+    }
+
+    pub fn has_key_failure(&self) -> bool {
+        self.key_failure.is_some()
+    }
+
+    pub fn is_overdue(&self, context: &Context) -> bool {
+        self.wait_start_ms
+            .is_some_and(|start_ms| context.now.monotonic_ms.saturating_sub(start_ms) > OVERDUE_RESPONSE_MS)
     }
 
     /// Returns the status if no request with `purpose` is in flight or was refused within `RETRY_DELAY_MS`.
@@ -96,15 +113,25 @@ impl SignerClient {
     ) -> Option<(Purpose, Output)> {
         let purpose = self.pending.pop_front()?;
         self.status = Some(response.status);
+        self.wait_start_ms = None;
         match response.result {
-            Ok(output) => Some((purpose, output)),
+            Ok(output) => {
+                self.key_failure.take_if(|_| !matches!(output, Output::Done | Output::Record(_)));
+                Some((purpose, output))
+            }
             Err(refusal) => {
                 // A peer repeats its own query.
                 if !matches!(purpose, Purpose::Answer(_)) {
                     self.retry_times_ms.insert(purpose, context.now.monotonic_ms.saturating_add(RETRY_DELAY_MS));
                 }
                 self.supplied_epoch = None;
-                outbox.push_report(Report::SignerRefused(refusal));
+                let is_repeated = match &refusal {
+                    Refusal::KeyFailure(reason) => self.key_failure.replace(reason.clone()).as_ref() == Some(reason),
+                    _ => false,
+                };
+                if !is_repeated {
+                    outbox.push_report(Report::SignerRefused(refusal));
+                }
                 None
             }
         }
@@ -123,6 +150,9 @@ impl SignerClient {
         outbox: &mut Outbox,
         round_certificate: Option<&Arc<RoundCertificate>>,
     ) {
+        if !self.pending.is_empty() {
+            self.wait_start_ms.get_or_insert(context.now.monotonic_ms);
+        }
         let Some(status) = self.poll_idle_status(outbox, Purpose::Position) else { return };
         if status.height <= context.durable_height {
             self.send_durable_parent(context, outbox);
@@ -153,7 +183,7 @@ impl SignerClient {
 
 #[cfg(test)]
 mod tests {
-    use qledger_signer::{Refusal, State};
+    use qledger_signer::State;
     use qledger_types::testing::DEFAULT_STAKES;
 
     use super::*;

@@ -3,46 +3,19 @@
 use std::sync::Arc;
 
 use qledger_signer::State;
-use qledger_types::{ExecutorState, ValidatorId};
 
+pub(crate) use crate::availability::can_vote;
+use crate::availability::{find_voting_error, list_silent_validators};
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
 /// A node this many heights behind the network reports that it is syncing.
 pub(crate) const SYNCING_LAG: u64 = 3;
-const SILENT_HEIGHT_COUNT: u64 = 10;
-const READINESS_INTERVAL_HEIGHTS: u64 = 4;
-
-pub(crate) fn can_vote(replica: &Replica) -> bool {
-    let executors = replica.execution.list_statuses();
-    replica.context.validator.is_some()
-        && replica.signer.get_status().is_some_and(|status| status.state == State::Active)
-        && executors.iter().any(|executor| executor.is_primary && executor.state == ExecutorState::Ready)
-}
-
-/// A healthy validator's prevotes go unseen while a faster quorum decides first, so it says that it can vote.
-pub(crate) fn must_announce_readiness(replica: &Replica) -> bool {
-    let is_absent = |id| replica.consensus.list_absent_voters(READINESS_INTERVAL_HEIGHTS).contains(&id);
-    replica.context.tip.height.is_multiple_of(READINESS_INTERVAL_HEIGHTS)
-        && replica.context.validator.is_some_and(is_absent)
-        && can_vote(replica)
-}
-
-fn list_silent_validators(replica: &Replica) -> Vec<ValidatorId> {
-    let context = &replica.context;
-    let is_ready = |id: ValidatorId| match context.peers.get_peer(&context.get_key(id)) {
-        Some(peer) => {
-            (peer.ready_height).is_some_and(|height| context.tip.height.saturating_sub(height) < SILENT_HEIGHT_COUNT)
-        }
-        None => context.validator == Some(id) && can_vote(replica),
-    };
-    replica.consensus.list_absent_voters(SILENT_HEIGHT_COUNT).into_iter().filter(|id| !is_ready(*id)).collect()
-}
 
 fn compute_finality_age_ms(replica: &Replica, now: Now) -> u64 {
     let tip = &replica.context.tip;
     let observed_age_ms = now.monotonic_ms.saturating_sub(replica.context.finalized_at_ms);
     // This process did not see when its first tip was finalized. The genesis time may be long before the launch.
-    let is_first_tip = replica.recovery.get_caught_up_height() == Some(tip.height) && tip.height > 0;
+    let is_first_tip = replica.recovery.get_serving_height(&replica.context) == Some(tip.height) && tip.height > 0;
     if is_first_tip { observed_age_ms.max(now.unix_ms.saturating_sub(tip.time_ms)) } else { observed_age_ms }
 }
 
@@ -51,9 +24,10 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
     let membership = Arc::clone(context.get_membership());
     let network_height = context.peers.compute_network_height(&membership).max(context.tip.height);
     let finality_age_ms = compute_finality_age_ms(replica, now);
+    let is_caught_up = recovery.get_serving_height(context).is_some();
     let state = match () {
         () if fork_detector.get_fork_height().is_some() => NodeState::Forked,
-        () if !recovery.is_caught_up() => NodeState::Syncing,
+        () if !is_caught_up => NodeState::Syncing,
         () if execution.is_diverged() => NodeState::Diverged,
         () if network_height.saturating_sub(context.tip.height) >= SYNCING_LAG => NodeState::Syncing,
         () if finality_age_ms >= context.get_halt_age_ms() => NodeState::Halted,
@@ -68,7 +42,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         current_votes.results.first().filter(|_| votes.get_valid().is_some() || votes.get_disputed().is_some());
     ReplicaStatus {
         state,
-        is_caught_up: recovery.is_caught_up(),
+        is_caught_up,
         finalized_height: context.tip.height,
         network_height,
         fork_height: fork_detector.get_fork_height(),
@@ -77,8 +51,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         validator: context.validator,
         implementation: execution.get_primary(),
         is_abstaining: context.validator.is_some() && is_abstaining,
-        can_vote: execution.can_vote()
-            && signer.get_status().is_some_and(|status| status.can_sign(status.height, status.round)),
+        voting_error: find_voting_error(replica),
         executors: execution.list_statuses(),
         connected_validators: collect_sorted(context.peers.list_validators().map(|(_, id, _)| id)),
         diverged_validators: collect_sorted(diverged.chain(own_id)),

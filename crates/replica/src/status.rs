@@ -43,7 +43,7 @@ pub struct VoteSummary {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub state: NodeState,
-    /// Clients must get no answer about the ledger while this is false. Once true it stays true.
+    /// Clients must get no answer about the ledger while this is false. It resets only if an observer is registered.
     pub is_caught_up: bool,
     /// The last finalized height, which may not be durable yet.
     pub finalized_height: Height,
@@ -61,12 +61,12 @@ pub struct ReplicaStatus {
     /// The primary implementation, after any swap.
     pub implementation: Option<ImplementationId>,
     pub is_abstaining: bool,
-    /// The signer is in an open round, and the primary executor has passed the voting gate (C17, C18).
-    pub can_vote: bool,
+    /// `None` for a validator that votes, and for an observer.
+    pub voting_error: Option<crate::VotingError>,
     pub executors: Vec<ExecutorStatus>,
     pub connected_validators: Vec<ValidatorId>,
     pub diverged_validators: Vec<ValidatorId>,
-    /// Validators with no prevote at the last ten heights, and no recent claim that they can vote.
+    /// Validators that say that they cannot vote, or have neither prevoted nor said otherwise at the last ten heights.
     pub silent_validators: Vec<ValidatorId>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,

@@ -61,6 +61,8 @@ pub struct Status {
     /// Whether this node is a validator that votes, or would if a faster quorum did not decide first.
     #[serde(default)]
     pub is_voting: bool,
+    /// Why the node cannot vote, follow the chain or confirm reads. Null if it can.
+    pub problem: Option<String>,
     /// Null for an observer.
     pub validator: Option<ValidatorId>,
     /// The primary implementation, after any swap.
@@ -150,9 +152,10 @@ pub struct HaltReport {
     #[serde(default)]
     pub pending_count: u64,
     pub total_stake: u64,
-    /// The least stake whose further loss halts finality. Null on a node that is syncing, stalled or isolated.
+    /// The least stake whose further loss halts finality. Null on a node that is syncing, stalled or isolated,
+    /// and on an observer that does not reach every validator.
     pub margin_stake: Option<u64>,
-    /// Validators that are disconnected, diverged, or unable to vote for ten heights, by descending stake.
+    /// Validators that are disconnected, diverged, or unable to vote, by descending stake.
     #[serde(default)]
     pub unavailable_operators: Vec<MissingOperator>,
     /// The names, indexed by implementation id.

@@ -111,6 +111,7 @@ pub async fn get_status(
         supply: supply.map(Amount),
         is_isolated: assessment.is_some_and(|assessment| assessment.is_isolated),
         is_voting: assessment.is_some_and(|assessment| assessment.is_voting),
+        problem: context.describe_problem(assessment),
         pending_count: assessment.map_or(0, |assessment| assessment.pending_count),
         membership_epoch: tip.registry.membership.epoch,
         validator: replica.and_then(|status| status.validator),
@@ -178,33 +179,26 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
 
 /// Check that the node should get member traffic
 ///
-/// It fails while the node syncs, is stalled or is isolated. A halted or diverged node still serves reads and takes submissions.
+/// It fails while the node syncs, is stalled or is isolated, and on a validator that does not vote. A halt alone does not fail it.
 #[utoipa::path(get, path = "/health/ready", security(()),
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
-    match check_health(&context)? {
+    let (health, assessment) = (check_health(&context)?, take_snapshot(&context).assessment);
+    match health {
         _ if context.node.get_ledger().is_some_and(|ledger| ledger.is_state_damaged()) => Err(ApiError::from_damage()),
         Health { state: NodeState::Stalled, height } => {
             Err(ApiError::new(ErrorCode::Unhealthy, format!("the node is stalled at height {height}; check its disk")))
         }
         Health { state: NodeState::Syncing, height } => {
-            Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}")))
+            let cause = context.describe_problem(assessment.as_ref()).map_or(String::new(), |text| format!(": {text}"));
+            Err(ApiError::new(ErrorCode::Syncing, format!("the node is syncing, at height {height}{cause}")))
         }
-        Health { state: NodeState::Live, height }
-            if context
-                .node
-                .get_replica_status()
-                .is_some_and(|status| status.validator.is_some() && !status.can_vote) =>
-        {
-            Err(ApiError::new(ErrorCode::Syncing, format!("the validator does not vote yet, at height {height}")))
-        }
-        Health { height, .. }
-            if take_snapshot(&context).assessment.is_some_and(|assessment| assessment.is_isolated) =>
-        {
+        Health { height, .. } if assessment.as_ref().is_some_and(|assessment| assessment.is_isolated) => {
             let message =
                 format!("the node is cut off at height {height}: it gets no blocks and reaches too few validators");
             Err(ApiError::new(ErrorCode::Partitioned, message))
         }
+        _ if let Some(error) = assessment.as_ref().and_then(|assessment| assessment.voting_error) => Err(error.into()),
         health => Ok(Json(health)),
     }
 }

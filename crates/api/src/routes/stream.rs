@@ -169,7 +169,7 @@ impl Subscriber {
         let deadline = Instant::now() + KEEPALIVE_INTERVAL;
         while Instant::now() < deadline {
             let ledger = self.context.get_ready_ledger(0).await?;
-            if !self.context.wait_for_height(&ledger, self.cursor.height, deadline).await {
+            if !self.context.wait_while_following(&ledger, self.cursor.height, deadline).await? {
                 break;
             }
             let chunk = self.read_page(ledger).await?;

@@ -64,6 +64,10 @@ impl NodeHandle for TestNode {
         std::time::Duration::ZERO
     }
 
+    fn has_peer(&self) -> bool {
+        true
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         None
     }
@@ -174,7 +178,7 @@ impl TestNode {
             validator: Some(0),
             implementation: Some(0),
             is_abstaining: false,
-            can_vote: true,
+            voting_error: None,
             executors: Vec::new(),
             connected_validators: vec![1, 2, 3],
             diverged_validators: Vec::new(),

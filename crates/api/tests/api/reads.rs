@@ -182,7 +182,7 @@ async fn openapi_document_is_complete_and_matches_the_manual() {
 async fn validator_is_ready_only_once_it_votes_except_in_a_halt() {
     let node = TestNode::new();
     let api = node.serve_api().await;
-    node.update_status(|status| (status.validator, status.can_vote) = (Some(0), false));
+    node.update_status(|status| status.voting_error = Some(qledger_replica::VotingError::ClosedRound));
     assert_eq!(get_code(api.get_bytes("/health/ready").await), ErrorCode::Syncing);
     node.update_status(|status| status.state = NodeState::Halted);
     api.get_bytes("/health/ready").await.unwrap();

@@ -40,6 +40,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             (
                 !status.is_isolated && status.state != NodeState::Stalled,
                 status.state != NodeState::Syncing,
+                status.validator.is_some(),
                 status.height,
                 // Only a node with a cross-check can compare outputs.
                 status.executors.len() > 1,
@@ -89,11 +90,7 @@ fn print_nodes(nodes: &[RawClient], statuses: &[Result<Status, ClientError>]) {
             status.connected_validator_count,
             status.pending_count,
         );
-        if status.is_abstaining {
-            print_line!("  abstains, because its signing record is missing or old");
-        } else if status.validator.is_some() && status.state == NodeState::Live && !status.is_voting {
-            print_line!("  has not voted for ten blocks; check its executors, signer and clock");
-        }
+        status.problem.iter().for_each(|problem| print_line!("  {problem}"));
         if let Some(sync) = &status.sync {
             let (completed, total) = (sync.completed_chunk_count, sync.total_chunk_count);
             print_line!("  sync to height {}: {}, {completed} of {total} chunks", sync.target_height, sync.phase);

@@ -103,7 +103,7 @@ impl Replica {
         self.announce_round();
 
         let status = self.build_status_message();
-        if crate::snapshot::must_announce_readiness(self) {
+        if crate::availability::must_announce_readiness(self) {
             self.outbox.broadcast_message(status.clone());
         }
         self.context.peers.list_observers().for_each(|observer| self.outbox.send_message(observer, status.clone()));

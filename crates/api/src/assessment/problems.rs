@@ -1,0 +1,95 @@
+//! Why a node cannot do its job. Its status, its readiness and its open connections give the same reason.
+
+use std::time::Duration;
+
+use qledger_quorum::is_supermajority;
+use qledger_replica::{NodeState, VotingError};
+use qledger_schema::ErrorCode;
+use qledger_storage::Ledger;
+use qledger_types::Height;
+use tokio::time::Instant;
+
+use super::{Assessment, STALL_AGE_MS, assess_node, format_share};
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+
+const FOLLOWING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const NO_PEER_MESSAGE: &str = "the node reaches no validator. Check its connections. A key that is not in the registry \
+                               is admitted only by validators that list it in network.observers_file";
+
+impl From<VotingError> for ApiError {
+    fn from(error: VotingError) -> Self {
+        let needs_repair =
+            matches!(error, VotingError::SignerUnavailable | VotingError::KeyFailure | VotingError::Diverged);
+        let code = if needs_repair { ErrorCode::Unhealthy } else { ErrorCode::Syncing };
+        Self::new(code, format!("the validator does not vote: {error}"))
+    }
+}
+
+impl Assessment {
+    /// Fails if the network may be finalizing blocks that this node does not get.
+    fn check_following(&self) -> ApiResult<()> {
+        let (code, message) = match self.state {
+            NodeState::Stalled => (ErrorCode::Unhealthy, "the node is stalled; check its disk and signer"),
+            _ if self.is_isolated => {
+                (ErrorCode::Partitioned, "the node gets no blocks, and reaches too few validators")
+            }
+            NodeState::Syncing if !self.is_halted && self.finality_age_ms > STALL_AGE_MS => {
+                (ErrorCode::Syncing, "the node is behind the network, and gets no blocks")
+            }
+            _ => return Ok(()),
+        };
+        Err(ApiError::new(code, message))
+    }
+
+    fn describe_observer_limit(&self) -> Option<String> {
+        let total_stake = self.membership.sum_stake();
+        (self.is_observer && !is_supermajority(self.reachable_stake, total_stake)).then(|| {
+            format!(
+                "the observer reaches validators with {} of the stake, so it answers only reads with min_height. Other \
+                 reads need validators with over 2/3 of the stake to list its key in network.observers_file",
+                format_share(self.reachable_stake, total_stake)
+            )
+        })
+    }
+}
+
+impl Context {
+    pub fn describe_problem(&self, assessment: Option<&Assessment>) -> Option<String> {
+        let Some(assessment) = assessment.filter(|assessment| assessment.reachable_stake > 0) else {
+            return (!self.node.has_peer()).then(|| NO_PEER_MESSAGE.into());
+        };
+        let error = assessment.voting_error.map(ApiError::from).or(assessment.check_following().err());
+        error.map(|error| error.0.error.message).or_else(|| assessment.describe_observer_limit())
+    }
+
+    /// A validator that cannot sign a batch would hold a submission until its key or signer returns.
+    pub fn check_sealing(&self) -> ApiResult<()> {
+        match self.node.get_replica_status().and_then(|status| status.voting_error) {
+            Some(error @ (VotingError::KeyFailure | VotingError::SignerUnavailable)) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::wait_for_height`], but fails once the node no longer follows the chain, so that a client fails over.
+    pub async fn wait_while_following(&self, ledger: &Ledger, height: Height, deadline: Instant) -> ApiResult<bool> {
+        loop {
+            let check_time = deadline.min(Instant::now() + FOLLOWING_CHECK_INTERVAL);
+            let is_reached = self.wait_for_height(ledger, height, check_time).await;
+            if is_reached || check_time == deadline || Instant::now() < check_time {
+                return Ok(is_reached);
+            }
+            self.check_following(ledger)?;
+        }
+    }
+
+    /// An assessment costs O(validators), so the thousands of requests that wait in a halt share a successful one.
+    fn check_following(&self, ledger: &Ledger) -> ApiResult<()> {
+        let is_due = self.following_check_time.lock().is_none_or(|time| time.elapsed() >= FOLLOWING_CHECK_INTERVAL);
+        if let Some(status) = self.node.get_replica_status().filter(|_| is_due) {
+            assess_node(&status, self.node.get_status_age(), &ledger.get_head().tip).check_following()?;
+            *self.following_check_time.lock() = Some(Instant::now());
+        }
+        Ok(())
+    }
+}
