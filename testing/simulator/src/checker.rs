@@ -24,6 +24,8 @@ pub struct Checker {
     /// The batches finalized since the latest disk loss, with their heights. Backfill is outside the replica, so
     /// repeated disk losses could remove every copy of an older one.
     recent_batches: BTreeMap<Hash, Height>,
+    /// The batches whose every synced copy a mass restore replaced, and that no node has stored since.
+    pub destroyed_batches: FxHashSet<Hash>,
     receipt_heights: FxHashMap<TransactionId, Height>,
     pub max_time_lead_ms: u64,
     pub max_time_lag_ms: u64,
@@ -36,6 +38,7 @@ impl Checker {
             batches: FxHashMap::default(),
             finalized_batches: FxHashSet::default(),
             recent_batches: BTreeMap::new(),
+            destroyed_batches: FxHashSet::default(),
             receipt_heights: FxHashMap::default(),
             max_time_lead_ms: 0,
             max_time_lag_ms: 0,
@@ -64,6 +67,7 @@ impl Checker {
 
     pub fn record_batch(&mut self, batch: &Arc<Batch>) -> Hash {
         let hash = batch.compute_hash();
+        self.destroyed_batches.remove(&hash);
         self.batches.entry(hash).or_insert_with(|| Arc::clone(batch));
         hash
     }
@@ -179,6 +183,7 @@ impl World {
                     ChangeAction::RemoveValidator(_) => Counter::ValidatorRemoved,
                     ChangeAction::SetStake { .. } => Counter::StakeChanged,
                     ChangeAction::Unjail(_) => Counter::ValidatorUnjailed,
+                    ChangeAction::SetRules(_) => Counter::RulesUpgraded,
                     _ => Counter::ParametersChanged,
                 },
             };
@@ -197,12 +202,16 @@ impl World {
         self.checker.recent_batches.iter().try_for_each(|(hash, height)| self.check_batch_durable(hash, *height))
     }
 
+    /// Only an S3 seed may have a Byzantine third of the stake, and S3 covers only agreement.
+    pub fn are_reads_promised(&self, membership: &Membership) -> bool {
+        self.scenario.byzantine_implementation.is_none()
+            || is_under_one_third(membership, |id| self.scenario.byzantine.contains(&id))
+    }
+
     /// A node answers clients from here on. Only the last finalized block can be unknown to a supermajority, and
     /// clients cover that one with `min_height`.
     pub fn check_caught_up(&mut self, node: NodeIndex, height: Height) -> Checked {
-        // Only an S3 seed may have a Byzantine third of the stake, and S3 covers only agreement.
-        let is_promised = self.scenario.byzantine_implementation.is_none()
-            || is_under_one_third(self.checker.get_membership(), |id| self.scenario.byzantine.contains(&id));
+        let is_promised = self.are_reads_promised(self.checker.get_membership());
         let chain_height = self.nodes[node].get_process().boot_chain_height;
         require!(
             height + 1 >= chain_height || !is_promised,

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use qledger_replica::Event;
-use qledger_types::{Action, PublicKey, Records, Reference, Signature, Transaction, TransactionBody, TransactionId};
+use qledger_types::{
+    Action, PaymentId, PublicKey, Records, Reference, Signature, Transaction, TransactionBody, TransactionId,
+};
 
 use crate::Checked;
 use crate::node::NodeIndex;
@@ -26,13 +28,17 @@ struct Submission {
     is_at_observer: bool,
 }
 
-#[derive(Default)]
 pub struct Clients {
+    has_unique_bodies: bool,
     transaction_count: u64,
     pending: BTreeMap<Reference, Submission>,
 }
 
 impl Clients {
+    pub fn new(has_unique_bodies: bool) -> Self {
+        Self { has_unique_bodies, transaction_count: 0, pending: BTreeMap::new() }
+    }
+
     pub fn build_transaction(&mut self) -> Transaction {
         self.build_transfer(1)
     }
@@ -44,7 +50,12 @@ impl Clients {
     fn build_transfer(&mut self, amount: u64) -> Transaction {
         self.transaction_count += 1;
         let reference = Reference(u128::from(self.transaction_count).to_be_bytes());
-        let body = TransactionBody::new(0, PublicKey::ZERO, Action::Transfer { to: 1, amount }, reference, 1024);
+        let (key, action) = (PublicKey::ZERO, Action::Transfer { to: 1, amount });
+        let body = if self.has_unique_bodies {
+            TransactionBody::new_unique(PaymentId { from: 0, reference }, key, action, 0, 1024)
+        } else {
+            TransactionBody::new(0, key, action, reference, 1024)
+        };
         // Transaction signatures are verified before the replica, which never reads them.
         Transaction { body, signature: Signature::ZERO }
     }

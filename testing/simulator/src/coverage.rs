@@ -14,16 +14,16 @@ macro_rules! define_counters {
 define_counters! {
     // Volume.
     Steps, FinalizedBlocks, FinalizedTransactions, SeedsWith4To7Validators, SeedsWith8To31Validators,
-    SeedsWith32To319Validators, SeedsWith320Validators,
+    SeedsWith32To319Validators, SeedsWith320Validators, SeedsWithDefaultSettingsAndRules,
     // Network, process and disk faults.
     Delay, Loss, PhaseLoss, ConsensusLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, ClockStep,
     SignerRestart, SlowDisk, Crash,
     CrashBetweenEffects, TotalPowerLoss, UnsyncedRecordLost, UnsyncedBatchLost, UnsyncedBlockLost, DiskRollback,
-    EmptyDisk, CopiedDisk, MassRestore, SigningRecordLoss,
+    EmptyDisk, CopiedDisk, MassRestore, SigningRecordLoss, LockedBlockDestroyed,
     // Executor faults and operator actions.
     ExecutorKill, WrongResult, ExecutorCrash, ExecutorHang, BadImport, ConsecutiveBug,
     Swap, Patch, OperatorRejoin, ValidatorAdded,
-    ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated,
+    ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated, RulesUpgraded,
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
     WithheldCutProposed, FutureRoundFlood, LaneFlood, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,

@@ -102,6 +102,7 @@ impl World {
                 nodes.into_iter().for_each(|node| self.nodes[node].clock_skew_ms = skew_ms)
             }
             ScriptedFault::Pause { node, duration_ms } => self.pause_node(node, duration_ms),
+            ScriptedFault::Crash { node, downtime_ms } => self.crash_node(node, downtime_ms),
             ScriptedFault::SlowDisk { node } => self.nodes[node].slow_disk_until_ms = self.scenario.heal_ms,
             ScriptedFault::SetLink { node, bytes_per_second } => {
                 self.nodes[node].resources.link_bytes_per_second = bytes_per_second
@@ -140,14 +141,19 @@ impl World {
         self.coverage.increment_count(Counter::MassRestore);
         (0..self.nodes.len())
             .for_each(|node| self.crash_node(node, if nodes.contains(&node) { 1 } else { downtime_ms }));
+        let mut destroyed_batches = Vec::new();
         for node in nodes {
             let machine = &mut self.nodes[*node];
+            let headers = machine.disk.list_unfinalized_batches(self.checker.get_tip());
+            destroyed_batches.extend(headers.iter().map(|header| header.compute_hash()));
             machine.disk = machine.backup.take().unwrap_or_default();
             machine.disk.record.is_complete = false;
             self.vote_checker.record_disk_loss(machine.validator, None);
             // No running process or intact disk need know of what these nodes signed above the chain's height.
             self.vote_checker.exempt_heights(machine.validator, self.checker.get_tip().height + 1);
         }
+        destroyed_batches.retain(|hash| self.nodes.iter().all(|node| node.disk.load_batch(hash).is_none()));
+        self.checker.destroyed_batches.extend(destroyed_batches);
         self.checker.record_disk_loss();
     }
 

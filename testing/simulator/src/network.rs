@@ -191,7 +191,9 @@ impl World {
         let server = self.nodes[node].get_process().connections.get(&peer).map(|connection| connection.node);
         let reply = server.filter(|server| self.nodes[*server].is_responsive()).and_then(|server| {
             let delay_ms = self.draw_latency_ms(node, server, None)? + self.draw_latency_ms(server, node, None)?;
-            let stored = self.nodes[server].disk.get_synced_block(height).map(|block| Box::new((**block).clone()));
+            let disk = &self.nodes[server].disk;
+            let is_retained = height > disk.synced_height.saturating_sub(self.scenario.retained_block_count);
+            let stored = disk.get_synced_block(height).filter(|_| is_retained).map(|block| Box::new((**block).clone()));
             Some((delay_ms, stored.map(|block| self.forge_block(server, block))))
         });
         let (delay_ms, finalized) = reply.unwrap_or((FETCH_TIMEOUT_MS, None));

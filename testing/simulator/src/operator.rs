@@ -8,7 +8,7 @@ use qledger_replica::{Event, Settings, StandingSwap};
 use qledger_types::testing::{build_entry, derive_operator_key, derive_validator_key};
 use qledger_types::{
     Approval, ApprovedChange, Change, ChangeAction, Declaration, Height, ImplementationId, Membership, Operation,
-    Parameters, Rejoin, Rotation, SecretKey, Signable, Signed, ValidatorId, Vote,
+    Parameters, Rejoin, Rotation, Rules, SecretKey, Signable, Signed, ValidatorId, Vote,
 };
 
 use crate::disk::Disk;
@@ -166,6 +166,7 @@ impl World {
         let spare_id = self.scenario.stakes.len() as ValidatorId;
         let jailed = membership.list_active().find(|(_, member)| member.is_jailed());
         let action = match (self.rng.u8(..6), jailed) {
+            (1 | 2 | 4, _) if membership.rules.is_none() => ChangeAction::SetRules(Rules::default().get_settings()),
             (0..2, _) if membership.validators.len() == usize::from(spare_id) => {
                 ChangeAction::AddValidator(build_entry(spare_id, self.rng.u8(..IMPLEMENTATION_COUNT), stake))
             }

@@ -24,8 +24,24 @@ impl World {
         if self.now_ms < self.scenario.heal_ms + PROGRESS_TIMEOUT_MS {
             return Ok(false);
         }
+        if self.is_locked_block_destroyed() {
+            self.coverage.increment_count(Counter::LockedBlockDestroyed);
+            return Ok(true);
+        }
         (0..self.nodes.len()).for_each(|node| trace!(self, "node {node} has status {:?}", self.get_status(node)));
         Err(format!("no progress {PROGRESS_TIMEOUT_MS} ms after the heal: {condition}"))
+    }
+
+    /// The only halt that P4 does not cover: the block may be final, and nobody can execute it (`docs/fault-model.md`).
+    fn is_locked_block_destroyed(&self) -> bool {
+        let locks = self.nodes.iter().filter_map(|node| node.disk.record.lock.as_ref());
+        let locks = locks.filter(|lock| lock.certificate.height == self.checker.get_tip().height + 1);
+        let Some(lock) = locks.max_by_key(|lock| lock.certificate.round) else { return false };
+        let batches = self.checker.resolve_batches(&lock.block).unwrap_or_default();
+        batches.iter().map(|batch| batch.compute_hash()).any(|hash| {
+            self.checker.destroyed_batches.contains(&hash)
+                && self.nodes.iter().all(|node| node.disk.load_batch(&hash).is_none())
+        })
     }
 
     fn find_unmet_condition(&self, healed_height: Height) -> Option<String> {

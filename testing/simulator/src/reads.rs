@@ -6,7 +6,6 @@ use qledger_replica::{Effect, Event, NodeState, ReadRefusal};
 use qledger_types::Height;
 
 use crate::node::NodeIndex;
-use crate::quorum_oracle::is_under_one_third;
 use crate::world::{Task, World};
 use crate::{Checked, Counter, require};
 
@@ -68,9 +67,7 @@ impl World {
         });
         let (Ok(height), Some(status)) = (result, self.get_status(node)) else { return Ok(()) };
         self.coverage.add_count(Counter::ReadAnsweredDuringHalt, status.state == NodeState::Halted);
-        // P3, like P1, assumes under a third of Byzantine stake.
-        let membership = &self.checker.get_tip_at(height).registry.membership;
-        let is_promised = is_under_one_third(membership, |id| self.scenario.byzantine.contains(&id));
+        let is_promised = self.are_reads_promised(&self.checker.get_tip_at(height).registry.membership);
         require!(
             height >= read.chain_height || !is_promised,
             "P3: node {node} answered a read at height {height}, but {} was final before it arrived",

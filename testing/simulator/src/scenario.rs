@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use qledger_replica::Settings;
-use qledger_types::{ImplementationId, ValidatorId};
+use qledger_types::{Height, ImplementationId, Rules, ValidatorId};
 
 use crate::{CostModel, Load};
 
@@ -14,12 +14,12 @@ pub const IMPLEMENTATION_COUNT: ImplementationId = 4;
 /// Every seed with this remainder modulo this period has 320 validators.
 const FULL_SIZE_PERIOD: u64 = 10_000;
 const FULL_SIZE_REMAINDER: u64 = 5000;
-/// The last seed of each such period has small quotas. The generator is not used, so other seeds keep their scenarios.
-const SMALL_QUOTA_PERIOD: u64 = 8;
-/// The seeds in the second half of each such period use vote collectors at every network size.
-const COLLECTOR_PERIOD: u64 = 7;
-/// The first two seeds of each such period give every validator a standing swap.
-const STANDING_SWAP_PERIOD: u64 = 5;
+/// The share of the seeds that run the default settings, with relays and collectors as in a network of full size.
+const DEFAULT_SETTINGS_PERCENT: u8 = 65;
+/// The share of the seeds whose genesis has rule version 1.
+const VERSION_1_PERCENT: u8 = 10;
+/// The share of the small networks in which one node is down for longer than its peers retain blocks.
+const LONG_OUTAGE_PERCENT: u8 = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
@@ -129,6 +129,10 @@ pub enum ScriptedFault {
         node: usize,
         duration_ms: u64,
     },
+    Crash {
+        node: usize,
+        downtime_ms: u64,
+    },
     /// Until the heal time.
     SlowDisk {
         node: usize,
@@ -157,6 +161,10 @@ pub struct Scenario {
     pub seed: u64,
     pub stakes: Vec<(ImplementationId, u64)>,
     pub settings: Settings,
+    /// Those of genesis. `None` for rule version 1, which [`Fault::MembershipChange`] may upgrade.
+    pub rules: Option<Rules>,
+    /// Nodes serve only this many of their latest blocks.
+    pub retained_block_count: Height,
     pub block_interval_ms: u32,
     pub max_latency_ms: u64,
     /// Adds to the random latencies and execution times.
@@ -184,6 +192,11 @@ pub struct Scenario {
     pub has_permanent_faults: bool,
 }
 
+/// The default settings, except that a network of any size uses relays and collectors.
+pub fn build_full_size_settings() -> Settings {
+    Settings { max_direct_validators: 0, max_direct_voters: 0, ..Settings::default() }
+}
+
 pub fn is_full_size_seed(seed: u64) -> bool {
     seed % FULL_SIZE_PERIOD == FULL_SIZE_REMAINDER
 }
@@ -199,6 +212,8 @@ impl Scenario {
             seed,
             stakes,
             settings: Settings::default(),
+            rules: Some(Rules::default()),
+            retained_block_count: Height::MAX,
             block_interval_ms: 1000,
             max_latency_ms: 5,
             cost_model: None,
@@ -250,11 +265,6 @@ impl Scenario {
         let validator_count = validator_count.unwrap_or(seeded_count);
         let mut scenario = Self::build_fault_free(seed, generate_stakes(rng, validator_count));
         let is_large = validator_count >= 32;
-        scenario.settings.base_timeout_ms = if is_large { 500 } else { select_item(rng, &[100, 250, 500]) };
-        scenario.settings.warm_cross_checks = rng.u8(..4) > 0;
-        if rng.u8(..8) == 0 {
-            scenario.settings.lane_bytes_per_second = 2000 * validator_count as u64;
-        }
         scenario.block_interval_ms = if is_large { 1000 } else { select_item(rng, &[200, 400, 1000]) };
         scenario.max_latency_ms = select_item(rng, &[2, 20, 80]);
         scenario.max_sync_ms = select_item(rng, &[2, 10, 50]);
@@ -286,29 +296,59 @@ impl Scenario {
             };
             scenario.faults.retain(|fault| !excluded.contains(fault));
         }
-        if seed.is_multiple_of(3) {
-            scenario.settings.max_direct_validators = 0;
+        if rng.u8(..100) < DEFAULT_SETTINGS_PERCENT {
+            scenario.settings = build_full_size_settings();
+        } else {
+            scenario.draw_settings(rng, is_large);
         }
-        scenario.settings.optimistic_tips = seed % 11 != 10;
-        scenario.settings.early_proposals = !seed.is_multiple_of(5);
-        if seed % COLLECTOR_PERIOD >= COLLECTOR_PERIOD / 2 {
-            scenario.settings.max_direct_voters = 0;
-            scenario.behaviors.push(Behavior::CorruptCollector);
+        scenario.behaviors.push(Behavior::CorruptCollector);
+        if rng.u8(..100) < VERSION_1_PERCENT {
+            scenario.rules = None;
         }
-        if seed % STANDING_SWAP_PERIOD < 2 {
-            scenario.standing_swap_after_ms = Some(select_item(rng, &[0, 300, 2000]));
-            // Only the majority implementation has warm cross-checks, so half of these seeds make it faulty.
-            if seed.is_multiple_of(STANDING_SWAP_PERIOD) && scenario.bug.is_none() {
-                scenario.add_bugs(rng);
-                let implementation = scenario.byzantine_implementation.unwrap_or(0);
-                scenario.bug = scenario.bug.map(|bug| ExecutorBug { implementation, ..bug });
-            }
-        }
-        if seed % SMALL_QUOTA_PERIOD == SMALL_QUOTA_PERIOD - 1 {
-            scenario.use_small_quotas();
-            scenario.behaviors.push(Behavior::FloodLanes);
+        if rng.u8(..100) < LONG_OUTAGE_PERCENT && !is_large {
+            scenario.add_long_outage();
         }
         scenario
+    }
+
+    /// The validator with the least stake misses more blocks than its peers retain, so it must install a state.
+    pub fn add_long_outage(&mut self) {
+        let (start_ms, downtime_ms) = (1000, 12_000);
+        let node = (0..self.stakes.len()).min_by_key(|node| self.stakes[*node].1).expect("stakes is not empty");
+        self.script.push((start_ms, ScriptedFault::Crash { node, downtime_ms }));
+        (self.block_interval_ms, self.retained_block_count) = (200, 16);
+        self.heal_ms = self.heal_ms.max(start_ms + downtime_ms + 2000);
+    }
+
+    fn draw_settings(&mut self, rng: &mut Rng, is_large: bool) {
+        let settings = &mut self.settings;
+        if !is_large {
+            settings.base_timeout_ms = select_item(rng, &[100, 250, 500]);
+        }
+        settings.warm_cross_checks = rng.u8(..3) > 0;
+        settings.optimistic_tips = rng.u8(..4) > 0;
+        if rng.u8(..3) == 0 {
+            settings.lane_bytes_per_second = 2000 * self.stakes.len() as u64;
+        }
+        if rng.u8(..3) == 0 {
+            settings.max_direct_validators = 0;
+        }
+        if rng.u8(..3) == 0 {
+            settings.max_direct_voters = 0;
+        }
+        if rng.u8(..3) > 0 {
+            self.standing_swap_after_ms = Some(select_item(rng, &[0, 300, 2000]));
+            // Only the majority implementation has warm cross-checks, so half of these seeds make it faulty.
+            if rng.bool() && self.bug.is_none() {
+                self.add_bugs(rng);
+                let implementation = self.byzantine_implementation.unwrap_or(0);
+                self.bug = self.bug.map(|bug| ExecutorBug { implementation, ..bug });
+            }
+        }
+        if rng.u8(..3) == 0 {
+            self.use_small_quotas();
+            self.behaviors.push(Behavior::FloodLanes);
+        }
     }
 
     /// Quotas that the clients stay under and that a flood exceeds.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use qledger_types::testing::build_genesis;
-use qledger_types::{Genesis, Hash, Height, ValidatorId};
+use qledger_types::{GENESIS_VERSION, Genesis, Hash, Height, ValidatorId};
 use rustc_hash::FxHasher;
 
 use crate::adversary::Adversary;
@@ -15,6 +15,7 @@ use crate::clients::Clients;
 use crate::network::Network;
 use crate::node::{Input, Node, NodeIndex};
 use crate::operator::Operator;
+use crate::scenario::build_full_size_settings;
 use crate::verifier::MemoizingVerifier;
 use crate::vote_checker::VoteChecker;
 use crate::{Behavior, Checked, Counter, Coverage, Fault, Scenario, ScriptedFault, require};
@@ -86,6 +87,9 @@ impl World {
         let mut rng = Rng::with_seed(scenario.seed);
         let mut genesis = build_genesis(&scenario.stakes, Hash::ZERO, 1);
         (genesis.time_ms, genesis.parameters.block_interval_ms) = (START_UNIX_MS, scenario.block_interval_ms);
+        if scenario.rules.is_some() {
+            (genesis.version, genesis.rules) = (GENESIS_VERSION, scenario.rules.clone());
+        }
         let chain_id = genesis.compute_chain_id();
 
         let spare_count = if scenario.faults.contains(&Fault::MembershipChange) { SPARE_NODE_COUNT } else { 0 };
@@ -107,7 +111,7 @@ impl World {
             nodes,
             adversary: Adversary::new(&scenario),
             operator: Operator::default(),
-            clients: Clients::default(),
+            clients: Clients::new(scenario.rules.is_some()),
             load_recorder: Default::default(),
             executions: Default::default(),
             checker: Checker::new(genesis.build_tip()),
@@ -189,6 +193,9 @@ impl World {
             32..320 => Counter::SeedsWith32To319Validators,
             320.. => Counter::SeedsWith320Validators,
         });
+        let has_defaults =
+            self.scenario.settings == build_full_size_settings() && self.scenario.rules == Some(Default::default());
+        self.coverage.add_count(Counter::SeedsWithDefaultSettingsAndRules, has_defaults);
         let has_byzantine_implementation = self.scenario.byzantine_implementation.is_some();
         self.coverage.add_count(Counter::WholeImplementationByzantine, has_byzantine_implementation);
     }

@@ -90,3 +90,16 @@ fn result_that_all_executors_share_is_not_finalized_if_it_breaks_an_invariant() 
         assert!(outcome.coverage.get_count(Counter::FailedPrevote) > 0, "{:?}", outcome.coverage);
     }
 }
+
+/// A read arrives every 100 ms on average, and the halt is reported for about 20 s.
+#[test]
+fn reads_are_answered_during_a_dispute() {
+    for kind in [BugKind::WrongStateRoot, BugKind::Crash] {
+        for outcome in
+            run_schedules(|scenario| scenario.bug = Some(ExecutorBug { implementation: 0, kind, start_ms: 5000 }))
+        {
+            assert!(outcome.coverage.get_count(Counter::ReadAnsweredDuringHalt) > 150, "{:?}", outcome.coverage);
+            assert_eq!(outcome.coverage.get_count(Counter::ReadUndecided), 0);
+        }
+    }
+}

@@ -24,8 +24,9 @@ fn seed_replays_exactly() {
 fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
     let summary = run_seeds(0..600, |seed| run_scenario(&Scenario::generate(seed, None), false));
     assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::SeedsWithDefaultSettingsAndRules) > 300, "{:?}", summary.coverage);
     let too_rare = [
-        Counter::StateInstalled,
+        Counter::LockedBlockDestroyed,
         Counter::SeedsWith32To319Validators,
         Counter::SeedsWith320Validators,
         Counter::DoubleSignAfterRollback,
@@ -74,16 +75,17 @@ fn short_block_interval_violates_no_property_under_faults() {
     assert_eq!(summary.violations, []);
 }
 
-/// Random faults rarely reach the lag that starts a state sync. Block sync may finish first, so some seeds install none.
 #[test]
-fn lagging_nodes_install_a_later_state() {
-    let summary = run_seeds(0..20, |seed| {
-        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
-        scenario.block_interval_ms = 50;
+fn lagging_node_installs_a_later_state_in_every_schedule() {
+    for seed in 0..20 {
+        let mut stopped = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        let mut restored = Scenario { block_interval_ms: 50, retained_block_count: 32, ..stopped.clone() };
+        stopped.add_long_outage();
         let restore = ScriptedFault::Restore { nodes: vec![3], downtime_ms: 100 };
-        scenario.script = vec![(1000, ScriptedFault::BackUp), (9000, restore)];
-        run_scenario(&scenario, false)
-    });
-    assert_eq!(summary.violations, []);
-    assert!(summary.coverage.get_count(Counter::StateInstalled) >= 3, "{:?}", summary.coverage);
+        restored.script = vec![(1000, ScriptedFault::BackUp), (9000, restore)];
+        for outcome in [stopped, restored].map(|scenario| run_scenario(&scenario, false)) {
+            assert_eq!(outcome.violation, None, "seed {seed}");
+            assert!(outcome.coverage.get_count(Counter::StateInstalled) > 0, "seed {seed}");
+        }
+    }
 }
