@@ -12,6 +12,7 @@ mod limits;
 mod lookups;
 mod lying_node;
 mod reads;
+mod snapshots;
 mod stream;
 mod submission;
 mod units;

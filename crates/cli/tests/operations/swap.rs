@@ -83,3 +83,19 @@ fn program_replaces_the_executor_without_a_declaration_and_survives_a_restart() 
     assert!(count_starts() > start_count);
     assert_eq!(workspace.run_for_json("membership list")["epoch"], 0);
 }
+
+#[test]
+fn operators_commands_work_on_a_new_machine_while_the_majority_is_down() {
+    let workspace = Workspace::create();
+    let mut devnet = workspace.start_devnet();
+    devnet.kill_node(0).unwrap();
+    wait_until(|| workspace.run_for_json("status")["halt"]["is_halted"] == true);
+    let url = devnet.get_layout().get_api_url(1).unwrap();
+    workspace.assert_failure(&format!("balance 1 --timeout 1 --node {url}"), 1, "above its height");
+    let swap = "swap --validators 1 --to flat --operator-key devnet/operators/1.key";
+    for command in ["membership list", "evidence list", "quorum analyze", swap] {
+        let _ = std::fs::remove_dir_all(workspace.get_path("state"));
+        workspace.run_command(&format!("{command} --node {url}"));
+    }
+    assert_eq!(devnet.get_layout().build_admin_client(1).get_status().unwrap().implementation, Some(0));
+}

@@ -173,7 +173,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 
 fn fetch_membership(network: &NetworkArguments) -> Result<(Genesis, Arc<Membership>)> {
     let client = network.build_client(TIMEOUT)?;
-    run_async(async { Ok((client.get_genesis().clone(), client.get_membership().await?)) })
+    run_async(async { Ok((client.get_genesis().clone(), client.get_recent_membership().await?)) })
 }
 
 fn print_membership(membership: &Membership) {
