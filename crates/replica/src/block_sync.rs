@@ -34,8 +34,10 @@ pub(crate) struct BlockSync {
     fetched: BTreeMap<Height, (PublicKey, Box<FinalizedBlock>)>,
     /// When this node learned that the current height is finalized elsewhere.
     behind_since_ms: Option<u64>,
-    /// Peers far ahead that failed to serve the current height.
+    /// Validators far ahead that failed to serve the current height.
     unavailable: BTreeSet<PublicKey>,
+    /// When any peer far ahead first failed to serve it.
+    unavailable_since_ms: Option<u64>,
     /// Validators that were `HEDGE_DELAY_MS` late and have sent no block since. They are asked after the others.
     stalled: BTreeSet<PublicKey>,
     /// No block is requested from a connected peer before this time.
@@ -54,6 +56,7 @@ impl BlockSync {
         self.fetched = self.fetched.split_off(&height);
         self.behind_since_ms = None;
         self.unavailable.clear();
+        self.unavailable_since_ms = None;
     }
 
     /// The connection to `peer` has opened or closed.
@@ -87,6 +90,7 @@ impl BlockSync {
                 .get_peer(&peer)
                 .is_some_and(|state| state.finalized_height > height.saturating_add(FETCH_WINDOW)) =>
             {
+                self.unavailable_since_ms.get_or_insert(context.now.monotonic_ms);
                 self.unavailable.extend(context.peers.get_validator_id(&peer).map(|_| peer));
                 self.start_fetch_backoff(context, &peer, STALE_CLAIM_BACKOFF_MS);
             }

@@ -34,9 +34,6 @@ struct Arguments {
     /// Every validator sends its votes to all others.
     #[arg(long)]
     direct_votes: bool,
-    /// Propose a due block on its parent's prevote quorum.
-    #[arg(long)]
-    early_proposals: bool,
     /// Every validator reports every lane's head.
     #[arg(long)]
     reported_tips: bool,
@@ -53,7 +50,6 @@ fn main() {
     if arguments.direct {
         scenario.settings.max_direct_validators = u64::MAX;
     }
-    scenario.settings.early_proposals = arguments.early_proposals;
     if arguments.direct_votes {
         scenario.settings.max_direct_voters = u64::MAX;
     }

@@ -68,9 +68,7 @@ impl VoteChecker {
     }
 
     pub fn exempt_heights(&mut self, validator: ValidatorId, first_height: Height) {
-        // An early proposal lies one height above the validator's votes.
-        let proposed = self.proposals.range((validator, 0, 0)..=(validator, Height::MAX, 0)).next_back();
-        let last_height = self.get_signed_height(validator).max(proposed.map_or(0, |((_, height, _), _)| *height));
+        let last_height = self.get_signed_height(validator);
         self.exemptions.extend((first_height..=last_height).map(|height| (validator, height)));
     }
 
@@ -249,11 +247,7 @@ impl World {
 
     fn check_proposal(&mut self, node: NodeIndex, proposal: &Proposal) -> Checked {
         let Proposal { height, round, proposer, block_hash } = *proposal;
-        if self.nodes[node].disk.record.early_proposal == Some(*proposal) {
-            self.coverage.increment_count(Counter::EarlyProposal);
-        } else {
-            self.check_signing_allowed(node, height, round)?;
-        }
+        self.check_signing_allowed(node, height, round)?;
         let earlier = self.vote_checker.proposals.insert((proposer, height, round), block_hash);
         if earlier.is_some_and(|earlier| earlier != block_hash) {
             let is_exempt = self.vote_checker.exemptions.contains(&(proposer, height));

@@ -74,3 +74,11 @@ fn flood_through_an_observer_does_not_block_honest_lanes() {
         scenario.heal_ms = 20_000;
     });
 }
+
+#[test]
+fn node_returns_after_its_peers_have_rotated_their_keys_and_pruned_their_blocks() {
+    assert_no_violation(20, |scenario| {
+        scenario.add_long_outage();
+        scenario.faults = vec![Fault::KeyRotation];
+    });
+}

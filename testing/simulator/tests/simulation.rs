@@ -40,6 +40,7 @@ fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
 #[test]
 fn flooding_validator_is_limited_to_its_quotas_while_transfers_settle() {
     let mut scenario = Scenario::build_fault_free(0, DEFAULT_STAKES.into());
+    scenario.rules = None;
     scenario.use_small_quotas();
     (scenario.byzantine, scenario.behaviors) = ([3].into(), vec![Behavior::FloodLanes]);
     (scenario.heal_ms, scenario.mean_fault_gap_ms) = (120_000, 250);

@@ -17,7 +17,11 @@ impl BlockSync {
         let min_height = context.tip.height.saturating_add(MIN_STATE_SYNC_LAG);
         let is_far_behind = self.claim_bound >= min_height
             && context.peers.compute_network_height(context.get_membership()) >= min_height;
-        if (is_far_behind || (!self.unavailable.is_empty() && self.is_history_unavailable(context)))
+        // After key rotations, the peers that this node's membership names may hold any small stake.
+        let is_stuck = self.unavailable_since_ms.is_some_and(|since_ms| {
+            outbox.timers.poll_timer(Timer::StateSyncRetry, since_ms.saturating_add(RETRY_DELAY_MS))
+        });
+        if (is_far_behind || is_stuck || (!self.unavailable.is_empty() && self.is_history_unavailable(context)))
             && outbox.timers.poll_timer(Timer::StateSyncRetry, self.next_state_sync_ms)
         {
             self.next_state_sync_ms = u64::MAX;

@@ -75,6 +75,21 @@ fn pruned_history_starts_a_state_sync_at_a_small_lag() {
     assert!(fixture.requests_state(0));
 }
 
+/// The other validators have rotated their keys since this node's tip.
+#[test]
+fn history_that_only_a_minority_reports_as_pruned_starts_a_state_sync_after_a_delay() {
+    for has_advanced in [false, true] {
+        let mut fixture = Fixture::new(&[3], 100);
+        let (height, peer) = fixture.request_blocks(0)[0];
+        fixture.block_sync.receive_fetched_block(&fixture.context, peer, height, None);
+        assert!(!fixture.requests_state(4999));
+        if has_advanced {
+            fixture.block_sync.start_height(2);
+        }
+        assert_eq!(fixture.requests_state(5000), !has_advanced);
+    }
+}
+
 #[test]
 fn state_is_installed_only_above_the_tip() {
     let mut fixture = Fixture::new(&[0], 100);
