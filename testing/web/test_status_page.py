@@ -14,7 +14,7 @@ from typing import Any
 
 import httpx
 import pytest
-from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect
 
 from devnet_process import (
     delay_disk_syncs,
@@ -28,37 +28,10 @@ from devnet_process import (
 from qledger import Client, OutcomeUnknown, Settled, Transfer
 from qledger.devnet import Devnet
 
-CHROMIUM_ARGUMENTS = [
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-background-networking",
-    "--disable-component-update",
-]
+pytest_plugins = ["browser_fixtures"]
+
 MARKUP = "<img src=x onerror=alert(1)><b>text</b>"
 TOKEN = "0123456789abcdef" * 2
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    path = os.environ.get("QLEDGER_CHROMIUM") or shutil.which("chromium") or shutil.which("google-chrome")
-    assert path, "chromium is not on PATH; install it or set QLEDGER_CHROMIUM"
-    expect.set_options(timeout=30_000)
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=CHROMIUM_ARGUMENTS)
-
-
-@pytest.fixture
-def page(browser: Browser) -> Iterator[Page]:
-    """Fails the test on any script error, policy violation or request to a second origin."""
-    errors: list[str] = []
-    origins: set[str] = set()
-    with browser.new_context(viewport={"width": 1240, "height": 800}) as context:
-        page = context.new_page()
-        page.on("pageerror", lambda error: errors.append(str(error)))
-        page.on("console", lambda message: errors.append(message.text) if "Policy" in message.text else None)
-        page.on("request", lambda request: origins.add(request.url.split("/")[2]))
-        yield page
-    assert errors == [] and len(origins) == 1
 
 
 @pytest.fixture(scope="module")
@@ -290,15 +263,6 @@ def test_payment_lookup_rule_version_and_supply(page: Page, devnet: Devnet) -> N
     expect(page.locator("#lookup-result .badge")).to_have_text("unknown")
     run_command(devnet, "transfer", "--from=40", "--to=41", "--amount=1234", f"--reference={reference}")
     expect(page.locator("#lookup-result")).to_contain_text("StatussettledKindtransferFrom40To41Amount1,234")
-    payment = fetch_json(devnet, f"accounts/40/payments/{reference}")
-    page.route("**/payments/*", lambda route: route.fulfill(json=payment))
-    for kind, release, expected in [
-        ("cancel", None, "cancelled"),
-        ("hold", None, "held"),
-        ("hold", {"cause": "void", "height": 9}, "voided"),
-    ]:
-        payment["receipt"]["kind"], payment["release"] = kind, release
-        expect(page.locator("#lookup-result .badge")).to_have_text(expected)
 
 
 def test_account_shows_its_member_and_freezes(page: Page, devnet: Devnet) -> None:

@@ -23,6 +23,7 @@ async function lookUpAccount(id) {
   const fields = createFieldList({
     Account: account.id,
     Balance: formatInteger(account.balance),
+    Held: formatInteger(account.held),
     Entries: formatInteger(account.entry_count),
     Member: account.member,
     Frozen: formatFrozen(account.frozen),
@@ -33,9 +34,9 @@ async function lookUpAccount(id) {
   const formatEntry = (entry) => [
     entry.entry,
     formatInteger(entry.height),
-    entry.kind,
+    entry.operation,
     entry.counterparty ?? "",
-    (entry.direction === "debit" ? "−" : "+") + formatInteger(entry.amount),
+    (entry.amount === "0" ? "" : { debit: "−", credit: "+" }[entry.direction]) + formatInteger(entry.amount),
     formatInteger(entry.balance),
   ];
   const statement = await fetchJson(`accounts/${id}/statement?after_entry=${afterEntry}&limit=${RECENT_ENTRY_COUNT}`).then(
@@ -46,49 +47,46 @@ async function lookUpAccount(id) {
 }
 
 function createStatusBadge(status) {
-  return [createElement("span", `badge ${{ settled: "good", rejected: "bad" }[status] ?? "warning"}`, status)];
+  return [createElement("span", `badge ${{ settled: "good", posted: "good", rejected: "bad" }[status] ?? "warning"}`, status)];
 }
 
-function listReceiptFields(receipt) {
-  return {
-    Status: createStatusBadge(receipt.status),
-    Reason: receipt.reason,
-    Kind: receipt.kind,
-    Cause: receipt.cause,
-    From: receipt.from,
-    To: receipt.to,
-    Amount: formatInteger(receipt.amount),
-    Member: receipt.member,
-    Frozen: formatFrozen(receipt.frozen),
-    Height: formatInteger(receipt.height),
-    Reference: createCode(receipt.reference),
-    Transaction: createCode(receipt.id),
-  };
+// The node interprets the receipts (spec/payment-view.md). This only prints its view.
+function createPayment(view) {
+  const formatOptional = (value) => (value == null ? null : formatInteger(value));
+  const hasAmount = (view.payer ?? view.payee) !== null;
+  const fields = createFieldList({
+    Status: createStatusBadge(view.duplicate?.is_retry === false ? "not executed" : view.state),
+    Reason: view.reason,
+    Kind: view.operation,
+    From: view.payer,
+    To: view.payee,
+    Account: view.account,
+    [view.hold_reference ? "Reserved" : "Amount"]: hasAmount ? formatInteger(view.amount) : null,
+    Paid: hasAmount ? formatOptional(view.paid) : null,
+    Held: view.hold_reference && formatOptional(view.held),
+    Returned: view.hold_reference && formatOptional(view.returned),
+    Height: formatInteger(view.height),
+    "Released at": formatOptional(view.released_height),
+    "Signed by": view.from === view.payer ? null : view.from,
+    Reference: createCode(view.reference),
+    Hold: view.hold_reference && view.hold_reference !== view.reference ? createCode(view.hold_reference) : null,
+    Transaction: createCode(view.id),
+  });
+  const legs = view.legs.map((leg) => [leg.to, formatInteger(leg.amount), leg.reason ?? ""]);
+  return [createElement("p", "", view.summary), fields, ...(legs.length ? [createTable(["To", "Amount", "Reason"], legs)] : [])];
 }
 
 async function lookUpTransaction(id) {
-  const { status, message, receipt } = await fetchJson(`transactions/${id}`);
-  if (receipt) return [createFieldList(listReceiptFields(receipt))];
+  const { status, message, view } = await fetchJson(`transactions/${id}`);
+  if (view) return createPayment(view);
   return [createFieldList({ Status: createStatusBadge(status) }), createElement("p", "muted", message ?? STATUS_NOTES[status])];
 }
 
-// A settled cancel or hold has paid nothing, so it must not be shown as a settled payment.
-function getPaymentStatus(receipt, release) {
-  if (release) return { post: "posted", void: "voided", expiry: "expired" }[release.cause];
-  return (receipt.status === "settled" && { cancel: "cancelled", hold: "held" }[receipt.kind]) || receipt.status;
-}
-
 async function lookUpPayment(account, reference) {
-  const { receipt, release, height, known_from: knownFrom } = await fetchJson(`accounts/${account}/payments/${reference}`);
-  if (!receipt) {
-    const note = `No block from ${formatInteger(knownFrom)} to ${formatInteger(height)} has a unique payment with this reference. It may be pending.`;
-    return [createFieldList({ Status: createStatusBadge("unknown") }), createElement("p", "muted", note)];
-  }
-  return [createFieldList({
-    ...listReceiptFields(receipt),
-    Status: createStatusBadge(getPaymentStatus(receipt, release)),
-    "Released at": release && formatInteger(release.height),
-  })];
+  const { view, height, known_from: knownFrom } = await fetchJson(`accounts/${account}/payments/${reference}`);
+  if (view) return createPayment(view);
+  const note = `No block from ${formatInteger(knownFrom)} to ${formatInteger(height)} has a unique payment with this reference. It may be pending.`;
+  return [createFieldList({ Status: createStatusBadge("unknown") }), createElement("p", "muted", note)];
 }
 
 async function lookUpBlock(height) {

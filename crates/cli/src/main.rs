@@ -5,6 +5,7 @@ mod connection;
 mod files;
 mod output;
 mod output_file;
+mod payment_text;
 mod sending;
 mod signals;
 mod table;

@@ -8,7 +8,6 @@ use qledger_types::{
 };
 
 use crate::payment::build_config_error;
-use crate::payment_lookup::is_retry;
 use crate::submit::ExpiryPolicy;
 use crate::{CheckOptions, Client, ClientError, KeySource, Payment, TransactionOutcome};
 
@@ -56,7 +55,7 @@ impl Group {
         }
         let is_expected = |(payment, body): (&Payment, _)| {
             Payment::from_body(body)
-                .is_some_and(|actual| actual.id == payment.id && is_retry(actual.action, payment.action))
+                .is_some_and(|actual| actual.id == payment.id && actual.action.is_retry_of(payment.action))
         };
         let Some(index) = payments.iter().zip(bodies).position(|pair| !is_expected(pair)) else { return Ok(()) };
         let (Leg { from, to, amount }, reference) = (self.legs[index], payments[index].id.reference);

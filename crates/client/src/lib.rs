@@ -18,6 +18,7 @@ mod outcome;
 mod payment;
 mod payment_lookup;
 mod payment_proof;
+mod payment_view;
 mod proof;
 mod raw;
 mod reference_check;

@@ -8,7 +8,6 @@ use qledger_types::TransactionId;
 
 use crate::failover::Fanout;
 use crate::headers::fetch_certified;
-use crate::outcome::is_duplicate;
 use crate::proof::verify_receipt;
 use crate::{Client, ClientError, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof, RequestKind, TransactionOutcome};
 
@@ -20,7 +19,7 @@ impl Client {
     /// be mistyped, so only [`Self::submit_transaction`], which has the signed bytes, reports `Expired`.
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionOutcome, ClientError> {
         Ok(match self.find_receipt(id).await? {
-            Ok(proof) if is_duplicate(&proof.receipt) => self.resolve_duplicate(&proof.receipt).await?,
+            Ok(proof) if proof.receipt.is_duplicate() => self.resolve_duplicate(&proof.receipt).await?,
             Ok(proof) => TransactionOutcome::Executed(proof.receipt),
             Err(reason) => TransactionOutcome::Unknown { reason },
         })

@@ -45,10 +45,6 @@ impl TransactionOutcome {
     }
 }
 
-pub(crate) fn is_duplicate(receipt: &ReceiptView) -> bool {
-    receipt.reason.as_deref() == get_rejection_reason(STATUS_DUPLICATE)
-}
-
 pub(crate) fn is_payment_result(receipt: &ReceiptView) -> bool {
     let reasons = [STATUS_UNKNOWN_SENDER, STATUS_WRONG_KEY, STATUS_DUPLICATE].map(get_rejection_reason);
     receipt.reason.is_none() || (receipt.unique && !reasons.contains(&receipt.reason.as_deref()))

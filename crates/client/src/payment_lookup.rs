@@ -103,19 +103,20 @@ impl Client {
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
         let missing = Vec::from_iter(payments.iter().filter_map(|payment| {
             let receipt = receipts.get(&payment.id).filter(|receipt| receipt.kind == payment.action.get_kind())?;
-            let needs_body = payment.is_marker() || extract_action(receipt).is_none();
+            let needs_body = payment.is_marker() || receipt.extract_action().is_none();
             (needs_body && !bodies.contains_key(&receipt.id)).then_some((receipt.height, receipt.id))
         }));
         bodies.extend(self.get_bodies(&missing).await?);
         let compare_result = |payment: &Payment| {
             let receipt = receipts.get(&payment.id)?.clone();
-            let action = extract_action(&receipt).or_else(|| bodies.get(&receipt.id)?.parse_action().ok());
+            let action = receipt.extract_action().or_else(|| bodies.get(&receipt.id)?.parse_action().ok());
             let is_cancel = receipt.kind == TransactionKind::Cancel;
             Some(if is_cancel && payment.is_marker() && bodies[&receipt.id].deadline_ms.get() != payment.deadline_ms {
                 TransactionOutcome::Mismatch(receipt)
             } else if is_cancel {
                 TransactionOutcome::Cancelled(receipt)
-            } else if payment.action == Action::Cancel || action.is_some_and(|action| is_retry(payment.action, action))
+            } else if payment.action == Action::Cancel
+                || action.is_some_and(|action| payment.action.is_retry_of(action))
             {
                 TransactionOutcome::Executed(receipt)
             } else {
@@ -127,7 +128,7 @@ impl Client {
 
     /// The result of the payment that the transaction of `duplicate` repeated.
     pub(crate) async fn resolve_duplicate(&self, duplicate: &ReceiptView) -> Result<TransactionOutcome, ClientError> {
-        let action = match extract_action(duplicate) {
+        let action = match duplicate.extract_action() {
             Some(action) => action,
             None => {
                 let bodies = self.get_bodies(&[(duplicate.height, duplicate.id)]).await?;
@@ -206,28 +207,4 @@ async fn fetch_statuses(node: &RawClient, ids: &[PaymentId]) -> Result<Vec<Payme
             result => return result,
         }
     }
-}
-
-/// `None` for a kind whose receipt omits a field of its action.
-fn extract_action(receipt: &ReceiptView) -> Option<Action> {
-    let amount = receipt.amount.0;
-    Some(match receipt.kind {
-        TransactionKind::Transfer => Action::Transfer { to: receipt.to?, amount },
-        TransactionKind::Fund => Action::Fund { to: receipt.to?, amount },
-        TransactionKind::Defund => Action::Defund { to: receipt.to?, amount },
-        TransactionKind::JoinMember => Action::JoinMember { member: receipt.member? },
-        TransactionKind::Freeze => {
-            Action::Freeze { to: receipt.to?, debits: receipt.frozen?.debits, credits: receipt.frozen?.credits }
-        }
-        TransactionKind::Cancel => Action::Cancel,
-        _ => return None,
-    })
-}
-
-/// A leg's `group_hash` depends on the height of signing, so it is not compared.
-pub(crate) fn is_retry(mut retry: Action, first: Action) -> bool {
-    if let (Action::Leg { group_hash, .. }, Action::Leg { group_hash: first_hash, .. }) = (&mut retry, first) {
-        *group_hash = first_hash;
-    }
-    retry == first
 }

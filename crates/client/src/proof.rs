@@ -136,7 +136,7 @@ pub(crate) fn verify_account(header: &VerifiedHeader, id: AccountId, view: &Acco
         let opened = proof.accounts.to_record_proof().and_then(|path| path.open(HashTag::Accounts, id.into()));
         opened.is_some_and(|(account, accounts_root): (Account, _)| {
             let state_root = compute_state_root(view.height, &accounts_root, &proof.window_root);
-            *view == AccountView::new(id, view.height, &account, view.proof.clone())
+            *view == AccountView { held: view.held, ..AccountView::new(id, view.height, &account, view.proof.clone()) }
                 && state_root == header.result.state_root
         })
     });

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
-use crate::outcome::{is_duplicate, is_payment_result};
+use crate::outcome::is_payment_result;
 use crate::payment_lookup::MISSING_RESULT_MESSAGE;
 use crate::splitting::send_in_parts;
 use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
@@ -112,7 +112,7 @@ impl Client {
         let unknown =
             TransactionOutcome::from_error(error.map_or(MISSING_RESULT_MESSAGE.into(), |error| error.to_string()));
         let is_result = |outcome: &_| {
-            is_durable && !matches!(outcome, TransactionOutcome::Executed(receipt) if is_duplicate(receipt))
+            is_durable && !matches!(outcome, TransactionOutcome::Executed(receipt) if receipt.is_duplicate())
         };
         let outcomes = trackers.into_iter().map(|tracker| tracker.progress.into_inner().outcome);
         outcomes.map(|outcome| outcome.filter(is_result).unwrap_or_else(|| unknown.clone())).collect()

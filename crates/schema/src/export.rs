@@ -35,6 +35,7 @@ impl ExportRow for MemberEntry {
         "counterparty",
         "amount",
         "balance",
+        "operation",
     ];
 
     fn get_csv_fields(&self) -> impl Serialize {

@@ -1,5 +1,7 @@
 //! Accounts, blocks, proofs and statements as JSON.
 
+use std::borrow::Cow;
+
 use qledger_types::merkle::RecordProof;
 use qledger_types::{
     Account, AccountId, Body, Certificate, Evidence, Genesis, Hash, Header, Height, MemberId, Membership,
@@ -81,6 +83,9 @@ pub struct AccountView {
     pub key: PublicKey,
     /// What the account can spend. It excludes its holds.
     pub balance: Amount,
+    /// The sum of its open holds, as the node reports it. `proof` does not cover it (W11).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<Amount>,
     pub entry_count: u64,
     /// Absent if the account belongs to no member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -100,6 +105,7 @@ impl AccountView {
             height,
             key: account.key,
             balance: Amount(account.balance.get()),
+            held: None,
             entry_count: account.entry_count.get(),
             member: account.get_member(),
             frozen: (frozen != Frozen::default()).then_some(frozen),
@@ -184,6 +190,9 @@ pub struct StatementEntry {
     pub amount: Amount,
     /// The account's balance after this transaction.
     pub balance: Amount,
+    /// The kind, or `unfreeze`, `freeze_debits_only`, `freeze_credits_only`, or `release_on_` and the cause.
+    #[schema(value_type = String)]
+    pub operation: Cow<'static, str>,
 }
 
 impl StatementEntry {
@@ -198,8 +207,9 @@ impl StatementEntry {
         };
         let direction = if is_debit { Direction::Debit } else { Direction::Credit };
         let amount = if change == 0 { Amount(0) } else { view.amount };
+        let operation = view.get_operation().into();
         let ReceiptView { id, reference, kind, .. } = view;
-        Self { entry, height, index, time_ms, id, reference, kind, direction, counterparty, amount, balance }
+        Self { entry, height, index, time_ms, id, reference, kind, direction, counterparty, amount, balance, operation }
     }
 }
 

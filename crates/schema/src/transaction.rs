@@ -4,7 +4,7 @@ use qledger_types::{AccountId, Height, MemberId, NO_ACCOUNT, Receipt, Reference,
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Amount, Frozen, MerkleProof};
+use crate::{Amount, Frozen, MerkleProof, PaymentView};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -123,6 +123,9 @@ pub struct TransactionStatus {
     /// The node's finalized height. The receipt has its own.
     pub height: Height,
     pub receipt: Option<ReceiptView>,
+    /// What became of the order, whereas `status` describes one transaction. It has no proof, so `proof=true` omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view: Option<PaymentView>,
     /// Leads from the receipt to the `receipts_root` of its block. Present with `proof=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<MerkleProof>,

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use qledger_schema::{AccountAbsence, AccountProof, AccountView, ErrorCode, StatementEntry, StatementPage};
+use qledger_schema::{AccountAbsence, AccountProof, AccountView, Amount, ErrorCode, StatementEntry, StatementPage};
 use qledger_storage::{Ledger, LocatedReceipt, StorageError};
 use qledger_types::{AccountId, Height};
 use serde::Deserialize;
@@ -19,7 +19,7 @@ use crate::extract::{Path, Query};
 
 const DEFAULT_STATEMENT_LIMIT: usize = 100;
 const MAX_STATEMENT_LIMIT: usize = 50_000;
-const CSV_COLUMNS: [&str; 11] = [
+const CSV_COLUMNS: [&str; 12] = [
     "entry",
     "height",
     "index",
@@ -31,6 +31,7 @@ const CSV_COLUMNS: [&str; 11] = [
     "counterparty",
     "amount",
     "balance",
+    "operation",
 ];
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -71,7 +72,7 @@ pub(super) async fn read_account(
     };
     context.require_height(ledger, height).await?;
     let proof = read.proof.map(|proof| AccountProof { accounts: proof.into(), window_root });
-    Ok(AccountView::new(id, height, &account, proof))
+    Ok(AccountView { held: Some(Amount(read.held)), ..AccountView::new(id, height, &account, proof) })
 }
 
 /// Fails with a proof of absence, unless account `id` exists.

@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use qledger_schema::{
-    BinaryError, BinaryHeader, ErrorCode, Outcome, ReceiptView, Refusal, SubmissionResult, TransactionRequest,
-    TransactionState, TransactionStatus, UnknownReason, decode_records,
+    BinaryError, BinaryHeader, ErrorCode, Outcome, PaymentView, ReceiptView, Refusal, SubmissionResult,
+    TransactionRequest, TransactionState, TransactionStatus, UnknownReason, decode_records,
 };
 use qledger_storage::{Ledger, LocatedReceipt, Outcome as LedgerOutcome};
 use qledger_types::{Height, Transaction, TransactionId};
@@ -18,6 +18,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zerocopy::FromBytes;
 
+use super::payment_view::read_view;
 use super::{BinaryList, build_history_error};
 use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
@@ -214,9 +215,17 @@ async fn build_status(
     with_proof: bool,
 ) -> ApiResult<TransactionStatus> {
     let status = if outcome == LedgerOutcome::Expired { TransactionState::Expired } else { TransactionState::Pending };
-    let (id, height) = (lookup.ids[0], lookup.height);
-    let mut answer =
-        TransactionStatus { id, status, unknown_reason: None, message: None, height, receipt: None, proof: None };
+    let (id, height, reader) = (lookup.ids[0], lookup.height, Arc::clone(&ledger));
+    let mut answer = TransactionStatus {
+        id,
+        status,
+        unknown_reason: None,
+        message: None,
+        height,
+        receipt: None,
+        view: None,
+        proof: None,
+    };
     if outcome == LedgerOutcome::Unknown {
         return Ok(mark_unknown(answer, UnknownReason::HistoryUnavailable));
     }
@@ -226,6 +235,13 @@ async fn build_status(
             let proof = context.history_workers.run_blocking(move || Ok(ledger.prove_receipt(height, index)?)).await?;
             answer.proof = Some(proof.ok_or_else(|| build_history_error("receipts", height))?.into());
         }
+    }
+    if let Some(receipt) = answer.receipt.clone().filter(|_| !with_proof) {
+        answer.view = Some(if receipt.is_duplicate() || receipt.locate_related().is_some() {
+            context.history_workers.run_blocking(move || read_view(&reader, &receipt, height)).await?
+        } else {
+            PaymentView::new(&receipt, None)
+        });
     }
     Ok(answer)
 }

@@ -108,8 +108,8 @@ async fn statement_pages_have_no_gap_and_export_as_csv() {
 
     let csv = api.get_bytes("/v1/accounts/1/statement?format=csv&after_entry=5").await.unwrap();
     let expected = format!(
-        "entry,height,index,time_ms,id,reference,kind,direction,counterparty,amount,balance\n\
-         6,3,3,3000,{},{},transfer,credit,2,4,{}\n",
+        "entry,height,index,time_ms,id,reference,kind,direction,counterparty,amount,balance,operation\n\
+         6,3,3,3000,{},{},transfer,credit,2,4,{},transfer\n",
         entry.id, entry.reference, entry.balance
     );
     assert_eq!(String::from_utf8(csv).unwrap(), expected);
@@ -157,6 +157,22 @@ fn collect_references<'a>(value: &'a Value, references: &mut Vec<&'a str>) {
     let children =
         value.as_object().into_iter().flat_map(|map| map.values()).chain(value.as_array().into_iter().flatten());
     children.for_each(|child| collect_references(child, references));
+}
+
+#[tokio::test]
+async fn openapi_integers_have_a_standard_format_that_holds_their_range() {
+    let api = TestNode::new().serve_api().await;
+    let document: Value = serde_json::from_slice(&api.get_bytes("/v1/openapi.json").await.unwrap()).unwrap();
+    for text in document.to_string().split(r#""format":""#).skip(1) {
+        let format = text.split_once('"').unwrap().0;
+        assert!(["int32", "int64", "double", "binary"].contains(&format), "{format}");
+    }
+    let fields = &document["components"]["schemas"]["TransactionRequest"]["properties"];
+    for (name, format, maximum) in
+        [("deadline_ms", "int64", i64::MAX), ("to", "int64", u32::MAX.into()), ("lifetime", "int32", u16::MAX.into())]
+    {
+        assert_eq!((&fields[name]["format"], &fields[name]["maximum"]), (&format.into(), &maximum.into()), "{name}");
+    }
 }
 
 #[tokio::test]

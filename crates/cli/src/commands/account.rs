@@ -6,6 +6,7 @@ use anyhow::Result;
 use qledger_schema::Amount;
 use qledger_types::{AccountId, Action, MAX_MEMBERS, MemberId, PublicKey};
 
+use super::freeze::{Direction, FreezeChange};
 use super::key::parse_public_key;
 use crate::sending::{SendOptions, send_action};
 
@@ -46,7 +47,7 @@ pub enum Command {
     Freeze {
         #[command(flatten)]
         target: MemberTarget,
-        /// Stop one direction, and allow the other
+        /// Stop one direction, and leave the other as it is
         #[arg(long, value_name = "DIRECTION")]
         only: Option<Direction>,
         #[command(flatten)]
@@ -56,6 +57,9 @@ pub enum Command {
     Unfreeze {
         #[command(flatten)]
         target: MemberTarget,
+        /// Allow one direction, and leave the other as it is
+        #[arg(long, value_name = "DIRECTION")]
+        only: Option<Direction>,
         #[command(flatten)]
         options: SendOptions,
     },
@@ -66,12 +70,6 @@ pub enum Command {
         #[command(flatten)]
         change: KeyChange,
     },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Direction {
-    Debits,
-    Credits,
 }
 
 #[derive(clap::Args)]
@@ -103,11 +101,16 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         ),
         Command::RotateKey { account, change } => (account, Action::RotateKey { key: change.new_key }, change.options),
         Command::Join { account, member, options } => (account, Action::JoinMember { member }, options),
-        Command::Freeze { target, only, options } => {
-            let (debits, credits) = (only != Some(Direction::Credits), only != Some(Direction::Debits));
-            (target.from, Action::Freeze { to: target.account, debits, credits }, options)
+        Command::Freeze { target: MemberTarget { account, from }, only: Some(direction), options } => {
+            return FreezeChange { from, account, direction, is_frozen: true }.send_change(options);
         }
-        Command::Unfreeze { target, options } => {
+        Command::Unfreeze { target: MemberTarget { account, from }, only: Some(direction), options } => {
+            return FreezeChange { from, account, direction, is_frozen: false }.send_change(options);
+        }
+        Command::Freeze { target, only: None, options } => {
+            (target.from, Action::Freeze { to: target.account, debits: true, credits: true }, options)
+        }
+        Command::Unfreeze { target, only: None, options } => {
             (target.from, Action::Freeze { to: target.account, debits: false, credits: false }, options)
         }
         Command::ReplaceKey { target, change } => {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use qledger_schema::AccountView;
+use qledger_schema::{AccountView, Frozen};
 use qledger_types::AccountId;
 
 use crate::connection::{NetworkArguments, run_async};
@@ -32,6 +32,15 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     } else {
         let AccountView { id, balance, entry_count, height, .. } = account;
         print_line!("account {id}: balance {balance}, entry count {entry_count}, verified at height {height}");
+        match account.frozen.unwrap_or_default() {
+            Frozen { debits: true, credits: true } => print_line!("  frozen: debits and credits"),
+            Frozen { debits: true, credits: false } => print_line!("  frozen: debits"),
+            Frozen { debits: false, credits: true } => print_line!("  frozen: credits"),
+            Frozen { debits: false, credits: false } => {}
+        }
+        if let Some(held) = account.held.filter(|held| held.0 > 0) {
+            print_line!("  held {held} in addition, as the node reports");
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

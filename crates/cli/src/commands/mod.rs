@@ -9,6 +9,7 @@ mod devnet;
 mod dispute;
 mod evidence;
 mod executor;
+mod freeze;
 mod funding;
 mod genesis;
 mod group;

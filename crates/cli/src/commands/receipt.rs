@@ -4,14 +4,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use qledger_client::TransactionOutcome;
+use anyhow::{Context, Result, bail};
+use qledger_client::{Client, TransactionOutcome};
+use qledger_schema::{PaymentView, ReceiptView};
 use qledger_types::TransactionId;
 
 use super::transfer::{prepare_proof_file, save_proof};
-use super::verify::print_receipt_fields;
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, UNKNOWN_OUTCOME_STATUS, print_line};
+use crate::payment_text::{get_lookup_status, print_json_view, print_public_view};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,6 +27,9 @@ pub struct Arguments {
     /// How long to try, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
+    /// Print the receipt and the payment's view as JSON
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -35,24 +39,37 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()));
     let client = client.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
     run_async(async {
-        let receipt = match client.get_transaction(&arguments.id).await {
-            Ok(TransactionOutcome::Executed(receipt)) => Ok(receipt),
-            Ok(TransactionOutcome::Mismatch(receipt) | TransactionOutcome::Cancelled(receipt)) => {
-                print_line!("This transaction had no effect. Its reference was first used with other fields:");
-                Ok(receipt)
-            }
-            Ok(TransactionOutcome::Unknown { reason }) => Err(anyhow!(reason)),
-            Ok(outcome) => Err(anyhow!("the lookup gave {outcome:?}")),
-            Err(error) => Err(error.into()),
-        };
-        let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
-        print_receipt_fields(&receipt);
+        let (receipt, view) =
+            find_view(&client, &arguments.id).await.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
+        if arguments.json {
+            print_json_view(&receipt, &view)?;
+        } else {
+            print_public_view(&view);
+        }
         if let Some(file) = &proof_file {
             save_proof(&client, &receipt, file, arguments.with_transitions)
                 .await
                 .with_exit_status(OUTPUT_FAILURE_STATUS, "the proof was not saved")?;
-            print_line!("Saved the proof to {}", file.get_path().display());
+            if !arguments.json {
+                print_line!("Saved the proof to {}", file.get_path().display());
+            }
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(get_lookup_status(&view))
     })
+}
+
+/// For a `duplicate`, the receipt is the first result of its reference (W6).
+async fn find_view(client: &Client, id: &TransactionId) -> Result<(ReceiptView, PaymentView)> {
+    let (receipt, is_mismatch) = match client.get_transaction(id).await? {
+        TransactionOutcome::Executed(receipt) | TransactionOutcome::Cancelled(receipt) => (receipt, false),
+        TransactionOutcome::Mismatch(receipt) => (receipt, true),
+        TransactionOutcome::Unknown { reason } => bail!(reason),
+        outcome => bail!("the lookup gave {outcome:?}"),
+    };
+    let mut view = client.get_payment_view(&receipt).await?;
+    if receipt.id != *id {
+        let duplicate = client.get_receipt_proof(id).await?.context("no node serves its receipt")?.receipt;
+        view = view.with_duplicate(&duplicate, !is_mismatch && duplicate.kind == receipt.kind);
+    }
+    Ok((receipt, view))
 }

@@ -66,8 +66,7 @@ pub fn run_lookup(arguments: LookupArguments) -> Result<ExitCode> {
             Err(error) => Err(error),
         };
         let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
-        report.write_receipt(&client, &receipt).await?;
-        Ok(convert_to_exit_code(receipt.reason.is_none() && receipt.kind != Action::Cancel.get_kind()))
+        report.write_lookup(&client, &receipt).await
     })
 }
 

@@ -15,7 +15,7 @@ const MAX_PAGE_ENTRIES: u64 = 50_000;
 /// Sparse entries cost one proof each, and a page must finish within the timeout.
 const FIRST_PAGE_ENTRIES: u64 = 256;
 const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "entry",
     "time",
     "direction",
@@ -27,6 +27,7 @@ const COLUMNS: [&str; 11] = [
     "index",
     "reference",
     "transaction_id",
+    "operation",
 ];
 
 #[derive(clap::Args)]
@@ -61,7 +62,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 last_entry = entry.entry;
                 writer.serialize((
                     (last_entry, time, direction, amount, balance, counterparty),
-                    (kind, height, index, reference, id),
+                    (kind, height, index, reference, id, entry.operation),
                 ))?;
             }
             let is_fast = start.elapsed() < TARGET_PAGE_DURATION;

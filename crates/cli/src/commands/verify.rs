@@ -6,13 +6,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use qledger_client::{ChainState, EvidenceProof, PaymentProof, ReceiptProof, StateLocation, derive_membership};
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_schema::ReceiptView;
+use qledger_schema::{PaymentView, ReceiptView};
 use qledger_types::{CertifiedHeader, Genesis, Membership, MembershipTransition};
 
 use super::evidence::describe_evidence;
 use crate::connection::NetworkArguments;
 use crate::files::read_json;
-use crate::output::{format_share, format_variant, print_line};
+use crate::output::{format_share, print_line};
+use crate::payment_text::print_public_view;
 use crate::trust::confirm_header;
 
 #[derive(clap::Args)]
@@ -92,7 +93,7 @@ fn print_verified(
     membership: &Membership,
     trusted_header: &str,
 ) -> Result<()> {
-    print_receipt_fields(receipt);
+    print_public_view(&PaymentView::new(receipt, None));
     let CertifiedHeader { header, certificate } = certified;
     let evaluation = evaluate_quorum(membership, certificate.list_votes().map(|vote| Voter::from(&vote.content)));
     let format_stake = |stake| format_share(stake, evaluation.total_stake);
@@ -108,12 +109,4 @@ fn print_verified(
     }
     print_line!("Trusted header: {trusted_header}");
     Ok(())
-}
-
-pub fn print_receipt_fields(receipt: &ReceiptView) {
-    let ReceiptView { id, height, index, from, amount, .. } = receipt;
-    let outcome = receipt.reason.as_ref().map_or("settled".into(), |reason| format!("REJECTED ({reason})"));
-    print_line!("{} {outcome} in block {height} at index {index}", format_variant(&receipt.kind));
-    print_line!("  id      {id}\n  amount  {amount}\n  from    account {from}");
-    receipt.to.iter().for_each(|to| print_line!("  to      account {to}"));
 }

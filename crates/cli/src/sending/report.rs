@@ -5,14 +5,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use qledger_client::{Client, TransactionOutcome};
-use qledger_schema::ReceiptView;
+use qledger_schema::{PaymentView, ReceiptView};
+use qledger_types::TransactionKind;
 
 use super::ResultOptions;
 use crate::commands::transfer::{prepare_proof_file, save_proof};
 use crate::output::{
-    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line, report_output_failure,
+    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line, print_progress,
+    report_output_failure,
 };
 use crate::output_file::OutputFile;
+use crate::payment_text::{describe_fields, describe_state, get_lookup_status, print_json_view};
 
 pub struct Report {
     proof_file: Option<OutputFile>,
@@ -33,13 +36,36 @@ impl Report {
         Ok(convert_to_exit_code(outcome.is_settled()))
     }
 
+    /// The outcome is known, so related receipts that cannot be read only leave the view incomplete.
     pub async fn write_receipt(&self, client: &Client, receipt: &ReceiptView) -> Result<()> {
-        if self.is_json {
+        if self.is_json && receipt.kind == TransactionKind::Hold {
+            // A hold's view changes, and a retry must print the same document.
             print_json(receipt)?;
         } else {
-            print_receipt(receipt, self.start.elapsed());
+            let view = client.get_payment_view(receipt).await.unwrap_or_else(|error| {
+                print_progress!("warning: cannot read the related receipts: {error}");
+                PaymentView::new(receipt, None)
+            });
+            self.write_view(receipt, &view)?;
         }
         self.write_proof(client, receipt).await;
+        Ok(())
+    }
+
+    /// Unlike a sending command, a lookup exits by the payment's current state (W8).
+    pub async fn write_lookup(&self, client: &Client, receipt: &ReceiptView) -> Result<ExitCode> {
+        let view = client.get_payment_view(receipt).await.map_err(anyhow::Error::from);
+        let view = view.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
+        self.write_view(receipt, &view)?;
+        self.write_proof(client, receipt).await;
+        Ok(get_lookup_status(&view))
+    }
+
+    fn write_view(&self, receipt: &ReceiptView, view: &PaymentView) -> Result<()> {
+        if self.is_json {
+            return print_json_view(receipt, view);
+        }
+        print_view(receipt, view, self.start.elapsed());
         Ok(())
     }
 
@@ -61,12 +87,15 @@ pub fn require_receipt<'a>(outcome: &'a TransactionOutcome, advice: &str) -> Res
         TransactionOutcome::Cancelled(ReceiptView { from, reference, height, .. }) => {
             bail!("account {from} cancelled reference {reference} in block {height}, so it will never settle")
         }
-        TransactionOutcome::Mismatch(receipt) => bail!(
-            "the reference was used with other fields, so this order will never settle. The first {} was {}\n{}",
-            receipt.kind,
-            describe_position(receipt),
-            describe_fields(receipt)
-        ),
+        TransactionOutcome::Mismatch(receipt) => {
+            let view = PaymentView::new(receipt, None);
+            bail!(
+                "the reference was used with other fields, so this order will never settle. The first {} was {}\n{}",
+                view.operation,
+                describe_state(&view),
+                describe_fields(&view, Some(receipt))
+            )
+        }
         TransactionOutcome::Expired => bail!("the transaction expired, and will never settle"),
         // A file with invalid bytes is damaged, and the bytes that were first sent may have settled.
         TransactionOutcome::Refused(detail) => anyhow!("the file holds an invalid transaction: {detail}"),
@@ -78,27 +107,17 @@ pub fn require_receipt<'a>(outcome: &'a TransactionOutcome, advice: &str) -> Res
 }
 
 pub fn print_receipt(receipt: &ReceiptView, elapsed: Duration) {
-    print_line!("{}, after {:.2} s", describe_position(receipt), elapsed.as_secs_f64());
-    print_line!("{}", describe_fields(receipt));
+    print_view(receipt, &PaymentView::new(receipt, None), elapsed);
+}
+
+fn print_view(receipt: &ReceiptView, view: &PaymentView, elapsed: Duration) {
+    print_line!("{}, after {:.2} s", describe_state(view), elapsed.as_secs_f64());
+    // A released hold's receipt has the balance from before the release.
+    let is_current = receipt.kind != TransactionKind::Hold || view.released_height.is_none();
+    print_line!("{}", describe_fields(view, is_current.then_some(receipt)));
     print_line!("  The receipt is verified against the certificate of block {}.", receipt.height);
 }
 
 pub fn describe_position(receipt: &ReceiptView) -> String {
-    let status = receipt.reason.as_ref().map_or("settled".into(), |reason| format!("rejected ({reason})"));
-    let is_cancel = receipt.kind == qledger_types::TransactionKind::Cancel;
-    format!("{} in block {} at index {}", if is_cancel { "cancelled" } else { &status }, receipt.height, receipt.index)
-}
-
-fn describe_fields(receipt: &ReceiptView) -> String {
-    let mut lines = vec![format!("  id      {}", receipt.id), format!("  amount  {}", receipt.amount)];
-    for (label, account, balance, entry_count) in [
-        ("from", Some(receipt.from), receipt.from_balance, receipt.from_entry_count),
-        ("to", receipt.to, receipt.to_balance, receipt.to_entry_count),
-    ] {
-        // A receipt has no balance for an account that it did not change.
-        let balance = if entry_count > 0 { format!(", balance {balance}") } else { String::new() };
-        lines.extend(account.map(|account| format!("  {label:<7} account {account}{balance}")));
-    }
-    lines.push(format!("  {} with reference {}", receipt.kind, receipt.reference));
-    lines.join("\n")
+    describe_state(&PaymentView::new(receipt, None))
 }

@@ -94,7 +94,9 @@ async fn other_bytes_of_one_payment_never_read_as_unpaid() {
         assert_eq!(client.submit_transaction(&body.try_sign(&client.get_chain_id(), &key).unwrap()).await, expected);
         let duplicate_id = body.compute_id(&client.get_chain_id());
         assert_eq!(client.get_transaction(&duplicate_id).await.unwrap(), expected);
-        assert!(workspace.run_command(&format!("receipt {duplicate_id}")).contains("transfer settled"));
+        let output = workspace.build_command(&format!("receipt {duplicate_id}")).output().unwrap();
+        assert!(output.stdout.starts_with(b"transfer settled"), "{output:?}");
+        assert_eq!(output.status.code(), Some(if expected.is_settled() { 0 } else { 1 }));
         (body.lifetime, body.expiry_height) = (1.into(), 1.into());
         assert_eq!(client.submit_transaction(&body.try_sign(&client.get_chain_id(), &key).unwrap()).await, expected);
     }

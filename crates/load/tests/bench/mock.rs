@@ -190,7 +190,18 @@ impl Network {
                 let Account { key, balance, entry_count, .. } = chain.accounts[id as usize];
                 let (balance, entry_count) = (Amount(balance.get()), entry_count.get());
                 let proof = Some(AccountProof { accounts, window_root: Hash::ZERO });
-                to_vec(&AccountView { id, height, key, balance, entry_count, member: None, frozen: None, proof }).ok()
+                to_vec(&AccountView {
+                    id,
+                    height,
+                    key,
+                    balance,
+                    held: None,
+                    entry_count,
+                    member: None,
+                    frozen: None,
+                    proof,
+                })
+                .ok()
             }
             _ => None,
         }
