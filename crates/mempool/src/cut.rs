@@ -35,15 +35,11 @@ struct OpenLane<'a> {
     /// The highest sequence number of the preferred branch that a supermajority may hold.
     last_sequence: u64,
     max_arrival_ms: u64,
-    /// What the cut has left of the lane's rate quota (C32).
-    credit: u64,
 }
 
 impl OpenLane<'_> {
-    /// The last batch may exceed the credit, so a batch that is larger than a full bucket cannot block its lane.
     fn get_next_batch(&self) -> Option<(LaneTip, &BatchEntry)> {
-        let is_eligible = self.credit > 0 && self.next_sequence <= self.last_sequence;
-        let batch = self.lane.get_preferred(self.next_sequence).filter(|_| is_eligible)?;
+        let batch = self.lane.get_preferred(self.next_sequence).filter(|batch| batch.sequence <= self.last_sequence)?;
         Some((batch, self.lane.get_entry(&batch).filter(|entry| entry.arrival_ms <= self.max_arrival_ms)?))
     }
 }
@@ -73,8 +69,7 @@ impl TipReports {
                     return false;
                 }
                 capacity = capacity.saturating_sub(count);
-                (open.next_sequence, open.credit) =
-                    (batch.sequence.saturating_add(1), open.credit.saturating_sub(count));
+                open.next_sequence = batch.sequence.saturating_add(1);
                 tips.insert(open.id, batch);
                 true
             });
@@ -110,7 +105,6 @@ impl TipReports {
                 next_sequence: lane.get_finalized().sequence.saturating_add(1),
                 last_sequence: limiting_report.map_or(sent_sequence, |(sequence, _)| sequence.min(sent_sequence)),
                 max_arrival_ms: limits.max_arrival_ms,
-                credit: lanes.compute_credit(lane),
             })
         };
         (0..).zip(reports_by_lane).filter_map(open_lane).collect()

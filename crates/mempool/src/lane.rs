@@ -35,14 +35,21 @@ pub enum Ancestry {
 pub struct Lane {
     finalized: LaneTip,
     batches: BTreeMap<LaneTip, BatchEntry>,
-    /// The preferred branch, from the finalized tip's child on. It is the one that grew or was announced last.
+    /// The preferred branch, from the finalized tip's child on. Only the owner or a block switches it.
     preferred_branch: VecDeque<Hash>,
     transaction_count: u64,
     /// Counts down once per finalized block after a fork was seen.
     fork_countdown: u8,
     /// The transactions in `preferred_branch`.
     preferred_count: u64,
-    /// Charged for every finalized transaction (C32).
+    /// The held batches that share their parent with an earlier one: the branches beyond the first.
+    fork_count: usize,
+    /// The tips of the current height's proposals. A prevote promises to keep them and their ancestors.
+    pub(crate) proposed_tips: BTreeSet<LaneTip>,
+    /// With their ordinals. They stay in the log, because a block that this node has not seen may include them.
+    evicted: BTreeMap<LaneTip, u64>,
+    pub(crate) next_eviction_ms: u64,
+    /// Charged for every admitted transaction (C32).
     pub(crate) bucket: TokenBucket,
 }
 
@@ -55,6 +62,10 @@ impl Lane {
             transaction_count: 0,
             fork_countdown: 0,
             preferred_count: 0,
+            fork_count: 0,
+            proposed_tips: BTreeSet::new(),
+            evicted: BTreeMap::new(),
+            next_eviction_ms: 0,
             bucket: TokenBucket::default(),
         }
     }
@@ -159,13 +170,67 @@ impl Lane {
         }
     }
 
+    fn has_child(&self, parent: LaneTip) -> bool {
+        self.list_at(parent.sequence.saturating_add(1)).any(|(_, entry)| entry.parent == parent.hash)
+    }
+
+    /// Whether the lane has at most two branches with another child of `parent` (C31).
+    pub(crate) fn has_branch_capacity(&self, parent: LaneTip) -> bool {
+        let mut rivals = self.list_at(parent.sequence.saturating_add(1));
+        // One of the two batches at each sequence number is reserved for the preferred branch.
+        let has_capacity = if parent == self.get_head() {
+            rivals.count() < 2
+        } else {
+            rivals.all(|(rival, _)| self.is_preferred(rival))
+        };
+        has_capacity && (self.fork_count == 0 || !self.has_child(parent))
+    }
+
     pub(crate) fn insert_batch(&mut self, batch: LaneTip, entry: BatchEntry) {
         if self.list_at(batch.sequence).next().is_some() {
             self.fork_countdown = u8::MAX;
         }
+        self.fork_count = self.fork_count.saturating_add(self.has_child(get_parent(&batch, &entry)).into());
         self.transaction_count = self.transaction_count.saturating_add(u64::from(entry.transaction_count));
         self.batches.insert(batch, entry);
-        self.prefer_branch(batch);
+        self.evicted.remove(&batch);
+        self.extend_chain();
+    }
+
+    /// Removes and returns the batches from `min_ordinal` on, except `tip`, the proposed tips and their ancestors.
+    /// The ancestry of `tip` must be complete.
+    pub(crate) fn evict_other_branches(&mut self, tip: LaneTip, min_ordinal: u64) -> Vec<Hash> {
+        self.prefer_branch(tip);
+        self.truncate_preferred(tip.sequence);
+        let mut proposed = BTreeSet::new();
+        for proposed_tip in &self.proposed_tips {
+            self.walk_back(*proposed_tip).all(|(batch, _)| !self.is_preferred(&batch) && proposed.insert(batch));
+        }
+        let evicted: Vec<(LaneTip, u64)> = (self.batches.iter())
+            .filter(|(batch, entry)| {
+                entry.ordinal >= min_ordinal && !self.is_preferred(batch) && !proposed.contains(batch)
+            })
+            .map(|(batch, entry)| (*batch, entry.ordinal))
+            .collect();
+        evicted.iter().for_each(|(batch, _)| self.remove_batch(batch));
+        self.evicted.extend(evicted.iter().copied());
+        self.extend_chain();
+        self.fork_countdown = u8::MAX;
+        evicted.into_iter().map(|(batch, _)| batch.hash).collect()
+    }
+
+    pub(crate) fn count_logged_batches(&self) -> usize {
+        self.batches.len().saturating_add(self.evicted.len())
+    }
+
+    pub(crate) fn take_evicted_through(&mut self, max_ordinal: u64) -> impl Iterator<Item = Hash> {
+        self.evicted.extract_if(.., move |_, ordinal| *ordinal <= max_ordinal).map(|(batch, _)| batch.hash)
+    }
+
+    fn truncate_preferred(&mut self, last_sequence: u64) {
+        let removed_count = self.count_transactions_above(self.get_head(), last_sequence);
+        self.preferred_count = self.preferred_count.saturating_sub(removed_count);
+        self.preferred_branch.truncate(last_sequence.saturating_sub(self.finalized.sequence) as usize);
     }
 
     /// Makes the branch through `batch` the preferred one, if all of it is held.
@@ -175,10 +240,9 @@ impl Lane {
                 .map(|(ancestor, _)| ancestor.hash)
                 .collect();
             let common_sequence = batch.sequence.saturating_sub(branch.len() as u64);
-            self.preferred_count = (self.preferred_count)
-                .saturating_sub(self.count_transactions_above(self.get_head(), common_sequence))
-                .saturating_add(self.count_transactions_above(batch, common_sequence));
-            self.preferred_branch.truncate(common_sequence.saturating_sub(self.finalized.sequence) as usize);
+            self.truncate_preferred(common_sequence);
+            self.preferred_count =
+                self.preferred_count.saturating_add(self.count_transactions_above(batch, common_sequence));
             self.preferred_branch.extend(branch.into_iter().rev());
             self.extend_chain();
         }
@@ -195,13 +259,15 @@ impl Lane {
     }
 
     fn remove_batch(&mut self, batch: &LaneTip) {
-        let removed_count = self.batches.remove(batch).map_or(0, |entry| u64::from(entry.transaction_count));
-        self.transaction_count = self.transaction_count.saturating_sub(removed_count);
+        let Some(entry) = self.batches.remove(batch) else { return };
+        self.fork_count = self.fork_count.saturating_sub(self.has_child(get_parent(batch, &entry)).into());
+        self.transaction_count = self.transaction_count.saturating_sub(entry.transaction_count.into());
     }
 
     /// Moves the finalized tip to `tip`, and returns the held batches that this rules out.
     pub(crate) fn finalize_tip(&mut self, tip: LaneTip) -> Orphans {
         self.fork_countdown = self.fork_countdown.saturating_sub(1);
+        self.proposed_tips.clear();
         let mut orphans = Orphans::default();
         if tip == self.finalized {
             return orphans;
@@ -221,6 +287,7 @@ impl Lane {
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
         included.iter().for_each(|batch| self.remove_batch(batch));
         self.finalized = tip;
+        self.evicted = self.evicted.split_off(&LaneTip { sequence: tip.sequence.saturating_add(1), hash: Hash::ZERO });
 
         if self.batches.len() > self.preferred_branch.len() {
             let mut ruled_out = BTreeSet::new();
@@ -243,7 +310,8 @@ impl Lane {
     /// Removes every unfinalized batch. The bucket is kept, or a key rotation would refill it.
     pub(crate) fn clear_batches(&mut self) -> Vec<Hash> {
         let cleared = Self { bucket: self.bucket, ..Self::new(self.finalized) };
-        std::mem::replace(self, cleared).batches.into_keys().map(|batch| batch.hash).collect()
+        let Self { batches, evicted, .. } = std::mem::replace(self, cleared);
+        batches.into_keys().chain(evicted.into_keys()).map(|batch| batch.hash).collect()
     }
 }
 

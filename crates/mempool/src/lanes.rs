@@ -3,15 +3,31 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, Registry, ValidatorId,
+    BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, QuotaUsage, Registry, ValidatorId,
 };
 
 use crate::token_bucket::Quota;
 use crate::{Ancestry, BatchEntry, Lane, MAX_LANE_BATCHES, Orphans};
 
-/// How long a lane's bucket takes to fill. The backlog of a halt this long drains without delay.
+/// How long a lane's bucket takes to fill.
 const LANE_BURST_MS: u64 = 30 * 60 * 1000;
 const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
+
+/// An eviction walks the whole lane, outside any work budget.
+const EVICTION_INTERVAL_MS: u64 = 1000;
+/// Before a restart, the node may have prevoted stored batches at up to this many heights above its durable tip.
+const STORED_PIN_HEIGHTS: u64 = 5;
+
+/// Who vouches for a batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BatchSource {
+    /// Any validator, which may be replaying a branch that the owner has abandoned.
+    Peer,
+    /// The owner has sent it, or announced it or a descendant as its head.
+    Owner,
+    /// A proposal needs it, or this node has sealed it. It is charged, but never refused.
+    Required,
+}
 
 /// The batches of a cut, all held.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -67,6 +83,7 @@ impl Lanes {
         for header in stored {
             if let Some(batch) = lanes.check_batch(header) {
                 lanes.insert_batch(batch, header, 0);
+                lanes.prefer_branch(header.lane, batch);
             }
         }
         lanes
@@ -107,21 +124,56 @@ impl Lanes {
         Quota { burst_count: quota.burst_count.min(self.backlog_limit), ..quota }
     }
 
-    /// A proposer takes batches from `lane` until they hold at least this many transactions.
-    pub(crate) fn compute_credit(&self, lane: &Lane) -> u64 {
+    /// The slack of one second and one batch covers batches that arrive closer together than they were sealed.
+    fn get_admission_quota(&self) -> Quota {
+        let quota = self.get_quota();
+        let slack_count = quota.rate_per_second.saturating_add(MAX_BATCH_TRANSACTIONS as u64);
+        Quota { burst_count: quota.burst_count.saturating_add(slack_count), ..quota }
+    }
+
+    /// This node admits batches of `lane` until they hold at least this many transactions (C32).
+    pub fn compute_admission_credit(&self, lane: &Lane) -> u64 {
+        lane.bucket.compute_credit(self.get_admission_quota(), self.now_ms)
+    }
+
+    /// How many more transactions the owner of `lane` may seal now (C32).
+    pub fn compute_headroom(&self, lane: &Lane) -> u64 {
         lane.bucket.compute_credit(self.get_quota(), self.now_ms)
     }
 
-    /// How many more transactions `lane` can take without a delay by its rate quota.
-    fn compute_headroom(&self, lane: &Lane) -> u64 {
-        self.compute_credit(lane).saturating_sub(lane.get_transaction_count())
+    pub(crate) fn charge_lane(&mut self, lane: ValidatorId, transaction_count: u64) {
+        let quota = self.get_admission_quota();
+        if let Some(lane) = self.lanes.get_mut(usize::from(lane)) {
+            lane.bucket.charge_count(quota, self.now_ms, transaction_count);
+        }
     }
 
-    /// Whether the held transactions that are within their lanes' rate quotas exceed one block.
+    pub(crate) fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// What a bucket has been refilled by since the clock's origin.
+    pub(crate) fn count_total_refill(&self) -> i64 {
+        (self.get_lane_rate().saturating_mul(self.now_ms) / 1000).cast_signed()
+    }
+
+    fn count_used(&self, lane: ValidatorId) -> u64 {
+        self.get_lane(lane).map_or(0, |lane| lane.bucket.count_used(self.get_quota(), self.now_ms))
+    }
+
+    /// The value of [`QuotaUsage::finalized_count`].
+    pub(crate) fn compute_usage(&self, lane: ValidatorId) -> i64 {
+        let held_count = self.get_lane(lane).map_or(0, Lane::get_transaction_count);
+        self.count_used(lane).cast_signed().saturating_sub_unsigned(held_count)
+    }
+
+    pub fn build_quota_report(&self) -> Vec<QuotaUsage> {
+        let used = self.active_ids.iter().filter(|lane| self.count_used(**lane) >= MAX_BATCH_TRANSACTIONS as u64);
+        used.map(|&lane| QuotaUsage { lane, finalized_count: self.compute_usage(lane) }).collect()
+    }
+
     pub fn may_fill_block(&self) -> bool {
-        let count_eligible = |lane: &Lane| lane.get_transaction_count().min(self.compute_credit(lane));
-        let limit = self.membership.get_block_limit();
-        self.backlog_count > limit && self.lanes.iter().map(count_eligible).sum::<u64>() > limit
+        self.backlog_count > self.membership.get_block_limit()
     }
 
     /// The held transactions up to `lane_tips`.
@@ -184,26 +236,76 @@ impl Lanes {
         self.backlog_count = self.backlog_count.saturating_add(u64::from(header.transaction_count));
     }
 
+    /// The slack covers owners whose view of the backlog is a little behind.
+    fn get_admission_limit(&self) -> u64 {
+        self.backlog_limit.saturating_add(self.backlog_limit / 4).saturating_add(MAX_BATCH_TRANSACTIONS as u64)
+    }
+
     /// C31. Detached batches have one share of their own, so that they cannot block those that would link them.
     fn has_capacity(&self, lane: &Lane, header: &BatchHeader) -> bool {
-        // The slack covers owners whose view of the backlog is a little behind.
-        let limit =
-            self.backlog_limit.saturating_add(self.backlog_limit / 4).saturating_add(MAX_BATCH_TRANSACTIONS as u64);
+        let limit = self.get_admission_limit();
         let (share, detached_count) = (self.divide_among_lanes(limit), lane.count_detached_transactions());
         let exempt_count = detached_count.min(share.saturating_add(MAX_BATCH_TRANSACTIONS as u64));
         (self.backlog_count < limit || lane.get_transaction_count().saturating_sub(exempt_count) < share)
             && (detached_count < share || lane.is_preferred(&header.get_parent_tip()))
-            && lane.get_batch_count() < MAX_LANE_BATCHES
+            && lane.count_logged_batches() < MAX_LANE_BATCHES
     }
 
-    /// Admits a verified batch and returns its ordinal, unless it is known, stale or over its lane's backlog quota.
-    pub fn admit_batch(&mut self, header: &BatchHeader, is_exempt_from_quota: bool) -> Option<u64> {
-        let batch = self.check_batch(header)?;
-        (is_exempt_from_quota || self.has_capacity(self.get_lane(header.lane)?, header)).then(|| {
+    /// C31: if other branches leave no capacity for the next batch of the owner's branch, removes and returns them.
+    pub fn evict_abandoned(&mut self, header: &BatchHeader, source: BatchSource) -> Vec<Hash> {
+        let must_evict = self.get_lane(header.lane).is_some_and(|lane| self.must_evict(lane, header, source));
+        let Some(lane) = self.lanes.get_mut(usize::from(header.lane)).filter(|_| must_evict) else { return Vec::new() };
+        lane.next_eviction_ms = self.now_ms.saturating_add(EVICTION_INTERVAL_MS);
+        let evicted =
+            lane.evict_other_branches(header.get_parent_tip(), (self.finalized_count < STORED_PIN_HEIGHTS).into());
+        self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
+        evicted
+    }
+
+    fn must_evict(&self, lane: &Lane, header: &BatchHeader, source: BatchSource) -> bool {
+        if source == BatchSource::Required
+            || self.now_ms < lane.next_eviction_ms
+            || self.compute_admission_credit(lane) == 0
+        {
+            return false;
+        }
+        let parent = header.get_parent_tip();
+        let (has_capacity, has_branch_capacity) = (self.has_capacity(lane, header), lane.has_branch_capacity(parent));
+        if parent != lane.get_head() {
+            return source == BatchSource::Owner
+                && !(has_capacity && has_branch_capacity)
+                && lane.trace_ancestry(parent) == Ancestry::Complete;
+        }
+        // Detached batches within their own share are kept, or a peer could replay them at the owner's expense.
+        let share = self.divide_among_lanes(self.get_admission_limit());
+        let exceeds_share = lane.count_detached_transactions() > share.saturating_add(MAX_BATCH_TRANSACTIONS as u64);
+        !has_branch_capacity || (!has_capacity && exceeds_share)
+    }
+
+    /// Admits and charges a verified batch, and returns its ordinal, unless it is known, stale or over a limit.
+    pub fn admit_batch(&mut self, header: &BatchHeader, source: BatchSource) -> Option<u64> {
+        let (batch, lane) = (self.check_batch(header)?, self.get_lane(header.lane)?);
+        let is_within_limits = self.compute_admission_credit(lane) > 0
+            && self.has_capacity(lane, header)
+            && lane.has_branch_capacity(header.get_parent_tip());
+        (is_within_limits || source == BatchSource::Required).then(|| {
             self.last_ordinal = self.last_ordinal.saturating_add(1);
             self.insert_batch(batch, header, self.last_ordinal);
+            self.charge_lane(header.lane, header.transaction_count.into());
+            if source == BatchSource::Owner {
+                self.prefer_branch(header.lane, batch);
+            }
             self.last_ordinal
         })
+    }
+
+    /// Protects the batches of a proposed `cut` from eviction until the height is final.
+    pub fn pin_cut(&mut self, cut: &[LaneCut]) {
+        for LaneCut { lane, tip } in cut {
+            if let Some(lane) = self.lanes.get_mut(usize::from(*lane)) {
+                lane.proposed_tips.insert(*tip);
+            }
+        }
     }
 
     /// Follows the branch that the owner of `lane` announced. Holders receive a fork's branches in different orders,
@@ -286,12 +388,12 @@ impl Lanes {
         self.finalized_count = self.finalized_count.saturating_add(1);
         let stale_ordinal = (self.finalized_count.is_multiple_of(self.membership.get_window_heights()))
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
-        let (quota, mut orphans_by_lane) = (self.get_quota(), Vec::new());
+        let mut orphans_by_lane = Vec::new();
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
-            // Batches that are not held cannot be counted, so a node that catches up charges too little.
-            let included_count = lane.count_transactions_above(*tip, 0);
-            lane.bucket.charge_count(quota, self.now_ms, included_count);
             let mut orphans = lane.finalize_tip(*tip);
+            if let Some(ordinal) = stale_ordinal {
+                orphans.certain.extend(lane.take_evicted_through(ordinal));
+            }
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
             if is_stale || get_key(&self.membership) != get_key(&registry.membership) {

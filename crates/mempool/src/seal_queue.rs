@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use qledger_types::{MAX_BATCH_TRANSACTIONS, Records, Transaction, pack_units};
+use qledger_types::{MAX_BATCH_TRANSACTIONS, Records, Transaction, count_unit_prefix, pack_units};
 
 /// The payloads of the next batches, oldest first.
 #[derive(Debug, Default)]
@@ -29,8 +29,15 @@ impl SealQueue {
         self.transaction_count
     }
 
-    pub fn pop_payload(&mut self) -> Option<Records<Transaction>> {
-        let payload = self.payloads.pop_front()?;
+    /// At most `max_count` transactions, or one bulk or group if that is more.
+    pub fn pop_payload(&mut self, max_count: usize) -> Option<Records<Transaction>> {
+        let mut payload = self.payloads.pop_front()?;
+        if payload.len() > max_count
+            && let (prefix, rest @ [_, ..]) = payload.split_at(count_unit_prefix(&payload, max_count))
+        {
+            self.payloads.push_front(rest.into());
+            payload = prefix.into();
+        }
         self.transaction_count = self.transaction_count.saturating_sub(payload.len() as u64);
         Some(payload)
     }

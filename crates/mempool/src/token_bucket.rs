@@ -31,8 +31,13 @@ impl TokenBucket {
         self.deficit.saturating_sub(quota.rate_per_second.saturating_mul(now_ms.saturating_sub(self.charged_at_ms)))
     }
 
+    /// What the bucket lacks, in transactions.
+    pub fn count_used(&self, quota: Quota, now_ms: u64) -> u64 {
+        self.compute_deficit(quota, now_ms).div_ceil(MS_PER_SECOND)
+    }
+
     pub fn compute_credit(&self, quota: Quota, now_ms: u64) -> u64 {
-        quota.burst_count.saturating_sub(self.compute_deficit(quota, now_ms).div_ceil(MS_PER_SECOND))
+        quota.burst_count.saturating_sub(self.count_used(quota, now_ms))
     }
 
     /// Charges `count` even without credit. The debt is at most one batch, so the bucket soon has credit again.

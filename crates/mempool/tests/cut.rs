@@ -1,6 +1,6 @@
 //! Which batches a proposer includes (C29).
 
-use qledger_mempool::{CutLimits, Lanes, TipReports};
+use qledger_mempool::{BatchSource, CutLimits, Lanes, TipReports};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis};
 use qledger_types::{BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Registry, ValidatorId};
 
@@ -62,7 +62,7 @@ fn recent_and_unsent_batches_are_left_out() {
         payload_hash: Hash::ZERO,
     };
     lanes.set_quota_clock(10, u64::MAX);
-    lanes.admit_batch(&header, false).unwrap();
+    lanes.admit_batch(&header, BatchSource::Owner).unwrap();
     let own_head = LaneCut { lane: 0, tip: lanes.get_lane(0).unwrap().get_preferred(2).unwrap() };
     let build_cut = |max_arrival_ms| {
         TipReports::default().build_cut(&registry.membership, &lanes, CutLimits { max_arrival_ms, own_head }).lanes

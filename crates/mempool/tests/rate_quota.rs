@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use qledger_mempool::{CutLimits, Lanes, TipReports};
+use qledger_mempool::{BatchSource, CutLimits, Lanes, QuotaReports, TipReports};
 use qledger_types::testing::build_genesis;
 use qledger_types::{
     BatchHeader, Hash, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME, PublicKey,
-    Registry, ValidatorId,
+    QuotaUsage, Registry, ValidatorId,
 };
 
 const NETWORK_RATE: u64 = 500_000;
@@ -15,6 +15,8 @@ const FULL_BATCH_COUNT: u64 = MAX_BATCH_TRANSACTIONS as u64;
 /// The lane rate and the full bucket at 320 validators.
 const LANE_RATE: u64 = NETWORK_RATE / 320;
 const BURST_COUNT: u64 = LANE_RATE * 1800;
+/// What a receiver admits beyond the owner's quota.
+const SLACK_COUNT: u64 = LANE_RATE + FULL_BATCH_COUNT;
 
 /// One node's lanes, in a network in which every validator holds every batch.
 struct Fixture {
@@ -38,6 +40,11 @@ impl Fixture {
     }
 
     fn add_transactions(&mut self, lane: ValidatorId, total_count: u64) {
+        assert!(self.offer_transactions(lane, total_count, BatchSource::Required));
+    }
+
+    /// Returns whether all were admitted.
+    fn offer_transactions(&mut self, lane: ValidatorId, total_count: u64, source: BatchSource) -> bool {
         for offset in (0..total_count).step_by(MAX_BATCH_TRANSACTIONS) {
             let head = self.lanes.get_lane(lane).unwrap().get_head();
             let header = BatchHeader {
@@ -48,8 +55,11 @@ impl Fixture {
                 transaction_count: (total_count - offset).min(FULL_BATCH_COUNT) as u32,
                 payload_hash: Hash::ZERO,
             };
-            self.lanes.admit_batch(&header, true).unwrap();
+            if self.lanes.admit_batch(&header, source).is_none() {
+                return false;
+            }
         }
+        true
     }
 
     fn count_held(&self, lane: ValidatorId) -> u64 {
@@ -77,15 +87,15 @@ impl Fixture {
 #[test]
 fn flooding_lane_gets_its_quota_and_does_not_delay_another() {
     let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
-    fixture.add_transactions(0, 10_000_000);
     let mut flood_count = 0;
     for _ in 0..MAX_LIFETIME {
         fixture.advance_time(1000);
-        fixture.add_transactions(1, 1000);
+        assert!(!fixture.offer_transactions(0, 10_000_000, BatchSource::Owner));
+        assert!(fixture.offer_transactions(1, 1000, BatchSource::Peer));
         flood_count += fixture.finalize_block() - 1000;
         assert_eq!(fixture.count_held(1), 0);
     }
-    let quota_count = BURST_COUNT + (MAX_LIFETIME - 1) * LANE_RATE;
+    let quota_count = BURST_COUNT + SLACK_COUNT + (MAX_LIFETIME - 1) * LANE_RATE;
     assert!((quota_count..quota_count + FULL_BATCH_COUNT).contains(&flood_count), "{flood_count} of {quota_count}");
     assert!(!fixture.lanes.may_fill_block());
     assert_eq!(fixture.lanes.compute_intake_capacity(0), 0);
@@ -96,20 +106,53 @@ fn debt_from_an_oversized_cut_delays_a_lane_by_one_batch() {
     let mut fixture = Fixture::new(320, BACKLOG_LIMIT);
     fixture.add_transactions(0, 2 * BURST_COUNT);
     fixture.finalize_head(0);
-    fixture.add_transactions(0, 1);
     fixture.advance_time(FULL_BATCH_COUNT * 1000 / LANE_RATE);
-    assert_eq!(fixture.finalize_block(), 0);
+    assert!(!fixture.offer_transactions(0, 1, BatchSource::Owner));
     fixture.advance_time(2);
+    assert!(fixture.offer_transactions(0, 1, BatchSource::Owner));
     assert_eq!(fixture.finalize_block(), 1);
 }
 
 #[test]
 fn batch_larger_than_the_bucket_is_finalized() {
     let mut fixture = Fixture::new(4, 10);
-    fixture.add_transactions(0, 2 * FULL_BATCH_COUNT);
-    assert_eq!([fixture.finalize_block(), fixture.finalize_block()], [FULL_BATCH_COUNT, 0]);
-    fixture.advance_time(1000);
-    assert_eq!(fixture.finalize_block(), FULL_BATCH_COUNT);
+    for _ in 0..2 {
+        assert!(fixture.offer_transactions(0, FULL_BATCH_COUNT, BatchSource::Peer));
+        assert_eq!(fixture.finalize_block(), FULL_BATCH_COUNT);
+        fixture.advance_time(1000);
+    }
+}
+
+/// Each block takes a branch that this node has not seen, which frees the lane's backlog.
+#[test]
+fn batches_that_are_never_finalized_are_charged() {
+    let (mut fixture, mut admitted_count) = (Fixture::new(320, BACKLOG_LIMIT), 0);
+    for sequence in 1..=10 {
+        fixture.offer_transactions(0, 1_000_000, BatchSource::Owner);
+        admitted_count += fixture.count_held(0);
+        fixture.registry.progress.lane_tips[0] = LaneTip { sequence, hash: Hash([9; 32]) };
+        fixture.lanes.finalize_tips(&fixture.registry);
+    }
+    assert!((BURST_COUNT..BURST_COUNT + SLACK_COUNT + FULL_BATCH_COUNT).contains(&admitted_count), "{admitted_count}");
+}
+
+#[test]
+fn restarted_node_adopts_the_usage_that_a_third_of_the_stake_reports() {
+    let [mut peer, mut restarted] = [(); 2].map(|()| Fixture::new(320, BACKLOG_LIMIT));
+    peer.add_transactions(0, 2_000_000);
+    peer.finalize_head(0);
+    peer.add_transactions(0, 500_000);
+    let mut reports = QuotaReports::default();
+    for liar in 0..106 {
+        reports.apply_report(&mut restarted.lanes, liar, &[QuotaUsage { lane: 0, finalized_count: i64::MAX }]);
+    }
+    assert_eq!(restarted.lanes.compute_intake_capacity(0), BURST_COUNT);
+    for reporter in 106..319 {
+        reports.apply_report(&mut restarted.lanes, reporter, &peer.lanes.build_quota_report());
+    }
+    // The unfinalized batches are charged once, when they arrive.
+    restarted.add_transactions(0, 500_000);
+    assert_eq!(restarted.lanes.compute_intake_capacity(0), BURST_COUNT - 2_500_000);
 }
 
 #[test]
@@ -132,7 +175,7 @@ fn backlog_of_a_long_halt_is_accepted_and_drains_in_full_blocks() {
             fixture.advance_time(200);
             assert!(fixture.lanes.compute_intake_capacity(0) >= 3000);
             let lane = lane_ids.next().filter(|lane| fixture.lanes.accepts_forwards(*lane, 0));
-            fixture.add_transactions(lane.unwrap_or(0), 3000);
+            assert!(fixture.offer_transactions(lane.unwrap_or(0), 3000, BatchSource::Peer));
         }
         while fixture.lanes.get_backlog_count() > MAX_BLOCK_TRANSACTIONS as u64 {
             assert!(fixture.lanes.may_fill_block());

@@ -60,7 +60,7 @@ fn seal_queue_splits_neither_a_forward_nor_a_bulk() {
         .into_iter()
         .for_each(|list| queue.push_transactions(list));
     for expected_count in [4000, 3100, 3000] {
-        assert_eq!(queue.pop_payload().unwrap().len(), expected_count);
+        assert_eq!(queue.pop_payload(usize::MAX).unwrap().len(), expected_count);
     }
     assert_eq!(queue.get_count(), 0);
 }

@@ -1,6 +1,6 @@
 //! A batch that no block includes is dropped once its transactions have expired (C30).
 
-use qledger_mempool::Lanes;
+use qledger_mempool::{BatchSource, Lanes};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
 use qledger_types::{BatchHeader, Hash, MAX_LIFETIME};
 
@@ -16,7 +16,7 @@ fn batch_without_a_parent_is_dropped_at_the_second_check() {
         transaction_count: 1,
         payload_hash: Hash::ZERO,
     };
-    assert_eq!(lanes.admit_batch(&header, false), Some(1));
+    assert_eq!(lanes.admit_batch(&header, BatchSource::Peer), Some(1));
     let dropped = (1..=3 * MAX_LIFETIME).find_map(|height| {
         let (lane, orphans) = lanes.finalize_tips(&registry).pop()?;
         Some((height, lane, orphans.certain))

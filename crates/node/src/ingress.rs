@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use qledger_network::{BoxFuture, Channel, Handler, RateLimiter, Role};
 use qledger_replica::Event;
-use qledger_types::{BatchHeader, Message, PublicKey};
+use qledger_types::{BatchHeader, ChainVerifier, Message, PublicKey};
 
 use crate::inbox::Input;
 use crate::ingress_budget::IngressBudgets;
@@ -77,10 +77,18 @@ impl Ingress {
             Ok(message) if is_bulk => {
                 let (permit, mut owner_permit) = (self.budgets.reserve_decoded(peer, permit, &message).await, None);
                 if let Message::RelayedBatch(relayed) = &message {
-                    node.batch_relay.relay_batch(node, peer, relayed);
-                    owner_permit = self.budgets.try_reserve_relayed(relayed.batch.get_header().signer, &message);
-                    if owner_permit.is_none() {
-                        return;
+                    let header = relayed.batch.get_header();
+                    // Neither a forged header nor a replayed batch may use the owner's budget. The verification pool
+                    // penalizes the sender of a forged one.
+                    if header.is_signed_by(&header.signer, &ChainVerifier(node.chain_id)) {
+                        node.batch_relay.relay_batch(node, peer, relayed);
+                        if node.verification.is_known_batch(&relayed.batch) {
+                            return;
+                        }
+                        owner_permit = self.budgets.try_reserve_relayed(header.signer, &message);
+                        if owner_permit.is_none() {
+                            return;
+                        }
                     }
                 }
                 let node = node.clone();

@@ -15,7 +15,7 @@ use qledger_sync::Transport;
 use qledger_sync::protocol::Request;
 use qledger_test_support::poll_async;
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
-use qledger_types::{Hash, PublicKey, SecretKey};
+use qledger_types::{Batch, Hash, LaneTip, Message, PublicKey, Records, RelayedBatch, SecretKey, Transaction, encode};
 use tempfile::TempDir;
 
 use crate::Config;
@@ -66,6 +66,10 @@ fn start_peer(chain_id: Hash, key: SecretKey, seeds: Vec<String>) -> Network {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_with_threads(ThreadConfig::from_core_count(1)).await
+    }
+
+    async fn start_with_threads(threads: ThreadConfig) -> Self {
         let (directory, idle_listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let mut genesis = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1);
         for entry in &mut genesis.validators {
@@ -74,7 +78,7 @@ impl Fixture {
         let validator = start_peer(genesis.compute_chain_id(), derive_validator_key(0), Vec::new());
         let mut config = Config::new(directory.path().join("genesis.json"), directory.path().join("data"));
         fs::write(&config.genesis_path, serde_json::to_vec(&genesis).unwrap()).unwrap();
-        config.threads = ThreadConfig::from_core_count(1);
+        config.threads = threads;
         config.network.listen_address.set_port(0);
         let validator_address = validator.get_local_address().to_string();
         config.network.address_overrides.insert(genesis.validators[0].name.clone(), validator_address);
@@ -141,6 +145,29 @@ async fn only_a_block_may_be_large_and_from_an_unknown_peer_only_the_next_one() 
             Ok(response) => assert!(is_accepted && response.len() == OVERSIZED_BYTES, "{request:?}"),
             Err(error) => assert!(!is_accepted && error.contains("the limit is 16777216"), "{request:?}: {error}"),
         }
+    }
+}
+
+/// Without a verification thread every batch stays queued, and 11 full ones exhaust an owner's budget.
+#[tokio::test]
+async fn forged_or_replayed_batches_do_not_use_the_owners_budget() {
+    for is_forged in [true, false] {
+        let fixture =
+            Fixture::start_with_threads(ThreadConfig { verification: 0, ..ThreadConfig::from_core_count(1) }).await;
+        let node = &fixture.node;
+        let ingress = crate::ingress::Ingress::new(node.clone(), crate::sync_server::SyncServer::start(node).unwrap());
+        let relay_batch = async |relay, chain_id, payload_byte| {
+            let transactions = Records::from_bytes(vec![payload_byte; 4096 * size_of::<Transaction>()]).unwrap();
+            let batch = Batch::seal(&chain_id, &derive_validator_key(1), 1, LaneTip::EMPTY, transactions).into();
+            let bytes = encode(&Message::RelayedBatch(RelayedBatch { targets: Vec::new(), batch })).into();
+            ingress.handle_message(derive_validator_key(relay).get_public_key(), Channel::Bulk, bytes).await;
+        };
+        for _ in 0..11 {
+            relay_batch(0, if is_forged { Hash::ZERO } else { node.chain_id }, 1).await;
+        }
+        let queued_count = node.verification.count_queued_transactions();
+        relay_batch(2, node.chain_id, 2).await;
+        assert_eq!(node.verification.count_queued_transactions(), queued_count + 4096, "is_forged is {is_forged}");
     }
 }
 

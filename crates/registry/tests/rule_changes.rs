@@ -30,12 +30,25 @@ fn membership_with_rules_round_trips_and_has_another_hash() {
 
 #[test]
 fn shorter_blocks_keep_the_lifetime_and_the_window_limit() {
-    for block_interval_ms in [1000, 100, 50] {
+    for (block_interval_ms, window_limit) in [(1000, 1 << 26), (100, 1 << 26), (50, 1 << 27)] {
+        let activation = ChangeAction::SetRules(RuleSettings { window_limit, ..Rules::default().get_settings() });
         let parameters = ChangeAction::SetParameters(Parameters { block_interval_ms, ..Parameters::default() });
-        let membership = apply_actions(&[build_activation(), parameters]).unwrap();
+        let membership = apply_actions(&[activation, parameters]).unwrap();
         let heights = u64::from(membership.get_max_lifetime().unwrap());
         assert_eq!(heights * u64::from(block_interval_ms), 1_024_000);
-        assert!(heights * membership.get_block_limit() <= Rules::default().window_limit);
+        assert!(heights * membership.get_block_limit() <= window_limit);
+    }
+}
+
+#[test]
+fn initial_rules_are_valid_and_bound_the_windows_at_every_block_interval() {
+    for (block_interval_ms, expected_lifetime_ms) in [(1000, 1_024_000), (63, 1_024_000), (60, 983_040), (50, 819_200)]
+    {
+        let parameters = ChangeAction::SetParameters(Parameters { block_interval_ms, ..Parameters::default() });
+        let settings = Rules::from_block_interval(block_interval_ms).get_settings();
+        let membership = apply_actions(&[parameters, ChangeAction::SetRules(settings)]).unwrap();
+        assert_eq!(settings.max_lifetime_ms, expected_lifetime_ms);
+        assert!(membership.get_window_heights() * membership.get_block_limit() <= 1 << 26);
     }
 }
 

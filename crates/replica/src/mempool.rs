@@ -9,7 +9,7 @@ mod sealing;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use qledger_mempool::{CutError, Lane, Lanes, LoadMeter, ResolvedCut};
+use qledger_mempool::{BatchSource, CutError, Lane, Lanes, LoadMeter, Orphans, QuotaReports, ResolvedCut};
 use qledger_registry::select_proposer;
 use qledger_types::{
     Batch, BatchHeader, BatchRequest, ChainTip, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey,
@@ -17,7 +17,7 @@ use qledger_types::{
 };
 
 use self::cuts::Cuts;
-use self::fetching::Fetches;
+use self::fetching::{Fetches, HeadOrigin};
 use self::forwarding::Forwarder;
 use self::pacing::Pacing;
 use self::sealing::Sealer;
@@ -57,6 +57,7 @@ pub(crate) struct Mempool {
     sealer: Sealer,
     fetches: Fetches,
     cuts: Cuts,
+    quota_reports: QuotaReports,
     /// The first proposer of the next height, unless the current block changes a penalty.
     next_proposer: ValidatorId,
     must_send_head: bool,
@@ -82,6 +83,7 @@ impl Mempool {
             sealer: Sealer::default(),
             fetches: Fetches::default(),
             cuts: Cuts::default(),
+            quota_reports: QuotaReports::default(),
             next_proposer: predict_next_proposer(context),
             must_send_head: false,
         }
@@ -129,6 +131,7 @@ impl Mempool {
             Message::Lane(LaneMessage::HeaderRequest { header_count, .. }) => (header_count / 32).clamp(1, 32),
             Message::Lane(LaneMessage::Headers(headers)) => (headers.len() / 32) as u32,
             Message::Lane(LaneMessage::ForwardRefusal(_)) => 2,
+            Message::Lane(LaneMessage::QuotaReport(report)) => report.len() as u32,
             Message::Batch(batch) => self.estimate_batch_cost(batch.get_header()),
             Message::BatchRequest(request) => (request.batches.len() as u32).saturating_add(4),
             _ => 0,
@@ -167,7 +170,7 @@ impl Mempool {
     /// The owner of `lane` has announced `head`.
     pub fn receive_lane_head(&mut self, context: &Context, lane: ValidatorId, head: LaneTip) {
         self.lanes.prefer_branch(lane, head);
-        self.fetches.record_head(View::new(context, &self.lanes, &self.load), lane, head, true);
+        self.fetches.record_head(View::new(context, &self.lanes, &self.load), lane, head, HeadOrigin::Announcement);
     }
 
     pub fn receive_held_tips(
@@ -193,6 +196,10 @@ impl Mempool {
                 fetching::serve_headers(view, outbox, sender, LaneCut { lane, tip }, header_count)
             }
             LaneMessage::Headers(headers) => self.fetches.receive_headers(view, sender, &headers),
+            LaneMessage::QuotaReport(report) => {
+                self.set_clock(context);
+                self.quota_reports.apply_report(&mut self.lanes, sender, &report)
+            }
             LaneMessage::ForwardRefusal(first_id) => {
                 self.forwarder.receive_refusal(view, outbox, &mut self.sealer, sender, first_id)
             }
@@ -233,8 +240,12 @@ impl Mempool {
         cut: &[LaneCut],
     ) -> Result<ResolvedCut, CutError> {
         let resolved = self.lanes.resolve_cut(cut);
-        if let Err(CutError::Missing(missing)) = &resolved {
-            self.fetches.require_batches(View::new(context, &self.lanes, &self.load), block_hash, missing);
+        match &resolved {
+            Ok(_) => self.lanes.pin_cut(cut),
+            Err(CutError::Missing(missing)) => {
+                self.fetches.require_batches(View::new(context, &self.lanes, &self.load), block_hash, cut, missing)
+            }
+            Err(CutError::Invalid) => {}
         }
         resolved
     }
@@ -266,19 +277,39 @@ impl Mempool {
     pub fn receive_relayed_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Arc<Batch>) {
         let header = batch.get_header();
         if self.estimate_batch_cost(header) == 0 {
-            self.receive_batch(context, outbox, batch);
+            self.receive_batch(context, outbox, None, batch);
         } else if let Some(tip) = self.lanes.check_batch(header) {
-            self.fetches.record_head(View::new(context, &self.lanes, &self.load), header.lane, tip, false);
+            self.fetches.record_head(
+                View::new(context, &self.lanes, &self.load),
+                header.lane,
+                tip,
+                HeadOrigin::RefusedBatch,
+            );
         }
     }
 
-    pub fn receive_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Arc<Batch>) {
+    pub fn receive_batch(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: Option<ValidatorId>,
+        batch: Arc<Batch>,
+    ) {
         let (header, now_ms) = (batch.get_header().content, context.now.monotonic_ms);
         let Some(tip) = self.lanes.check_batch(&header) else { return };
         self.set_clock(context);
-        let ordinal = self.lanes.admit_batch(&header, self.fetches.is_needed_by_block(header.lane, &tip));
+        let source = match self.fetches.find_source(header.lane, &tip) {
+            BatchSource::Peer if sender == Some(header.lane) => BatchSource::Owner,
+            source => source,
+        };
+        let evicted = self.lanes.evict_abandoned(&header, source);
+        if !evicted.is_empty() {
+            self.forwarder.resubmit_orphaned(outbox, header.lane, &BTreeSet::from_iter(evicted));
+        }
+        let ordinal = self.lanes.admit_batch(&header, source);
         let view = View::new(context, &self.lanes, &self.load);
-        self.fetches.record_head(view, header.lane, tip, ordinal.is_some());
+        let origin = if ordinal.is_some() { HeadOrigin::AdmittedBatch } else { HeadOrigin::RefusedBatch };
+        self.fetches.record_head(view, header.lane, tip, origin);
         let Some(ordinal) = ordinal else { return };
         if !self.fetches.record_batch(view, header.lane, &tip) {
             self.load.record_transactions(now_ms, header.transaction_count.into());
@@ -299,18 +330,32 @@ impl Mempool {
             outbox,
             self.cuts.get_cut_ms(context),
         );
-        for (lane, mut orphans) in self.lanes.finalize_tips(&context.tip.registry) {
-            let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
-            self.forwarder.resubmit_orphaned(outbox, lane, &hashes);
-            let resubmit = context.get_key(lane) == context.public_key;
-            if resubmit {
-                orphans.certain.append(&mut orphans.possible);
-            }
-            outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
+        for (lane, orphans) in self.lanes.finalize_tips(&context.tip.registry) {
+            self.drop_orphans(context, outbox, lane, orphans);
         }
         self.forwarder.forget_finalized(&self.lanes);
         self.fetches.select_block(None);
         self.next_proposer = predict_next_proposer(context);
+    }
+
+    fn drop_orphans(&mut self, context: &Context, outbox: &mut Outbox, lane: ValidatorId, mut orphans: Orphans) {
+        let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
+        self.forwarder.resubmit_orphaned(outbox, lane, &hashes);
+        let resubmit = context.get_key(lane) == context.public_key;
+        if resubmit {
+            orphans.certain.append(&mut orphans.possible);
+        }
+        outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
+    }
+
+    /// The validator `peer` has connected, perhaps after a restart.
+    pub fn connect_validator(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey) {
+        self.require_report();
+        self.set_clock(context);
+        let report = self.lanes.build_quota_report();
+        if !report.is_empty() {
+            outbox.send_message(peer, Message::Lane(LaneMessage::QuotaReport(report)));
+        }
     }
 
     /// A round or a connection has started, so the proposers may lack the own head and report.
@@ -344,12 +389,13 @@ impl Mempool {
         let proposers = [round.proposers[0], round.proposers[1], self.next_proposer];
         self.cuts.send_report(view, outbox, round, proposers);
 
-        let has_backlog = self.lanes.get_lane(lane).is_some_and(|lane| lane.get_batch_count() > 0);
+        let own_lane = self.lanes.get_lane(lane).expect("every validator has a lane");
+        let has_backlog = own_lane.get_batch_count() > 0;
         // No later batch may follow to reveal that a relay dropped the last one.
         if std::mem::take(&mut self.must_send_head) && has_backlog && !view.pacing.is_direct {
             let head = Message::Lane(LaneMessage::Head(self.get_own_head(context)));
             outbox.send_to_proposers(context, round.proposers, &head);
         }
-        has_backlog && self.sealer.poll_announcement(outbox)
+        self.sealer.poll_announcement(context, outbox, own_lane)
     }
 }

@@ -36,6 +36,17 @@ pub enum LaneMessage {
     Headers(#[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, MAX_REQUESTED_HEADERS>")] Vec<BatchHeader>),
     /// The sender will not seal the forward that starts with this transaction.
     ForwardRefusal(TransactionId),
+    /// The lanes whose bucket at the sender lacks at least a full batch. Sent on each connection.
+    QuotaReport(
+        #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, { crate::MAX_VALIDATORS }>")] Vec<QuotaUsage>,
+    ),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuotaUsage {
+    pub lane: ValidatorId,
+    /// The bucket's deficit less the lane's unfinalized transactions, which the receiver charges when it gets them.
+    pub finalized_count: i64,
 }
 
 /// Measures the round trip to a validator. `sent_ms` is the monotonic time of the ping's sender.

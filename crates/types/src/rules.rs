@@ -33,6 +33,7 @@ pub struct Rules {
     /// `max_lifetime` is this time in block intervals, so that shorter blocks do not shorten it.
     pub max_lifetime_ms: u32,
     /// The most hashes in the replay window, and in the payment window. It bounds every node's memory.
+    #[serde(default = "get_omitted_window_limit")]
     pub window_limit: u64,
     /// The most open holds of one member.
     pub hold_quota: u32,
@@ -42,12 +43,18 @@ pub struct Rules {
     pub members: Vec<Member>,
 }
 
+/// The chain id of a genesis file that omits `window_limit` depends on this value.
+fn get_omitted_window_limit() -> u64 {
+    1 << 27
+}
+
 impl Default for Rules {
     fn default() -> Self {
         Self {
             version: RULE_VERSION,
             max_lifetime_ms: 1_024_000,
-            window_limit: 1 << 27,
+            // Full windows then fit a 16 GiB validator with 40 million accounts and two executors.
+            window_limit: 1 << 26,
             hold_quota: 250_000,
             issuer: None,
             members: Vec::new(),
@@ -76,6 +83,13 @@ pub struct RuleSupport {
 }
 
 impl Rules {
+    /// The defaults. Below 63 ms, the lifetime is shortened so that each block can hold a full batch.
+    pub fn from_block_interval(block_interval_ms: u32) -> Self {
+        let rules = Self::default();
+        let max_heights = (rules.window_limit / crate::MAX_BATCH_TRANSACTIONS as u64) as u32;
+        Self { max_lifetime_ms: rules.max_lifetime_ms.min(block_interval_ms.saturating_mul(max_heights)), ..rules }
+    }
+
     pub fn get_settings(&self) -> RuleSettings {
         let Self { version, max_lifetime_ms, window_limit, hold_quota, .. } = *self;
         RuleSettings { version, max_lifetime_ms, window_limit, hold_quota }

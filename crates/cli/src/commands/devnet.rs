@@ -122,7 +122,7 @@ impl NetworkSettings {
                 min_implementations: self.min_implementations.unwrap_or(defaults.parameters.min_implementations),
                 ..defaults.parameters
             },
-            rules: self.rules.build_rules(self.find_common_rule_version()),
+            rules: self.rules.build_rules(self.find_common_rule_version(), self.block_interval_ms),
             checkpoint_path: self.checkpoint.clone(),
             cores_per_node: self.cores_per_node,
         }
@@ -157,7 +157,7 @@ impl NetworkSettings {
             }
         }
         let has_same_limits =
-            genesis.rules.iter().all(|rules| self.rules.limits.override_rules(Some(rules.clone())) == *rules);
+            genesis.rules.iter().all(|rules| self.rules.limits.override_rules(rules.clone()) == *rules);
         ensure!(
             has_same_limits,
             "the existing devnet has other rule limits; use `membership propose rules` or another --dir"

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Hash, LaneTip, Message, PublicKey, Records, SignatureLibrary, Transaction, pack_units};
+use qledger_types::{Batch, Hash, LaneTip, Message, PublicKey, Records, SignatureLibrary, Transaction, pack_units};
 use tokio::sync::oneshot;
 
 use self::check::Checker;
@@ -126,6 +126,12 @@ impl VerificationPool {
         transactions: Arc<Records<Transaction>>,
     ) -> impl Future<Output = Vec<usize>> + use<> {
         self.search.queue_job(transactions)
+    }
+
+    /// Whether `batch` is queued, or was verified recently.
+    pub fn is_known_batch(&self, batch: &Batch) -> bool {
+        let key = (batch.compute_hash(), batch.get_header().signature.0);
+        self.shared.queue.lock().is_known_batch(&key)
     }
 
     /// Removes the batches that are already queued here. Fetching them would double an overloaded node's traffic.

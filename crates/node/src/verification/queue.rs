@@ -93,6 +93,10 @@ impl Queue {
         queue.waiting.push_back(job);
     }
 
+    pub fn is_known_batch(&self, key: &BatchKey) -> bool {
+        self.queued_batches.contains_key(key) || self.verified_batches.iter().any(|generation| generation.contains(key))
+    }
+
     pub fn has_batch(&self, hash: Hash) -> bool {
         self.queued_batches.range((hash, [0; 64])..=(hash, [u8::MAX; 64])).next().is_some()
     }

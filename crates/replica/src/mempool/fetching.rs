@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qledger_mempool::{Ancestry, Lane, Lanes, MAX_LANE_BATCHES, REGION_GAP_MS};
+use qledger_mempool::{Ancestry, BatchSource, Lane, Lanes, MAX_LANE_BATCHES, REGION_GAP_MS};
 use qledger_types::{
     BatchHeader, BatchRequest, Hash, LaneCut, LaneMessage, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_REQUESTED_BATCHES,
     MAX_REQUESTED_HEADERS, Message, PublicKey, ValidatorId,
@@ -32,9 +32,19 @@ enum Purpose {
     Gap,
 }
 
+/// How a node learned of a lane's head. Anyone can replay a batch, so none replaces an announced target.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum HeadOrigin {
+    Announcement,
+    AdmittedBatch,
+    RefusedBatch,
+}
+
 /// The search for the ancestors of one batch.
 struct Fetch {
     target: LaneTip,
+    /// The owner has announced `target`, and the targets that `chain` leads to.
+    is_announced: bool,
     /// Ancestors of a target, newest first, each with its transaction count, or 0 without its header.
     /// Only held batches are omitted between them.
     chain: Vec<(LaneTip, u32)>,
@@ -75,7 +85,7 @@ impl Fetch {
     }
 
     /// Returns the next request, and the number of transactions in its reply as far as that is known.
-    fn build_request(&mut self, id: ValidatorId, lane: &Lane, oldest: LaneTip) -> (Message, u64) {
+    fn build_request(&mut self, id: ValidatorId, lane: &Lane, oldest: LaneTip, credit: u64) -> (Message, u64) {
         self.requested.clear();
         // A missing batch at or below the head is on another branch.
         let base = if oldest.sequence > lane.get_head().sequence { lane.get_head() } else { lane.get_finalized() };
@@ -87,7 +97,7 @@ impl Fetch {
         }
         let mut transaction_count = 0_u64;
         for (batch, count) in self.chain.iter().rev().take(MAX_REQUESTED_BATCHES) {
-            if transaction_count < MAX_REQUESTED_TRANSACTIONS && !lane.is_held(batch) {
+            if transaction_count < credit.clamp(1, MAX_REQUESTED_TRANSACTIONS) && !lane.is_held(batch) {
                 transaction_count = transaction_count.saturating_add(u64::from(*count));
                 self.requested.push(*batch);
             }
@@ -153,12 +163,12 @@ impl Fetch {
             self.chain.clear();
         }
         let oldest = self.update_chain(lane)?;
-        let (likely_holders, max_timeout_ms) = match purpose {
+        let (likely_holders, max_timeout_ms, credit) = match purpose {
             Purpose::Block if self.count_transactions(lane) > membership.get_block_limit() => return None,
-            Purpose::Block => ([proposer, id], MAX_BLOCK_TIMEOUT_MS),
-            Purpose::Gap => ([id, proposer], MAX_GAP_TIMEOUT_MS),
+            Purpose::Block => ([proposer, id], MAX_BLOCK_TIMEOUT_MS, u64::MAX),
+            Purpose::Gap => ([id, proposer], MAX_GAP_TIMEOUT_MS, view.lanes.compute_admission_credit(lane)),
         };
-        let (request, transaction_count) = self.build_request(id, lane, oldest);
+        let (request, transaction_count) = self.build_request(id, lane, oldest, credit);
         self.asked_peer = self.select_peer(view, outbox, likely_holders);
         if let Some(peer) = self.asked_peer {
             outbox.send_message(view.context.get_key(peer), request);
@@ -200,6 +210,10 @@ pub(super) struct Fetches {
     /// The block that the fetches with [`Purpose::Block`] are for.
     block_hash: Option<Hash>,
     block_deadline_ms: Option<u64>,
+    /// That block's tips of the lanes that were incomplete.
+    incomplete_tips: Vec<LaneCut>,
+    /// The tips that were still incomplete at their block's deadline, and are not held yet.
+    late_tips: BTreeMap<ValidatorId, LaneTip>,
     next_request_ms: u64,
 }
 
@@ -216,6 +230,7 @@ impl Fetches {
         self.next_request_ms = self.next_request_ms.min(start_ms);
         self.active.entry((purpose, lane)).or_insert_with(|| Fetch {
             target,
+            is_announced: false,
             chain: Vec::new(),
             is_linked: false,
             requested: Vec::new(),
@@ -226,8 +241,10 @@ impl Fetches {
         })
     }
 
-    pub fn require_batches(&mut self, view: View, block_hash: Hash, missing: &[LaneCut]) {
+    pub fn require_batches(&mut self, view: View, block_hash: Hash, cut: &[LaneCut], missing: &[LaneCut]) {
         if self.block_hash != Some(block_hash) {
+            let is_incomplete = |tip: &LaneCut| missing.binary_search_by_key(&tip.lane, |cut| cut.lane).is_ok();
+            self.incomplete_tips = cut.iter().copied().filter(is_incomplete).collect();
             let wait_ms = view.pacing.fetch_delay_ms.saturating_add(NEAR_REPLY_MS);
             self.block_deadline_ms = Some(view.context.now.monotonic_ms.saturating_add(wait_ms));
         }
@@ -237,25 +254,42 @@ impl Fetches {
         }
     }
 
-    /// Fetches the missing ancestors of `head`. `is_current` is false for a batch that anyone could have replayed.
-    pub fn record_head(&mut self, view: View, id: ValidatorId, head: LaneTip, is_current: bool) {
+    /// Fetches the missing ancestors of `head`.
+    pub fn record_head(&mut self, view: View, id: ValidatorId, head: LaneTip, origin: HeadOrigin) {
         let Some(lane) = view.context.validator.and(view.lanes.get_lane(id)) else { return };
         // A gap that has closed must not pass its deadline on to the next one.
         if self.active.get(&(Purpose::Gap, id)).is_some_and(|fetch| lane.is_preferred(&fetch.target)) {
             self.active.remove(&(Purpose::Gap, id));
         }
+        let is_announced = origin == HeadOrigin::Announcement;
         if matches!(lane.trace_ancestry(head), Ancestry::Missing { .. }) {
             let fetch = self.start_fetch(view, Purpose::Gap, id, head);
             // The owner may have abandoned a target that nobody answers for.
-            if head.sequence > fetch.target.sequence || (is_current && fetch.unanswered_count > 1) {
+            let is_better = head.sequence > fetch.target.sequence
+                || (origin != HeadOrigin::RefusedBatch && fetch.unanswered_count > 1);
+            if is_announced && !fetch.is_announced {
+                if fetch.target != head {
+                    (fetch.chain, fetch.requested) = (Vec::new(), Vec::new());
+                }
+                (fetch.target, fetch.is_announced) = (head, true);
+            } else if is_better && is_announced == fetch.is_announced {
                 fetch.target = head;
             }
+        } else if let Some(fetch) = self.active.get_mut(&(Purpose::Gap, id)) {
+            fetch.is_announced &= !is_announced;
         }
     }
 
-    pub fn is_needed_by_block(&self, lane: ValidatorId, batch: &LaneTip) -> bool {
-        let fetch = self.active.get(&(Purpose::Block, lane));
-        fetch.is_some_and(|fetch| fetch.target == *batch || fetch.requested.contains(batch))
+    /// The source of `batch`, as far as the fetches for it show.
+    pub fn find_source(&self, lane: ValidatorId, batch: &LaneTip) -> BatchSource {
+        let find_fetch = |purpose| {
+            self.active.get(&(purpose, lane)).filter(|fetch| fetch.target == *batch || fetch.requested.contains(batch))
+        };
+        match (find_fetch(Purpose::Block), find_fetch(Purpose::Gap)) {
+            (Some(_), _) => BatchSource::Required,
+            (_, Some(fetch)) if fetch.is_announced => BatchSource::Owner,
+            _ => BatchSource::Peer,
+        }
     }
 
     /// Notes that `batch` is held, and returns whether it was requested.
@@ -300,16 +334,19 @@ impl Fetches {
         }
     }
 
-    /// Returns, once per block, the lanes that are still incomplete when a near peer would have answered.
+    /// Returns, once per block, the lanes that were incomplete when a near peer would have answered. A proposer can
+    /// invent a tip, so a lane is returned only once the signed batch of that tip is held.
     pub fn poll_late_lanes(&mut self, view: View, outbox: &mut Outbox) -> Vec<ValidatorId> {
-        if self.block_deadline_ms.take_if(|time_ms| outbox.timers.poll_timer(Timer::BatchFetch, *time_ms)).is_none() {
-            return Vec::new();
+        if self.block_deadline_ms.take_if(|time_ms| outbox.timers.poll_timer(Timer::BatchFetch, *time_ms)).is_some() {
+            let late = self.incomplete_tips.drain(..).filter(|cut| {
+                let ancestry = view.lanes.get_lane(cut.lane).map(|lane| lane.trace_ancestry(cut.tip));
+                matches!(ancestry, Some(Ancestry::Missing { .. }))
+            });
+            self.late_tips.extend(late.map(|cut| (cut.lane, cut.tip)));
         }
-        let late = self.active.iter().filter(|((purpose, id), fetch)| {
-            let ancestry = view.lanes.get_lane(*id).map(|lane| lane.trace_ancestry(fetch.target));
-            *purpose == Purpose::Block && matches!(ancestry, Some(Ancestry::Missing { .. }))
-        });
-        late.map(|((_, id), _)| *id).collect()
+        let is_held =
+            |id: &ValidatorId, tip: &mut LaneTip| view.lanes.get_lane(*id).is_some_and(|lane| lane.is_held(tip));
+        self.late_tips.extract_if(.., is_held).map(|(id, _)| id).collect()
     }
 
     pub fn send_requests(&mut self, view: View, outbox: &mut Outbox, round: &RoundView) {

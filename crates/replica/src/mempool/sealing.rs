@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qledger_mempool::{
-    Lanes, Quota, ROTATION_STEP_MS, RelayGroup, SealQueue, TokenBucket, build_relay_groups, compute_group_size,
+    BatchSource, Lane, Lanes, Quota, ROTATION_STEP_MS, RelayGroup, SealQueue, TokenBucket, build_relay_groups,
+    compute_group_size,
 };
 use qledger_types::{Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Message, Records, RelayedBatch, Transaction, ValidatorId};
 
@@ -16,7 +17,7 @@ use crate::{Effect, SealRequest, Timer};
 
 /// A proposal counts as imminent from this long before the block is due: enough for a sync and a batch's two hops.
 const SEAL_LEAD_MS: u64 = 160;
-/// An owner whose lane has unfinalized batches and has been idle this long announces its head again.
+/// An owner whose lane has unfinalized batches, of which no block has taken any for this long, announces its head again.
 const ANNOUNCE_INTERVAL_MS: u64 = 3000;
 /// Unused bandwidth accumulates for this long, so that a short burst stays in one lane.
 const BANDWIDTH_BURST_MS: u64 = 250;
@@ -46,6 +47,8 @@ pub(super) struct Sealer {
     /// The earliest time of the next seal after a failed one.
     retry_ms: u64,
     next_announcement_ms: u64,
+    /// The lane's finalized sequence number when `next_announcement_ms` was set.
+    finalized_sequence: u64,
 }
 
 impl Sealer {
@@ -74,7 +77,7 @@ impl Sealer {
     pub fn take_queued(&mut self) -> Vec<Transaction> {
         self.unsent.clear();
         let mut transactions = self.unsigned_payload.take().map_or_else(Vec::new, |payload| payload.to_vec());
-        while let Some(payload) = self.queue.pop_payload() {
+        while let Some(payload) = self.queue.pop_payload(MAX_BATCH_TRANSACTIONS) {
             transactions.extend_from_slice(&payload);
         }
         transactions
@@ -141,6 +144,13 @@ impl Sealer {
         if !is_ready || !outbox.timers.poll_timer(Timer::Seal, self.retry_ms) {
             return;
         }
+        // Resubmitted transactions bypass the intake limit, and peers would refuse a batch beyond the quota.
+        let own_lane = view.lanes.get_lane(lane).expect("every validator has a lane");
+        let headroom = view.lanes.compute_headroom(own_lane);
+        if headroom == 0 {
+            self.retry_ms = outbox.timers.start_timer(Timer::Seal, view.pacing.seal_interval_ms);
+            return;
+        }
         if self.unsigned_payload.is_none() {
             if self.queue.get_count() < MAX_BATCH_TRANSACTIONS as u64 {
                 if !self.poll_seal_timer(view.context, outbox, view.pacing, round) {
@@ -148,10 +158,10 @@ impl Sealer {
                 }
                 self.last_seal_ms = view.context.now.monotonic_ms;
             }
-            self.unsigned_payload = self.queue.pop_payload().map(Arc::new);
+            self.unsigned_payload = self.queue.pop_payload(headroom as usize).map(Arc::new);
         }
         let Some(transactions) = self.unsigned_payload.clone() else { return };
-        let parent = view.lanes.get_lane(lane).expect("every validator has a lane").get_head();
+        let parent = own_lane.get_head();
         self.is_signing = true;
         outbox.push_effect(Effect::SealBatch(SealRequest { lane, parent, transactions }));
     }
@@ -178,7 +188,7 @@ impl Sealer {
         }
         self.unsigned_payload.take()?;
         // `None` means that this very batch is already held from before a restart.
-        let ordinal = lanes.admit_batch(&header, true)?;
+        let ordinal = lanes.admit_batch(&header, BatchSource::Required)?;
         outbox.push_effect(Effect::StoreBatch { batch: Arc::clone(&batch), ordinal });
         self.unsent.push_back((ordinal, batch));
         Some(header.transaction_count)
@@ -193,7 +203,6 @@ impl Sealer {
         can_relay: impl Fn(ValidatorId) -> bool,
     ) {
         while let Some((_, batch)) = self.unsent.pop_front_if(|(ordinal, _)| *ordinal <= self.synced_ordinal) {
-            self.next_announcement_ms = view.context.now.monotonic_ms.saturating_add(ANNOUNCE_INTERVAL_MS);
             if view.pacing.is_direct {
                 outbox.broadcast_message(Message::Batch(batch));
             } else {
@@ -206,7 +215,11 @@ impl Sealer {
         }
     }
 
-    pub fn poll_announcement(&mut self, outbox: &mut Outbox) -> bool {
+    pub fn poll_announcement(&mut self, context: &Context, outbox: &mut Outbox, lane: &Lane) -> bool {
+        let sequence = lane.get_finalized().sequence;
+        if std::mem::replace(&mut self.finalized_sequence, sequence) != sequence || lane.get_batch_count() == 0 {
+            self.next_announcement_ms = context.now.monotonic_ms.saturating_add(ANNOUNCE_INTERVAL_MS);
+        }
         let is_due = outbox.timers.poll_timer(Timer::LaneAnnouncement, self.next_announcement_ms);
         if is_due {
             self.next_announcement_ms = outbox.timers.start_timer(Timer::LaneAnnouncement, ANNOUNCE_INTERVAL_MS);

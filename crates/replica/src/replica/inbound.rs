@@ -30,7 +30,7 @@ impl Replica {
             // C19: another process may have used the peer's key while it was away.
             let latest_vote = self.context.peers.get_latest_vote(&peer).cloned();
             messages.extend(latest_vote.map(|vote| Message::Vote { vote, proposal: None }));
-            self.mempool.require_report();
+            self.mempool.connect_validator(&self.context, &mut self.outbox, peer);
         }
         messages.into_iter().for_each(|message| self.outbox.send_message(peer, message));
     }
@@ -128,7 +128,7 @@ impl Replica {
                 }
             }
             (Message::CertificateRequest { height }, _) => self.consensus.send_certificates(outbox, peer, height),
-            (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, batch),
+            (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, sender, batch),
             (Message::RelayedBatch(relayed), _) => self.mempool.receive_relayed_batch(context, outbox, relayed.batch),
             (Message::Operation(Operation::Declaration(declaration)), _) => self.route_declaration(declaration, false),
             (Message::Operation(operation), _) => self.evidence.receive_operation(context, outbox, operation),

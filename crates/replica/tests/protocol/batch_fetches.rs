@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use qledger_replica::Effect;
-use qledger_types::testing::build_genesis;
-use qledger_types::{Body, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, ValidatorId};
+use qledger_types::testing::{build_genesis, derive_validator_key};
+use qledger_types::{
+    Batch, Body, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, Records, Transaction, ValidatorId,
+};
 
-use crate::fixture::{Fixture, Options, build_block, get_validator_key};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, get_validator_key};
 
 const MISSING_BATCH: LaneTip = LaneTip { sequence: 1, hash: Hash([1; 32]) };
 
@@ -44,21 +46,37 @@ fn gap_fetch_returns_to_the_owner_every_fourth_request() {
     assert_eq!(Vec::from_iter(owner_indexes), [1, 5, 9]);
 }
 
+/// Proposes the second batch of lane 3, delivers the first `batch_count` after `delay_ms`, and returns the first report.
+fn report_late_batches(delay_ms: u64, batch_count: usize) -> Option<Vec<HeldTip>> {
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    fixture.complete_recovery();
+    let mut tip = LaneTip::EMPTY;
+    let batches = [1, 2].map(|sequence| {
+        let transactions = Records::from_bytes(vec![1; size_of::<Transaction>()]).unwrap();
+        let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(3), 3, tip, transactions);
+        tip = LaneTip { sequence, hash: batch.compute_hash() };
+        Message::Batch(batch.into())
+    });
+    let body = Body { cut: vec![LaneCut { lane: 3, tip }], operations: Vec::new() };
+    fixture.deliver_proposal(&build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
+    fixture.advance_time(delay_ms);
+    batches.into_iter().take(batch_count).for_each(|batch| fixture.deliver_message(3, batch));
+    fixture.advance_time(2000);
+    let reports = fixture.take_effects(|effect| match effect {
+        Effect::Send { message: Message::HeldTips(tips), .. } => Some(tips),
+        _ => None,
+    });
+    reports.into_iter().next()
+}
+
 /// A near peer has what a relay dropped. If it lacks the batch too, the owner has sent selectively.
 #[test]
 fn lane_is_reported_once_a_block_has_waited_for_it() {
-    let mut fixture = Fixture::boot_validator(0, Options::default());
-    fixture.complete_recovery();
-    let body = Body { cut: vec![LaneCut { lane: 3, tip: MISSING_BATCH }], operations: Vec::new() };
-    fixture.deliver_proposal(&build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
-    let mut take_report_after = |duration_ms| {
-        fixture.advance_time(duration_ms);
-        let reports = fixture.take_effects(|effect| match effect {
-            Effect::Send { message: Message::HeldTips(tips), .. } => Some(tips),
-            _ => None,
-        });
-        reports.into_iter().next()
-    };
-    assert_eq!(take_report_after(100), None);
-    assert_eq!(take_report_after(400), Some(vec![HeldTip { lane: 3, sequence: 0, fingerprint: None }]));
+    assert_eq!(report_late_batches(100, 2), None);
+    assert_eq!(report_late_batches(500, 2), Some(vec![HeldTip { lane: 3, sequence: 2, fingerprint: None }]));
+}
+
+#[test]
+fn tip_that_the_proposer_invented_does_not_make_a_lane_suspected() {
+    assert_eq!([0, 1].map(|batch_count| report_late_batches(500, batch_count)), [None, None]);
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use qledger_replica::{Effect, Event, Settings};
 use qledger_types::testing::derive_validator_key;
 use qledger_types::{
-    Batch, BatchHeader, BatchRequest, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Records, Transaction,
-    ValidatorId,
+    Batch, BatchHeader, BatchRequest, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Records, RelayedBatch,
+    Transaction, ValidatorId,
 };
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, get_validator_key};
@@ -116,19 +116,113 @@ fn seal_abandoned_branches() -> Vec<Arc<Batch>> {
     (2..5).flat_map(|payload_byte| seal_branch(payload_byte, 1)).collect()
 }
 
-/// Any proposer may cut the branch that it holds, so abandoned branches block a lane only until the next block.
 #[test]
-fn block_frees_the_quota_that_abandoned_branches_use_up() {
-    let abandoned = seal_abandoned_branches();
-    let mut pair = Pair::boot_validators(seal_branch(1, 40), &abandoned);
-    pair.advance_time(10_000);
-    assert_eq!(pair.held_hashes, list_hashes(&abandoned));
+fn announced_branch_replaces_abandoned_ones_without_a_block() {
+    for abandoned in [seal_abandoned_branches(), seal_branch(2, 3)] {
+        let mut pair = Pair::boot_validators(seal_branch(1, 1), &abandoned);
+        pair.advance_time(2000);
+        assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
+    }
+}
 
-    let tip = get_tip(&abandoned[2]);
-    let body = Body { cut: vec![LaneCut { lane: OWNER, tip }], operations: Vec::new() };
-    pair.holder.fetch_block(build_block(&pair.holder.tip, 0, pair.holder.now.unix_ms, body));
-    pair.holder.deliver_message(OWNER, Message::Batch(seal_descendants(tip, 1, 1, 7).remove(0)));
-    assert_eq!(pair.holder.get_status().backlog_count, 7);
+#[test]
+fn only_the_owner_can_replace_a_branch() {
+    let mut pair = Pair::boot_validators(seal_branch(1, 1), &seal_abandoned_branches());
+    pair.advance_time(2000);
+    for replayed in seal_abandoned_branches().into_iter().cycle().take(100) {
+        pair.holder.deliver_message(2, Message::Batch(replayed));
+        pair.advance_time(100);
+    }
+    assert_eq!(pair.held_hashes[3..], list_hashes(&pair.owner_batches));
+}
+
+/// The abandoned branch is several shares long, and the new one arrives only through a relay.
+#[test]
+fn new_branch_gets_the_whole_backlog_that_an_abandoned_one_held() {
+    let settings = Settings { backlog_limit: 40_000, ..Settings::default() };
+    let mut holder = Fixture::boot_validator(HOLDER, Options { settings, ..Options::default() });
+    holder.complete_recovery();
+    seal_branch(2, 28).into_iter().for_each(|batch| holder.deliver_message(OWNER, Message::Batch(batch)));
+    assert_eq!(holder.get_status().backlog_count, 56_000);
+    let branch = seal_branch(1, 20);
+    holder.deliver_lane_head(OWNER, get_tip(&branch[0]));
+    for batch in branch {
+        holder.deliver_message(2, Message::RelayedBatch(RelayedBatch { targets: Vec::new(), batch }));
+    }
+    assert_eq!(holder.get_status().backlog_count, 40_000);
+}
+
+#[test]
+fn busy_owner_announces_its_head_when_no_block_takes_its_batches() {
+    let mut owner = Fixture::boot_validator(OWNER, Options::default());
+    owner.complete_recovery();
+    owner.take_effects(Some);
+    for _ in 0..14 {
+        owner.deliver_event(Event::Intake(Records::from_bytes(vec![1; size_of::<Transaction>()]).unwrap()));
+        owner.deliver_event(Event::BatchesSynced { ordinal: u64::MAX });
+        owner.fetch_block(build_block(&owner.tip, 0, owner.now.unix_ms, Body::default()));
+        if owner.now.monotonic_ms < 2500 {
+            owner.take_effects(Some);
+        }
+    }
+    let heads = owner.take_effects(|effect| match effect {
+        Effect::Broadcast(Message::Status(status)) => Some(status.lane_head.sequence),
+        _ => None,
+    });
+    assert!(heads.iter().any(|sequence| *sequence > 10), "{heads:?}");
+}
+
+#[test]
+fn lane_holds_at_most_two_branches() {
+    let trunk = seal_descendants(LaneTip::EMPTY, 1, 10, 1);
+    let mut pair = Pair::boot_validators(trunk.clone(), &trunk);
+    for (payload_byte, parent) in (2..50).zip(trunk[..9].iter().cycle()) {
+        pair.holder.deliver_message(2, Message::Batch(seal_descendants(get_tip(parent), payload_byte, 1, 1).remove(0)));
+    }
+    assert_eq!(pair.holder.get_status().backlog_count, 11);
+    for payload_byte in 50..100 {
+        pair.holder
+            .deliver_message(OWNER, Message::Batch(seal_descendants(LaneTip::EMPTY, payload_byte, 1, 1).remove(0)));
+        pair.advance_time(100);
+        assert!(pair.holder.get_status().backlog_count <= 2);
+    }
+}
+
+#[test]
+fn proposed_batches_are_never_evicted() {
+    let proposed = seal_descendants(LaneTip::EMPTY, 1, 3, 1);
+    let mut pair = Pair::boot_validators(proposed.clone(), &proposed);
+    let body = Body { cut: vec![LaneCut { lane: OWNER, tip: get_tip(&proposed[1]) }], operations: Vec::new() };
+    pair.holder.deliver_proposal(&build_block(&pair.holder.tip, 2, pair.holder.now.unix_ms, body));
+    for payload_byte in 2..10 {
+        pair.holder
+            .deliver_message(OWNER, Message::Batch(seal_descendants(LaneTip::EMPTY, payload_byte, 1, 1).remove(0)));
+        pair.advance_time(1500);
+    }
+    // The two proposed batches, and the owner's latest.
+    assert_eq!(pair.holder.get_status().backlog_count, 3);
+    assert_eq!(pair.held_hashes.len(), 11);
+}
+
+#[test]
+fn restarted_owner_learns_its_used_quota_from_its_peers() {
+    // The lane's bucket holds 18,000 transactions.
+    let boot_validator = |id| {
+        let settings = Settings { network_transactions_per_second: 40, ..Settings::default() };
+        Fixture::boot_validator(id, Options { settings, ..Options::default() })
+    };
+    let (mut holder, mut owner, branch) = (boot_validator(HOLDER), boot_validator(OWNER), seal_branch(1, 8));
+    holder.complete_recovery();
+    branch.iter().for_each(|batch| holder.deliver_message(OWNER, Message::Batch(batch.clone())));
+    let body = Body { cut: vec![LaneCut { lane: OWNER, tip: get_tip(&branch[7]) }], operations: Vec::new() };
+    holder.fetch_block(build_block(&holder.tip, 0, holder.now.unix_ms, body));
+    holder.deliver_event(Event::PeerConnected(get_validator_key(OWNER)));
+    for effect in holder.take_effects(Some) {
+        if let Effect::Send { message: message @ Message::Lane(_), .. } = effect {
+            owner.deliver_message(HOLDER, message);
+        }
+    }
+    assert_eq!(owner.get_status().intake_capacity, 2002);
 }
 
 /// If a replayed batch became the fetch's target, the fetch would end with it.

@@ -219,8 +219,8 @@ fn lane_with_low_headroom_refuses_forwards_and_forwards_its_intake() {
     let settings = Settings { network_transactions_per_second: 1600, backlog_limit: 1000, ..Settings::default() };
     let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
     fixture.complete_recovery();
-    [751, 1].into_iter().for_each(|count| fixture.deliver_message(1, Message::Forward(build_transactions(count))));
     fixture.advance_time(250);
+    [751, 1].into_iter().for_each(|count| fixture.deliver_message(1, Message::Forward(build_transactions(count))));
     assert_eq!(take_routed(&mut fixture).sealed_count, 751);
     submit_and_forward(&mut fixture);
     assert_eq!(fixture.get_status().intake_capacity, 239);

@@ -88,7 +88,7 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     validators.sort_by(|left, right| left.name.cmp(&right.name));
     check_distinct(&validators)?;
     let time = arguments.time.unwrap_or_else(jiff::Timestamp::now);
-    let rules = arguments.rules.build_rules(qledger_types::RULE_VERSION);
+    let rules = arguments.rules.build_rules(qledger_types::RULE_VERSION, arguments.block_interval_ms);
     let mut genesis = Genesis {
         version: if rules.is_some() { GENESIS_VERSION } else { PROTOCOL_VERSION },
         rules,

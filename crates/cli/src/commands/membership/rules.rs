@@ -13,7 +13,7 @@ pub struct RuleArguments {
     /// How long a unique transaction can stay valid, and its reference is remembered by consensus [initially: 1024000]
     #[arg(long, value_name = "MS")]
     max_lifetime_ms: Option<u32>,
-    /// The most transactions within one lifetime. It bounds memory and the size of a block [initially: 134217728]
+    /// The most transactions within one lifetime. It bounds memory and the size of a block [initially: 67108864]
     #[arg(long, value_name = "COUNT")]
     window_limit: Option<u64>,
     /// The most open holds of one member [initially: 250000]
@@ -23,8 +23,7 @@ pub struct RuleArguments {
 
 impl RuleArguments {
     /// The newest rules, with the members and the issuer of `current`.
-    pub fn override_rules(&self, current: Option<Rules>) -> Rules {
-        let current = current.unwrap_or_default();
+    pub fn override_rules(&self, current: Rules) -> Rules {
         Rules {
             version: RULE_VERSION,
             max_lifetime_ms: self.max_lifetime_ms.unwrap_or(current.max_lifetime_ms),
@@ -35,7 +34,8 @@ impl RuleArguments {
     }
 
     pub fn build_action(&self, membership: &Membership) -> ChangeAction {
-        ChangeAction::SetRules(self.override_rules(membership.rules.clone()).get_settings())
+        let initial = Rules::from_block_interval(membership.parameters.block_interval_ms);
+        ChangeAction::SetRules(self.override_rules(membership.rules.clone().unwrap_or(initial)).get_settings())
     }
 }
 
@@ -49,8 +49,9 @@ pub struct GenesisRuleArguments {
 }
 
 impl GenesisRuleArguments {
-    pub fn build_rules(&self, default_version: u16) -> Option<Rules> {
-        (self.rule_version.unwrap_or(default_version) > 1).then(|| self.limits.override_rules(None))
+    pub fn build_rules(&self, default_version: u16, block_interval_ms: Option<u32>) -> Option<Rules> {
+        let initial = block_interval_ms.map_or_else(Rules::default, Rules::from_block_interval);
+        (self.rule_version.unwrap_or(default_version) > 1).then(|| self.limits.override_rules(initial))
     }
 }
 
