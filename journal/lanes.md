@@ -117,3 +117,21 @@ a bucket of 400. That used the reserve for local clients, and each lane then rep
 | **The receiver counts the length, and an observer sends at most a quarter of a bucket at once** | Chosen. The observer derives the bucket from its own settings, which must match the validators' |
 
 Simulated, with small quotas, two flooders and membership changes: over 20 of 200 seeds failed before, and none after.
+
+## Charging at admission, and abandoned branches (C31, C32)
+
+A model-written review found three gaps. Only finalized batches were charged, so an owner that forked at every height had any amount stored.
+Abandoned branches blocked a lane until a block took one, which reports could prevent for an hour. A restart refilled every bucket.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where is the rate enforced? | At admission, with one bucket. Cuts need no credit any more. Gaps are now fetched oldest first, which removed the objection above | A second bucket for cuts: it bounds nothing more |
+| What happens to a third branch? | The owner's branch evicts the others | Keep the first batch per sequence number: holders that saw different branches then veto each other's, and no block settles the fork. Refuse a third branch: a second disk loss, or a full abandoned branch, blocks the lane |
+| Who switches the preferred branch? | Only the owner, by its connection or its announced head | The branch that grew last: a peer could replay an abandoned branch, evict the real one, and have the owner charged each time |
+| How does a bucket survive a restart? | Peers report it, and a third of the stake decides | Replay recent blocks: 18,000 reads with 100 ms blocks, whose summaries have no count per lane. A file: neither covers a lost disk or an installed state |
+
+- The first version deleted evicted batches from the log. Simulator seed 164 failed: a lagging node deleted batches that were already final elsewhere.
+- An owner that sealed whole batches on any credit overdrew its bucket: a simulated flood got 9,600 transactions of a quota of 9,520.
+
+`window_limit` fell from 2^27 to 2^26. With 15 million entries and 40M accounts, an executor took 2.9 GiB and the node 1.3, against 2.2 and 0.8 with empty
+windows (measured). That extrapolates to 13.5 GiB for a node with two executors at 2^26, and to 22 GiB at 2^27.
