@@ -26,6 +26,8 @@ One function, `check_references`, now decides for every caller (K17). The reject
 
 - The window was assumed to span `max_lifetime` blocks. After the block interval is lowered it spans fewer, because removed buckets do
   not return. The client now derives its start from the epochs' ends.
+- A rejected generation was assumed to stay rejected. A copy from which a node hides the rejection can settle it after the window, so
+  a retry now looks up the earlier generations again.
 - Blocks of rule version 1 were assumed irrelevant, because they consume no payment id. They still settle references.
 
 `pay` looks rows up even with a creation time, in one request per node and 4,096 rows. That finds the rows that another copy has retried, and

@@ -57,9 +57,8 @@ impl Order {
         Hash::from_value(HashTag::RowReference, &(batch_id, self.row, self.generation)).into()
     }
 
-    /// This order and its possible successors.
     pub fn list_generations(self) -> impl Iterator<Item = Self> {
-        (self.generation..MAX_GENERATIONS).map(move |generation| Self { generation, ..self })
+        (0..MAX_GENERATIONS).map(move |generation| Self { generation, ..self })
     }
 
     pub fn build_payment(&self, batch_id: &str) -> Payment {
@@ -69,7 +68,7 @@ impl Order {
     }
 }
 
-/// Finds the first later generation of one of `orders` that a statement has.
+/// Finds in a statement the generation that paid the row of one of `orders`, or else its next cancelled one.
 pub fn build_alias_search(
     orders: &[Order],
     batch_id: &str,
@@ -82,10 +81,12 @@ pub fn build_alias_search(
         let order = orders_by_reference[&id.reference];
         // Saves 128 hashes per row of a new batch, in which no row has a cancel.
         let is_possible = is_known_file || sent.has_payment(order.row.to, order.row.amount);
-        order
-            .list_generations()
-            .take_while(|_| is_possible)
-            .find_map(|order| sent.find_receipt(&order.derive_reference(batch_id)))
+        let generations = order.list_generations().take_while(|_| is_possible);
+        let receipts = generations.filter_map(|other| {
+            let receipt = sent.find_receipt(&other.derive_reference(batch_id))?;
+            (receipt.kind != TransactionKind::Cancel || other.generation > order.generation).then_some(receipt)
+        });
+        receipts.min_by_key(|receipt| receipt.kind == TransactionKind::Cancel)
     }
 }
 

@@ -26,7 +26,8 @@ impl Sender {
             if indexes.is_empty() {
                 return Ok(());
             }
-            self.send_row_markers(self.list_successors(&indexes).await?, deadline_ms).await?;
+            let successors = self.adopt_earlier_settlements(self.list_successors(&indexes).await?).await?;
+            self.send_row_markers(successors, deadline_ms).await?;
         }
     }
 

@@ -162,7 +162,33 @@ impl Sender {
                 order.generation
             );
         }
-        Ok(candidates)
+        self.adopt_earlier_settlements(candidates).await
+    }
+
+    /// A node that hid a rejection from another copy may have made it settle that generation. Journals such
+    /// settlements, and returns the candidates without one.
+    pub async fn adopt_earlier_settlements(&self, mut candidates: Vec<Candidate>) -> Result<Vec<Candidate>> {
+        let (bound, mut unpaid) = (self.get_bound().await?, Vec::new());
+        for generation in 0.. {
+            unpaid.extend(candidates.extract_if(.., |(order, _)| order.generation == generation));
+            if candidates.is_empty() {
+                break;
+            }
+            let build_payment = |(order, _): &Candidate| {
+                Order { generation, unused_through: bound, ..*order }.build_payment(&self.batch_id)
+            };
+            let mut payments = Vec::from_iter(candidates.iter().map(build_payment));
+            let options = CheckOptions { lookup_through: Some(0), find_alias: None };
+            let (outcomes, mut settled) = (self.client.check_payments(&mut payments, options).await?, Vec::new());
+            for (candidate, outcome) in std::mem::take(&mut candidates).into_iter().zip(outcomes) {
+                match outcome.filter(TransactionOutcome::is_settled) {
+                    Some(outcome) => settled.push((candidate, outcome)),
+                    None => candidates.push(candidate),
+                }
+            }
+            self.record_found_orders(settled)?;
+        }
+        Ok(unpaid)
     }
 
     /// Returns the candidates without a result, and the successors of the rejected ones.
