@@ -1,5 +1,7 @@
 //! One replica, from its start to the next state sync or shutdown, and the execution of its effects.
 
+mod proposal_writer;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -15,6 +17,7 @@ use qledger_types::{
     ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed, encode,
 };
 
+use self::proposal_writer::ProposalWriter;
 use crate::batch_sealer::start_sealer;
 use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
@@ -38,6 +41,7 @@ pub struct ReplicaSession {
     signer: SignerThread,
     disputed_block: RecordFile<DisputedBlock>,
     operations: RecordFile<Vec<Operation>>,
+    proposal_writer: ProposalWriter,
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
     duplicates: DuplicateCounter,
@@ -94,6 +98,9 @@ impl ReplicaSession {
         })?;
         let (disputed_block, stored_dispute) = node.directory.open_disputed_block()?;
         let (operations, stored_operations) = node.directory.open_operations()?;
+        let writer_node = node.clone();
+        let (proposal_writer, proposals) =
+            ProposalWriter::start(&node.directory, move |error| writer_node.report_failure(&error))?;
         let head = ledger.get_head();
         let boot = Boot {
             chain_id: node.chain_id,
@@ -105,6 +112,7 @@ impl ReplicaSession {
             disputed: stored_dispute.map(Arc::new),
             batches: ledger.list_unfinalized_batches()?,
             operations: stored_operations.unwrap_or_default(),
+            proposals,
             fork: read_fork(&node.config.data_dir)?,
             nonce: rand::random(),
         };
@@ -124,6 +132,7 @@ impl ReplicaSession {
             signer,
             disputed_block,
             operations,
+            proposal_writer,
             workers: BTreeMap::new(),
             tip: head.tip.clone(),
             sync_commands,
@@ -211,6 +220,7 @@ impl ReplicaSession {
                     .write_value(&operations)
                     .context("signing stopped: cannot sync the pending operations")?;
             }
+            Effect::StoreProposals { current, lost } => self.proposal_writer.queue_write(current, lost),
             Effect::Send { peer, mut message } => {
                 if let Message::BatchRequest(request) = &mut message {
                     self.node.verification.remove_queued_batches(&mut request.batches);

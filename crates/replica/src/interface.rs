@@ -6,7 +6,7 @@ use qledger_signer::{Refusal, Request, Response};
 use qledger_types::{
     Batch, BatchHeader, Certificate, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
     FinalizedBlock, Fork, Hash, Height, ImplementationId, Membership, Message, Operation, Outputs, Proposal, PublicKey,
-    Records, Rejoin, Round, SignatureVerifier, Signed, SigningKey, Transaction,
+    Records, Rejoin, Round, SignatureVerifier, Signed, SigningKey, StoredProposal, Transaction,
 };
 
 use crate::{ForkSearch, VerifiedBulk};
@@ -99,6 +99,8 @@ pub struct Boot {
     pub batches: Vec<BatchHeader>,
     /// The last list given to [`Effect::StoreOperations`].
     pub operations: Vec<Operation>,
+    /// The last `current` and `lost` lists given to [`Effect::StoreProposals`].
+    pub proposals: Vec<StoredProposal>,
     /// The proof given to [`Effect::StoreFork`].
     pub fork: Option<Arc<Fork>>,
     /// Random, so that nodes spread their requests over different peers.
@@ -260,6 +262,11 @@ pub enum Effect {
     StoreDispute(Arc<DisputedBlock>),
     /// Replace the durable list of pending operations. Sync it before starting any later effect.
     StoreOperations(Vec<Operation>),
+    /// Replace and sync the stored `lost` proposals, if present, and then the `current` ones. No effect waits for it.
+    StoreProposals {
+        current: Vec<StoredProposal>,
+        lost: Option<Vec<StoredProposal>>,
+    },
     /// Best effort: the replica repeats what matters.
     Send {
         peer: PublicKey,

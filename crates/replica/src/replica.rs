@@ -94,6 +94,7 @@ impl Replica {
             context,
             outbox,
         };
+        replica.evidence.restore_proposals(boot.proposals);
         replica.adopt_membership();
         replica.start_height();
         let effects = replica.step(now, Event::Tick);
@@ -261,6 +262,7 @@ impl Replica {
         self.round_trips.advance_probes(&mut self.context, &mut self.outbox);
 
         let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round_view());
+        self.evidence.advance_proposal_store(context, outbox, self.consensus.get_round());
         self.consensus.store_disputed(outbox);
         self.consensus.request_certificates(context, outbox);
         let next_prevote_round = self.consensus.get_round().saturating_add(self.consensus.has_prevoted(context).into());

@@ -35,6 +35,8 @@ pub enum Timer {
     BlockRequestHedge,
     BlockRequestBackoff,
     StateSyncRetry,
+    // Evidence.
+    ProposalResend,
     // Fork detection.
     ChainComparison,
     // Reads.

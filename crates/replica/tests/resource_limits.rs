@@ -39,6 +39,7 @@ impl Fixture {
             disputed: None,
             batches: Vec::new(),
             operations: Vec::new(),
+            proposals: Vec::new(),
             fork: None,
             nonce: 0,
         };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use qledger_files::{sync_parent, sync_path, write_atomically};
-use qledger_types::{DisputedBlock, Hash, Operation, SigningRecord};
+use qledger_types::{DisputedBlock, Hash, Operation, SigningRecord, StoredProposal};
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum};
@@ -127,6 +127,29 @@ impl DataDirectory {
     /// Logs and counts damage in a file of this directory.
     pub fn report_damage(&self, error: &dyn std::fmt::Display) {
         self.counters.report_damage(error);
+    }
+
+    /// Opens the record file `name`, whose value is a format version and a list of proposals.
+    #[expect(clippy::type_complexity, reason = "the same pair as open_signing_record")]
+    pub fn open_proposals(
+        &self,
+        name: &str,
+        expected_version: u32,
+    ) -> Result<(RecordFile<(u32, Vec<StoredProposal>)>, Vec<StoredProposal>)> {
+        let path = self.path.join(name);
+        match RecordFile::<(u32, _)>::open(path.clone())? {
+            (file, Some((version, proposals))) if version == expected_version => Ok((file, proposals)),
+            (_, Some((version, _))) => {
+                let reason = format!("its format version is {version}, expected {expected_version}");
+                Err(StorageError::Format { path, reason })
+            }
+            (file, None) => {
+                if path.exists() {
+                    self.report_damage(&format_args!("{} is damaged; its proposals are dropped", path.display()));
+                }
+                Ok((file, Vec::new()))
+            }
+        }
     }
 
     pub fn open_disputed_block(&self) -> Result<(RecordFile<DisputedBlock>, Option<DisputedBlock>)> {

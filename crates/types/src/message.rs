@@ -58,6 +58,16 @@ pub struct DisputedBlock {
     pub prevotes: Vec<Signed<Vote>>,
 }
 
+/// A received proposal on a validator's disk (C21).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredProposal {
+    pub proposal: Signed<Proposal>,
+    /// The key that signed `proposal`, which its proposer may have replaced since.
+    pub signer: crate::PublicKey,
+    /// A supermajority has compared `proposal`, so it is not sent again.
+    pub is_delivered: bool,
+}
+
 /// The reply to [`Message::RecoveryQuery`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryAnswer {
@@ -107,6 +117,8 @@ pub enum Message {
     Lane(crate::LaneMessage),
     Probe(crate::Probe),
     Collector(crate::CollectorMessage),
+    /// The sender has compared this [`Message::LateProposal`] with the proposal that it knows for the slot.
+    ProposalAck(Proposal),
 }
 
 impl Message {

@@ -79,6 +79,7 @@ fn list_consensus_messages() -> Vec<Message> {
     vec![
         Message::Proposal { proposal: proposal.clone(), block: build_block(), justification },
         Message::Vote { vote: build_vote(Phase::Prevote, Choice::Value(VALUE)), proposal: Some(proposal.clone()) },
+        Message::ProposalAck(proposal.content),
         Message::LateProposal(proposal),
         Message::Valid(ValidBlock { block: build_block(), certificate: build_certificate(Phase::Prevote) }),
         Message::Operation(build_operation()),

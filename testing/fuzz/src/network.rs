@@ -85,6 +85,7 @@ impl Network {
                 disputed: None,
                 batches: Vec::new(),
                 operations: Vec::new(),
+                proposals: Vec::new(),
                 fork: None,
                 nonce: 0,
             };

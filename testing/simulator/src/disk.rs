@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use qledger_types::{
     Batch, BatchHeader, ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, MembershipTransition, Operation,
-    SignerRecord,
+    SignerRecord, StoredProposal,
 };
 use rustc_hash::FxHashMap;
 
@@ -16,6 +16,8 @@ pub struct Disk {
     pub record: SignerRecord,
     pub disputed: Option<Arc<DisputedBlock>>,
     pub operations: Vec<Operation>,
+    pub current_proposals: Vec<StoredProposal>,
+    pub lost_proposals: Vec<StoredProposal>,
     /// Index `i` holds height `i + 1`.
     pub blocks: Vec<(Arc<FinalizedBlock>, Arc<ChainTip>)>,
     pub synced_height: Height,

@@ -57,6 +57,11 @@ impl World {
                 process.is_writing = true;
                 self.schedule_input(node, delay_ms, Input::WriteSynced);
             }
+            Effect::StoreProposals { current, lost } => {
+                self.nodes[node].get_process().proposal_writes.push_back((current, lost));
+                let delay_ms = self.draw_sync_delay_ms(node);
+                self.schedule_input(node, delay_ms, Input::ProposalsSynced);
+            }
             Effect::Send { peer, message } => self.emit_message(node, Some(peer), message)?,
             Effect::Broadcast(message) => self.emit_message(node, None, message)?,
             Effect::SealBatch(request) => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, ReplicaStatus};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{ChainTip, Hash, Height, Message, PublicKey, Round, SecretKey, ValidatorId};
+use qledger_types::{ChainTip, Hash, Height, Message, PublicKey, Round, SecretKey, StoredProposal, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::Disk;
@@ -40,6 +40,8 @@ pub enum Input {
         batch_count: usize,
     },
     BlockSynced(Height),
+    /// The oldest of `Process::proposal_writes` is durable.
+    ProposalsSynced,
     ExecutorFinished(ExecutorId),
     SignerFinished {
         generation: u64,
@@ -52,6 +54,8 @@ pub struct Process {
     /// Effects that have not been started, or the blocking write in progress and those behind it.
     pub effects: VecDeque<Effect>,
     pub is_writing: bool,
+    /// The lists of each `StoreProposals` that is not durable yet.
+    pub proposal_writes: VecDeque<(Vec<StoredProposal>, Option<Vec<StoredProposal>>)>,
     pub connections: FxHashMap<PublicKey, Connection>,
     /// The keys of the latest `SetMembership`.
     pub validator_keys: FxHashSet<PublicKey>,
@@ -171,6 +175,7 @@ impl World {
             disputed: disk.disputed.clone(),
             batches: disk.list_unfinalized_batches(&tip),
             operations: disk.operations.clone(),
+            proposals: [&disk.current_proposals[..], &disk.lost_proposals].concat(),
             fork: None,
             nonce: self.rng.u64(..),
             tip,
@@ -181,6 +186,7 @@ impl World {
             signer,
             effects: VecDeque::new(),
             is_writing: false,
+            proposal_writes: VecDeque::new(),
             connections: FxHashMap::default(),
             validator_keys: FxHashSet::default(),
             executors: BTreeMap::new(),
@@ -280,6 +286,12 @@ impl World {
             Input::BatchesSynced { ordinal, batch_count } => {
                 machine.disk.sync_batches(batch_count);
                 Event::BatchesSynced { ordinal }
+            }
+            Input::ProposalsSynced => {
+                let (current, lost) = process.proposal_writes.pop_front().expect("each input has one write");
+                machine.disk.current_proposals = current;
+                lost.into_iter().for_each(|lost| machine.disk.lost_proposals = lost);
+                return Ok(());
             }
             Input::BlockSynced(height) => {
                 machine.disk.synced_height = machine.disk.synced_height.max(height);

@@ -1,11 +1,16 @@
 //! Remembers signed proposals, so that a second one for the same slot becomes evidence (C21).
 
+mod store;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::VerificationError;
 use qledger_registry::select_proposer;
-use qledger_types::{Certificate, Evidence, Hash, Height, Message, Proposal, PublicKey, Round, Signed, ValidatorId};
+use qledger_types::{
+    Certificate, Evidence, Hash, Height, Message, Proposal, PublicKey, Round, Signed, StoredProposal, ValidatorId,
+};
 
+use self::store::ProposalStore;
 use super::EvidencePool;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -36,12 +41,16 @@ pub(crate) struct ProposalHistory {
     /// The second of the monotonic clock that `former_key_check_count` belongs to.
     budget_second: u64,
     former_key_check_count: usize,
+    store: ProposalStore,
+    /// The senders that await an acknowledgement, each until the [`Effect::LoadProposal`] of its proposal is answered.
+    pending_acks: Vec<(ValidatorId, Proposal)>,
 }
 
 impl ProposalHistory {
     pub fn insert_proposal(&mut self, proposal: &Signed<Proposal>, signer: PublicKey) {
         self.proposals.insert((proposal.height, proposal.round), (proposal.clone(), signer));
         self.unsent_slots.insert((proposal.height, proposal.round));
+        self.store.insert_proposal(StoredProposal { proposal: proposal.clone(), signer, is_delivered: false });
         if self.proposals.len() > MAX_SLOT_COUNT {
             self.proposals.pop_first();
         }
@@ -75,6 +84,24 @@ impl EvidencePool {
 
     pub fn record_own_proposal(&mut self, context: &Context, proposal: &Signed<Proposal>) {
         self.proposal_history.insert_proposal(proposal, context.public_key);
+    }
+
+    pub fn restore_proposals(&mut self, proposals: Vec<StoredProposal>) {
+        for stored in proposals {
+            let slot = (stored.proposal.height, stored.proposal.round);
+            self.proposal_history.proposals.insert(slot, (stored.proposal.clone(), stored.signer));
+            self.proposal_history.store.insert_proposal(stored);
+        }
+    }
+
+    /// C21: syncs the new proposals, and resends those that lost before `round` of the current height.
+    pub fn advance_proposal_store(&mut self, context: &Context, outbox: &mut Outbox, round: Round) {
+        self.proposal_history.store.advance_store(context, outbox, round);
+    }
+
+    /// `holder` has sent or acknowledged `proposal`.
+    pub fn record_proposal_holder(&mut self, holder: ValidatorId, proposal: &Proposal) {
+        self.proposal_history.store.record_holder(holder, proposal);
     }
 
     /// Records the `proposers` of `round` and of the round after it.
@@ -136,6 +163,7 @@ impl EvidencePool {
             (certificate.height, certificate.round),
             certificate.value.block_hash,
         );
+        self.proposal_history.store.record_finalized(certificate);
         self.attach_proposal(certificate.height, certificate.round)
     }
 
@@ -203,6 +231,32 @@ impl EvidencePool {
         Ok(true)
     }
 
+    /// Inspects a [`Message::LateProposal`], and acknowledges it once it is compared. `sender` repeats any other.
+    pub fn receive_relayed_proposal(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        current_round: Round,
+        sender: ValidatorId,
+        proposal: &Signed<Proposal>,
+    ) -> Result<(), InvalidInput> {
+        let (was_known, load_count) =
+            (self.get_proposal(proposal.height, proposal.round) == Some(proposal), self.pending_load_count);
+        let needs_load =
+            proposal.height < context.get_height() && self.get_proposal(proposal.height, proposal.round).is_none();
+        if needs_load && load_count >= MAX_PENDING_LOADS {
+            return Ok(());
+        }
+        let is_verified = self.inspect_proposal(context, outbox, current_round, proposal)?;
+        self.record_proposal_holder(sender, proposal);
+        if self.pending_load_count > load_count {
+            self.proposal_history.pending_acks.push((sender, proposal.content));
+        } else if was_known || is_verified {
+            outbox.send_message(context.get_key(sender), Message::ProposalAck(proposal.content));
+        }
+        Ok(())
+    }
+
     /// A proposer sent a proposal for a past slot. If this node cannot compare it, another node may.
     pub fn receive_late_proposal(
         &mut self,
@@ -251,7 +305,11 @@ impl EvidencePool {
             && let Ok(Some(signer)) = self.find_signer(context, &stored)
             && received.is_signed_by(&signer, &*context.verifier)
         {
-            self.publish_double_proposal(context, outbox, stored, received);
+            self.publish_double_proposal(context, outbox, stored, received.clone());
+        }
+        let pending_acks = &mut self.proposal_history.pending_acks;
+        for (sender, proposal) in pending_acks.extract_if(.., |(_, proposal)| *proposal == received.content) {
+            outbox.send_message(context.get_key(sender), Message::ProposalAck(proposal));
         }
     }
 

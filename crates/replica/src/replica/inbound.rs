@@ -146,9 +146,10 @@ impl Replica {
                 self.evidence.inspect_proposal(context, outbox, round, &proposal)?;
                 self.consensus.receive_proposal(context, outbox, proposal, block, justification)?;
             }
-            (Message::LateProposal(proposal), _) => {
-                _ = self.evidence.inspect_proposal(context, outbox, round, &proposal)?
+            (Message::LateProposal(proposal), Some(sender)) => {
+                self.evidence.receive_relayed_proposal(context, outbox, round, sender, &proposal)?
             }
+            (Message::ProposalAck(proposal), Some(sender)) => self.evidence.record_proposal_holder(sender, &proposal),
             (Message::Vote { vote, proposal }, Some(sender)) => self.route_vote(sender, vote, proposal)?,
             (Message::Collector(CollectorMessage::Subscribe { height, rank }), Some(sender)) => {
                 self.consensus.add_subscriber(context, outbox, sender, height, rank);
@@ -200,6 +201,7 @@ impl Replica {
             proposal.filter(|proposal| (proposal.height, proposal.round) == (vote.height, vote.round))
         {
             self.evidence.inspect_proposal(context, &mut self.outbox, self.consensus.get_round(), &proposal)?;
+            self.evidence.record_proposal_holder(sender, &proposal);
         }
         // A validator that lags at every height sends only late votes, and its swap must still be recorded.
         if let Some(declaration) = vote.declaration.as_ref().filter(|_| vote.height < context.get_height())

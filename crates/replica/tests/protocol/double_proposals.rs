@@ -1,7 +1,7 @@
 //! Every proposal that a validator sees reaches its peers, so that a second one becomes evidence (C21).
 
-use qledger_replica::Effect;
-use qledger_types::{Message, Operation, Proposal, Signed, ValidatorId};
+use qledger_replica::{Effect, Event};
+use qledger_types::{Message, Operation, Proposal, Signed, StoredProposal, ValidatorId};
 
 use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_empty_block};
 
@@ -60,4 +60,95 @@ fn proposal_is_sent_once_more_if_a_vote_names_another_block() {
     assert_eq!(take_late_proposals(&mut fixture), []);
     [1, 3].into_iter().for_each(|validator| fixture.deliver_failed_prevote(validator, &other_block));
     assert_eq!(take_late_proposals(&mut fixture), [proposal]);
+}
+
+/// What the `StoreProposals` effects so far have left on the disk.
+fn take_stored_proposals(fixture: &mut Fixture) -> Vec<StoredProposal> {
+    let (mut current_list, mut lost_list) = (Vec::new(), Vec::new());
+    for effect in fixture.take_effects(Some) {
+        if let Effect::StoreProposals { current, lost } = effect {
+            (current_list, lost_list) = (current, lost.unwrap_or(lost_list));
+        }
+    }
+    [current_list, lost_list].concat()
+}
+
+fn restart_witness(mut witness: Fixture) -> Fixture {
+    let proposals = take_stored_proposals(&mut witness);
+    Fixture::boot_validator(2, Options { tip: witness.tip, proposals, ..Options::default() })
+}
+
+/// The validators to which `proposal` is resent within the next second.
+fn list_resend_receivers(fixture: &mut Fixture, proposal: &Signed<Proposal>) -> Vec<ValidatorId> {
+    fixture.advance_time(1000);
+    let membership = fixture.tip.registry.membership.clone();
+    let mut receivers = fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::LateProposal(sent) } if sent == *proposal => {
+            membership.find_by_key(&peer)
+        }
+        _ => None,
+    });
+    receivers.sort_unstable();
+    receivers
+}
+
+fn receive_proposal() -> (Fixture, Signed<Proposal>) {
+    let mut witness = boot_validator(2);
+    let proposal = witness.deliver_proposal(&build_empty_block(&witness.tip, 2, BOOT_UNIX_MS));
+    (witness, proposal)
+}
+
+#[test]
+fn proposal_from_before_a_restart_becomes_evidence() {
+    let mut witness = restart_witness(receive_proposal().0);
+    witness.complete_recovery();
+    witness.deliver_proposal(&build_empty_block(&witness.tip, 2, BOOT_UNIX_MS + 1));
+    assert!(matches!(witness.get_status().pending_operations[..], [Operation::Evidence(_)]));
+}
+
+#[test]
+fn lost_proposal_is_resent_across_restarts_until_a_supermajority_has_it() {
+    let (mut witness, proposal) = receive_proposal();
+    witness.fetch_block(build_empty_block(&witness.tip, 0, 1));
+    let mut witness = restart_witness(restart_witness(witness));
+    assert_eq!(list_resend_receivers(&mut witness, &proposal), [0, 1, 3]);
+    // With the witness, these hold 38% of the stake.
+    [1, 3].into_iter().for_each(|sender| witness.deliver_message(sender, Message::ProposalAck(proposal.content)));
+    witness
+        .deliver_message(0, Message::ProposalAck(Proposal { block_hash: witness.tip.block_hash, ..proposal.content }));
+    assert_eq!(list_resend_receivers(&mut witness, &proposal), [0]);
+    witness.deliver_message(0, Message::ProposalAck(proposal.content));
+    assert!(list_resend_receivers(&mut witness, &proposal).is_empty());
+}
+
+#[test]
+fn only_a_proposal_that_contradicts_the_certificate_of_its_round_is_resent() {
+    for (finalized_time_ms, expected_count) in [(1, 0), (2, 3)] {
+        let mut witness = Fixture::boot_validator(2, Options::default());
+        let proposal = witness.deliver_proposal(&build_empty_block(&witness.tip, 0, 1));
+        witness.fetch_block(build_empty_block(&witness.tip, 0, finalized_time_ms));
+        assert_eq!(list_resend_receivers(&mut witness, &proposal).len(), expected_count);
+    }
+}
+
+#[test]
+fn relayed_proposal_is_acknowledged_only_after_its_comparison() {
+    let (mut witness, proposal) = receive_proposal();
+    let count_acks = |fixture: &mut Fixture| {
+        let is_ack = |effect| matches!(effect, Effect::Send { message: Message::ProposalAck(_), .. });
+        fixture.take_effects(|effect| is_ack(effect).then_some(())).len()
+    };
+    // Round 2 is a future slot until the recovery ends.
+    let mut receiver = Fixture::boot_validator(0, Options::default());
+    for expected_count in [0, 1, 1] {
+        receiver.deliver_message(2, Message::LateProposal(proposal.clone()));
+        assert_eq!(count_acks(&mut receiver), expected_count);
+        receiver.complete_recovery();
+    }
+    witness.fetch_block(build_empty_block(&witness.tip, 0, 1));
+    let mut receiver = Fixture::boot_validator(0, Options { tip: witness.tip, ..Options::default() });
+    receiver.deliver_message(2, Message::LateProposal(proposal.clone()));
+    assert_eq!(count_acks(&mut receiver), 0);
+    receiver.deliver_event(Event::ProposalLoaded { stored: None, received: proposal });
+    assert_eq!(count_acks(&mut receiver), 1);
 }

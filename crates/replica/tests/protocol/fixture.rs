@@ -117,6 +117,7 @@ pub struct Options {
     pub unix_ms: u64,
     pub settings: Settings,
     pub operations: Vec<Operation>,
+    pub proposals: Vec<qledger_types::StoredProposal>,
 }
 
 impl Default for Options {
@@ -128,6 +129,7 @@ impl Default for Options {
             unix_ms: BOOT_UNIX_MS,
             settings: Settings::default(),
             operations: Vec::new(),
+            proposals: Vec::new(),
         }
     }
 }
@@ -151,7 +153,7 @@ pub struct Fixture {
 impl Fixture {
     /// Boots `validator`, connected to all other validators.
     pub fn boot_validator(validator: ValidatorId, options: Options) -> Self {
-        let Options { tip, mut record, disputed, unix_ms, settings, operations } = options;
+        let Options { tip, mut record, disputed, unix_ms, settings, operations, proposals } = options;
         let (now, verifier) = (Now { monotonic_ms: 0, unix_ms }, Arc::new(CountingVerifier::default()));
         let boot = Boot {
             chain_id: CHAIN_ID,
@@ -163,6 +165,7 @@ impl Fixture {
             disputed,
             batches: Vec::new(),
             operations,
+            proposals,
             fork: None,
             nonce: 0,
         };

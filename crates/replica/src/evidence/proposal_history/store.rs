@@ -1,0 +1,119 @@
+//! Keeps received proposals durable, and resends the lost ones until a supermajority has compared them (C21).
+//!
+//! A proposal is *lost* once its round has ended, unless that round finalized its block.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qledger_quorum::is_supermajority;
+use qledger_types::{Certificate, Height, Message, Proposal, Round, StoredProposal, ValidatorId};
+
+use super::MAX_PENDING_LOADS;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Effect, Timer};
+
+/// Beyond this, the oldest delivered proposal is evicted, or else the oldest one.
+const MAX_LOST_COUNT: usize = 1024;
+const RESEND_INTERVAL_MS: u64 = 1000;
+
+type Slot = (Height, Round);
+
+struct Entry {
+    stored: StoredProposal,
+    /// The peers that have sent or acknowledged the proposal.
+    holders: BTreeSet<ValidatorId>,
+    /// The proposal is stored beside its finalized block, which may not be durable yet.
+    is_finalized: bool,
+    /// No [`Effect::StoreProposals`] has included it yet.
+    is_new: bool,
+}
+
+#[derive(Default)]
+pub(super) struct ProposalStore {
+    /// Written for every block, so it is kept apart from the much longer `lost`.
+    current: BTreeMap<Slot, Entry>,
+    lost: BTreeMap<Slot, Entry>,
+    /// `None` while all of `lost` is delivered.
+    next_resend_ms: Option<u64>,
+}
+
+fn list_stored(entries: &BTreeMap<Slot, Entry>) -> Vec<StoredProposal> {
+    entries.values().map(|entry| entry.stored.clone()).collect()
+}
+
+impl ProposalStore {
+    pub fn insert_proposal(&mut self, stored: StoredProposal) {
+        let slot = (stored.proposal.height, stored.proposal.round);
+        self.current.insert(slot, Entry { stored, holders: BTreeSet::new(), is_finalized: false, is_new: true });
+    }
+
+    pub fn record_holder(&mut self, holder: ValidatorId, proposal: &Proposal) {
+        let slot = (proposal.height, proposal.round);
+        if let Some(entry) = self.current.get_mut(&slot).or(self.lost.get_mut(&slot))
+            && entry.stored.proposal.content == *proposal
+        {
+            entry.holders.insert(holder);
+        }
+    }
+
+    pub fn record_finalized(&mut self, certificate: &Certificate) {
+        if let Some(entry) = self.current.get_mut(&(certificate.height, certificate.round)) {
+            entry.is_finalized = entry.stored.proposal.block_hash == certificate.value.block_hash;
+        }
+    }
+
+    /// Stores and resends what is due. `round` is the current one.
+    pub fn advance_store(&mut self, context: &Context, outbox: &mut Outbox, round: Round) {
+        // Peers neither send proposals to an observer nor acknowledge its own.
+        if context.validator.is_none() {
+            return self.current.retain(|_, entry| !entry.is_finalized);
+        }
+        self.current.retain(|(height, _), entry| !entry.is_finalized || *height > context.durable_height);
+        let mut must_store_lost = false;
+        for (slot, entry) in self.current.extract_if(..(context.get_height(), round), |_, entry| !entry.is_finalized) {
+            self.lost.insert(slot, entry);
+            self.next_resend_ms.get_or_insert(context.now.monotonic_ms.saturating_add(RESEND_INTERVAL_MS));
+            must_store_lost = true;
+        }
+        while self.lost.len() > MAX_LOST_COUNT {
+            if self.lost.extract_if(.., |_, entry| entry.stored.is_delivered).next().is_none() {
+                self.lost.pop_first();
+            }
+        }
+        if self.next_resend_ms.is_some_and(|time_ms| outbox.timers.poll_timer(Timer::ProposalResend, time_ms)) {
+            must_store_lost |= self.mark_delivered(context);
+            self.resend_proposals(context, outbox);
+        }
+        // A node that catches up finalizes each proposal in the step that receives it, and writes nothing here.
+        if must_store_lost || self.current.values().any(|entry| entry.is_new && !entry.is_finalized) {
+            self.current.values_mut().for_each(|entry| entry.is_new = false);
+            let lost = must_store_lost.then(|| list_stored(&self.lost));
+            outbox.push_effect(Effect::StoreProposals { current: list_stored(&self.current), lost });
+        }
+    }
+
+    /// Returns whether a proposal has reached a supermajority. Two of those share an honest validator, which has then
+    /// compared both proposals of a slot. Two sets with a third of the stake each need not.
+    fn mark_delivered(&mut self, context: &Context) -> bool {
+        let (membership, mut has_changed) = (context.get_membership(), false);
+        for entry in self.lost.values_mut().filter(|entry| !entry.stored.is_delivered) {
+            entry.holders.extend(context.validator);
+            let stake = membership.sum_validator_stakes(entry.holders.iter().copied());
+            entry.stored.is_delivered = is_supermajority(stake, membership.sum_stake());
+            has_changed |= entry.stored.is_delivered;
+        }
+        has_changed
+    }
+
+    /// Sends each peer as many proposals as it compares with its disk at once, oldest first.
+    fn resend_proposals(&mut self, context: &Context, outbox: &mut Outbox) {
+        let pending = Vec::from_iter(self.lost.values().filter(|entry| !entry.stored.is_delivered));
+        for (peer, validator, _) in context.peers.list_validators() {
+            for entry in pending.iter().filter(|entry| !entry.holders.contains(&validator)).take(MAX_PENDING_LOADS) {
+                outbox.send_message(peer, Message::LateProposal(entry.stored.proposal.clone()));
+            }
+        }
+        self.next_resend_ms =
+            (!pending.is_empty()).then(|| outbox.timers.start_timer(Timer::ProposalResend, RESEND_INTERVAL_MS));
+    }
+}
