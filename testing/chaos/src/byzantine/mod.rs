@@ -5,6 +5,8 @@ mod collusion;
 mod conflicting_requests;
 mod equivocation;
 mod flood;
+mod isolated_witness;
+mod power_loss;
 mod split_brain;
 mod sync_lie;
 mod withholding;
@@ -17,6 +19,8 @@ pub use collector::CERTIFICATE_FORGED_MESSAGE;
 pub use collusion::Collusion;
 pub use conflicting_requests::{CONFLICT_REFUSED_MESSAGE, CONFLICT_SIGNED_MESSAGE, PRECOMMIT_WITHHELD_MESSAGE};
 pub use equivocation::{Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
+pub use isolated_witness::SECOND_PROPOSAL_MESSAGE;
+pub use power_loss::{LOCK_MESSAGE, POWER_LOST_MESSAGE, PowerLoss, PowerLossTrigger};
 use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
 use qledger_types::{Genesis, Hash, ImplementationSet, SecretKey, ValidatorId};
@@ -42,6 +46,12 @@ pub enum Behavior {
         signal_path: PathBuf,
     },
     SplitBrain(SplitBrain),
+    /// Once the file at `signal_path` exists, receives a second block that is signed with the offender's key.
+    IsolatedWitness {
+        offender_config_path: PathBuf,
+        signal_path: PathBuf,
+    },
+    PowerLoss(PowerLoss),
     SyncLie(SyncLie),
     Withholding(Withholding),
 }
@@ -86,6 +96,11 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         Behavior::Withholding(withholding) => Arc::new(withholding),
         Behavior::CorruptCollector => Arc::new(collector::CorruptCollector),
         Behavior::SplitBrain(split_brain) => Arc::new(split_brain),
+        Behavior::IsolatedWitness { offender_config_path, signal_path } => {
+            let offender = Identity::load(&Config::load(&offender_config_path)?)?;
+            Arc::new(isolated_witness::IsolatedWitness::new(offender, signal_path))
+        }
+        Behavior::PowerLoss(plan) => Arc::new(power_loss::PowerLossNode::new(plan, Identity::load(&config)?.validator)),
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)

@@ -10,8 +10,10 @@ mod duplicate_node;
 mod equivocation;
 mod faulty_nodes;
 mod full_disk;
+mod isolated_witness;
 mod linearizable_reads;
 mod long_halt;
+mod lost_batches;
 mod lost_implementation;
 mod lying_sync;
 mod majority_collusion;
@@ -54,6 +56,7 @@ pub const SCENARIOS: &[Scenario] = &[
     shared_bug::SCENARIO,
     version_2_bugs::SCENARIO,
     split_equivocation::SCENARIO,
+    isolated_witness::SCENARIO,
     byzantine_collectors::SCENARIO,
     majority_double_sign::SCENARIO,
     long_halt::SCENARIO,
@@ -63,6 +66,7 @@ pub const SCENARIOS: &[Scenario] = &[
     linearizable_reads::SCENARIO,
     split_brain_reads::SCENARIO,
     crash_all::SCENARIO,
+    lost_batches::SCENARIO,
     stale_disk::SCENARIO,
     copied_disks::SCENARIO,
     duplicate_node::SCENARIO,

@@ -1,0 +1,125 @@
+//! Power fails everywhere when only a small validator has locked its own block, and that validator's copy is lost.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qledger_types::{Height, ValidatorId};
+
+use super::outage::{LogReader, Restart, kill_nodes};
+use super::{Scenario, build_cases};
+use crate::byzantine::{Behavior, LOCK_MESSAGE, POWER_LOST_MESSAGE, PowerLoss, PowerLossTrigger};
+use crate::harness::{Harness, NetworkPlan};
+
+pub const SCENARIO: Scenario = Scenario {
+    name: "lost-batches",
+    description: "power fails with one validator locked, and its batches are lost; the prevoters' copies finalize them",
+    list_cases: || build_cases(&[LOST_LOG, SECOND_POWER_LOSS, EVERY_COPY]),
+    plan_network: |_, _| {
+        let mut plan = NetworkPlan::new(&[
+            ("owner", "flat", 4),
+            ("other", "flat", 58),
+            ("other", "sharded", 20),
+            ("other", "paged", 11),
+            ("other", "tree", 7),
+        ]);
+        plan.parameters.block_interval_ms = 200;
+        Ok(plan)
+    },
+    run,
+};
+
+/// The locked validator loses its batch log.
+const LOST_LOG: &str = "lost-log";
+/// The others adopt the lock while their syncs stall, power fails again, and the locked validator stays down.
+const SECOND_POWER_LOSS: &str = "second-power-loss";
+/// Every disk loses its synced copy too, and the operators follow `docs/halt-runbook.md`.
+const EVERY_COPY: &str = "every-copy";
+const SYNC_DELAY_MS: u64 = 300;
+const HALT_DURATION: Duration = Duration::from_secs(5);
+
+fn run(harness: &mut Harness, case: &str) -> Result<()> {
+    let (layout, owner) = (harness.devnet.get_layout().clone(), harness.list_group("owner")[0]);
+    let all_nodes = Vec::from_iter(0..harness.devnet.count_nodes());
+    harness.start_network()?;
+    kill_nodes(harness, &all_nodes)?;
+    let trigger = PowerLossTrigger::OwnBlockLocked(owner as ValidatorId);
+    let plan = PowerLoss { sync_delay_ms: SYNC_DELAY_MS, trigger, loses_synced_batches: case == EVERY_COPY };
+    let logs = start_nodes(harness, &all_nodes, Some(plan))?;
+    logs.iter().try_for_each(|log| log.wait_for_text(harness, POWER_LOST_MESSAGE))?;
+    kill_nodes(harness, &all_nodes)?;
+    let (height, locked_hash) = read_last_lock(&logs[owner])?;
+    harness.log(format!("power failed; only node {owner} has locked block {locked_hash:.8} of height {height}"));
+
+    match case {
+        LOST_LOG => fs::remove_dir_all(layout.get_data_dir(owner).join("batches"))?,
+        SECOND_POWER_LOSS => lose_power_after_lock_adoption(harness, &all_nodes)?,
+        _ => abandon_locked_block(harness, &all_nodes, height)?,
+    }
+    let (absent, present): (Vec<_>, Vec<_>) =
+        all_nodes.iter().partition(|node_index| case == SECOND_POWER_LOSS && **node_index == owner);
+    start_nodes(harness, &present, None)?;
+    harness.wait_until("finality resumes", harness.scale_timeout(60), |harness| {
+        Ok((harness.get_height() > height).then_some(()))
+    })?;
+    let block = harness.runtime.block_on(harness.select_client()?.with_min_height(height).get_block(height))?;
+    harness.log(format!("height {height} finalized block {:.8}", block.hash));
+    // With only one small validator locked, either outcome is correct.
+    ensure!(
+        case == LOST_LOG || (block.hash.to_string() == locked_hash) == (case == SECOND_POWER_LOSS),
+        "case {case} finalized block {} after a lock on {locked_hash}",
+        block.hash
+    );
+    start_nodes(harness, &absent, None)?;
+    harness.wait_for_blocks(3)
+}
+
+fn start_nodes(harness: &mut Harness, node_indexes: &[usize], plan: Option<PowerLoss>) -> Result<Vec<LogReader>> {
+    let behavior = plan.map(Behavior::PowerLoss);
+    let start_node = |node_index: &usize| {
+        harness.set_behavior(*node_index, behavior.as_ref())?;
+        // The node stays honest: clients use and check it, and no evidence may name it.
+        harness.history.lock().nodes[*node_index].is_byzantine = false;
+        harness.history.lock().former_byzantine_nodes.clear();
+        Ok(Restart::start(harness, *node_index)?.log)
+    };
+    node_indexes.iter().map(start_node).collect()
+}
+
+fn read_last_lock(log: &LogReader) -> Result<(Height, String)> {
+    let line = log.list_lines(LOCK_MESSAGE)?.pop().context("the log names no lock")?;
+    let fields = line.split_once(LOCK_MESSAGE).and_then(|(_, fields)| fields.trim().split_once(' '));
+    let (height, block_hash) = fields.with_context(|| format!("{line:?} lacks a height and a hash"))?;
+    Ok((height.parse()?, block_hash.into()))
+}
+
+fn lose_power_after_lock_adoption(harness: &mut Harness, all_nodes: &[usize]) -> Result<()> {
+    let signal_path = harness.devnet.get_layout().get_directory().join("power-loss");
+    let trigger = PowerLossTrigger::FileExists(signal_path.clone());
+    let plan = PowerLoss { sync_delay_ms: u64::MAX, trigger, loses_synced_batches: false };
+    let logs = start_nodes(harness, all_nodes, Some(plan))?;
+    harness.wait_until("a third of the stake adopts the lock", harness.scale_timeout(60), |harness| {
+        let locked =
+            all_nodes.iter().copied().filter(|index| logs[*index].contains_text(LOCK_MESSAGE).unwrap_or(false));
+        Ok((3.0 * harness.compute_stake_percent(locked) > 100.0).then_some(()))
+    })?;
+    fs::write(signal_path, [])?;
+    logs.iter().try_for_each(|log| log.wait_for_text(harness, POWER_LOST_MESSAGE))?;
+    harness.log("the others adopted the lock, and power failed again");
+    kill_nodes(harness, all_nodes)
+}
+
+/// Checks that the nodes halt instead of deciding another block, and then deletes what the runbook lists.
+fn abandon_locked_block(harness: &mut Harness, all_nodes: &[usize], height: Height) -> Result<()> {
+    start_nodes(harness, all_nodes, None)?;
+    harness.wait_for_halt(None)?;
+    harness.wait_while_checking(HALT_DURATION, |harness| harness.check_halted_at(height - 1))?;
+    kill_nodes(harness, all_nodes)?;
+    harness.log("finality is halted; deleting every validator's consensus records");
+    for node_index in all_nodes {
+        let data_directory = harness.devnet.get_layout().get_data_dir(*node_index);
+        let paths = ["signing", "disputed-block", "proposals", "lost-proposals"].map(|name| data_directory.join(name));
+        paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?;
+    }
+    Ok(())
+}
