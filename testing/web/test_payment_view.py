@@ -237,6 +237,16 @@ def test_repeated_release_returns_the_first_receipt(network: Network, release: s
     assert network.run_for_json(f"hold {release} {target} --deadline 2001-01-01T00:00:00Z") == first
 
 
+@pytest.mark.parametrize(
+    ("name", "status"), [("open hold", 3), ("voided hold", 0), ("expired hold", 0), ("posted hold", 1)]
+)
+def test_cancel_of_a_hold_exits_by_what_was_paid(
+    network: Network, receipts: dict[str, Any], name: str, status: int
+) -> None:
+    command = f"cancel --from {receipts[name]['from']} --reference {receipts[name]['reference']}"
+    assert CASES[name][2] in network.run_command(command, status)
+
+
 def test_one_direction_changes_and_the_other_stays(network: Network) -> None:
     network.run_command("account join 40 --member 1")
     for command, expected in [

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
 use qledger_client::{CheckOptions, Client, Payment, PaymentLookup, TransactionOutcome};
-use qledger_types::{AccountId, Action, Height, Reference};
+use qledger_schema::PaymentState;
+use qledger_types::{AccountId, Action, Height, Reference, TransactionKind};
 
 use crate::connection::run_async;
 use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
@@ -80,7 +81,16 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
             _ => require_receipt(&outcome, "The payment may still settle. Run the same command again.")?,
         };
         report.write_receipt(&client, receipt).await?;
-        if outcome.is_settled() {
+        let mut is_settled = outcome.is_settled();
+        if receipt.kind == TransactionKind::Hold {
+            let state = mark_unknown(client.get_payment_view(receipt).await.map_err(Into::into))?.state;
+            if state == PaymentState::Held {
+                print_progress!("error: the hold is open, and may still be posted; end it with `qledger hold void`");
+                return Ok(UNKNOWN_OUTCOME_STATUS.into());
+            }
+            is_settled = state == PaymentState::Posted;
+        }
+        if is_settled {
             print_progress!("error: the payment has settled, so it cannot be cancelled");
         } else {
             print_progress!(
@@ -88,7 +98,7 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
                  this reference is still in flight."
             );
         }
-        Ok(convert_to_exit_code(!outcome.is_settled()))
+        Ok(convert_to_exit_code(!is_settled))
     })
 }
 
