@@ -167,11 +167,13 @@ async fn openapi_integers_have_a_standard_format_that_holds_their_range() {
         let format = text.split_once('"').unwrap().0;
         assert!(["int32", "int64", "double", "binary"].contains(&format), "{format}");
     }
-    let fields = &document["components"]["schemas"]["TransactionRequest"]["properties"];
-    for (name, format, maximum) in
-        [("deadline_ms", "int64", i64::MAX), ("to", "int64", u32::MAX.into()), ("lifetime", "int32", u16::MAX.into())]
-    {
-        assert_eq!((&fields[name]["format"], &fields[name]["maximum"]), (&format.into(), &maximum.into()), "{name}");
+    for (path, format, maximum) in [
+        ("TransactionRequest/properties/deadline_ms", "int64", i64::MAX),
+        ("u32", "int64", u32::MAX.into()),
+        ("TransactionRequest/properties/lifetime", "int32", u16::MAX.into()),
+    ] {
+        let schema = document.pointer(&format!("/components/schemas/{path}")).unwrap();
+        assert_eq!((&schema["format"], &schema["maximum"]), (&format.into(), &maximum.into()), "{path}");
     }
 }
 
