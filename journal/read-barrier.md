@@ -61,3 +61,14 @@ Readiness used to run a barrier, so that refusal would have removed every node f
   With `min_height` it is 99,000 to 124,000 with p99 7 to 12 ms. The load is closed-loop, so the 4 ms between barriers lowers its rate.
 
 A wrong guess: the far region was expected to get almost no queries from the start. The first two barriers ask it, because no round trip is measured yet.
+
+## One height per answer
+
+`/v1/status` read the tip and the supply separately, so a commit between the two paired height 2 with the supply of height 3. The replica's status,
+published every 50 ms, was a third source: the halt report could name the height that ended the halt, and evidence vanished between its finality and its commit.
+
+| Option | Outcome |
+|---|---|
+| Report the replica's height | Rejected: it may not be durable, or may be below a height that the node has already served |
+| Publish the status from the commit thread | Rejected: a node with a blocked disk could no longer explain itself |
+| Wait until the three heights agree | Chosen, for at most 250 ms. After that the status omits a supply or round of another height. The evidence list waits for the commit |

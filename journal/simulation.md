@@ -336,7 +336,22 @@ No seed forked. The sweeps omit the seeds with 320 validators (5,000 modulo 10,0
 |---|---|---|
 | 4b1c6bf | Six stale reads (10,497,314, 10,625,812, 10,696,923, 11,445,578, 11,538,003 and 12,216,728), and the three halts above | d686cf3 and b1b487a |
 | b1b487a | One stale read (20,381,902) | c93c08d removed the [exception for halts](read-barrier.md) from the rule and from the simulator's check |
-| c93c08d | One halt (30,662,337) | A limit in the fault model. The seed still fails |
+| c93c08d | One halt (30,662,337) | A limit in the fault model. See below |
 
 In the last, four of five validators, with 93% of the stake, executed a block, and at least three precommitted it. The fifth adopted their lock during its recovery (C20),
-without the batches. All four were then restored from a backup, and learned the lock back from it. The simulator's `MassRestore` should not require progress after that.
+without the batches. All four were then restored from a backup, and learned the lock back from it. No design can make progress after that.
+
+## What the sweeps did not run
+
+A review found that none of those seeds ran the shipped settings: 80% had early proposals, and all others a standing swap and an executor bug,
+because two choices shared the modulus 5. None ran rule version 2, and coverage did not require a state installation.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Correlated settings | Other moduli keep old seeds' scenarios, but any protocol change alters their schedules anyway | Draw them. 65% of the seeds run the defaults with relays and collectors, and a test requires a majority |
+| Progress after a mass restore | Exempting every such run would hide other halts | Exempt a halt only if the restore destroyed every copy of a batch of the highest locked block. With only that change on d329190, seed 30,662,337 passes and counts `LockedBlockDestroyed` |
+| Few state installations | A longer lag is not enough, because block sync often finishes first | Peers prune blocks in 6% of the seeds, which also stop one node for 12 s. The scripted test now requires an installation in all 40 schedules |
+
+Pruning found a defect at once, in 3 of 4,300 seeds (simulated). A node returned after most of its peers had rotated their keys. Both triggers of a
+state sync needed a third of the stake under the old keys, and block sync could not reach the rotations, so the node stayed behind for ever. Counting
+every peer's claim at once would let one liar start a sync at each height. Any peer now starts one, but only if the node still lacks the block 5 s later (C25).

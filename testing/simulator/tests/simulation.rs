@@ -39,8 +39,11 @@ fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
 /// The run fails unless every client's transfer is finalized, and only those at the flooding node are ever resent.
 #[test]
 fn flooding_validator_is_limited_to_its_quotas_while_transfers_settle() {
-    let mut scenario = Scenario::build_fault_free(0, DEFAULT_STAKES.into());
-    scenario.rules = None;
+    (0..5).for_each(assert_flood_is_limited);
+}
+
+fn assert_flood_is_limited(seed: u64) {
+    let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
     scenario.use_small_quotas();
     (scenario.byzantine, scenario.behaviors) = ([3].into(), vec![Behavior::FloodLanes]);
     (scenario.heal_ms, scenario.mean_fault_gap_ms) = (120_000, 250);
@@ -48,9 +51,12 @@ fn flooding_validator_is_limited_to_its_quotas_while_transfers_settle() {
     assert_eq!(outcome.violation, None);
     let get_count = |counter| outcome.coverage.get_count(counter);
     // The lane rate and the forward rate are each 30 per block. The own bucket holds 400, the receivers' 60 s.
-    let quota_count = 2 * 30 * get_count(Counter::FinalizedBlocks) + 400 + 60 * 30;
+    let rate_count = 30 * get_count(Counter::FinalizedBlocks);
+    let lane_quota_count = rate_count + 400;
+    let quota_count = lane_quota_count + rate_count + 60 * 30;
     let flood_count = get_count(Counter::FinalizedFloodTransactions);
-    assert!((quota_count / 2..quota_count).contains(&flood_count), "{flood_count} of {quota_count}");
+    // The flood must exceed what its lane alone allows. Receivers may refuse any forward, so no more is certain.
+    assert!((lane_quota_count + 1..quota_count).contains(&flood_count), "{flood_count} of {quota_count}");
     assert!(get_count(Counter::FinalizedTransactions) > 800, "{:?}", outcome.coverage);
 }
 
