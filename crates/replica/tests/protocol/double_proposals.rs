@@ -152,3 +152,19 @@ fn relayed_proposal_is_acknowledged_only_after_its_comparison() {
     receiver.deliver_event(Event::ProposalLoaded { stored: None, received: proposal });
     assert_eq!(count_acks(&mut receiver), 1);
 }
+
+#[test]
+fn long_halt_evicts_delivered_proposals_first() {
+    let (mut witness, undelivered) = receive_proposal();
+    for round in 3..1100 {
+        witness.enter_round(round);
+        // In its own rounds, the witness has just proposed this block itself.
+        let proposal = witness.deliver_proposal(&build_empty_block(&witness.tip, round, witness.now.unix_ms));
+        witness.deliver_message(0, Message::ProposalAck(proposal.content));
+        witness.advance_time(100);
+        witness.take_votes();
+    }
+    witness.enter_round(1102);
+    let stored = take_stored_proposals(&mut witness);
+    assert_eq!((stored.len(), &stored[0].proposal), (1024, &undelivered));
+}
