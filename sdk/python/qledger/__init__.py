@@ -37,8 +37,12 @@ from .records import Account, Receipt, StatementEntry
 from .schema import Genesis, read_genesis
 from .stream import BlockEnd, Cursor
 from .transactions import Transaction, sign_transaction
+from .views import DuplicateView, LegView, PaymentView
 
 __all__ = [
+    "DuplicateView",
+    "LegView",
+    "PaymentView",
     "Cancel",
     "Defund",
     "Freeze",

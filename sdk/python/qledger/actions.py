@@ -51,11 +51,14 @@ class JoinMember:
 
 @dataclass(frozen=True, slots=True)
 class Freeze:
-    """Sent from the member's account. It sets both flags, so two false ones unfreeze. It also admits `account`."""
+    """Sent from the member's account. False unfreezes a direction, and None keeps it as it is.
+
+    It also admits `account`.
+    """
 
     account: int
-    debits: bool = True
-    credits: bool = True
+    debits: bool | None = True
+    credits: bool | None = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,8 +109,8 @@ class Void:
     hold_reference: Reference
 
 
-MemberAction = OpenMemberAccount | JoinMember | Freeze | ReplaceKey | Fund | Defund
-Action = Transfer | OpenAccount | RotateKey | Cancel | Hold | Post | Void | MemberAction
+MemberAction = OpenMemberAccount | JoinMember | ReplaceKey | Fund | Defund
+Action = Transfer | OpenAccount | RotateKey | Cancel | Hold | Post | Void | Freeze | MemberAction
 
 
 class EncodedAction(NamedTuple):
@@ -116,11 +119,15 @@ class EncodedAction(NamedTuple):
     kind: int
     value: int
     target: bytes
+    # The flags of a freeze that are copied from the account, and so may differ in a retry (W10).
+    kept_flags: int = 0
 
     def is_retry_of(self, first: "EncodedAction") -> bool:
         """A leg's group hash depends on the height of signing, so it is not compared."""
         length = 8 if self.kind == LEG_KIND else 32
-        return self[:2] == first[:2] and self.target[:length].rstrip(b"\0") == first.target[:length].rstrip(b"\0")
+        if self.kind != first.kind or (self.value ^ first.value) & ~self.kept_flags:
+            return False
+        return self.target[:length].rstrip(b"\0") == first.target[:length].rstrip(b"\0")
 
 
 def encode_account(name: str, account: int) -> bytes:
@@ -150,6 +157,9 @@ def encode_action(action: Action) -> EncodedAction:
             kind, target = 12, parse_reference(hold_reference)
         case Void(hold_reference):
             kind, value, target = 13, 0, parse_reference(hold_reference)
+        case Freeze(account, debits, credits):
+            flags, kept_flags = bool(debits) | bool(credits) << 1, (debits is None) | (credits is None) << 1
+            return EncodedAction(7, flags, encode_account("account", account), kept_flags)
         case _:
             kind, value, target = encode_member_action(action)
     return EncodedAction(kind, check_integer("amount", value, 64), target)
@@ -161,8 +171,6 @@ def encode_member_action(action: MemberAction) -> tuple[int, int, bytes]:
             return 5, check_member(member), check_new_key(public_key)
         case JoinMember(member):
             return 6, check_member(member), b""
-        case Freeze(account):
-            return 7, bool(action.debits) | bool(action.credits) << 1, encode_account("account", account)
         case ReplaceKey(account, public_key):
             return 8, check_integer("account", account, 32), check_new_key(public_key)
         case Fund(account, amount):

@@ -1,11 +1,15 @@
 """Checks of callers' arguments."""
 
 import re
+import time
+from contextlib import suppress
+from datetime import datetime
 from uuid import UUID
 
 from .keys import is_usable_key
 
 Reference = bytes | UUID | str
+Timestamp = datetime | str
 REFERENCE_PATTERN = re.compile(r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
 
 
@@ -18,6 +22,22 @@ def parse_reference(reference: Reference) -> bytes:
     if not REFERENCE_PATTERN.fullmatch(reference):
         raise ValueError(f"reference is {reference!r:.80}, expected 32 hexadecimal digits or a UUID")
     return UUID(reference).bytes
+
+
+def parse_creation_time(created_at: Timestamp) -> int:
+    """Accept a datetime with a time zone, or its RFC 3339 text. Return Unix milliseconds."""
+    value = created_at
+    if isinstance(value, str):
+        with suppress(ValueError):
+            value = datetime.fromisoformat(value.upper())
+    if not isinstance(value, datetime) or value.utcoffset() is None:
+        raise ValueError(
+            f"created_at is {created_at!r:.80}, expected a datetime with a time zone, or RFC 3339 text such as "
+            "'2027-01-31T16:00:00Z'"
+        )
+    if (time_ms := int(1000 * value.timestamp())) > 1000 * time.time() + 1:
+        raise ValueError(f"created_at is {value.isoformat()}, which is ahead of this machine's clock")
+    return time_ms
 
 
 def check_integer(name: str, value: int, bit_count: int) -> int:

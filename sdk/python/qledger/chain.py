@@ -67,6 +67,10 @@ class VerifiedChain:
         # Entry `e` ends epoch `e`.
         self._transitions: list[Transition] = []
         self._first_trusted_epoch = 0
+        # No block up to this height consumed a reference. It is final once rule version 2 has begun.
+        self.last_version_1_height = 0
+        # The payment window covers no lower height, even if the longest lifetime has grown since (V11).
+        self.min_unused_through = 0
         self._headers: dict[int, VerifiedHeader] = {}
         # The verified certificates of the highest headers, as evidence in a conflict.
         self._certificates: dict[int, CertifiedHeader] = {}
@@ -80,16 +84,14 @@ class VerifiedChain:
         return len(rules.members) if rules else 0
 
     def get_max_lifetime(self) -> int | None:
-        """Return the longest lifetime of a unique body, or None under rule version 1."""
-        membership = self._get_membership(self.get_latest_epoch())
-        if membership.rules is None:
-            return None
-        return min(0xFFFF, max(1, -(-membership.rules.max_lifetime_ms // membership.parameters.block_interval_ms)))
+        return self._get_membership(self.get_latest_epoch()).compute_max_lifetime()
 
-    def find_last_version_1_height(self) -> int:
-        """No block up to this height consumed a reference."""
-        epochs = (epoch for epoch in range(self.get_latest_epoch() + 1) if self._get_membership(epoch).rules)
-        return next((self._get_first_height(epoch) - 1 for epoch in epochs), self.head.height)
+    def get_max_lifetime_ms(self) -> int:
+        """Return 0 under rule version 1."""
+        return (self.get_max_lifetime() or 0) * self.get_block_interval_ms()
+
+    def get_block_interval_ms(self) -> int:
+        return self._get_membership(self.get_latest_epoch()).parameters.block_interval_ms
 
     def get_transition(self, ended_epoch: int) -> Transition:
         return self._transitions[ended_epoch]
@@ -161,6 +163,10 @@ class VerifiedChain:
             self.insert_certified(certified)
             self._retain_heights(range(height + 1))
             self.head = self._headers[height]
+            if (max_lifetime := self.get_max_lifetime()) is None:
+                self.last_version_1_height = self.min_unused_through = height
+            else:
+                self.min_unused_through = max(self.min_unused_through, height - max_lifetime)
             self._transitions.append(transition)
             for former_epoch in reversed(range(self._first_trusted_epoch, epoch + 1)):
                 if is_retired(self._get_membership(former_epoch), membership):

@@ -1,7 +1,7 @@
 """Verified reads at a past height: balances, holds, the supply and a member's entries."""
 
 import struct
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -9,22 +9,19 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from .accounts import AccountReader
 from .arguments import check_integer
 from .commitments import compute_hash, compute_state_root
 from .errors import ApiError, VerificationError
 from .hedging import DOWNLOAD, READ, RequestKind
 from .reader import Reader
 from .records import Account, Receipt, StatementEntry
-from .schema import U63, U64, Hex32, encode_integer
+from .schema import U63, U64, HeightView, Hex32, encode_integer
 from .session import Session
 from .state_pages import AUXILIARY_TAG, PAGE_SEGMENTS, SEGMENT_RECORDS, Segment, Table, decode_page
 from .transport import Node
 
 HOLD = struct.Struct("<II16sQ16x")
-
-
-class HeightView(Struct):
-    height: U63
 
 
 class BalanceView(Struct):
@@ -100,8 +97,7 @@ class CutoffReader:
 
     _session: Session
     _reader: Reader
-    _get_account: Callable[[int], Account]
-    _fetch_entries: Callable[[Account, int, int, Node], list[StatementEntry]]
+    _accounts: AccountReader
 
     def find_height(self, time_ms: int) -> int:
         """Return the last block whose time is at most `time_ms`. Wait for a later block, which proves that."""
@@ -119,7 +115,7 @@ class CutoffReader:
     def get_balance(self, account: int, height: int) -> Balance:
         """Return the account's state after the block at `height`. Both values are 0 before its opening."""
         self._wait_for_height(height)
-        current = self._get_account(account)
+        current = self._accounts.get_account(account)
         try:
             return self._session.run_call(DOWNLOAD, partial(self._fetch_balance, current, height))
         except ApiError as error:
@@ -137,7 +133,7 @@ class CutoffReader:
         claim = node.fetch_json(f"accounts/{current.id}/balance", {"height": height}, BalanceView)
         entry_count = min(claim.entry_count, current.entry_count)
         for number in range(max(1, entry_count), min(current.entry_count, entry_count + 1) + 1):
-            receipt = self._fetch_entries(current, number - 1, 1, node)[0].receipt
+            receipt = self._accounts.fetch_entries(current, number - 1, 1, node)[0].receipt
             if (receipt.height <= height) != (number == entry_count):
                 raise VerificationError(f"entry {entry_count} is not the last one at height {height}")
             if number > entry_count:

@@ -56,4 +56,9 @@ def lock_file(path: Path) -> Iterator[None]:
             msvcrt.locking(file.fileno(), msvcrt.LK_LOCK, 1)
         else:
             fcntl.flock(file, fcntl.LOCK_EX)
-        yield
+        try:
+            yield
+        finally:
+            # Closing does not suffice: a child that was forked meanwhile shares the descriptor and its lock.
+            if sys.platform != "win32":
+                fcntl.flock(file, fcntl.LOCK_UN)

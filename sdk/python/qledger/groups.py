@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from .actions import LEG_KIND, EncodedAction, Transfer
-from .arguments import Reference, parse_reference
+from .arguments import Reference, Timestamp, parse_reference
 from .commitments import compute_hash
 from .keys import SecretKey
 from .payments import Payment
@@ -41,6 +41,7 @@ class Group:
     reference: Reference
     legs: Sequence[Leg]
     deadline_ms: int = field(default=0, kw_only=True)
+    created_at: Timestamp | None = field(default=None, kw_only=True)
     unused_through: int | None = field(default=None, kw_only=True)
 
     def list_orders(self) -> list[Order]:
@@ -52,31 +53,51 @@ class Group:
             reference, action = derived if counts[sender] else first_reference, Transfer(recipient, amount)
             counts[sender] += 1
             order = Payment(
-                sender, reference, action, deadline_ms=self.deadline_ms, unused_through=self.unused_through
+                sender,
+                reference,
+                action,
+                deadline_ms=self.deadline_ms,
+                created_at=self.created_at,
+                unused_through=self.unused_through,
             ).encode_order()
             target = order.action.target + struct.pack("<HH", index, len(self.legs))
             orders.append(order._replace(action=EncodedAction(LEG_KIND, amount, target)))
         return orders
 
-    def sign_legs(self, chain_id: bytes, key: SecretKey, prepared: Sequence[Transaction]) -> list[Transaction]:
-        """Offline, check that `prepared` is exactly this group, and add the signatures of `key`.
-
-        `unused_through` must be the signer's own knowledge: a later height from the preparer could pay twice.
-        """
-        orders, bodies = self.list_orders(), [leg.data[: BODY.size] for leg in prepared]
+    def check_legs(self, chain_id: bytes, prepared: Sequence[Transaction]) -> list[Order]:
+        """Check that `prepared` is exactly this group, and return the order of each prepared leg."""
+        orders = self.list_orders()
         if len(prepared) != len(orders):
             raise ValueError(f"prepared has {len(prepared)} legs, expected {len(orders)}")
-        group_hash = compute_group_hash(bodies)
-        for index, (order, leg) in enumerate(zip(orders, prepared, strict=True)):
-            actual, action = leg.decode_order(), order.action._replace(target=order.action.target + group_hash)
-            if actual is None or (leg.chain_id, *actual[:3]) != (chain_id, order.id, action, order.deadline_ms):
+        group_hash = compute_group_hash([leg.data for leg in prepared])
+        actual_orders = [leg.decode_order() for leg in prepared]
+        for index, (order, actual) in enumerate(zip(orders, actual_orders, strict=True)):
+            action = order.action._replace(target=order.action.target + group_hash)
+            leg, expected = prepared[index], (order.id, action, order.deadline_ms)
+            if leg.chain_id != chain_id or not leg.is_unique() or actual[:3] != expected:
                 raise ValueError(f"prepared[{index}] is not {self.legs[index]} of this group and chain")
-            if self.unused_through is None or (actual.unused_through or 0) > self.unused_through:
+        return actual_orders
+
+    def sign_legs(self, chain_id: bytes, key: SecretKey, prepared: Sequence[Transaction]) -> list[Transaction]:
+        """Like `Client.sign_group`, offline.
+
+        `unused_through` must be the signer's own knowledge, for every sender that `key` owns: a later height from the
+        preparer could pay twice.
+        """
+        orders = self.check_legs(chain_id, prepared)
+        signed = list(prepared)
+        for index in list_leg_indexes(key, prepared):
+            if self.unused_through is None or (orders[index].unused_through or 0) > self.unused_through:
                 raise ValueError(
-                    f"prepared[{index}] has unused_through {actual.unused_through}, "
-                    f"expected at most the group's unused_through, which is {self.unused_through}"
+                    f"prepared[{index}] has unused_through {orders[index].unused_through}, expected at most the "
+                    f"group's unused_through, which is {self.unused_through}; Client.sign_group looks it up"
                 )
-        if all(leg.public_key != key.public_key for leg in prepared):
-            raise ValueError(f"no leg has public key {key.public_key.hex()}")
-        pairs = zip(prepared, bodies, strict=True)
-        return [sign_bulk(chain_id, key, [body])[0] if leg.public_key == key.public_key else leg for leg, body in pairs]
+            [signed[index]] = sign_bulk(chain_id, key, [prepared[index].data[: BODY.size]])
+        return signed
+
+
+def list_leg_indexes(key: SecretKey, prepared: Sequence[Transaction]) -> list[int]:
+    """Return the indexes of the legs that `key` signs."""
+    if not (indexes := [index for index, leg in enumerate(prepared) if leg.public_key == key.public_key]):
+        raise ValueError(f"no leg has public key {key.public_key.hex()}")
+    return indexes

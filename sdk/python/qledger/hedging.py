@@ -47,6 +47,19 @@ def is_permanent_error(error: QledgerError) -> bool:
     return isinstance(error, WrongChainError)
 
 
+def compute_retry_delay(error: QledgerError) -> float:
+    """Return the seconds before the same node is asked again."""
+    delay_s = math.inf if is_permanent_error(error) else error.retry_after_s if isinstance(error, ApiError) else 0
+    return min(max(delay_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+
+
+def require_recoverable(error: Exception) -> QledgerError:
+    """Raise `error` unless another node may still succeed."""
+    if not isinstance(error, QledgerError) or isinstance(error, ConflictError | StateError):
+        raise error
+    return error
+
+
 class Call(Generic[T]):
     """Runs `attempt` at `fanout` nodes at once, each in its own thread."""
 
@@ -126,18 +139,14 @@ class Call(Generic[T]):
             (self._answers[url],) = result
             self._errors.pop(url, None)
             return
-        if not isinstance(result, QledgerError) or isinstance(result, ConflictError | StateError):
-            raise result
+        result = require_recoverable(result)
         # A request that the call's own deadline interrupted says less than the node's earlier error.
         if time.monotonic() >= self._deadline:
             self._errors.setdefault(url, result)
             return
         self._errors[url] = result
         self._nodes.record_error(url, result)
-        delay_s = (
-            math.inf if is_permanent_error(result) else result.retry_after_s if isinstance(result, ApiError) else 0
-        )
-        self._retry_times[url] = start_time + min(max(delay_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+        self._retry_times[url] = start_time + compute_retry_delay(result)
         if len(self._retry_times) == len(self._nodes.urls) and all(map(is_permanent_error, self._errors.values())):
             raise result
 

@@ -11,11 +11,12 @@ from pathlib import Path
 import httpx
 import msgspec
 
+from .chain import VerifiedChain
 from .errors import ApiError, QledgerError, VerificationError
 from .files import replace_file
-from .schema import Genesis, NodeStatus, decode_json
+from .schema import NodeStatus, decode_json
 from .state import STATE_VERSION, Versioned
-from .transport import Node
+from .transport import LIST_HEADER, Node
 from .workers import WorkerPool
 
 STALL_TIMEOUT_S = 0.75
@@ -28,6 +29,9 @@ HEDGE_RATIO = 0.1
 BURST_DURATION_S = 8.0
 READ_HEDGES_PER_SECOND = 64
 TRANSACTION_HEDGES_PER_SECOND = 4096
+# Reverse proxies accept this request size by default. HTTP status 413 lowers it for one node, down to MIN_BODY_SIZE.
+MAX_BODY_SIZE = 1 << 20
+MIN_BODY_SIZE = 1 << 10
 # These describe the request or the load, which other nodes share.
 SHARED_ERROR_CODES = ("height_not_reached", "backlog_full", "overloaded", "expired")
 
@@ -67,24 +71,28 @@ class Health:
     backlog_until: float = -math.inf
     next_probe_time: float = -math.inf
     failed_probe_time: float = -math.inf
+    max_body_size: int = MAX_BODY_SIZE
 
 
 class NodeSet:
     def __init__(
-        self, genesis: Genesis, urls: Sequence[str], http: httpx.Client, request_timeout_s: float, directory: Path
+        self, chain: VerifiedChain, urls: Sequence[str], http: httpx.Client, request_timeout_s: float, directory: Path
     ) -> None:
         self.urls, self.http, self.request_timeout_s = list(urls), http, request_timeout_s
-        self.block_interval_s = genesis.parameters.block_interval_ms / 1000
         self.preferred_url = self.urls[0]
         self.workers = WorkerPool()
         # Lag is measured against a proved height, so that no node can make the others appear to lag.
         self.verified_height = 0
         self.read_budget = HedgeBudget(READ_HEDGES_PER_SECOND)
         self.transaction_budget = HedgeBudget(TRANSACTION_HEDGES_PER_SECOND)
-        self._chain_id, self._path = genesis.compute_chain_id(), directory / "nodes.json"
+        self._chain, self._path = chain, directory / "nodes.json"
         expiries_ms = self._read_expiries()
         self.health = {url: Health(expiries_ms.get(url, 0) / 1000) for url in self.urls}
         self._probe_lock = threading.Lock()
+
+    @property
+    def block_interval_s(self) -> float:
+        return self._chain.get_block_interval_ms() / 1000
 
     def _read_expiries(self) -> dict[str, int]:
         """The file only orders nodes, so errors and lost updates are ignored."""
@@ -118,6 +126,14 @@ class NodeSet:
         if not isinstance(error, ApiError) or (error.http_status >= 500 and error.code not in SHARED_ERROR_CODES):
             self.set_available(url, False)
 
+    def lower_body_limit(self, url: str, error: ApiError, body_size: int) -> bool:
+        """Halve the size of the node's requests after HTTP status 413. Return whether a smaller one may succeed."""
+        if error.http_status != 413 or body_size <= MIN_BODY_SIZE:
+            return False
+        health = self.health[url]
+        health.max_body_size = min(health.max_body_size, max(body_size // 2 + LIST_HEADER.size, MIN_BODY_SIZE))
+        return True
+
     def record_heights(self, heights: Mapping[str, int]) -> None:
         """Take the proved height of each node's answer to one request."""
         highest = max(heights.values())
@@ -146,7 +162,7 @@ class NodeSet:
         with suppress(QledgerError, RuntimeError):
             node = Node(self.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
             status = node.fetch_json("status", {}, NodeStatus)
-            is_serving = bytes.fromhex(status.chain_id) == self._chain_id and status.state != "syncing"
+            is_serving = bytes.fromhex(status.chain_id) == self._chain.chain_id and status.state != "syncing"
             is_available = is_serving and not self._is_lagging(status.height, verified_height)
             if is_available and status.backlog_count > BACKLOG_THRESHOLD:
                 health.backlog_until = time.monotonic() + BACKLOG_REPORT_DURATION_S

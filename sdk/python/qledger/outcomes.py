@@ -7,7 +7,7 @@ from .records import Receipt
 
 @dataclass(frozen=True, slots=True)
 class Settled:
-    """Executed and proved."""
+    """Executed and proved. A hold or a void settles too: `Client.get_payment_view` shows what was paid."""
 
     receipt: Receipt
 
@@ -35,7 +35,7 @@ class Mismatch:
 
 @dataclass(frozen=True, slots=True)
 class Expired:
-    """Never executed, and can no longer execute. Signing a replacement is safe."""
+    """These bytes can no longer execute, and the sender's statement proves that their reference has not settled."""
 
 
 @dataclass(frozen=True, slots=True)

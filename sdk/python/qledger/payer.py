@@ -1,20 +1,23 @@
-"""Takes payments and groups to their one result: looks them up, signs them in bulks and submits them."""
+"""Takes payments and groups to their one result: checks their references, signs them in bulks and submits them."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 
-from .actions import Cancel, encode_action
+from .actions import Cancel, EncodedAction, encode_action
 from .errors import QledgerError
 from .groups import Group, build_group_bodies
 from .keys import SecretKey
+from .lookup import Results
 from .outcomes import Cancelled, Mismatch, Outcome, OutcomeUnknown, Rejected, Settled
-from .payments import PaymentIndex
-from .submission import Submitter
-from .transactions import Order, PaymentId, Transaction, sign_bulk
+from .references import ReferenceChecker
+from .resolver import OutcomeResolver, build_unknown
+from .submission import Submitter, Tracker, Unit
+from .transactions import Order, PaymentId, sign_bulk
 
 # A node refuses a bulk whole, so it must fit an account's budget for rejections.
 BULK_SIZE = 512
+CANCEL = encode_action(Cancel())
 
 Keys = SecretKey | Mapping[int, SecretKey]
 
@@ -28,64 +31,93 @@ def select_keys(keys: Keys, orders: Sequence[Order]) -> dict[int, SecretKey]:
     return {sender: keys[sender] for sender in senders}
 
 
+def has_stale_heights(tracker: Tracker) -> bool:
+    """Whether the transaction failed only because the head or the longest lifetime has changed since its signing."""
+    is_too_far = tracker.refusal is not None and tracker.refusal.code == "expiry_too_far"
+    return tracker.receipt is None and (tracker.is_expired or is_too_far)
+
+
 @dataclass(frozen=True)
 class Payer:
     chain_id: bytes
-    index: PaymentIndex
+    references: ReferenceChecker
     submitter: Submitter
+    resolver: OutcomeResolver
 
     def decide_chunk(self, keys: Mapping[int, SecretKey], is_cancel: bool, orders: Sequence[Order]) -> list[Outcome]:
-        cancel = encode_action(Cancel())
         requests: dict[PaymentId, Order] = {}
         for order in orders:
-            requests.setdefault(order.id, order._replace(action=cancel, deadline_ms=0) if is_cancel else order)
+            requests.setdefault(order.id, order._replace(action=CANCEL, deadline_ms=0) if is_cancel else order)
+        results, unknown, signed_actions = Results(), dict[PaymentId, Outcome](), dict[bytes, EncodedAction]()
         try:
-            refreshed, results = self.index.refresh_orders(list(requests.values()))
-            unused = [request for request in refreshed if request.id not in results]
-            unused.sort(key=lambda request: keys[request.id[0]].public_key)
-            bodies = [request.encode_body(keys[request.id[0]].public_key) for request in unused]
-            submitted = self.submitter.submit_chunk(self._sign_bodies(keys, bodies), scans_lifetimes=False)
-            unknown, signed_actions = dict[PaymentId, Outcome](), {}
-            for request, outcome in zip(unused, submitted, strict=True):
+            trackers = self._send_orders(keys, list(requests.values()), results, unknown, reads_head=False)
+            if stale := [requests[item.transaction.payment_id] for item in trackers if has_stale_heights(item)]:
+                stale_ids = {order.id for order in stale}
+                trackers = [tracker for tracker in trackers if tracker.transaction.payment_id not in stale_ids]
+                trackers += self._send_orders(keys, stale, results, unknown, reads_head=True)
+            for tracker, outcome in zip(trackers, self.resolver.resolve_trackers(trackers), strict=True):
+                request = requests[tracker.transaction.payment_id]
                 if (
                     isinstance(outcome, Settled | Rejected | Cancelled | Mismatch)
                     and outcome.receipt.is_payment_result()
                 ):
                     results[request.id] = outcome.receipt
-                    if isinstance(outcome, Settled | Rejected) and request.action != cancel:
+                    if isinstance(outcome, Settled | Rejected) and request.action != CANCEL:
                         signed_actions[outcome.receipt.id] = request.action
                 elif isinstance(outcome, OutcomeUnknown):
                     unknown[request.id] = outcome
                 else:
-                    unknown[request.id] = OutcomeUnknown(f"outcome unknown: the reference is unused after {outcome}")
-            outcomes = self.index.compare_results(orders, results, signed_actions)
+                    unknown[request.id] = build_unknown(f"the reference is unused after {outcome}")
+            outcomes = self.resolver.comparator.compare_results(orders, results, signed_actions)
         except QledgerError as error:
-            return [OutcomeUnknown(f"outcome unknown: {error}")] * len(orders)
+            return [build_unknown(error)] * len(orders)
         return [outcome or unknown[order.id] for order, outcome in zip(orders, outcomes, strict=True)]
+
+    def _send_orders(
+        self,
+        keys: Mapping[int, SecretKey],
+        orders: Sequence[Order],
+        results: Results,
+        unknown: dict[PaymentId, Outcome],
+        *,
+        reads_head: bool,
+    ) -> list[Tracker]:
+        """Sign and submit the unused orders. Add each other one to `results` or `unknown`."""
+        unused, report = self.references.check_orders(orders, reads_head=reads_head)
+        results |= report.results
+        unknown |= {payment_id: build_unknown(error) for payment_id, error in report.errors.items()}
+        bodies_by_key: dict[bytes, tuple[SecretKey, list[bytes]]] = {}
+        for order in unused:
+            key = keys[order.id[0]]
+            bodies_by_key.setdefault(key.public_key, (key, []))[1].append(order.encode_body(key.public_key))
+        units = [
+            Unit.from_transactions(sign_bulk(self.chain_id, key, bodies[start : start + BULK_SIZE]), key)
+            for key, bodies in bodies_by_key.values()
+            for start in range(0, len(bodies), BULK_SIZE)
+        ]
+        self.submitter.submit_units(units)
+        return [tracker for unit in units for tracker in unit.trackers]
 
     def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
         orders = group.list_orders()
         keys = select_keys(keys, orders)
         try:
-            orders, results = self.index.refresh_orders(orders)
-            outcomes = self.index.compare_results(orders, results, {})
+            unused, report = self.references.check_orders(orders)
+            report.require_complete()
+            outcomes = self.resolver.comparator.compare_results(orders, report.results, {})
         except QledgerError as error:
-            return [OutcomeUnknown(f"outcome unknown: {error}")] * len(orders)
-        if results:
+            return [build_unknown(error)] * len(orders)
+        if report.results:
             # A leg without a receipt has the outcome of the leg that prevents it.
             cause = min(filter(None, outcomes), key=lambda outcome: isinstance(outcome, Settled))
             return [
                 outcome or (Mismatch(cause.receipt) if isinstance(cause, Settled) else cause) for outcome in outcomes
             ]
-        bodies = build_group_bodies(orders, {sender: key.public_key for sender, key in keys.items()})
-        return self.submitter.submit_chunk(self._sign_bodies(keys, bodies), scans_lifetimes=False)
-
-    def _sign_bodies(self, keys: Mapping[int, SecretKey], bodies: Sequence[bytes]) -> list[Transaction]:
-        """Sign each run of bodies with one key in bulks."""
-        transactions = []
-        for _, iterator in groupby(bodies, lambda body: body[48:80]):
-            run = list(iterator)
-            key = keys[int.from_bytes(run[0][4:8], "little")]
-            for start in range(0, len(run), BULK_SIZE):
-                transactions += sign_bulk(self.chain_id, key, run[start : start + BULK_SIZE])
-        return transactions
+        bodies = build_group_bodies(unused, {sender: key.public_key for sender, key in keys.items()})
+        signing_keys = {key.public_key: key for key in keys.values()}
+        legs = []
+        for public_key, bulk in groupby(bodies, lambda body: body[48:80]):
+            legs += sign_bulk(self.chain_id, signing_keys[public_key], list(bulk))
+        unit = Unit.from_transactions(legs)
+        self.submitter.submit_units([unit])
+        return self.resolver.resolve_trackers(unit.trackers)

@@ -91,7 +91,7 @@ class Reader:
         if state_root != self._headers.fetch_header(node, view.height).state_root:
             raise VerificationError(f"account {proved_id} does not match the state_root of height {view.height}")
         if proved_id == account:
-            return Account.decode_record(account, view.height, record)
+            return Account.decode_record(account, view.height, record, int(view.held) if view.held else None)
         if account < view.proof.accounts.record_count:
             raise VerificationError(f"the node denies account {account}, which exists at height {view.height}")
         return AccountAbsence(view.height, view.proof.accounts.record_count)

@@ -28,6 +28,16 @@ Kind = Literal[
     "release",
 ]
 KINDS: dict[int, Kind] = dict(enumerate(get_args(Kind), 1))
+POST_CAUSE, VOID_CAUSE, EXPIRY_CAUSE = 1, 2, 3
+# By kind and `detail` (W4 of spec/payment-view.md).
+OPERATIONS = {
+    ("freeze", 0): "unfreeze",
+    ("freeze", 1): "freeze_debits_only",
+    ("freeze", 2): "freeze_credits_only",
+    ("release", POST_CAUSE): "release_on_post",
+    ("release", VOID_CAUSE): "release_on_void",
+    ("release", EXPIRY_CAUSE): "release_on_expiry",
+}
 REJECTION_REASONS = (
     None,
     "unknown_sender",
@@ -68,13 +78,15 @@ class Account:
     member: int | None = None
     are_debits_frozen: bool = False
     are_credits_frozen: bool = False
+    # The sum of the open holds, which `balance` excludes, if the node reports it. No proof covers this field (W11).
+    held: int | None = None
 
     @classmethod
-    def decode_record(cls, account: int, height: int, record: bytes) -> Self:
+    def decode_record(cls, account: int, height: int, record: bytes, held: int | None = None) -> Self:
         public_key, balance, packed = ACCOUNT.unpack(record)
         attributes, entry_count = divmod(packed, 1 << 48)
         frozen = bool(attributes >> 12 & 1), bool(attributes >> 13 & 1)
-        return cls(account, height, public_key, balance, entry_count, attributes & 0xFFF or None, *frozen)
+        return cls(account, height, public_key, balance, entry_count, attributes & 0xFFF or None, *frozen, held)
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,11 +119,23 @@ class Receipt:
         values += record[50] == 1, record[52] | record[53] << 8
         return cls(height, index, time_ms, transaction_id, reference, KINDS[kind], reason, sender, recipient, *values)
 
+    @property
+    def operation(self) -> str:
+        """The kind, or a more exact name such as `unfreeze` or `release_on_expiry`."""
+        return OPERATIONS.get((self.kind, self.detail), self.kind)
+
     def is_payment_result(self) -> bool:
         """Whether this receipt is the one result of its sender and reference (K18)."""
         if not self.is_unique:
             return self.reason is None and self.kind != "release" and any(self.reference)
         return self.reason not in ("unknown_sender", "wrong_key", "duplicate")
+
+    def is_result_of(self, payment_id: tuple[int, bytes]) -> bool:
+        return (self.sender, self.reference) == payment_id and self.is_payment_result()
+
+    def is_settlement(self) -> bool:
+        """Whether the order took effect, unlike after a rejection or a cancel."""
+        return self.reason is None and self.kind != "cancel"
 
     def involves_accounts(self, accounts: frozenset[int]) -> bool:
         """A rejected transfer does not involve its recipient."""

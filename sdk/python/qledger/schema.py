@@ -26,6 +26,7 @@ Hex16 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{32}\Z")]
 Hex32 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")]
 Hex64 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{128}\Z")]
 Hex = Annotated[str, Meta(pattern=r"\A(?:[0-9a-fA-F]{2})*\Z", max_length=4096)]
+Decimal = Annotated[str, Meta(pattern=r"\A[0-9]{1,20}\Z")]
 
 T = TypeVar("T")
 
@@ -160,6 +161,12 @@ class Membership(Struct):
     implementations: list[str]
     validators: list[Validator]
     rules: Rules | None = None
+
+    def compute_max_lifetime(self) -> int | None:
+        """Return the longest lifetime of a unique body, or None under rule version 1."""
+        if self.rules is None:
+            return None
+        return min(0xFFFF, max(1, -(-self.rules.max_lifetime_ms // self.parameters.block_interval_ms)))
 
     def compute_hash(self) -> bytes:
         return compute_hash(
@@ -343,6 +350,7 @@ class AccountProof(Struct):
 class AccountView(Struct):
     height: U63
     proof: AccountProof
+    held: Decimal | None = None
 
 
 class ReceiptPosition(Struct):
@@ -351,6 +359,10 @@ class ReceiptPosition(Struct):
     id: Hex32
     height: U63
     index: U32
+
+
+class HeightView(Struct):
+    height: U63
 
 
 class NodeStatus(Struct):

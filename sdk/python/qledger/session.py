@@ -41,10 +41,10 @@ class Session:
     def get_verified_height(self) -> int:
         return max(self.chain.head.height, self._min_height)
 
-    def run_call(self, kind: RequestKind, attempt: Callable[[Node], T]) -> T:
+    def run_call(self, kind: RequestKind, attempt: Callable[[Node], T], max_timeout_s: float = math.inf) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
         self.prepare_call()
-        ((self.nodes.preferred_url, answer),) = self._collect_answers(kind, 1, attempt).items()
+        ((self.nodes.preferred_url, answer),) = self._collect_answers(kind, 1, attempt, max_timeout_s).items()
         self.state.save_head()
         return answer
 
@@ -56,26 +56,22 @@ class Session:
         self.state.save_head()
         return max(answers.values(), key=get_height)
 
-    def ask_every_node(self, kind: RequestKind, attempt: Callable[[Node], T]) -> dict[str, T]:
+    def ask_every_node(self, attempt: Callable[[Node], T]) -> dict[str, T]:
         self.prepare_call()
-        return self._collect_answers(kind, MAX_FANOUT, attempt)
-
-    def get_signing_height(self) -> int:
-        """Return a recent height, without the read barrier, which a halt can block."""
-        if not self.prepare_call(is_local=True):
-            self.read_highest(self.headers.fetch_latest_header, lambda header: header.height)
-        height = self.chain.head.height
+        answers = self._collect_answers(READ, MAX_FANOUT, attempt)
         self.state.save_head()
-        return height
+        return answers
 
-    def _collect_answers(self, kind: RequestKind, fanout: int, attempt: Callable[[Node], T]) -> dict[str, T]:
+    def _collect_answers(
+        self, kind: RequestKind, fanout: int, attempt: Callable[[Node], T], max_timeout_s: float = math.inf
+    ) -> dict[str, T]:
         min_height = self.get_verified_height()
 
         def run_attempt(node: Node) -> T:
             with self.state.guard_conflicts():
                 return attempt(node.replace_min_height(min_height))
 
-        return Call(self.nodes, kind, fanout, self.timeout_s, run_attempt).collect_answers()
+        return Call(self.nodes, kind, fanout, min(self.timeout_s, max_timeout_s), run_attempt).collect_answers()
 
     def prepare_call(self, *, is_local: bool = False) -> bool:
         """Adopt the stored head, and survey the nodes if that is due. Return whether it did survey them."""

@@ -1,25 +1,25 @@
-"""Takes transactions to a terminal result: resends the same bytes, and verifies what nodes report."""
+"""Sends transactions until a node proves what became of them (K8 to K13 of spec/client.md)."""
 
 import struct
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from functools import partial
 
 from .errors import ApiError, QledgerError, VerificationError
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
-from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled, convert_receipt
-from .payments import PaymentIndex, Results
+from .keys import SecretKey
 from .reader import Reader
+from .records import Receipt
 from .schema import ReceiptPosition, TransactionStatus
 from .session import Session
-from .transactions import Order, Transaction, get_expiry_height, split_units
-from .transport import Node, decode_records, encode_records, sanitize_text
+from .transactions import BODY, TRANSACTION_SIZE, Transaction, get_expiry_height, pack_lists, sign_bulk
+from .transport import LIST_HEADER, Node, decode_records, encode_records, sanitize_text
 
 # How long one request waits at a node for the results.
 REQUEST_WAIT_S = 10.0
 RESULT = struct.Struct("<BB2xIQ")
-PENDING, SETTLED, REJECTED, EXPIRED, UNKNOWN, REFUSED = range(6)
+PENDING, SETTLED, REJECTED, EXPIRED, UNKNOWN, REFUSED, DUPLICATE = range(7)
 # The HTTP status, error code and message of each refusal.
 REFUSALS = {
     1: (400, "malformed_transaction", "the transaction is malformed"),
@@ -31,107 +31,95 @@ REFUSALS = {
     7: (429, "rate_limited", "the budget of rejected transactions is used up"),
     8: (429, "rate_limited", "the budget of new accounts is used up"),
     9: (400, "malformed_transaction", "the chain runs rule version 1, which has no unique transactions"),
+    10: (409, "reference_used", "the reference of another transaction of the bulk or group has a result"),
+    11: (503, "history_incomplete", "the node lacks recent blocks"),
 }
-MISSING_RESULT_MESSAGE = "the payment has an earlier result, which no listed node supplies"
 
 
 @dataclass(slots=True)
 class Tracker:
-    """The reports so far about one transaction. The concurrent requests of one call share it."""
+    """What is known so far about one transaction. The concurrent requests of one call share it."""
 
     id: bytes
     transaction: Transaction
     # False in a bulk or group, where a refusal may be due to another transaction.
     is_single: bool
-    outcome: Outcome | None = None
-    # One entry for each report of `expired` after the expiry height was certified.
-    expiry_urls: list[str] = field(default_factory=list)
-    # No node supplies a receipt, so the blocks of the transaction's lifetime must decide.
-    needs_scan: bool = False
-    # A node has answered with something other than `pending`.
-    has_answer: bool = False
-
-    def copy_reports(self) -> "Tracker":
-        reports = self.outcome, self.expiry_urls, self.needs_scan, self.has_answer
-        return Tracker(self.id, self.transaction, self.is_single, *reports)
-
-    def get_undecided_order(self) -> Order | None:
-        """Return the order, if other bytes may have given it a result."""
-        has_result = isinstance(self.outcome, Settled | Rejected) and self.outcome.receipt.is_payment_result()
-        is_undecided = self.has_answer and not has_result and not isinstance(self.outcome, Refused)
-        return self.transaction.decode_order() if is_undecided else None
+    # No further request can change the transaction's result.
+    is_closed: bool = False
+    # Proved: the transaction's own receipt, or the result that other bytes gave its payment id.
+    receipt: Receipt | None = None
+    # The expiry height is certified, and a node has no receipt.
+    is_expired: bool = False
+    # Confirmed by the client's own check.
+    has_invalid_signature: bool = False
+    # The latest answer that has no proof.
+    refusal: ApiError | None = None
+    # Why the submission ended before every tracker was closed.
+    failure: str | None = None
 
 
-def is_duplicate(outcome: Outcome | None) -> bool:
-    return isinstance(outcome, Rejected) and outcome.receipt.reason == "duplicate"
+# Trackers, each with the signed bytes that one request sends for it.
+Rows = list[tuple[Tracker, Transaction]]
 
 
-def is_unit_open(unit: list[Tracker]) -> bool:
-    return any(tracker.outcome is None and not tracker.needs_scan for tracker in unit)
+@dataclass(frozen=True, slots=True)
+class Unit:
+    """What a node admits whole. With `key` it is a bulk, any rows of which can be signed again with the same ids."""
+
+    trackers: list[Tracker]
+    key: SecretKey | None = None
+
+    @classmethod
+    def from_transactions(cls, transactions: Sequence[Transaction], key: SecretKey | None = None) -> "Unit":
+        return cls([Tracker(item.id, item, len(transactions) == 1) for item in transactions], key)
+
+    def iterate_open_rows(self, max_row_count: int) -> Iterator[Rows]:
+        """Yield the lists that must each be sent whole. Only with `key` are they at most `max_row_count` long."""
+        trackers = [tracker for tracker in self.trackers if not tracker.is_closed]
+        if self.key is None or len(trackers) == len(self.trackers) <= max_row_count:
+            if trackers:
+                yield [(tracker, tracker.transaction) for tracker in self.trackers]
+            return
+        for start in range(0, len(trackers), max_row_count):
+            bulk = trackers[start : start + max_row_count]
+            bodies = [tracker.transaction.data[: BODY.size] for tracker in bulk]
+            yield list(zip(bulk, sign_bulk(bulk[0].transaction.chain_id, self.key, bodies), strict=True))
+
+
+@dataclass(slots=True)
+class Response:
+    """What one request left open. `errors` are the node's reasons for the transactions that it did not admit."""
+
+    needs_resend: bool
+    errors: list[ApiError]
 
 
 @dataclass(frozen=True)
 class Submitter:
     session: Session
     reader: Reader
-    index: PaymentIndex
-    expiry_confirmation_count: int | None
 
-    def submit_chunk(self, transactions: Sequence[Transaction], *, scans_lifetimes: bool = True) -> list[Outcome]:
-        """A caller that has the key needs no scan: sending or cancelling the reference decides it in one block."""
-        units = [[Tracker(item.id, item, len(unit) == 1) for item in unit] for unit in split_units(transactions)]
-        reason = MISSING_RESULT_MESSAGE
+    def submit_units(self, units: Sequence[Unit]) -> None:
+        """Return once every tracker is closed, or has a `failure`."""
+        trackers = [tracker for unit in units for tracker in unit.trackers]
+        if not trackers:
+            return
+        kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s, len(trackers))
         try:
-            self._submit_units(units)
+            self.session.prepare_call(is_local=True)
+            self.session.run_call(kind, partial(self._submit_to_node, units))
         except QledgerError as error:
-            reason = str(error)
-        # Copies, because the thread of a hedged request may still write to the originals.
-        trackers = [tracker.copy_reports() for unit in units for tracker in unit]
-        # The scan is exempt from the call's timeout: it keeps no progress, so one that exceeded it would never finish.
-        for run_step in [self._adopt_payment_results, *([self._decide_expiries] if scans_lifetimes else [])]:
-            try:
-                run_step(trackers)
-            except QledgerError as error:
-                reason = str(error)
-        outcomes = [tracker.outcome or OutcomeUnknown(f"outcome unknown: {reason}") for tracker in trackers]
-        try:
-            self.session.state.save_head()
-        except QledgerError as error:
-            return [OutcomeUnknown(f"outcome unknown: {error}")] * len(trackers)
-        return outcomes
+            for tracker in trackers:
+                tracker.failure = str(error)
 
-    def _submit_units(self, units: list[list[Tracker]]) -> None:
-        kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s, sum(map(len, units)))
-        self.session.prepare_call(is_local=True)
-        self.session.run_call(kind, partial(self._submit_to_node, units))
-
-    def _adopt_payment_results(self, trackers: list[Tracker]) -> None:
-        """Give each unique transaction that did not consume its reference the result of the one that did."""
-        undecided = [(item, item.copy_reports(), order) for item in trackers if (order := item.get_undecided_order())]
-        # If the lookup fails, `wrong_key` or an expiry could hide the settlement of another body with the reference.
-        for tracker, _, _ in undecided:
-            tracker.outcome, tracker.expiry_urls = None, []
-        outcomes = self.index.find_outcomes([order for _, _, order in undecided]) if undecided else []
-        for (tracker, reports, _), outcome in zip(undecided, outcomes, strict=True):
-            tracker.outcome = outcome or (None if is_duplicate(reports.outcome) else reports.outcome)
-            tracker.expiry_urls = reports.expiry_urls
-
-    def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
+    def wait_for_receipt(self, transaction_id: bytes) -> Receipt:
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s)
-        try:
-            outcome = self.session.run_call(kind, partial(self._wait_at_node, transaction_id))
-            if not is_duplicate(outcome):
-                return outcome
-            receipt = outcome.receipt
-            order = Order((receipt.sender, receipt.reference), self.index.read_actions([receipt])[receipt.id])
-            return self.index.find_outcomes([order])[0] or OutcomeUnknown(f"outcome unknown: {MISSING_RESULT_MESSAGE}")
-        except QledgerError as error:
-            return OutcomeUnknown(f"outcome unknown: no receipt has this id, which may be mistyped: {error}")
+        return self.session.run_call(kind, partial(self._wait_at_node, transaction_id))
 
-    def _build_wait_query(self, node: Node) -> dict[str, int]:
+    def _build_wait_query(self, node: Node) -> dict[str, int | str]:
         return {"wait_ms": int(1000 * min(REQUEST_WAIT_S, self.session.timeout_s / 2, node.request_timeout_s / 2))}
 
-    def _wait_at_node(self, transaction_id: bytes, node: Node) -> Settled | Rejected:
+    def _wait_at_node(self, transaction_id: bytes, node: Node) -> Receipt:
         while True:
             next_request_time = time.monotonic() + RETRY_DELAY_S
             path = f"transactions/{transaction_id.hex()}"
@@ -139,92 +127,100 @@ class Submitter:
             node.check_min_height(status.height)
             if status.receipt is not None:
                 position = ReceiptPosition(transaction_id.hex(), status.receipt.height, status.receipt.index)
-                return convert_receipt(self.reader.fetch_receipts(node, [position])[0])
+                return self.reader.fetch_receipts(node, [position])[0]
             if status.status != "pending" and status.unknown_reason != "not_received":
-                message = status.message or f"the node reports {status.status}; send the signed bytes for a proof"
+                message = status.message or f"the node reports {status.status}; look the payment up by its reference"
                 raise ApiError(404, "not_found", sanitize_text(message, 512))
             time.sleep(max(0, next_request_time - time.monotonic()))
 
-    def _submit_to_node(self, units: list[list[Tracker]], node: Node) -> None:
-        """Return when no tracker is open. Keep a request open while `node` reports a transaction as pending."""
-        chain_id, next_request_time, refusal = self.session.chain.chain_id, time.monotonic(), None
-        while trackers := [tracker for unit in units if is_unit_open(unit) for tracker in unit]:
+    def _submit_to_node(self, units: Sequence[Unit], node: Node) -> None:
+        """Return when every tracker is closed. Keep a request open while `node` reports a transaction as pending."""
+        nodes, next_request_time, refusal = self.session.nodes, 0.0, None
+        while True:
+            limit = (nodes.health[node.url].max_body_size - LIST_HEADER.size) // TRANSACTION_SIZE
+            requests = pack_lists((rows for unit in units for rows in unit.iterate_open_rows(limit)), limit)
+            if not requests:
+                return
             if refusal:
                 raise refusal
-            time.sleep(max(0, next_request_time - time.monotonic()))
+            if (delay_s := next_request_time - time.monotonic()) > 0:
+                time.sleep(delay_s)
             next_request_time = time.monotonic() + RETRY_DELAY_S
-            body = encode_records(b"QLTX", chain_id, 0, [tracker.transaction.data for tracker in trackers])
-            data = node.fetch_bytes("transactions/batch", self._build_wait_query(node), body)
-            results = list(RESULT.iter_unpack(decode_records(b"QLRS", chain_id, RESULT.size, data)[1]))
-            if len(results) != len(trackers):
-                raise VerificationError(f"the response has {len(results)} results, expected {len(trackers)}")
-            refusal = self._record_results(node, trackers, results)
-            if any(result[0] == PENDING for result in results):
-                refusal = None
+            responses = nodes.workers.map_concurrently(partial(self._send_request, node, limit), requests)
+            if not any(response.needs_resend for response in responses):
+                # A retryable reason takes precedence, because the call ends once no node gives one.
+                errors = (error for response in responses for error in response.errors)
+                refusal = max(errors, key=lambda error: error.is_retryable, default=None)
 
-    def _record_results(self, node: Node, trackers: list[Tracker], results: list[tuple[int, ...]]) -> ApiError | None:
-        """Record what can be proved. Return the node's reason for a transaction that stays open and is not pending."""
+    def _send_request(self, node: Node, max_row_count: int, rows: Rows) -> Response:
+        chain_id = self.session.chain.chain_id
+        body = encode_records(b"QLTX", chain_id, 0, [transaction.data for _, transaction in rows])
+        # The client has made its own check (K17), so a node that lacks recent history may admit the transactions.
+        query = self._build_wait_query(node) | {"allow_incomplete_history": "true"}
+        try:
+            data = node.fetch_bytes("transactions/batch", query, body)
+        except ApiError as error:
+            if not self.session.nodes.lower_body_limit(node.url, error, len(body)):
+                raise
+            # Only a unit that cannot be split exceeds `max_row_count`.
+            return Response(needs_resend=len(rows) <= max_row_count, errors=[error])
+        results = list(RESULT.iter_unpack(decode_records(b"QLRS", chain_id, RESULT.size, data)[1]))
+        if len(results) != len(rows):
+            raise VerificationError(f"the response has {len(results)} results, expected {len(rows)}")
+        return self._record_results(node, [tracker for tracker, _ in rows], results)
+
+    def _record_results(self, node: Node, trackers: list[Tracker], results: list[tuple[int, ...]]) -> Response:
+        """Close each tracker whose result can be proved."""
         claims: list[tuple[ReceiptPosition, Tracker]] = []
-        errors: list[ApiError] = []
+        response = Response(needs_resend=False, errors=[])
         for tracker, (state, reason, index, height) in zip(trackers, results, strict=True):
-            tracker.has_answer |= state != PENDING
+            if tracker.is_closed:
+                continue
             if state in (SETTLED, REJECTED):
                 # Former keys must not place a new transaction in a block that is too old for a hash chain.
                 if height not in tracker.transaction.list_heights():
                     raise VerificationError(f"height {height} is outside the lifetime of {tracker.id.hex()}")
                 claims.append((ReceiptPosition(tracker.id.hex(), height, index), tracker))
-            elif state == EXPIRED:
-                self._record_expiry_report(node, tracker)
-                errors.append(ApiError(503, "expired", "the transaction has expired, which is not proved yet"))
-            elif state == REFUSED:
-                error = ApiError(*REFUSALS.get(reason, (422, "refused", f"refusal {reason}")), MAX_RETRY_DELAY_S)
-                if (
-                    error.code == "invalid_signature"
-                    and tracker.is_single
-                    and not tracker.transaction.has_valid_signature()
-                ):
-                    tracker.outcome = Refused(error.code, error.message)
-                else:
-                    errors.append(error)
-            elif state != PENDING:
-                errors.append(ApiError(410, "history_unavailable", "the node lacks a block; list an archive node"))
+            elif state == DUPLICATE:
+                self._record_first_result(node, tracker, height, index)
+                # The node refused the other rows of its bulk only because of this one.
+                response.needs_resend = True
+            elif state == PENDING:
+                response.needs_resend = True
+            elif (
+                error := self._record_refusal(tracker, reason)
+                if state == REFUSED
+                else self._record_expiry(node, tracker, state)
+            ):
+                tracker.refusal = error
+                response.errors.append(error)
         claims.sort(key=lambda claim: claim[0].height)
         receipts = self.reader.fetch_receipts(node, [position for position, _ in claims])
         for (_, tracker), receipt in zip(claims, receipts, strict=True):
-            tracker.outcome = convert_receipt(receipt)
-        # A retryable reason takes precedence, because the call ends once no node gives one.
-        return max(errors, key=lambda error: error.is_retryable, default=None)
+            tracker.receipt, tracker.is_closed = receipt, True
+        return response
 
-    def _record_expiry_report(self, node: Node, tracker: Tracker) -> None:
-        expiry_height, confirmation_count = get_expiry_height(tracker.id), self.expiry_confirmation_count
+    def _record_first_result(self, node: Node, tracker: Tracker, height: int, index: int) -> None:
+        receipt = self.reader.fetch_block_receipts(node, height).get_receipt(index)
+        if not receipt.is_result_of(tracker.transaction.payment_id):
+            raise VerificationError(f"receipt {height}-{index} is not the result of the payment of {tracker.id.hex()}")
+        tracker.receipt, tracker.is_closed = receipt, True
+
+    def _record_refusal(self, tracker: Tracker, reason: int) -> ApiError | None:
+        """Return the refusal, unless the client's own check confirms it."""
+        error = ApiError(*REFUSALS.get(reason, (422, "refused", f"refusal {reason}")), MAX_RETRY_DELAY_S)
+        if error.code != "invalid_signature" or not tracker.is_single or tracker.transaction.has_valid_signature():
+            return error
+        tracker.has_invalid_signature = tracker.is_closed = True
+        return None
+
+    def _record_expiry(self, node: Node, tracker: Tracker, state: int) -> ApiError | None:
+        """Handle `expired` and `unknown`. Once no further block can execute the transaction, a lookup decides it."""
+        expiry_height = get_expiry_height(tracker.id)
         is_certified = self.session.chain.head.height >= expiry_height
         if not is_certified and self.session.headers.fetch_latest_header(node).height < expiry_height:
-            raise VerificationError(f"the node reports `expired` before expiry height {expiry_height}")
-        tracker.expiry_urls.append(node.url)
-        # Another node may have the receipt, which is far cheaper than a scan. A repeated report means that none does.
-        tracker.needs_scan = len(tracker.expiry_urls) >= min(confirmation_count or 2, len(self.session.nodes.urls))
-        if confirmation_count is not None and len(set(tracker.expiry_urls)) >= confirmation_count:
-            tracker.outcome = tracker.outcome or Expired()
-
-    def _decide_expiries(self, trackers: list[Tracker]) -> None:
-        """Decide each unconfirmed report of `expired` from every block in the lifetime, with the timeout for each."""
-        reported = [tracker for tracker in trackers if tracker.outcome is None and tracker.expiry_urls]
-        outcomes: dict[bytes, Outcome] = {tracker.id: Expired() for tracker in reported}
-        lifetimes = {tracker.transaction.list_heights() for tracker in reported}
-        orders = {tracker.id: order for tracker in reported if (order := tracker.transaction.decode_order())}
-        senders, results = frozenset(order.id[0] for order in orders.values()), Results()
-        payment_ids = {order.id for order in orders.values()}
-        # In descending order each header is verified by its child's hash, without signature checks.
-        for height in sorted({height for lifetime in lifetimes for height in lifetime}, reverse=True):
-            block = self.reader.get_block_receipts(height)
-            for index in range(block.receipt_count):
-                if block.get_id(index) in outcomes:
-                    outcomes[block.get_id(index)] = convert_receipt(block.get_receipt(index))
-            for receipt in block.select_receipts(senders) if senders else []:
-                if receipt.is_payment_result() and (receipt.sender, receipt.reference) in payment_ids:
-                    results[receipt.sender, receipt.reference] = receipt
-        # Other bytes may have paid the same reference.
-        compared = zip(orders, self.index.compare_results(list(orders.values()), results, {}), strict=True)
-        outcomes |= {transaction_id: outcome for transaction_id, outcome in compared if outcome}
-        for tracker in reported:
-            tracker.outcome = outcomes[tracker.id]
+            if state == EXPIRED:
+                raise VerificationError(f"the node reports `expired` before expiry height {expiry_height}")
+            return ApiError(410, "history_unavailable", "the node lacks a block; list an archive node")
+        tracker.is_expired = tracker.is_closed = True
+        return None

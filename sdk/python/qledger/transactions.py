@@ -2,11 +2,11 @@
 
 import os
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-from .actions import CANCEL_KIND, LEG_KIND, Action, EncodedAction, encode_action
+from .actions import LEG_KIND, Action, EncodedAction, encode_action
 from .arguments import Reference, check_bytes, check_integer, parse_reference
 from .commitments import compute_hash
 from .keys import SecretKey, build_message, verify_signature
@@ -20,6 +20,7 @@ CONTINUED = b"\xff" * 64
 
 # A sender and a reference.
 PaymentId = tuple[int, bytes]
+T = TypeVar("T")
 
 
 class Order(NamedTuple):
@@ -30,9 +31,10 @@ class Order(NamedTuple):
     deadline_ms: int = 0
     unused_through: int | None = None
     lifetime: int = 0
+    created_at_ms: int | None = None
 
     def encode_body(self, public_key: bytes) -> bytes:
-        (sender, reference), (kind, value, target), deadline_ms, unused_through, lifetime = self
+        (sender, reference), (kind, value, target, _), deadline_ms, unused_through, lifetime, _ = self
         expiry_height = (unused_through or 0) + lifetime
         return BODY.pack(2, kind, lifetime, sender, value, expiry_height, deadline_ms, reference, public_key, target)
 
@@ -61,24 +63,34 @@ class Transaction:
     def public_key(self) -> bytes:
         return self.data[48:80]
 
+    @property
+    def payment_id(self) -> PaymentId:
+        return int.from_bytes(self.data[4:8], "little"), self.data[32:48]
+
     def decode_action(self) -> EncodedAction:
         return EncodedAction(self.data[1], int.from_bytes(self.data[8:16], "little"), self.data[80 : BODY.size])
 
-    def decode_order(self) -> Order | None:
-        """Return None unless the body is unique."""
-        version, kind, lifetime, sender, _, expiry_height, deadline_ms, reference, _, _ = BODY.unpack_from(self.data)
-        order = Order((sender, reference), self.decode_action(), deadline_ms, expiry_height - lifetime, lifetime)
-        return order if version == 2 and 1 <= kind <= LEG_KIND else None
+    def is_unique(self) -> bool:
+        """False for stored bytes of version 1."""
+        return self.data[0] == 2
+
+    def decode_order(self) -> Order:
+        heights, deadline_ms = self.list_heights(), int.from_bytes(self.data[24:32], "little")
+        return Order(self.payment_id, self.decode_action(), deadline_ms, heights.start - 1, len(heights))
+
+    def decode_leg_position(self) -> tuple[int, int]:
+        """Return `leg_index` and `leg_count`."""
+        return struct.unpack_from("<HH", self.data, 84)
 
     def is_linked(self) -> bool:
         """Whether the next transaction belongs to the same bulk or group."""
-        leg_index, leg_count = struct.unpack_from("<HH", self.data, 84)
+        leg_index, leg_count = self.decode_leg_position()
         return self.data.endswith(CONTINUED) or (self.data[1] == LEG_KIND and leg_index + 1 < leg_count)
 
     def list_heights(self) -> range:
-        """Return the heights that can execute it. A body of version 2 has its own lifetime (V7)."""
+        """Return the heights that can execute it."""
         expiry_height = int.from_bytes(self.data[16:24], "little")
-        lifetime = int.from_bytes(self.data[2:4], "little") if self.data[0] == 2 else MAX_LIFETIME
+        lifetime = int.from_bytes(self.data[2:4], "little") if self.is_unique() else MAX_LIFETIME
         return range(max(0, expiry_height - lifetime) + 1, expiry_height + 1)
 
     def has_valid_signature(self) -> bool:
@@ -98,14 +110,14 @@ def split_units(transactions: Sequence[Transaction]) -> Iterator[list[Transactio
         raise ValueError("transactions ends inside a bulk or a group; send all of its transactions together, in order")
 
 
-def pack_units(transactions: Sequence[Transaction], limit: int) -> list[list[Transaction]]:
-    """Split whole units into lists of at most `limit` transactions, or of one longer unit."""
-    chunks: list[list[Transaction]] = []
-    for unit in split_units(transactions):
-        if chunks and len(chunks[-1]) + len(unit) <= limit:
-            chunks[-1] += unit
+def pack_lists(lists: Iterable[list[T]], limit: int) -> list[list[T]]:
+    """Concatenate whole lists into chunks of at most `limit` items, or of one longer list."""
+    chunks: list[list[T]] = []
+    for items in lists:
+        if chunks and len(chunks[-1]) + len(items) <= limit:
+            chunks[-1] += items
         else:
-            chunks.append(unit)
+            chunks.append(items)
     return chunks
 
 
@@ -128,21 +140,22 @@ def sign_transaction(
     *,
     reference: Reference | None = None,
     deadline_ms: int = 0,
+    unused_through: int | None = None,
 ) -> Transaction:
-    """Sign a body of version 1 offline. It is not unique: each signing of one `reference` can settle."""
-    kind, amount, target = encode_action(action)
-    if kind >= CANCEL_KIND:
-        raise ValueError(f"action is {action!r:.80}, expected Transfer, OpenAccount or RotateKey in version 1")
-    body = BODY.pack(
-        1,
-        kind,
-        0,
+    """Sign a unique body offline. Nothing is looked up, so a `reference` needs the signer's own `unused_through`."""
+    check_integer("expiry_height", expiry_height, 63)
+    if unused_through is None:
+        if reference is not None:
+            raise ValueError("reference needs unused_through when signing offline; or use Client.sign_transaction")
+        unused_through = max(0, expiry_height - MAX_LIFETIME)
+    if not 1 <= (lifetime := expiry_height - check_integer("unused_through", unused_through, 63)) <= 0xFFFF:
+        raise ValueError(f"expiry_height is {expiry_height}, expected 1 to 65535 above unused_through {unused_through}")
+    payment_id = (
         check_integer("sender", sender, 32),
-        amount,
-        check_integer("expiry_height", expiry_height, 64),
-        check_integer("deadline_ms", deadline_ms, 64),
         os.urandom(16) if reference is None else parse_reference(reference),
-        key.public_key,
-        target,
     )
-    return sign_bulk(chain_id, key, [body])[0]
+    deadline_ms = check_integer("deadline_ms", deadline_ms, 64)
+    order = Order(payment_id, encode_action(action), deadline_ms, unused_through, lifetime)
+    if order.action.kept_flags:
+        raise ValueError(f"action is {action}, expected True or False for both directions when signing offline")
+    return sign_bulk(chain_id, key, [order.encode_body(key.public_key)])[0]

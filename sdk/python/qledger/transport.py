@@ -22,6 +22,7 @@ CONNECT_TIMEOUT_S = 2.0
 MAX_IDLE_CONNECTIONS = 64
 SALT_SIZE = 16
 LIST_HEADER = struct.Struct("<4sH2xQQ32s")
+PROXY_ERROR_CODES = {413: "body_too_large", 429: "rate_limited"}
 
 Query = Mapping[str, int | str]
 T = TypeVar("T")
@@ -51,6 +52,8 @@ def parse_api_error(http_status: int, body: bytes) -> QledgerError:
     try:
         detail = decode_json(body, ErrorResponse).error
     except VerificationError:
+        if code := PROXY_ERROR_CODES.get(http_status):
+            return ApiError(http_status, code, f"HTTP status {http_status} from a proxy")
         return TransportError(f"HTTP status {http_status} without an API error")
     code, message = sanitize_text(detail.code, 64), sanitize_text(detail.message, 512)
     return ApiError(http_status, code, message, detail.retry_after_ms / 1000)
@@ -78,14 +81,14 @@ class Node:
         if height < self.min_height:
             raise VerificationError(f"the response is from height {height}, below min_height {self.min_height}")
 
-    def _check_call_is_open(self) -> None:
+    def check_call_is_open(self) -> None:
         if self.http.is_closed or (self.call_ended and self.call_ended.is_set()):
             raise TransportError("the call has ended, or the client is closed")
 
     def fetch_bytes(
         self, path: str, query: Query, body: bytes | None = None, content_type: str = "application/octet-stream"
     ) -> bytes:
-        self._check_call_is_open()
+        self.check_call_is_open()
         if (timeout_s := min(self.deadline - time.monotonic(), self.request_timeout_s)) <= 0:
             raise TransportError("the timeout passed before the request")
         method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": content_type})
@@ -101,14 +104,14 @@ class Node:
                 data = read_body(response, MAX_RESPONSE_BYTES, deadline)
         except httpx.HTTPError as error:
             raise TransportError(f"{type(error).__name__}: {error}") from error
-        self._check_call_is_open()
+        self.check_call_is_open()
         return data
 
     def fetch_json(self, path: str, query: Query, schema: type[T]) -> T:
         return decode_json(self.fetch_bytes(path, query), schema)
 
     def post_json(self, path: str, body: bytes, schema: type[T]) -> T:
-        """Wait out a rate limit, because a call that has another node's answer does not ask a failed node again."""
+        """Wait out a rate limit, so that the earlier requests of a split lookup are not repeated."""
         while True:
             try:
                 return decode_json(self.fetch_bytes(path, {}, body, "application/json"), schema)

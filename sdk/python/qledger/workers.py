@@ -2,9 +2,17 @@
 
 import queue
 import threading
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import TypeVar
 
 IDLE_TIMEOUT_S = 10.0
+MAX_CONCURRENT_ITEMS = 16
+
+T = TypeVar("T")
+R = TypeVar("R")
 
 
 class WorkerPool:
@@ -17,6 +25,29 @@ class WorkerPool:
         self._tasks.put(task)
         if not self._idle_workers.acquire(blocking=False):
             threading.Thread(target=self._run_tasks, daemon=True).start()
+
+    def map_concurrently(self, function: Callable[[T], R], items: Sequence[T]) -> list[R]:
+        """Run up to MAX_CONCURRENT_ITEMS calls at once. After an exception, no further call starts."""
+        if len(items) == 1:
+            return [function(items[0])]
+        futures = [Future[R]() for _ in items]
+        pending = deque(zip(items, futures, strict=True))
+
+        def run_items() -> None:
+            with suppress(IndexError):
+                while True:
+                    item, future = pending.popleft()
+                    try:
+                        future.set_result(function(item))
+                    except Exception as error:
+                        future.set_exception(error)
+
+        try:
+            for _ in range(min(len(items), MAX_CONCURRENT_ITEMS)):
+                self.start_task(run_items)
+            return [future.result() for future in futures]
+        finally:
+            pending.clear()
 
     def _run_tasks(self) -> None:
         while True:

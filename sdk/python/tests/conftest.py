@@ -1,9 +1,11 @@
 """Fixtures of the SDK's tests."""
 
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from mock_network import Network
+from proxy_node import ProxyFactory, ProxyNode
 
 
 @pytest.fixture
@@ -14,3 +16,16 @@ def network() -> Iterator[Network]:
         client.close()
     for node in network.nodes:
         node.close()
+
+
+@pytest.fixture
+def create_proxy() -> Iterator[ProxyFactory]:
+    proxies: list[ProxyNode] = []
+
+    def start_proxy(upstream_url: str, **options: Any) -> ProxyNode:
+        proxies.append(ProxyNode(upstream_url, **options))
+        return proxies[-1]
+
+    yield start_proxy
+    for proxy in proxies:
+        proxy.close()

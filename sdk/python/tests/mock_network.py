@@ -11,11 +11,12 @@ from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
 
-from qledger import Client, SecretKey, Transaction, Transfer, schema, sign_transaction
+from qledger import Client, SecretKey, Transaction, schema
 from qledger.commitments import ACCOUNTS_TAG, RECEIPTS_TAG, compute_commitment, compute_state_root
 from qledger.keys import build_message
 from qledger.records import ACCOUNT, RECEIPT
 from qledger.submission import RESULT
+from qledger.transactions import BODY, sign_bulk
 from qledger.transport import LIST_HEADER, encode_records
 
 ZERO = bytes(32).hex()
@@ -33,6 +34,12 @@ def encode_account(entry_count: int) -> bytes:
 def compute_mock_root(height: int, entry_count: int) -> str:
     accounts_root = compute_commitment(ACCOUNTS_TAG, encode_account(entry_count), ACCOUNT.size)
     return compute_state_root(height, accounts_root, bytes(32)).hex()
+
+
+def sign_version_1(chain_id: bytes, key: SecretKey, sender: int, expiry_height: int, reference: bytes) -> Transaction:
+    """Sign a transfer of 1 to account 1, as a release before rule version 2 did."""
+    body = BODY.pack(1, 1, 0, sender, 1, expiry_height, 0, reference, key.public_key, b"\1")
+    return sign_bulk(chain_id, key, [body])[0]
 
 
 class MockChain:
@@ -55,7 +62,7 @@ class MockChain:
 
     def sign_transfer(self, number: int = 0, expiry_height: int = 100) -> Transaction:
         reference = bytes([number]) * 16
-        return sign_transaction(self.chain_id, ACCOUNT_KEY, 0, Transfer(1, 1), expiry_height, reference=reference)
+        return sign_version_1(self.chain_id, ACCOUNT_KEY, 0, expiry_height, reference)
 
     def sign_vote(self, certificate: schema.Certificate, endorsement: schema.Endorsement) -> None:
         message = build_message(b"qledger-vote", self.chain_id, certificate.encode_vote(endorsement))
@@ -132,6 +139,11 @@ class MockChain:
                 records = self.receipts[positions[transaction_id].height]
                 proof = schema.MerkleProof(len(records), b"".join(records).hex(), [])
                 return schema.TransactionStatus("settled", height, positions[transaction_id], proof)
+            case ["payments", "lookup"]:
+                # Every receipt has reference 0, which no node indexes.
+                return {
+                    "payments": [{"height": height, "known_from": 1, "receipt": None}] * len(json.loads(request.body))
+                }
             case ["status"]:
                 return {"chain_id": self.chain_id.hex(), "height": height, "backlog_count": self.backlog_count}
         return None
@@ -144,7 +156,13 @@ class Request:
     body: bytes
 
 
-# Returns bytes, a JSON value, or None for a 404 error.
+@dataclass(frozen=True)
+class HttpResponse:
+    status: int
+    body: bytes
+
+
+# Returns an HttpResponse, bytes, a JSON value, or None for a 404 error.
 Handler = Callable[[Request], object]
 
 
@@ -158,13 +176,18 @@ class MockNode:
                 request = Request(url.path.removeprefix("/v1/"), dict(parse_qsl(url.query)), self.rfile.read(length))
                 requests.append(request)
                 response = handler(request)
-                self.send_response(404 if response is None else 200)
                 if response is None:
-                    response = json.dumps({"error": {"code": "not_found", "message": request.path}}).encode()
+                    error = {"code": "not_found", "message": request.path}
+                    response = HttpResponse(404, json.dumps({"error": error}).encode())
+                elif not isinstance(response, HttpResponse):
+                    response = HttpResponse(
+                        200, response if isinstance(response, bytes) else msgspec.json.encode(response)
+                    )
+                self.send_response(response.status)
                 # The client may have disconnected from a handler that stalled.
                 with suppress(ConnectionError):
                     self.end_headers()
-                    self.wfile.write(response if isinstance(response, bytes) else msgspec.json.encode(response))
+                    self.wfile.write(response.body)
 
             do_POST = do_GET
 
@@ -173,6 +196,7 @@ class MockNode:
 
         self.requests = requests
         self._server = ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler)
+        self._server.socket.listen(128)
         self.url = f"http://127.0.0.1:{self._server.server_port}"
         threading.Thread(target=self._server.serve_forever, args=(0.01,), daemon=True).start()
 

@@ -121,7 +121,9 @@ def test_membership_transition_failover_and_halt(tmp_path: Path) -> None:
         process_ids = [node["pid"] for node in json.loads((devnet.directory / "devnet.json").read_text())["nodes"]]
         run_command(devnet, "swap", "--validators=0", "--to=sharded")
         with devnet.create_client() as client:
-            wait_until(lambda: client.get_latest_header().height > 0 and client._chain.get_latest_epoch() > 0)
+            wait_until(
+                lambda: client.get_latest_header().height > 0 and client._components.chain.get_latest_epoch() > 0
+            )
             os.kill(process_ids[0], signal.SIGKILL)
             assert isinstance(client.submit_transaction(client.sign_transaction(key, account, Transfer(1, 1))), Settled)
             transaction = client.sign_transaction(key, account, Transfer(1, 2))
@@ -141,14 +143,16 @@ def test_state_is_shared_with_the_commands(tmp_path: Path, monkeypatch: pytest.M
     with run_devnet(tmp_path / "net", FAST_BLOCKS) as devnet:
         run_command(devnet, "swap", "--validators=0", "--to=sharded")
         with devnet.create_client() as client:
-            wait_until(lambda: client.get_latest_header().height > 0 and client._chain.get_latest_epoch() > 0)
+            wait_until(
+                lambda: client.get_latest_header().height > 0 and client._components.chain.get_latest_epoch() > 0
+            )
         # The command loads the SDK's files first, and then writes its own into an empty directory.
         for state_directory in (os.environ["XDG_STATE_HOME"], str(tmp_path / "state")):
             monkeypatch.setenv("XDG_STATE_HOME", state_directory)
             run_command(devnet, "transfer", "--from=1", "--to=2", "--amount=1")
             with devnet.create_client() as later_client:
                 assert later_client.verified_height > client.verified_height
-                assert later_client._chain.get_latest_epoch() == 1
+                assert later_client._components.chain.get_latest_epoch() == 1
 
 
 def test_installed_wheel_runs_readme_example(devnet: Devnet, tmp_path: Path) -> None:

@@ -45,7 +45,7 @@ def test_silent_node_is_bypassed_and_remembered(network: Network, create_silent_
     assert network.create_client(*handlers, timeout_s=CALL_TIMEOUT_S).get_account(0).entry_count == 1
     urls = [node.url for node in network.nodes]
     with Client(network.chain.genesis, urls, timeout_s=CALL_TIMEOUT_S) as client:
-        assert list(map(client._nodes.is_available, urls)) == [False, True]
+        assert list(map(client._components.nodes.is_available, urls)) == [False, True]
         assert isinstance(client.submit_transaction(transaction), Settled)
 
 

@@ -29,7 +29,7 @@ from qledger import (
     WrongChainError,
     schema,
 )
-from qledger.submission import EXPIRED, REFUSED, SETTLED
+from qledger.submission import DUPLICATE, EXPIRED, REFUSED, SETTLED
 from qledger.transport import encode_records, parse_api_error
 
 
@@ -164,6 +164,13 @@ def test_receipt_of_another_transaction_is_refused(network: Network) -> None:
     assert isinstance(outcome, OutcomeUnknown) and "is not that of" in outcome.reason
 
 
+def test_first_result_of_another_payment_is_refused(network: Network) -> None:
+    network.chain.append_block([network.chain.sign_transfer(1)])
+    client = network.create_client(network.override_result(DUPLICATE, height=1), timeout_s=SHORT_TIMEOUT_S)
+    outcome = client.submit_transaction(network.chain.sign_transfer(2))
+    assert isinstance(outcome, OutcomeUnknown) and "is not the result" in outcome.reason
+
+
 def test_altered_receipt_is_refused(network: Network) -> None:
     transaction = network.chain.sign_transfer()
     network.chain.append_block([transaction])
@@ -175,15 +182,13 @@ def test_altered_receipt_is_refused(network: Network) -> None:
         next(client.stream_receipts(cursor=Cursor(1)))
 
 
-@pytest.mark.parametrize(("byzantine_count", "confirmation_count"), [(1, 2), (2, None)])
-def test_false_expiry_is_disproved_from_blocks(
-    network: Network, byzantine_count: int, confirmation_count: int | None
-) -> None:
+@pytest.mark.parametrize("byzantine_count", [1, 2])
+def test_false_expiry_is_disproved_from_the_statement(network: Network, byzantine_count: int) -> None:
     transaction = network.chain.sign_transfer(expiry_height=2)
     network.chain.append_block([transaction])
     network.chain.append_block()
     byzantine_handlers = [network.override_result(EXPIRED)] * byzantine_count
-    client = network.create_client(*byzantine_handlers, expiry_confirmation_count=confirmation_count)
+    client = network.create_client(*byzantine_handlers)
     assert isinstance(client.submit_transaction(transaction), Settled)
 
 
@@ -199,7 +204,8 @@ def test_repeated_url_counts_once(network: Network) -> None:
     network.chain.append_block([transaction])
     network.create_client(network.override_result(EXPIRED))
     urls = [network.nodes[0].url, network.nodes[0].url + "/"]
-    with Client(network.chain.genesis, urls, expiry_confirmation_count=2) as client:
+    with Client(network.chain.genesis, urls) as client:
+        assert client._components.nodes.urls == urls[:1]
         assert isinstance(client.submit_transaction(transaction), Settled)
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from uuid import UUID, uuid4
 
 import pytest
+from mock_network import sign_version_1
 
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from qledger import (
@@ -35,10 +36,9 @@ from qledger import (
     Transaction,
     Transfer,
     Void,
-    sign_transaction,
 )
 from qledger.devnet import Devnet
-from qledger.payments import PaymentList, PaymentStatus
+from qledger.lookup import PaymentList, PaymentStatus
 from qledger.transactions import sign_bulk
 from qledger.transport import Node
 
@@ -193,7 +193,7 @@ def test_expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails(
 def test_cancel_finds_a_settled_body_of_version_1(devnet: Devnet, client: Client) -> None:
     (account, key), reference = devnet.open_funded_account(10), uuid4().bytes
     height = client.get_latest_header().height
-    transaction = sign_transaction(client.chain_id, key, account, Transfer(1, 5), height + 600, reference=reference)
+    transaction = sign_version_1(client.chain_id, key, account, height + 600, reference)
     outcome = client.submit_transaction(transaction)
     assert isinstance(outcome, Settled)
     for unused_through in (height, None):

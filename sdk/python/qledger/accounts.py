@@ -1,0 +1,60 @@
+"""Verified accounts and their gap-free statements."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import partial
+
+from .arguments import check_integer
+from .errors import ApiError, VerificationError
+from .hedging import DOWNLOAD
+from .reader import AccountAbsence, Reader
+from .records import Account, StatementEntry
+from .schema import StatementPage
+from .session import Session
+from .transport import Node
+
+STATEMENT_PAGE_SIZE = 10_000
+# Bounds the proof requests that must complete within one timeout.
+MAX_STATEMENT_PAGE_BLOCKS = 16
+
+
+@dataclass(frozen=True)
+class AccountReader:
+    session: Session
+    reader: Reader
+
+    def find_account(self, account: int) -> Account | AccountAbsence:
+        fetch_account = partial(self.reader.fetch_account, account=check_integer("account", account, 32))
+        return self.session.read_highest(fetch_account, lambda answer: answer.height)
+
+    def get_account(self, account: int) -> Account:
+        if isinstance(answer := self.find_account(account), Account):
+            return answer
+        evidence = f"the ledger has {answer.account_count} accounts, verified at height {answer.height}"
+        raise ApiError(404, "not_found", f"account {account} does not exist: {evidence}")
+
+    def iterate_entries(self, account: Account, after_entry: int) -> Iterator[StatementEntry]:
+        page_size = STATEMENT_PAGE_SIZE
+        while after_entry < account.entry_count:
+            limit = min(page_size, account.entry_count - after_entry)
+            entries = self.session.run_call(DOWNLOAD, partial(self.fetch_entries, account, after_entry, limit))
+            yield from entries
+            after_entry += len(entries)
+            page_size = min(2 * len(entries), STATEMENT_PAGE_SIZE)
+
+    def fetch_entries(self, account: Account, after_entry: int, limit: int, node: Node) -> list[StatementEntry]:
+        query = {"after_entry": after_entry, "limit": limit, "min_height": account.height}
+        positions = node.fetch_json(f"accounts/{account.id}/statement", query, StatementPage).entries[:limit]
+        if not positions:
+            raise VerificationError(f"the statement ends at entry {after_entry}, expected {account.entry_count}")
+        heights = sorted({position.height for position in positions})[:MAX_STATEMENT_PAGE_BLOCKS]
+        receipts = self.reader.fetch_receipts(node, [item for item in positions if item.height <= heights[-1]])
+        entries = [StatementEntry.from_receipt(account.id, receipt) for receipt in receipts]
+        accounts = frozenset([account.id])
+        for number, entry in enumerate(entries, after_entry + 1):
+            # A rejected receipt has entry count 0, so it fails this check too.
+            if entry.entry != number or not entry.receipt.involves_accounts(accounts):
+                raise VerificationError(
+                    f"receipt {entry.receipt.id.hex()} is not entry {number} of account {account.id}"
+                )
+        return entries

@@ -1,0 +1,60 @@
+"""Assembles the parts of a client. They own threads, locks and connections, so they belong to one process."""
+
+import os
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .accounts import AccountReader
+from .chain import VerifiedChain
+from .comparison import ResultComparator
+from .cutoff import CutoffReader
+from .headers import HeaderReader
+from .lookup import PaymentIndex
+from .nodes import NodeSet
+from .payer import Payer
+from .reader import Reader
+from .references import ReferenceChecker
+from .resolver import OutcomeResolver
+from .schema import Genesis
+from .session import Session
+from .state import ChainState
+from .statement_index import StatementIndex
+from .submission import Submitter
+from .transport import create_http_client
+from .view_reader import ViewReader
+from .window import PaymentWindow
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The checked arguments of `Client`. Paths are absolute, because a child process may change its directory."""
+
+    genesis: Genesis
+    urls: list[str]
+    token: str | None = field(repr=False)
+    ca_certificate: Path | None
+    timeout_s: float
+    request_timeout_s: float
+    state_directory: Path
+    min_height: int
+    trusted_header: str | None
+
+
+class Components:
+    def __init__(self, settings: Settings) -> None:
+        self.process_id = os.getpid()
+        self.chain = VerifiedChain(settings.genesis)
+        state = ChainState(self.chain, settings.state_directory)
+        http = create_http_client(settings.urls, settings.token, settings.ca_certificate)
+        self.nodes = NodeSet(self.chain, settings.urls, http, settings.request_timeout_s, state.directory)
+        headers = HeaderReader(self.chain, self.nodes)
+        self.session = Session(headers, state, settings.timeout_s, settings.min_height, settings.trusted_header)
+        self.reader = Reader(self.session)
+        self.accounts = AccountReader(self.session, self.reader)
+        self.cutoff = CutoffReader(self.session, self.reader, self.accounts)
+        self.index = PaymentIndex(self.session, self.reader, StatementIndex(self.accounts, self.cutoff))
+        self.references = ReferenceChecker(PaymentWindow(self.session), self.index)
+        self.submitter = Submitter(self.session, self.reader)
+        self.resolver = OutcomeResolver(self.index, ResultComparator(self.session))
+        self.views = ViewReader(self.index, self.resolver.comparator)
+        self.payer = Payer(self.chain.chain_id, self.references, self.submitter, self.resolver)

@@ -1,0 +1,261 @@
+"""Finds the results of payments, and fails closed where it cannot exclude one (K17 of spec/client.md)."""
+
+import queue
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from functools import partial
+
+import msgspec
+
+from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError
+from .hedging import DOWNLOAD, READ, compute_retry_delay, is_permanent_error, require_recoverable
+from .reader import Reader
+from .records import Receipt
+from .schema import U63, ReceiptPosition
+from .session import Session
+from .statement_index import StatementIndex
+from .transactions import Order, PaymentId
+from .transport import Node
+
+MAX_LOOKUPS = 4096
+# The longest JSON encoding of one payment id, with its separator.
+LOOKUP_KEY_SIZE = 68
+# A longer lookup is a download.
+MAX_READ_LOOKUPS = 512
+MAX_CONCURRENT_STATEMENTS = 16
+
+Results = dict[PaymentId, Receipt]
+
+
+class Evidence(Enum):
+    """What suffices to report that a payment has no result."""
+
+    ONE_ANSWER = auto()
+    EVERY_NODE_OR_STATEMENT = auto()
+    STATEMENT = auto()
+
+
+class PaymentStatus(msgspec.Struct):
+    height: U63
+    known_from: U63
+    receipt: ReceiptPosition | None
+    release: ReceiptPosition | None = None
+
+
+class PaymentList(msgspec.Struct):
+    payments: list[PaymentStatus]
+
+
+@dataclass(slots=True)
+class LookupReport:
+    """A payment id that is in neither `results` nor `errors` is unused through `height`."""
+
+    height: int
+    results: Results = field(default_factory=dict)
+    errors: dict[PaymentId, str] = field(default_factory=dict)
+
+    def require_complete(self) -> None:
+        if self.errors:
+            raise UnavailableError(next(iter(self.errors.values())))
+
+
+def rank_result(receipt: Receipt) -> tuple[bool, bool, int, int]:
+    """The receipt with the lowest rank is the payment's result (K18)."""
+    return not receipt.is_settlement(), not receipt.is_unique, receipt.height, receipt.index
+
+
+@dataclass(frozen=True)
+class PaymentIndex:
+    session: Session
+    reader: Reader
+    statements: StatementIndex
+
+    def find_results(
+        self, orders: Sequence[Order], evidence: Evidence = Evidence.EVERY_NODE_OR_STATEMENT
+    ) -> LookupReport:
+        """Search the heights after each order's `unused_through`."""
+        self.session.prepare_call(is_local=True)
+        report = LookupReport(self.session.get_verified_height())
+        if orders:
+            Lookup(self, orders, report, evidence).complete_report()
+        self.session.state.save_head()
+        return report
+
+    def fetch_statuses(self, node: Node, orders: Sequence[Order]) -> list[PaymentStatus]:
+        statuses: list[PaymentStatus] = []
+        while len(statuses) < len(orders):
+            limit = min(MAX_LOOKUPS, self.session.nodes.health[node.url].max_body_size // LOOKUP_KEY_SIZE)
+            keys = [{"from": order.id[0], "reference": order.id[1].hex()} for order in orders[len(statuses) :][:limit]]
+            body = msgspec.json.encode(keys)
+            try:
+                page = node.post_json("payments/lookup", body, PaymentList).payments
+            except ApiError as error:
+                if self.session.nodes.lower_body_limit(node.url, error, len(body)):
+                    continue
+                raise
+            if len(page) != len(keys):
+                raise VerificationError(f"the response has {len(page)} payments, expected {len(keys)}")
+            node.check_min_height(min(status.height for status in page))
+            statuses += page
+        return statuses
+
+    def verify_claims(self, node: Node, orders: Sequence[Order], statuses: Sequence[PaymentStatus]) -> list[Receipt]:
+        claims = [(status.receipt, order.id) for order, status in zip(orders, statuses, strict=True) if status.receipt]
+        claims.sort(key=lambda claim: claim[0].height)
+        positions = [position for position, _ in claims]
+        try:
+            receipts = self.reader.fetch_receipts(node, positions)
+        except NODE_ERRORS:
+            node.check_call_is_open()
+            # The node may be honest and have failed since, so another node's copy of the block decides.
+            receipts = [self.reader.get_block_receipts(item.height).get_receipt(item.index) for item in positions]
+        for (position, payment_id), receipt in zip(claims, receipts, strict=True):
+            if not receipt.is_result_of(payment_id):
+                raise VerificationError(f"receipt {position.height}-{position.index} is not the payment's result")
+        return receipts
+
+
+class Lookup:
+    """Asks every listed node. For the orders that they leave undecided, it also reads the senders' statements.
+
+    Worker threads only fetch and verify. They queue callbacks, which the calling thread runs.
+    """
+
+    def __init__(self, index: PaymentIndex, orders: Sequence[Order], report: LookupReport, evidence: Evidence) -> None:
+        self._index, self._session, self._nodes = index, index.session, index.session.nodes
+        self._report, self._evidence = report, evidence
+        # Of two orders with one id, the one with the lower `unused_through` remains.
+        self._undecided = {order.id: order for order in sorted(orders, key=lambda item: -(item.unused_through or 0))}
+        self._orders = list(self._undecided.values())
+        self._deadline = time.monotonic() + self._session.timeout_s
+        delay_s = (READ if len(orders) <= MAX_READ_LOOKUPS else DOWNLOAD).hedge_delay_s
+        self._fallback_time = time.monotonic() + min(delay_s, self._session.timeout_s / 2)
+        # For each node that has answered, the highest block that it did not search.
+        self._pruned_heights: dict[str, int] = {}
+        self._open_urls = set(self._nodes.urls)
+        self._node_errors: dict[str, QledgerError] = {}
+        self._statement_ids: set[PaymentId] = set()
+        self._statement_errors: dict[int, QledgerError] = {}
+        self._statement_worker_count = 0
+        self._callbacks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._ended = threading.Event()
+
+    def complete_report(self) -> None:
+        try:
+            for url in self._nodes.urls:
+                self._nodes.workers.start_task(partial(self._ask_node, url))
+            while self._undecided and (self._open_urls or self._statement_worker_count):
+                if (now := time.monotonic()) >= self._deadline:
+                    break
+                wake_time = self._fallback_time if now < self._fallback_time else self._deadline
+                with suppress(queue.Empty):
+                    self._callbacks.get(timeout=wake_time - now)()
+                self._decide_orders()
+        finally:
+            self._ended.set()
+        for order in self._undecided.values():
+            if order.id not in self._report.results:
+                self._report.errors[order.id] = self._describe_failure(order)
+
+    def _decide_orders(self) -> None:
+        awaited_urls = (url for url in self._open_urls - self._node_errors.keys() if self._nodes.is_available(url))
+        if not self._pruned_heights or (any(awaited_urls) and time.monotonic() < self._fallback_time):
+            return
+        trusts_denials = len(self._pruned_heights) == len(self._nodes.urls) and self._evidence != Evidence.STATEMENT
+        lowest, highest = min(self._pruned_heights.values()), max(self._pruned_heights.values())
+        orders_by_sender: dict[int, list[Order]] = {}
+        for order in list(self._undecided.values()):
+            unused_through = order.unused_through or 0
+            is_denied = self._evidence == Evidence.ONE_ANSWER or (trusts_denials and highest <= unused_through)
+            if is_denied or order.id in self._report.results:
+                del self._undecided[order.id]
+            # A statement omits rejections, so one node must deny those. None consumed a reference under version 1.
+            elif lowest <= max(unused_through, self._session.chain.last_version_1_height):
+                if order.id not in self._statement_ids:
+                    self._statement_ids.add(order.id)
+                    orders_by_sender.setdefault(order.id[0], []).append(order)
+        tasks = deque(orders_by_sender.items())
+        for _ in range(min(len(tasks), MAX_CONCURRENT_STATEMENTS)):
+            self._statement_worker_count += 1
+            self._nodes.workers.start_task(partial(self._read_statements, tasks))
+
+    def _ask_node(self, url: str) -> None:
+        """Retry until the lookup ends, which also waits out a rate limit."""
+        timeout_s, height = self._nodes.request_timeout_s, self._report.height
+        node = Node(self._nodes.http, url, timeout_s, self._deadline, self._ended, height, is_local=True)
+        while True:
+            try:
+                with self._session.state.guard_conflicts():
+                    statuses = self._index.fetch_statuses(node, self._orders)
+                    receipts = self._index.verify_claims(node, self._orders, statuses)
+            except Exception as error:
+                self._callbacks.put(partial(self._record_node_error, url, error))
+                if not isinstance(error, QledgerError) or is_permanent_error(error):
+                    return
+                if self._ended.wait(compute_retry_delay(error)):
+                    return
+            else:
+                pruned_height = max(status.known_from for status in statuses) - 1
+                return self._callbacks.put(partial(self._record_answer, url, pruned_height, receipts))
+
+    def _read_statements(self, tasks: deque[tuple[int, list[Order]]]) -> None:
+        with suppress(IndexError):
+            while not self._ended.is_set():
+                sender, orders = tasks.popleft()
+                try:
+                    receipts = self._index.statements.find_receipts(sender, orders, self._ended)
+                    self._callbacks.put(partial(self._record_statement, orders, receipts))
+                except Exception as error:
+                    self._callbacks.put(partial(self._record_statement_error, sender, error))
+        self._callbacks.put(self._record_worker_exit)
+
+    def _record_answer(self, url: str, pruned_height: int, receipts: Iterable[Receipt]) -> None:
+        self._pruned_heights[url] = pruned_height
+        self._open_urls.discard(url)
+        self._node_errors.pop(url, None)
+        self._record_results(receipts)
+
+    def _record_node_error(self, url: str, error: Exception) -> None:
+        self._node_errors[url] = error = require_recoverable(error)
+        self._nodes.record_error(url, error)
+        if is_permanent_error(error):
+            self._open_urls.discard(url)
+
+    def _record_statement(self, orders: Iterable[Order], receipts: Iterable[Receipt]) -> None:
+        self._record_results(receipts)
+        for order in orders:
+            self._undecided.pop(order.id, None)
+
+    def _record_statement_error(self, sender: int, error: Exception) -> None:
+        self._statement_errors[sender] = require_recoverable(error)
+
+    def _record_worker_exit(self) -> None:
+        self._statement_worker_count -= 1
+
+    def _record_results(self, receipts: Iterable[Receipt]) -> None:
+        results = self._report.results
+        for receipt in receipts:
+            payment_id = receipt.sender, receipt.reference
+            results[payment_id] = min(receipt, results.get(payment_id, receipt), key=rank_result)
+            # After a cancel or a rejection, another node may still prove a settlement.
+            if receipt.is_settlement():
+                self._undecided.pop(payment_id, None)
+
+    def _describe_failure(self, order: Order) -> str:
+        (sender, reference), unused_through = order.id, order.unused_through or 0
+        reasons: dict[str, object] = {**dict.fromkeys(self._open_urls, "no response"), **self._node_errors}
+        for url, height in self._pruned_heights.items():
+            if height > unused_through:
+                reasons[url] = f"the node knows references only from height {height + 1}"
+        if order.id in self._statement_ids:
+            reasons["the sender's statement"] = self._statement_errors.get(sender, "incomplete at the timeout")
+        details = "; ".join(f"{source}: {reason}" for source, reason in reasons.items())
+        return (
+            f"cannot verify that sender {sender} has not used reference {reference.hex()} ({details}); "
+            "retry, list only reachable archive nodes, or give the order's created_at"
+        )

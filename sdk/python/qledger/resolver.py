@@ -1,0 +1,109 @@
+"""Derives the outcome of a payment from what became of one signing of it (K13 and K18 of spec/client.md)."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from .comparison import ResultComparator
+from .errors import QledgerError
+from .lookup import Evidence, PaymentIndex, Results, rank_result
+from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, convert_receipt
+from .records import Receipt
+from .submission import REFUSALS, Tracker
+from .transactions import PaymentId
+
+MISSING_RESULT_MESSAGE = "the payment has an earlier result, which no listed node supplies"
+INVALID_SIGNATURE = Refused(*REFUSALS[2][1:])
+
+
+def build_unknown(reason: object) -> OutcomeUnknown:
+    return OutcomeUnknown(f"outcome unknown: {reason}")
+
+
+def get_direct_outcome(tracker: Tracker) -> Outcome | None:
+    """Return None if other bytes may have given the payment a result."""
+    if (receipt := tracker.receipt) is not None:
+        is_result = receipt.id == tracker.id and (not receipt.is_unique or receipt.is_payment_result())
+        return convert_receipt(receipt) if is_result else None
+    if tracker.has_invalid_signature:
+        return INVALID_SIGNATURE
+    return None if tracker.is_expired or tracker.refusal else build_unknown(tracker.failure)
+
+
+def get_unused_outcome(tracker: Tracker) -> Outcome:
+    """Return the outcome that applies if the payment has no result."""
+    if (receipt := tracker.receipt) is not None:
+        return build_unknown(MISSING_RESULT_MESSAGE) if receipt.reason == "duplicate" else convert_receipt(receipt)
+    return Expired() if tracker.is_expired else build_unknown(tracker.failure)
+
+
+@dataclass(frozen=True)
+class OutcomeResolver:
+    index: PaymentIndex
+    comparator: ResultComparator
+
+    def resolve_trackers(self, trackers: Sequence[Tracker]) -> list[Outcome]:
+        self._find_version_1_receipts(
+            [item for item in trackers if item.is_expired and not item.transaction.is_unique()]
+        )
+        outcomes = list(map(get_direct_outcome, trackers))
+        undecided = [tracker for tracker, outcome in zip(trackers, outcomes, strict=True) if outcome is None]
+        try:
+            found = iter(self._find_outcomes(undecided) if undecided else [])
+        except QledgerError as error:
+            found = iter([build_unknown(error)] * len(undecided))
+        try:
+            self.index.session.state.save_head()
+        except QledgerError as error:
+            return [build_unknown(error)] * len(trackers)
+        return [outcome or next(found) for outcome in outcomes]
+
+    def _find_version_1_receipts(self, trackers: Sequence[Tracker]) -> None:
+        """Check reports of expiry for stored bytes that have no payment id (K19)."""
+        trackers_by_sender: dict[int, list[Tracker]] = {}
+        for tracker in trackers:
+            trackers_by_sender.setdefault(tracker.transaction.payment_id[0], []).append(tracker)
+        try:
+            for sender, selected in trackers_by_sender.items():
+                receipts = self.index.statements.find_transactions(sender, [item.transaction for item in selected])
+                for tracker in selected:
+                    tracker.receipt = receipts.get(tracker.id, tracker.receipt)
+        except QledgerError as error:
+            for tracker in trackers:
+                tracker.is_expired, tracker.failure = False, str(error)
+
+    def _find_outcomes(self, trackers: Sequence[Tracker]) -> list[Outcome]:
+        # Read once, because the thread of a hedged request may still write to the trackers.
+        defaults = list(map(get_unused_outcome, trackers))
+        orders = [tracker.transaction.decode_order() for tracker in trackers]
+        receipts = [item.receipt for item in trackers if item.receipt and item.receipt.is_payment_result()]
+        settled_ids = {(receipt.sender, receipt.reference) for receipt in receipts if receipt.is_settlement()}
+        errors: dict[PaymentId, str] = {}
+        # A program signs a new reference after Expired, so that outcome needs a proof.
+        for is_expired in {isinstance(default, Expired) for default in defaults}:
+            pairs = zip(orders, defaults, strict=True)
+            selected = [order for order, default in pairs if isinstance(default, Expired) == is_expired]
+            selected = [order for order in selected if order.id not in settled_ids]
+            report = self.index.find_results(
+                selected, Evidence.STATEMENT if is_expired else Evidence.EVERY_NODE_OR_STATEMENT
+            )
+            receipts += report.results.values()
+            errors |= report.errors
+        receipts.sort(key=rank_result, reverse=True)
+        results: Results = {(receipt.sender, receipt.reference): receipt for receipt in receipts}
+        outcomes = self.comparator.compare_results(orders, results, {})
+        return [
+            outcome
+            or (
+                default
+                if order.id not in errors or isinstance(default, OutcomeUnknown)
+                else build_unknown(errors[order.id])
+            )
+            for order, outcome, default in zip(orders, outcomes, defaults, strict=True)
+        ]
+
+    def resolve_receipt(self, receipt: Receipt) -> Outcome:
+        """Return the outcome of the payment of which `receipt` records one signing."""
+        if not receipt.is_unique or receipt.is_payment_result():
+            return convert_receipt(receipt)
+        transaction = self.comparator.read_transactions([receipt])[receipt.id]
+        return self.resolve_trackers([Tracker(receipt.id, transaction, True, True, receipt)])[0]

@@ -1,0 +1,94 @@
+"""Which heights the ledger's payment window covers, and the height of a creation time (K16 of spec/client.md)."""
+
+import threading
+import time
+from bisect import bisect_right, insort
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+
+from .chain import VerifiedHeader
+from .errors import ApiError, UnavailableError, VerificationError
+from .hedging import DOWNLOAD, READ
+from .schema import HeightView
+from .session import Session
+from .transport import Node
+
+# Bounds the difference between the validators' clocks and the one that gave `created_at`.
+CLOCK_MARGIN_MS = 60_000
+# A known header replaces a later one if that costs at most this fraction of the window.
+MAX_HEADER_AGE_FRACTION = 1 / 16
+SAMPLE_INTERVAL_MS = 1000
+MAX_SAMPLES = 4096
+
+
+class PaymentWindow:
+    def __init__(self, session: Session) -> None:
+        self._session, self._chain = session, session.chain
+        # The time and height of verified headers, ascending.
+        self._samples: list[tuple[int, int]] = []
+        self._samples_lock, self._fetch_lock = threading.Lock(), threading.Lock()
+
+    def refresh_head(self, *, is_forced: bool) -> None:
+        """Read the latest header unless the head is recent. No read takes the barrier, which a halt can block."""
+        if not self._session.prepare_call(is_local=True):
+            age_ms = 1000 * time.time() - self._chain.head.time_ms
+            if is_forced or abs(age_ms) >= self._chain.get_max_lifetime_ms() * MAX_HEADER_AGE_FRACTION:
+                self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        head = self._chain.head
+        if not self._samples or head.time_ms - self._samples[-1][0] >= SAMPLE_INTERVAL_MS:
+            self._insert_sample(head)
+
+    def get_max_lifetime(self) -> int:
+        if (max_lifetime := self._chain.get_max_lifetime()) is None:
+            raise ValueError("the chain runs rule version 1, under which clients do not send; see `qledger upgrade`")
+        return max_lifetime
+
+    def select_lifetime(self, unused_through: int | None) -> int | None:
+        """Return None unless the window covers `unused_through` for another quarter of the longest lifetime."""
+        longest = self.get_max_lifetime()
+        if unused_through is None or unused_through < self._chain.min_unused_through:
+            return None
+        age, shorter = self._chain.head.height - unused_through, longest - longest // 8 * 3
+        return shorter if age <= shorter * 3 // 4 else longest if age <= longest * 3 // 4 else None
+
+    def find_creation_heights(self, creation_times_ms: Iterable[int]) -> dict[int, int]:
+        """Return for each time the height of a verified header at least CLOCK_MARGIN_MS before it, or else 0."""
+        heights: dict[int, int] = {}
+        head, window_ms = self._chain.head, self._chain.get_max_lifetime_ms()
+        max_age_ms = min(CLOCK_MARGIN_MS, window_ms * MAX_HEADER_AGE_FRACTION)
+        next_fetch_ms = float(self._chain.genesis_header.time_ms)
+        for created_at_ms in sorted(creation_times_ms):
+            if head.time_ms <= (time_ms := created_at_ms - CLOCK_MARGIN_MS):
+                heights[created_at_ms] = head.height
+                continue
+            if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
+                self._fetch_sample(time_ms, max_age_ms)
+                # Before the window a height only shortens a lookup, so the oldest order's suffices for all.
+                next_fetch_ms = max(time_ms + max_age_ms, head.time_ms - window_ms)
+            heights[created_at_ms] = self._find_sample(time_ms)[1]
+        return heights
+
+    def _find_sample(self, time_ms: int) -> tuple[int, int]:
+        with self._samples_lock:
+            index = bisect_right(self._samples, (time_ms, 1 << 64))
+            return self._samples[index - 1] if index else (self._chain.genesis_header.time_ms, 0)
+
+    def _insert_sample(self, header: VerifiedHeader) -> None:
+        with self._samples_lock:
+            insort(self._samples, (header.time_ms, header.height))
+            if len(self._samples) > MAX_SAMPLES:
+                del self._samples[1 if self._samples[0][1] == header.height else 0]
+
+    def _fetch_sample(self, time_ms: int, max_age_ms: float) -> None:
+        """A failure leaves an earlier sample in use, which is safe."""
+        with self._fetch_lock, suppress(ApiError, UnavailableError):
+            if time_ms - self._find_sample(time_ms)[0] > max_age_ms:
+                attempt = partial(self._fetch_header, time_ms)
+                self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=DOWNLOAD.hedge_delay_s))
+
+    def _fetch_header(self, time_ms: int, node: Node) -> VerifiedHeader:
+        height = node.fetch_json("height", {"time_ms": time_ms}, HeightView).height
+        if (header := self._session.headers.fetch_header(node, height)).time_ms > time_ms:
+            raise VerificationError(f"block {height} has time_ms {header.time_ms}, expected at most {time_ms}")
+        return header
