@@ -51,7 +51,7 @@ class JoinMember:
 
 @dataclass(frozen=True, slots=True)
 class Freeze:
-    """Sent from the member's account. False unfreezes a direction, and None keeps it as it is.
+    """Sent from the member's account. False unfreezes a direction, and in `send_payment` None keeps it.
 
     It also admits `account`.
     """
@@ -121,6 +121,11 @@ class EncodedAction(NamedTuple):
     target: bytes
     # The flags of a freeze that are copied from the account, and so may differ in a retry (W10).
     kept_flags: int = 0
+
+    def require_explicit_flags(self) -> None:
+        """Stored bytes would restore the flag as it was at their signing."""
+        if self.kept_flags:
+            raise ValueError("Freeze has debits or credits None, which needs send_payment; expected True or False")
 
     def is_retry_of(self, first: "EncodedAction") -> bool:
         """A leg's group hash depends on the height of signing, so it is not compared."""

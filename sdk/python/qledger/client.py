@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
-from .actions import Action, Cancel, Freeze, Post, Void
+from .actions import Action, Cancel, Post, Void
 from .arguments import Reference, Timestamp, check_bytes, check_integer
 from .chain import VerifiedHeader
 from .components import Components, Settings
@@ -128,16 +128,12 @@ class Client:
 
     def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
         """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""
-        return self._decide_orders(keys, list(map(self._encode_order, payments)), is_cancel=False)
-
-    def _encode_order(self, payment: Payment) -> Order:
-        """Copy from the account each flag that a freeze keeps (W10)."""
-        order = payment.encode_order()
-        if not (order.action.kept_flags and isinstance(payment.action, Freeze)):
-            return order
-        account = self.get_account(payment.action.account)
-        flags = (account.are_debits_frozen | account.are_credits_frozen << 1) & order.action.kept_flags
-        return order._replace(action=order.action._replace(value=order.action.value | flags))
+        orders = [payment.encode_order() for payment in payments]
+        keys, send_freeze = select_keys(keys, orders), self._components.freezes.send_freeze
+        outcomes = iter(
+            self._decide_orders(keys, [item for item in orders if not item.action.kept_flags], is_cancel=False)
+        )
+        return [send_freeze(keys[item.id[0]], item) if item.action.kept_flags else next(outcomes) for item in orders]
 
     def cancel_payment(
         self,
@@ -267,16 +263,15 @@ class Client:
         return Payment(sender, os.urandom(16), action, deadline_ms=deadline_ms, unused_through=MAX_HEIGHT)
 
     def _sign_payments(self, key: SecretKey, payments: Sequence[Payment]) -> list[Transaction]:
-        orders = {order.id: order for order in map(self._encode_order, payments)}
+        orders = {order.id: order for order in map(Payment.encode_order, payments)}
+        for order in orders.values():
+            order.action.require_explicit_flags()
         unused, report = self._components.references.check_orders(list(orders.values()))
         report.require_complete()
         orders |= {order.id: order for order in unused}
         for payment_id, receipt in report.results.items():
-            action = orders[payment_id].action
-            if action.kept_flags and receipt.kind == "freeze":
-                action = action._replace(value=action.value & ~action.kept_flags | receipt.detail & action.kept_flags)
             # The body expires at the height of the result, which is finalized.
-            orders[payment_id] = Order(payment_id, action, orders[payment_id].deadline_ms, receipt.height - 1, 1)
+            orders[payment_id] = orders[payment_id]._replace(unused_through=receipt.height - 1, lifetime=1)
         return [sign_bulk(self.chain_id, key, [order.encode_body(key.public_key)])[0] for order in orders.values()]
 
     def submit_transaction(self, transaction: Transaction) -> Outcome:

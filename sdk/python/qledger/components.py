@@ -8,6 +8,7 @@ from .accounts import AccountReader
 from .chain import VerifiedChain
 from .comparison import ResultComparator
 from .cutoff import CutoffReader
+from .freezes import FreezeSender
 from .headers import HeaderReader
 from .lookup import PaymentIndex
 from .nodes import NodeSet
@@ -58,3 +59,4 @@ class Components:
         self.resolver = OutcomeResolver(self.index, ResultComparator(self.session))
         self.views = ViewReader(self.index, self.resolver.comparator)
         self.payer = Payer(self.chain.chain_id, self.references, self.submitter, self.resolver)
+        self.freezes = FreezeSender(self.accounts, self.payer)

@@ -156,6 +156,5 @@ def sign_transaction(
     )
     deadline_ms = check_integer("deadline_ms", deadline_ms, 64)
     order = Order(payment_id, encode_action(action), deadline_ms, unused_through, lifetime)
-    if order.action.kept_flags:
-        raise ValueError(f"action is {action}, expected True or False for both directions when signing offline")
+    order.action.require_explicit_flags()
     return sign_bulk(chain_id, key, [order.encode_body(key.public_key)])[0]

@@ -29,6 +29,7 @@ from qledger import (
     Void,
     sign_transaction,
 )
+from qledger.accounts import AccountReader
 from qledger.devnet import Devnet
 from qledger.views import add_duplicate, build_view
 
@@ -128,17 +129,31 @@ def test_views_of_a_group_and_of_a_second_signing(devnet: Devnet, client: Client
     assert view.duplicate and (view.duplicate.id, view.duplicate.is_retry) == (duplicate.id, True)
 
 
-def test_freeze_of_one_direction_keeps_the_other(devnet: Devnet, client: Client) -> None:
+def test_freeze_of_one_direction_keeps_the_other(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
     (bank, key), (customer, customer_key) = devnet.open_funded_account(1), devnet.open_funded_account(1)
     run_command(devnet, "membership", "propose", "member", "bank", f"--account={bank}")
     settle_action(client, customer_key, customer, JoinMember(1))
-    settle_action(client, key, bank, Freeze(customer, credits=None))
+    settle_action(client, key, bank, Freeze(customer, credits=False))
     payment = Payment(bank, uuid4(), Freeze(customer, debits=None))
     outcome = client.send_payment(key, payment)
     account = client.get_account(customer)
     assert isinstance(outcome, Settled) and account.are_debits_frozen and account.are_credits_frozen
     assert settle_action(client, key, bank, Freeze(customer, False, False)).operation == "unfreeze"
     assert client.send_payment(key, payment) == client.send_payment(key, replace(payment, unused_through=0)) == outcome
-    transaction = client.sign_transaction(key, bank, payment.action, reference=payment.reference)
-    assert client.submit_transaction(transaction) == outcome
+    with pytest.raises(ValueError, match="needs send_payment"):
+        client.sign_transaction(key, bank, payment.action)
     assert client.send_payment(key, replace(payment, action=Freeze(customer, None, False))) == Mismatch(outcome.receipt)
+
+    def freeze_debits_after_read(reader: AccountReader, account: int) -> object:
+        monkeypatch.setattr(AccountReader, "find_account", find_account)
+        state = find_account(reader, account)
+        settle_action(client, key, bank, Freeze(customer, credits=False))
+        return state
+
+    find_account = AccountReader.find_account
+    monkeypatch.setattr(AccountReader, "find_account", freeze_debits_after_read)
+    assert isinstance(client.send_payment(key, replace(payment, reference=uuid4())), Settled)
+    account = client.get_account(customer)
+    assert account.are_debits_frozen and account.are_credits_frozen
