@@ -1,5 +1,6 @@
 """Reusable daemon threads. A ThreadPoolExecutor would delay the program's exit until a silent node times out."""
 
+import os
 import queue
 import threading
 from collections import deque
@@ -19,9 +20,12 @@ class WorkerPool:
     def __init__(self) -> None:
         self._tasks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._idle_workers = threading.Semaphore(0)
+        self._process_id = os.getpid()
 
     def start_task(self, task: Callable[[], None]) -> None:
         """Run `task` at once, in a new thread if none is idle."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError("this iterator or reader was created before fork; get a new one from the Client")
         self._tasks.put(task)
         if not self._idle_workers.acquire(blocking=False):
             threading.Thread(target=self._run_tasks, daemon=True).start()

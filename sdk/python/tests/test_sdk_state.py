@@ -1,6 +1,8 @@
 """The stored header, conflicts, and a second network that runs on former validator keys."""
 
+import fcntl
 import json
+import multiprocessing
 import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -10,6 +12,7 @@ import pytest
 from mock_network import SHORT_TIMEOUT_S, MockChain, Network
 
 from qledger import BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
+from qledger.files import lock_file
 
 
 def append_blocks(chain: MockChain, block_count: int) -> MockChain:
@@ -109,3 +112,32 @@ def test_damaged_state_is_an_error(network: Network, field: str, message: str) -
     path.write_text(path.read_text().replace(f'"{field}":1', f'"{field}":2', 1))
     with pytest.raises(StateError, match=message):
         network.create_client(network.honest_handler)
+
+
+def test_forked_child_does_not_keep_the_state_lock(tmp_path: Path) -> None:
+    context = multiprocessing.get_context("fork")
+    release = context.Event()
+    child = context.Process(target=release.wait, daemon=True)
+    with lock_file(tmp_path / "lock"):
+        child.start()
+    with (tmp_path / "lock").open() as file:
+        try:
+            # Raises BlockingIOError if the child holds the lock.
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            assert child.is_alive()
+        finally:
+            release.set()
+
+
+def test_stream_from_before_fork_fails_at_once(network: Network) -> None:
+    def read_stream() -> None:
+        with pytest.raises(RuntimeError, match="before fork"):
+            next(events)
+
+    append_blocks(network.chain, 2)
+    events = network.create_client(network.honest_handler, timeout_s=3).stream_receipts(cursor=Cursor(1))
+    assert next(events) == BlockEnd(1)
+    child = multiprocessing.get_context("fork").Process(target=read_stream)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
