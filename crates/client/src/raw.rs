@@ -130,6 +130,10 @@ impl RawClient {
         self.get_json("/v1/membership").await
     }
 
+    pub async fn get_readiness(&self) -> Result<qledger_schema::ReadinessView, ClientError> {
+        self.get_json("/v1/membership/readiness").await
+    }
+
     pub async fn get_transitions(&self, after_epoch: u64) -> Result<TransitionPage, ClientError> {
         self.get_json(&format!("/v1/membership/transitions?after_epoch={after_epoch}")).await
     }

@@ -144,6 +144,10 @@ impl ReplicaSession {
             commit_times: VecDeque::new(),
         };
         effects.into_iter().try_for_each(|effect| session.run_effect(effect))?;
+        // N20: the peers' earlier messages reached no replica, or the previous one.
+        for peer in session.node.network.get_peers() {
+            session.run_effect(Effect::Send { peer: peer.key, message: Message::ResendRequest })?;
+        }
         Ok(session)
     }
 

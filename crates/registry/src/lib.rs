@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), deny(clippy::indexing_slicing, clippy::arithmetic_side_effects))]
 
+mod admission;
 mod block;
 mod keys;
 mod membership;
@@ -10,6 +11,7 @@ mod operation;
 mod rules;
 mod schedule;
 
+pub use admission::{AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness};
 pub use block::*;
 pub use keys::{check_entry_keys, check_operation_keys};
 pub use membership::*;

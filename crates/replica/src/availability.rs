@@ -1,7 +1,7 @@
-//! Why this validator cannot vote, and which others cannot. Only reports use either.
+//! Why this validator cannot vote, and which others cannot. Only reports and the admission of changes use either.
 
 use qledger_signer::State;
-use qledger_types::ValidatorId;
+use qledger_types::{ReadyNode, ValidatorId};
 
 use crate::Replica;
 
@@ -52,11 +52,37 @@ pub(crate) fn can_vote(replica: &Replica) -> bool {
 }
 
 /// A healthy validator's prevotes go unseen while a faster quorum decides first, so it says that it can vote.
+/// An observer casts no votes, so it reports its height.
 pub(crate) fn must_announce_readiness(replica: &Replica) -> bool {
     let is_absent = |id| replica.consensus.list_absent_voters(READINESS_INTERVAL_HEIGHTS).contains(&id);
     replica.context.tip.height.is_multiple_of(READINESS_INTERVAL_HEIGHTS)
-        && replica.context.validator.is_some_and(is_absent)
-        && can_vote(replica)
+        && match replica.context.validator {
+            Some(id) => is_absent(id) && can_vote(replica),
+            None => {
+                replica.context.peers.list_validators().any(|(_, _, peer)| {
+                    peer.finalized_height.abs_diff(replica.context.tip.height) < SILENT_HEIGHT_COUNT
+                })
+            }
+        }
+}
+
+pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[ValidatorId]) -> Vec<ReadyNode> {
+    let Replica { context, execution, upgrades, .. } = replica;
+    let own =
+        (&context.public_key, context.tip.height, execution.is_diverged(), execution.get_vote_declaration(context));
+    let peers = context.peers.list_all().map(|(key, peer)| {
+        let declaration = context.peers.get_latest_vote(key).and_then(|vote| vote.declaration.as_ref());
+        (key, peer.finalized_height, peer.is_diverged, declaration)
+    });
+    let nodes = peers.chain([own]).filter_map(|(key, height, is_diverged, declaration)| {
+        let is_ready = match context.peers.get_validator_id(key) {
+            Some(id) => !is_diverged && !silent_validators.contains(&id),
+            None => height > 0 && context.tip.height.saturating_sub(height) < SILENT_HEIGHT_COUNT,
+        };
+        let declaration = declaration.map(|declaration| declaration.content);
+        is_ready.then(|| ReadyNode { key: *key, declaration, rule_support: upgrades.get_support(context, key) })
+    });
+    nodes.collect()
 }
 
 pub(crate) fn list_silent_validators(replica: &Replica) -> Vec<ValidatorId> {

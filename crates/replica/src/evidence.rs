@@ -15,6 +15,10 @@ use crate::outbox::Outbox;
 use crate::replica::MAX_UNSYNCED_BLOCKS;
 use crate::{Effect, Report};
 
+/// Competing changes have one sequence number, so recording one voids the rest. Until then the earlier ones are kept,
+/// or a peer's repetition of one would make it the latest again.
+const MAX_PENDING_CHANGES: usize = 8;
+
 /// The pool holds one operation per key, which bounds it by the validator count. Evidence sorts first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum OperationKey {
@@ -22,18 +26,38 @@ enum OperationKey {
     DoubleVote(ValidatorId),
     Declaration(ValidatorId),
     Rotation(ValidatorId),
-    Change,
+    /// In the order of arrival.
+    Change(u64),
 }
 
-impl From<&Operation> for OperationKey {
-    fn from(operation: &Operation) -> Self {
+impl OperationKey {
+    fn is_change(&self) -> bool {
+        matches!(self, Self::Change(_))
+    }
+
+    /// The key under which `pending` holds `operation`, or would hold it.
+    fn from_operation(operation: &Operation, pending: &BTreeMap<Self, Operation>) -> Self {
         match operation {
             Operation::Evidence(Evidence::DoubleProposal { first, .. }) => Self::DoubleProposal(first.proposer),
             Operation::Evidence(Evidence::DoubleVote { first, .. }) => Self::DoubleVote(first.validator),
             Operation::Declaration(declaration) => Self::Declaration(declaration.validator),
             Operation::Rotation(rotation) => Self::Rotation(rotation.validator),
-            Operation::Change(_) => Self::Change,
+            Operation::Change(approved) => {
+                let is_same = |other: &_| matches!(other, Operation::Change(other) if other.change == approved.change);
+                match (pending.iter().find(|(_, other)| is_same(other)), pending.keys().next_back()) {
+                    (Some((key, _)), _) => *key,
+                    (None, Some(Self::Change(index))) => Self::Change(index.saturating_add(1)),
+                    (None, _) => Self::Change(0),
+                }
+            }
         }
+    }
+}
+
+fn insert_operation(pending: &mut BTreeMap<OperationKey, Operation>, operation: Operation) {
+    pending.insert(OperationKey::from_operation(&operation, pending), operation);
+    if let Some(oldest) = pending.keys().copied().filter(OperationKey::is_change).nth_back(MAX_PENDING_CHANGES) {
+        pending.remove(&oldest);
     }
 }
 
@@ -56,8 +80,10 @@ impl EvidencePool {
     pub fn new(context: &Context, stored: Vec<Operation>) -> Self {
         let (stored, deferred): (Vec<_>, _) =
             stored.into_iter().partition(|operation| matches!(operation, Operation::Evidence(_)));
+        let mut operations = BTreeMap::new();
+        stored.into_iter().for_each(|operation| insert_operation(&mut operations, operation));
         Self {
-            operations: stored.into_iter().map(|operation| ((&operation).into(), operation)).collect(),
+            operations,
             deferred,
             pending_load_count: 0,
             proposal_history: ProposalHistory::default(),
@@ -76,6 +102,10 @@ impl EvidencePool {
             || self.operations.values().any(|operation| get_evidence_height(operation) == Some(height))
     }
 
+    pub fn get_declaration(&self, validator: ValidatorId) -> Option<&Operation> {
+        self.operations.get(&OperationKey::Declaration(validator))
+    }
+
     pub fn list_declarations(&self) -> impl Iterator<Item = Declaration> {
         self.operations.values().filter_map(|operation| match operation {
             Operation::Declaration(declaration) => Some(declaration.content),
@@ -88,7 +118,8 @@ impl EvidencePool {
         if matches!(operation, Operation::Declaration(_)) {
             return Err("a declaration counts only with its validator's vote; give it to that node as a swap".into());
         }
-        if self.operations.get(&operation.into()).is_some_and(|pending| pending != operation) {
+        let key = OperationKey::from_operation(operation, &self.operations);
+        if !key.is_change() && self.operations.get(&key).is_some_and(|pending| pending != operation) {
             return Err("another operation of this kind is waiting for a block".into());
         }
         qledger_registry::check_operation_keys(operation).map_err(|error| error.to_string())?;
@@ -107,11 +138,11 @@ impl EvidencePool {
 
     /// Stores and passes on an operation that is new here. Returns whether it was.
     fn admit_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) -> bool {
-        let key = OperationKey::from(&operation);
+        let key = OperationKey::from_operation(&operation, &self.operations);
         if self.operations.contains_key(&key) || self.check_operation(context, &operation).is_err() {
             return false;
         }
-        self.operations.insert(key, operation);
+        insert_operation(&mut self.operations, operation);
         self.store_operations(outbox);
         true
     }
@@ -168,7 +199,7 @@ impl EvidencePool {
         self.operations = operations;
         for operation in std::mem::take(&mut self.deferred) {
             if self.check_operation(context, &operation).is_ok() {
-                self.operations.insert((&operation).into(), operation);
+                insert_operation(&mut self.operations, operation);
             } else if context.get_height() < self.first_height.saturating_add(MAX_UNSYNCED_BLOCKS) {
                 self.deferred.push(operation);
             }
@@ -178,11 +209,13 @@ impl EvidencePool {
         }
     }
 
-    /// The pending operations that fit one block and are valid one after another.
+    /// The pending operations that fit one block and are valid one after another. Of the changes, that is the latest.
     pub fn select_operations(&self, context: &Context) -> Vec<Operation> {
         let mut membership = Membership::clone(context.get_membership());
         let mut byte_count = size_of::<u32>();
-        let selected = self.operations.values().filter(|operation| {
+        let changes = self.operations.range(OperationKey::Change(0)..).rev();
+        let candidates = self.operations.range(..OperationKey::Change(0)).chain(changes);
+        let selected = candidates.map(|(_, operation)| operation).filter(|operation| {
             byte_count = byte_count.saturating_add(encode(operation).len());
             byte_count <= MAX_OPERATION_BYTES && self.try_operation(context, &mut membership, operation).is_ok()
         });

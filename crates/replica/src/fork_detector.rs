@@ -10,7 +10,7 @@ use qledger_types::{Certificate, ChainMessage, Fork, Height, Membership, Message
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Effect, StoredCertificate, Timer};
+use crate::{Effect, InvalidInput, StoredCertificate, Timer};
 
 const COMPARISON_INTERVAL_MS: u64 = 1000;
 /// Further messages are dropped, and the periodic comparison repeats them.
@@ -86,16 +86,19 @@ impl ForkDetector {
         }
     }
 
-    /// F2 and F3.
+    /// F2 and F3. If the peer `is_suspect`, only its certificate of the first height that differs is verified.
     pub fn continue_search(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         search: ForkSearch,
         stored: Option<StoredCertificate>,
-    ) {
+        is_suspect: bool,
+    ) -> Result<(), InvalidInput> {
         self.pending_load_count = self.pending_load_count.saturating_sub(1);
-        let (Some(StoredCertificate { certificate: own, membership }), peer) = (stored, search.peer) else { return };
+        let (Some(StoredCertificate { certificate: own, membership }), peer) = (stored, search.peer) else {
+            return Ok(());
+        };
         match search.step {
             Step::Send { common_height, conflict_height } => {
                 send_search(outbox, peer, own, common_height, conflict_height)
@@ -108,15 +111,25 @@ impl ForkDetector {
             Step::Compare(ChainMessage::Search { certificate: other, common_height, conflict_height }) => {
                 if other.value == own.value {
                     self.bisect_heights(outbox, peer, own.height, conflict_height.min(context.tip.height));
-                } else if proves_fork(context, &membership, &other) {
+                    return Ok(());
+                }
+                let is_first_conflict = own.height.saturating_sub(common_height) <= 1;
+                let outcome = if is_first_conflict || !is_suspect {
+                    proves_fork(context, &membership, &other)
+                } else {
+                    Ok(false)
+                };
+                if matches!(outcome, Ok(true)) {
                     let fork = self.fork.insert(Arc::new(Fork { own, other: *other }));
                     outbox.push_effect(Effect::StoreFork(Arc::clone(fork)));
                     context.peers.list_validators().for_each(|(key, _, _)| self.send_chain(context, outbox, key));
-                } else if own.height.saturating_sub(common_height) > 1 {
+                } else if !is_first_conflict {
                     self.bisect_heights(outbox, peer, common_height, own.height);
                 }
+                outcome?;
             }
         }
+        Ok(())
     }
 
     fn bisect_heights(&mut self, outbox: &mut Outbox, peer: PublicKey, common_height: Height, conflict_height: Height) {
@@ -134,7 +147,7 @@ impl ForkDetector {
 /// What the replica does with a loaded certificate. The caller returns it unchanged.
 #[derive(Debug, Clone)]
 pub struct ForkSearch {
-    peer: PublicKey,
+    pub(crate) peer: PublicKey,
     step: Step,
 }
 
@@ -156,15 +169,15 @@ fn send_search(
 }
 
 /// F3. Former keys may have leaked, so they alone must not be able to stop the network.
-fn proves_fork(context: &Context, membership: &Membership, other: &Certificate) -> bool {
+fn proves_fork(context: &Context, membership: &Membership, other: &Certificate) -> Result<bool, InvalidInput> {
+    verify_certificate(membership, &*context.verifier, other)?;
     let current = context.get_membership();
     let signers = other.endorsements.iter().filter_map(|endorsement| {
         let (former, validator) =
             (membership.get_active(endorsement.validator)?, current.get_active(endorsement.validator)?);
         (former.key == validator.key).then_some(endorsement.validator)
     });
-    other.phase == Phase::Precommit
+    Ok(other.phase == Phase::Precommit
         && other.height > context.settings.resolved_fork_height
-        && verify_certificate(membership, &*context.verifier, other).is_ok()
-        && is_at_least_one_third(current.sum_validator_stakes(signers), current.sum_stake())
+        && is_at_least_one_third(current.sum_validator_stakes(signers), current.sum_stake()))
 }

@@ -8,6 +8,7 @@
 
 mod availability;
 mod block_sync;
+mod budgets;
 mod consensus;
 mod context;
 mod contradictions;

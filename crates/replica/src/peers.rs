@@ -1,41 +1,12 @@
-//! What each connected peer has claimed, and how much work it may still cause.
+//! What each connected peer has claimed.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use qledger_quorum::is_at_least_one_third;
-use qledger_types::{Height, Membership, Message, Operation, PublicKey, Round, Signed, ValidatorId, Vote};
+use qledger_types::{Height, Membership, Message, PublicKey, Round, Signed, ValidatorId, Vote};
 
 /// Messages kept per peer for a round or height that this node has not reached: two rounds' worth.
 const MAX_DEFERRED_MESSAGES: usize = 8;
-/// Work units that a peer may cause per second, where one unit is about 25 µs.
-const WORK_BUDGET: u32 = 8192;
-/// A peer that sends this many invalid messages is ignored for the rest of the second.
-const MAX_INVALID_COUNT: u32 = 8;
-const BUDGET_PERIOD_MS: u64 = 1000;
-const SIGNATURE_CHECK_UNITS: u32 = 2;
-
-/// The work units that `message` costs, apart from its work on lanes. `sender` is `None` for an observer.
-pub(crate) fn estimate_cost(membership: &Membership, sender: Option<ValidatorId>, message: &Message) -> u32 {
-    match message {
-        Message::Valid(_)
-        | Message::Chain(_)
-        | Message::Disputed(_)
-        | Message::RoundCertificate(_)
-        | Message::CertificateRequest { .. }
-        | Message::RecoveryQuery { .. } => 256,
-        Message::Operation(Operation::Evidence(evidence)) => {
-            let offender = membership.validators.get(usize::from(evidence.get_offender()));
-            let former_key_count = offender.map_or(0, |offender| offender.former_keys.len() as u32);
-            former_key_count.saturating_mul(SIGNATURE_CHECK_UNITS).saturating_add(32)
-        }
-        Message::LateProposal(_) | Message::Operation(_) | Message::RecoveryAnswer(_) => 32,
-        Message::Vote { proposal: Some(_), .. } if sender.is_none() => 32,
-        Message::Vote { vote, .. } if vote.declaration.is_some() && sender != Some(vote.validator) => {
-            SIGNATURE_CHECK_UNITS
-        }
-        _ => 0,
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Peer {
@@ -53,9 +24,6 @@ pub(crate) struct Peer {
     pub round_trip_ms: Option<u64>,
     pub probe: crate::round_trips::ProbeState,
     deferred: VecDeque<Message>,
-    period_start_ms: u64,
-    work_done: u32,
-    invalid_count: u32,
 }
 
 impl Peer {
@@ -79,21 +47,6 @@ impl Peer {
             self.deferred.pop_front();
         }
         self.deferred.push_back(message);
-    }
-
-    /// Returns whether the peer may cause `cost` more units of work.
-    pub fn charge_cost(&mut self, cost: u32, now_ms: u64) -> bool {
-        if now_ms >= self.period_start_ms.saturating_add(BUDGET_PERIOD_MS) {
-            self.period_start_ms = now_ms;
-            self.work_done = 0;
-            self.invalid_count = 0;
-        }
-        self.work_done = self.work_done.saturating_add(cost);
-        self.invalid_count < MAX_INVALID_COUNT && (cost == 0 || self.work_done <= WORK_BUDGET)
-    }
-
-    pub fn record_invalid(&mut self) {
-        self.invalid_count = self.invalid_count.saturating_add(1);
     }
 }
 
@@ -125,6 +78,10 @@ impl Peers {
 
     pub fn get_mut(&mut self, key: &PublicKey) -> Option<&mut Peer> {
         self.connected.get_mut(key)
+    }
+
+    pub fn count_connected(&self) -> usize {
+        self.connected.len()
     }
 
     /// The number of active validators, connected or not.
@@ -183,15 +140,6 @@ mod tests {
 
     use super::*;
     use crate::test_context::build_context;
-
-    #[test]
-    fn exhausted_budget_blocks_costly_messages_until_the_next_period() {
-        let mut peer = Peer::default();
-        assert_eq!([WORK_BUDGET, 1, 0].map(|cost| peer.charge_cost(cost, 0)), [true, false, true]);
-        (0..MAX_INVALID_COUNT).for_each(|_| peer.record_invalid());
-        assert!(!peer.charge_cost(0, BUDGET_PERIOD_MS - 1));
-        assert!(peer.charge_cost(WORK_BUDGET, BUDGET_PERIOD_MS));
-    }
 
     #[test]
     fn only_the_latest_distinct_messages_are_deferred() {

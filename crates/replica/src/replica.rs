@@ -14,6 +14,7 @@ use std::sync::Arc;
 use qledger_types::{Declaration, Message, Operation, Rejoin, Signed};
 
 use crate::block_sync::BlockSync;
+use crate::budgets::Budgets;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::contradictions::Contradictions;
@@ -48,7 +49,8 @@ pub struct Replica {
     pub(crate) fork_detector: ForkDetector,
     read_barrier: ReadBarrier,
     pub(crate) contradictions: Contradictions,
-    upgrades: Upgrades,
+    pub(crate) upgrades: Upgrades,
+    budgets: Budgets,
     round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
@@ -62,12 +64,13 @@ impl Replica {
     pub fn new(boot: Boot, now: Now) -> (Self, Vec<Effect>) {
         let mut peers = Peers::default();
         boot.tip_header.iter().flat_map(|tip| tip.certificate.list_votes()).for_each(|vote| peers.record_vote(&vote));
+        let (budgets, verifier) = Budgets::new(boot.verifier);
         let context = Context {
             chain_id: boot.chain_id,
             public_key: boot.key.get_public_key(),
             validator: None,
             settings: boot.settings,
-            verifier: boot.verifier,
+            verifier,
             now,
             durable_height: boot.tip.height,
             tip: Arc::new(boot.tip),
@@ -87,6 +90,7 @@ impl Replica {
             read_barrier: ReadBarrier::new(boot.nonce),
             contradictions: Contradictions::default(),
             upgrades: Upgrades::default(),
+            budgets,
             round_trips: RoundTrips::default(),
             has_new_round: false,
             announced_health: (false, false),
@@ -151,8 +155,7 @@ impl Replica {
 
     /// Checks that a block at the current height could record `operation`.
     pub fn check_operation(&self, operation: &Operation) -> Result<(), String> {
-        self.evidence.check_operation(&self.context, operation)?;
-        self.upgrades.check_operation(self.context.get_membership(), operation)
+        self.evidence.check_operation(&self.context, operation)
     }
 
     /// Checks that `rejoin` is this validator's operator's permission for the current height.
@@ -202,9 +205,7 @@ impl Replica {
             Event::ProposalLoaded { stored, received } => {
                 self.evidence.compare_stored_proposal(context, outbox, stored, received);
             }
-            Event::CertificateLoaded { search, stored } => {
-                self.fork_detector.continue_search(context, outbox, search, stored)
-            }
+            Event::CertificateLoaded { search, stored } => self.continue_fork_search(search, stored),
             Event::StateFetched { height } => self.block_sync.receive_fetched_state(context, outbox, height),
             Event::Signer(response) => self.route_signer_response(*response),
             Event::SignerReset => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qledger_signer::State;
 
 pub(crate) use crate::availability::can_vote;
-use crate::availability::{find_voting_error, list_silent_validators};
+use crate::availability::{find_voting_error, list_ready_nodes, list_silent_validators};
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
 /// A node this many heights behind the network reports that it is syncing.
@@ -40,6 +40,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
     let (votes, current_votes) = (consensus.get_votes(), consensus.summarize_current_votes());
     let disputed =
         current_votes.results.first().filter(|_| votes.get_valid().is_some() || votes.get_disputed().is_some());
+    let silent_validators = list_silent_validators(replica);
     ReplicaStatus {
         state,
         is_caught_up,
@@ -55,7 +56,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         executors: execution.list_statuses(),
         connected_validators: collect_sorted(context.peers.list_validators().map(|(_, id, _)| id)),
         diverged_validators: collect_sorted(diverged.chain(own_id)),
-        silent_validators: list_silent_validators(replica),
+        ready_nodes: list_ready_nodes(replica, &silent_validators),
+        silent_validators,
         duplicate_count: 0,
         contradicted_implementations: list_contradicted(replica),
         first_difference: execution.get_first_difference(),

@@ -68,6 +68,8 @@ pub struct ReplicaStatus {
     pub diverged_validators: Vec<ValidatorId>,
     /// Validators that say that they cannot vote, or have neither prevoted nor said otherwise at the last ten heights.
     pub silent_validators: Vec<ValidatorId>,
+    /// Among this node and its connected peers.
+    pub ready_nodes: Vec<qledger_types::ReadyNode>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
     /// Those that lost a dispute or contradicted a certificate, since this node started or replaced their program.

@@ -136,6 +136,13 @@ pub struct GenesisView {
     pub genesis: Genesis,
 }
 
+/// One node's view of itself and its connected peers. It cannot be verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadinessView {
+    pub height: Height,
+    pub ready_nodes: Vec<qledger_types::ReadyNode>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MembershipView {
     /// The membership votes on the block after this height.

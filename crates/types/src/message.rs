@@ -119,6 +119,8 @@ pub enum Message {
     Collector(crate::CollectorMessage),
     /// The sender has compared this [`Message::LateProposal`] with the proposal that it knows for the slot.
     ProposalAck(Proposal),
+    /// Asks for the messages that follow a connected event, because the sender's replica started after that event.
+    ResendRequest,
 }
 
 impl Message {

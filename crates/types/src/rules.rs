@@ -73,13 +73,23 @@ pub struct RuleSettings {
 }
 
 /// A node's announcement that it implements `rule_version`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct RuleSupport {
     pub rule_version: u16,
     /// Its primary and cross-check executors.
     pub running: ImplementationSet,
     /// Those of them that are ready and implement that version.
     pub supporting: ImplementationSet,
+}
+
+/// A validator that votes, or an observer that has caught up and would vote if a change added it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadyNode {
+    pub key: crate::PublicKey,
+    /// The swap in its latest vote.
+    pub declaration: Option<crate::Declaration>,
+    /// Announced only while the chain runs older rules.
+    pub rule_support: Option<RuleSupport>,
 }
 
 impl Rules {

@@ -133,6 +133,7 @@ fn list_status_messages() -> Vec<Message> {
             is_diverged: true,
             can_vote: false,
         }),
+        Message::ResendRequest,
         Message::RecoveryQuery { nonce },
         Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote })),
         Message::Read(ReadMessage::Query { nonce: 0x31, sequence: 0x32 }),

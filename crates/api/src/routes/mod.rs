@@ -7,6 +7,7 @@ mod cutoff;
 mod exports;
 mod payment_view;
 mod payments;
+mod readiness;
 mod status;
 mod stream;
 mod swaps;
@@ -75,6 +76,7 @@ fn collect_routes() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::get_membership))
+        .routes(routes!(readiness::get_ready_nodes))
         .routes(routes!(chain::get_transitions))
         .routes(routes!(chain::get_evidence))
         .routes(routes!(stream::get_stream, stream::post_stream))

@@ -183,6 +183,7 @@ impl TestNode {
             connected_validators: vec![1, 2, 3],
             diverged_validators: Vec::new(),
             silent_validators: Vec::new(),
+            ready_nodes: Vec::new(),
             duplicate_count: 0,
             declarations: Vec::new(),
             backlog_count: 0,

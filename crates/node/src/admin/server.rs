@@ -3,12 +3,15 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use qledger_execution::ExecutorProcess;
+use qledger_registry::{
+    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_operation_keys, check_readiness,
+};
 use qledger_replica::{Event, Replica};
-use qledger_types::{Declaration, Signed};
+use qledger_types::{ChangeAction, Declaration, Operation, Signed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, oneshot};
@@ -100,6 +103,11 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
         }
         AdminRequest::Swap { declaration, program } => swap_executor(node, declaration, program).await?,
         AdminRequest::SubmitOperation(operation) => {
+            check_operation_keys(&operation)?;
+            if let Operation::Change(approved) = &operation {
+                let (node, action) = (node.clone(), approved.change.action.clone());
+                spawn_blocking(move || check_change(&node, &action)).await??;
+            }
             submit_events(node, |replica| {
                 replica.check_operation(&operation).map(|()| vec![Event::SubmitOperation(operation)])
             })
@@ -112,6 +120,23 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
         }
     }
     Ok(AdminReply::Accepted)
+}
+
+/// The network may have changed since the approvals, and they may have been given offline.
+fn check_change(node: &Node, action: &ChangeAction) -> Result<()> {
+    if let Some(authority) = Authority::from_action(action) {
+        let ledger = node.get_ledger().context("the node is replacing its state")?;
+        let (read, _) = ledger.read_account(authority.account, false)?;
+        authority.check_owner(read.account.ok_or(AdmissionError::AbsentAccount(authority.account))?.get_member())?;
+    }
+    let deadline = Instant::now() + READINESS_TIMEOUT;
+    loop {
+        let status = node.require_status()?;
+        match check_readiness(&status.membership, action, &status.ready_nodes) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(READINESS_POLL_INTERVAL),
+            outcome => return Ok(outcome?),
+        }
+    }
 }
 
 /// Runs `build_events` on the replica thread, and returns once the effects of its events have run.

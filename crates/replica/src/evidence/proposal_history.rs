@@ -21,26 +21,22 @@ const MAX_SLOT_COUNT: usize = 16_384;
 /// Any peer can cause a disk read, so the excess is dropped. Other nodes receive the same proposal.
 const MAX_PENDING_LOADS: usize = 8;
 const RELAY_INTERVAL_MS: u64 = 250;
-/// Former keys tried per second for proposals whose slot is not in memory. The limit is for all peers together,
-/// because honest peers relay such proposals too.
-const MAX_FORMER_KEY_CHECKS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct ProposalHistory {
     /// Each proposal with the key that signed it. Only proposals of the scheduled proposer of a reached slot, so
     /// nobody can flood it to evict its own.
     proposals: BTreeMap<(Height, Round), (Signed<Proposal>, PublicKey)>,
-    /// The scheduled proposer of each reached slot, which the registry of a later height no longer determines.
-    schedule: BTreeMap<(Height, Round), ValidatorId>,
+    /// The scheduled proposer of each reached slot and its key, which the registry of a later height no longer determines.
+    schedule: BTreeMap<(Height, Round), (ValidatorId, PublicKey)>,
     /// The slots whose proposal this node has not sent to its peers in any form.
     unsent_slots: BTreeSet<(Height, Round)>,
     /// The slots of the last two heights whose proposal was sent again because a vote names another block.
     contradicted_slots: BTreeSet<(Height, Round)>,
     /// When a proposal of each validator for a slot outside `schedule` was last passed on.
     relay_times_ms: BTreeMap<ValidatorId, u64>,
-    /// The second of the monotonic clock that `former_key_check_count` belongs to.
-    budget_second: u64,
-    former_key_check_count: usize,
+    /// For each key that signed a loaded proposal, one height at which it was its validator's key.
+    height_keys: BTreeMap<(ValidatorId, Height), PublicKey>,
     store: ProposalStore,
     /// The senders that await an acknowledgement, each until the [`Effect::LoadProposal`] of its proposal is answered.
     pending_acks: Vec<(ValidatorId, Proposal)>,
@@ -66,14 +62,24 @@ impl ProposalHistory {
         (known.proposer == proposal.proposer).then_some(*signer)
     }
 
-    /// Returns whether `key_count` more former keys may be tried in this second.
-    fn charge_former_keys(&mut self, key_count: usize, now_ms: u64) -> bool {
-        if self.budget_second != now_ms / 1000 {
-            self.budget_second = now_ms / 1000;
-            self.former_key_check_count = 0;
+    /// The key that signed `stored`, which is from the block log. A key is in use at consecutive heights, so one that
+    /// was found before is a neighbour in `height_keys`, and all former keys are tried only once for each key.
+    fn find_stored_signer(&mut self, context: &Context, stored: &Signed<Proposal>) -> Option<PublicKey> {
+        let position = (stored.proposer, stored.height);
+        let has_signed = |key: &PublicKey| stored.is_signed_by(key, &*context.verifier);
+        let neighbours = [self.height_keys.range(position..).next(), self.height_keys.range(..position).next_back()];
+        if let Some(key) = neighbours.into_iter().flatten().map(|(_, key)| *key).find(has_signed) {
+            return Some(key);
         }
-        self.former_key_check_count = self.former_key_check_count.saturating_add(key_count);
-        key_count == 0 || self.former_key_check_count <= MAX_FORMER_KEY_CHECKS
+        let validator = context.get_membership().validators.get(usize::from(stored.proposer))?;
+        let key = validator.former_keys.iter().copied().chain([validator.key]).rfind(has_signed)?;
+        self.height_keys.insert(position, key);
+        Some(key)
+    }
+
+    fn get_scheduled_key(&self, proposal: &Proposal) -> Option<PublicKey> {
+        let (proposer, key) = self.schedule.get(&(proposal.height, proposal.round))?;
+        (*proposer == proposal.proposer).then_some(*key)
     }
 }
 
@@ -105,7 +111,8 @@ impl EvidencePool {
     }
 
     /// Records the `proposers` of `round` and of the round after it.
-    pub fn record_schedule(&mut self, height: Height, round: Round, proposers: [ValidatorId; 2]) {
+    pub fn record_schedule(&mut self, context: &Context, round: Round, proposers: [ValidatorId; 2]) {
+        let (height, proposers) = (context.get_height(), proposers.map(|id| (id, context.get_key(id))));
         let schedule = &mut self.proposal_history.schedule;
         schedule.extend([(height, round), (height, round.saturating_add(1))].into_iter().zip(proposers));
         while schedule.len() > MAX_SLOT_COUNT {
@@ -167,32 +174,32 @@ impl EvidencePool {
         self.attach_proposal(certificate.height, certificate.round)
     }
 
-    /// Returns the key that signed `proposal`, or `None` if the search would exceed `MAX_FORMER_KEY_CHECKS`.
-    fn find_signer(
-        &mut self,
-        context: &Context,
-        proposal: &Signed<Proposal>,
-    ) -> Result<Option<PublicKey>, InvalidInput> {
+    /// Returns the key that signed `proposal`, or `None` if it may be a former key that only the block log reveals.
+    fn find_signer(&self, context: &Context, proposal: &Signed<Proposal>) -> Result<Option<PublicKey>, InvalidInput> {
         let Proposal { height, proposer, .. } = proposal.content;
         let validator = context.tip.registry.membership.validators.get(usize::from(proposer));
         let validator = validator.ok_or(VerificationError::UnknownValidator(proposer))?;
-        let has_signed = |key: &PublicKey| proposal.is_signed_by(key, &*context.verifier);
-        let known_signer = self.proposal_history.get_known_signer(proposal).filter(|key| *key != validator.key);
-        if let Some(signer) = known_signer.into_iter().chain([validator.key]).find(has_signed) {
-            return Ok(Some(signer));
+        let history = &self.proposal_history;
+        let former_key = validator.former_keys.last().copied().filter(|_| height <= context.tip.height);
+        let slot_key = history.get_known_signer(proposal).or(history.get_scheduled_key(proposal)).or(former_key);
+        let mut keys = slot_key.filter(|key| *key != validator.key).into_iter().chain([validator.key]);
+        match keys.find(|key| proposal.is_signed_by(key, &*context.verifier)) {
+            None if former_key.is_none() => Err(VerificationError::Signature(proposer).into()),
+            signer => Ok(signer),
         }
-        let former_keys = if height <= context.tip.height { validator.former_keys.as_slice() } else { &[] };
-        if !self.proposal_history.charge_former_keys(former_keys.len(), context.now.monotonic_ms) {
-            return Ok(None);
-        }
-        match former_keys.iter().copied().rfind(has_signed) {
-            Some(signer) => Ok(Some(signer)),
-            None => Err(VerificationError::Signature(proposer).into()),
+    }
+
+    fn load_stored_proposal(&mut self, context: &Context, outbox: &mut Outbox, received: &Signed<Proposal>) {
+        // If this process stored the block at that height, the proposal beside it came from `proposals`.
+        let is_previous = received.height == context.tip.height && received.height >= self.first_height;
+        if !is_previous && self.pending_load_count < MAX_PENDING_LOADS {
+            self.pending_load_count = self.pending_load_count.saturating_add(1);
+            outbox.push_effect(Effect::LoadProposal(received.clone()));
         }
     }
 
     /// Verifies a proposal from any source, and compares it with the one known for its slot. Returns false if
-    /// it skipped the signature: for a duplicate, a future slot, or a past height beyond `MAX_FORMER_KEY_CHECKS`.
+    /// it skipped the signature: for a duplicate, a future slot, or a past height whose key is not in memory.
     pub fn inspect_proposal(
         &mut self,
         context: &Context,
@@ -206,22 +213,22 @@ impl EvidencePool {
         {
             return Ok(false);
         }
-        let Some(signer) = self.find_signer(context, proposal)? else { return Ok(false) };
+        let Some(signer) = self.find_signer(context, proposal)? else {
+            if known.is_none() {
+                self.load_stored_proposal(context, outbox, proposal);
+            }
+            return Ok(false);
+        };
         let is_same_signer = self.proposal_history.get_known_signer(proposal) == Some(signer);
         match known {
             Some(known) if known.conflicts_with(proposal) && is_same_signer => {
                 self.publish_double_proposal(context, outbox, known, proposal.clone());
             }
             None if height < context.get_height() => {
-                if self.proposal_history.schedule.get(&(height, round)) == Some(&proposer) {
+                if self.proposal_history.get_scheduled_key(proposal) == Some(signer) {
                     self.proposal_history.insert_proposal(proposal, signer);
                 }
-                // If this process stored the block at `height`, the proposal beside it came from `proposals`.
-                let is_previous = height == context.tip.height && height >= self.first_height;
-                if !is_previous && self.pending_load_count < MAX_PENDING_LOADS {
-                    self.pending_load_count = self.pending_load_count.saturating_add(1);
-                    outbox.push_effect(Effect::LoadProposal(proposal.clone()));
-                }
+                self.load_stored_proposal(context, outbox, proposal);
             }
             None if proposer == select_proposer(&context.tip.registry, height, round) => {
                 self.proposal_history.insert_proposal(proposal, signer);
@@ -302,7 +309,7 @@ impl EvidencePool {
         self.pending_load_count = self.pending_load_count.saturating_sub(1);
         if let Some(stored) = stored
             && stored.conflicts_with(&received)
-            && let Ok(Some(signer)) = self.find_signer(context, &stored)
+            && let Some(signer) = self.proposal_history.find_stored_signer(context, &stored)
             && received.is_signed_by(&signer, &*context.verifier)
         {
             self.publish_double_proposal(context, outbox, stored, received.clone());

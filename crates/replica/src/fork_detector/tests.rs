@@ -2,6 +2,7 @@ use qledger_types::testing::{DEFAULT_STAKES, build_certificate, derive_validator
 use qledger_types::{Hash, ValidatorId, Value};
 
 use super::*;
+use crate::budgets::Budgets;
 use crate::test_context::{CHAIN_ID, build_context, collect_effects};
 
 const FORK_HEIGHT: Height = 37;
@@ -14,13 +15,15 @@ struct Node {
     /// Above `fork_height`, no other node can verify this chain's certificates.
     has_own_membership: bool,
     stored_fork: Option<Arc<Fork>>,
+    budgets: Budgets,
 }
 
 impl Node {
     fn new(id: ValidatorId, height: Height, fork_height: Height) -> Self {
         let context = build_context(&DEFAULT_STAKES, id);
         let detector = ForkDetector::new(&context, None);
-        let mut node = Self { context, detector, fork_height, has_own_membership: false, stored_fork: None };
+        let (budgets, _) = Budgets::new(context.verifier.clone());
+        let mut node = Self { context, detector, fork_height, has_own_membership: false, stored_fork: None, budgets };
         let block_hash = node.build_value(height).block_hash;
         let tip = Arc::make_mut(&mut node.context.tip);
         (tip.height, tip.block_hash) = (height, block_hash);
@@ -62,9 +65,13 @@ fn run_effects(node: &mut Node, other: &mut Node, effects: Vec<Effect>) -> usize
                 message_count += 1 + run_effects(other, node, effects);
             }
             Effect::LoadCertificate { height, search } => {
-                let stored = Some(node.load_certificate(height));
+                let peer = search.peer;
+                let stored = node.budgets.begin_checks(peer, 0).then(|| node.load_certificate(height));
+                let is_suspect = node.budgets.is_near_invalid_limit(peer, 0);
                 let effects = collect_effects(&node.context, |outbox| {
-                    node.detector.continue_search(&node.context, outbox, search, stored)
+                    if node.detector.continue_search(&node.context, outbox, search, stored, is_suspect).is_err() {
+                        node.budgets.record_invalid(peer, 0);
+                    }
                 });
                 message_count += run_effects(node, other, effects);
             }
@@ -116,14 +123,15 @@ fn former_keys_cannot_stop_a_node() {
 fn only_a_valid_precommit_certificate_proves_a_fork() {
     let node = Node::new(0, 50, FORK_HEIGHT);
     let StoredCertificate { certificate, membership } = node.load_certificate(50);
-    assert!(proves_fork(&node.context, &membership, &certificate));
+    assert!(proves_fork(&node.context, &membership, &certificate).unwrap());
     let mut prevotes = Certificate { phase: Phase::Prevote, ..certificate.clone() };
     prevotes.endorsements = Vec::from_iter(prevotes.list_votes().map(|vote| {
         let key = derive_validator_key(vote.validator);
         (&qledger_types::Signable::sign(vote.content, &CHAIN_ID, &key)).into()
     }));
     let minority = Certificate { endorsements: certificate.endorsements[..2].into(), ..certificate };
-    assert!(!proves_fork(&node.context, &membership, &prevotes) && !proves_fork(&node.context, &membership, &minority));
+    assert!(!proves_fork(&node.context, &membership, &prevotes).unwrap());
+    assert!(proves_fork(&node.context, &membership, &minority).is_err());
 }
 
 #[test]

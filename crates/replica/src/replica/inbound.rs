@@ -7,11 +7,11 @@ use qledger_types::{
 };
 
 use super::Replica;
+use crate::budgets::{estimate_cost, uses_shared_budget};
 use crate::consensus::Finding;
-use crate::peers::estimate_cost;
 use crate::signing::Purpose;
 use crate::snapshot::SYNCING_LAG;
-use crate::{InvalidInput, Report};
+use crate::{ForkSearch, InvalidInput, Report, StoredCertificate};
 
 const LAG_STATUS_INTERVAL_MS: u64 = 1500;
 
@@ -19,6 +19,11 @@ impl Replica {
     pub(super) fn connect_peer(&mut self, peer: PublicKey) {
         self.context.peers.connect_peer(peer);
         self.block_sync.reset_peer(&peer);
+        self.send_current_state(peer);
+    }
+
+    /// Sends what `peer` may have missed before its connection or its replica started (N20).
+    fn send_current_state(&mut self, peer: PublicKey) {
         crate::round_trips::send_probe(&mut self.context, &mut self.outbox, peer);
         self.fork_detector.send_chain(&self.context, &mut self.outbox, peer);
         let mut messages = vec![self.build_status_message()];
@@ -50,8 +55,8 @@ impl Replica {
         let lane_cost = self.mempool.estimate_cost(sender, &message);
         let cost = estimate_cost(self.context.get_membership(), sender, &message).saturating_add(lane_cost);
         // Bulk messages have their own connection, and may outlive the control connection.
-        let is_allowed = match self.context.peers.get_mut(&peer) {
-            Some(state) => state.charge_cost(cost, self.context.now.monotonic_ms),
+        let is_allowed = match self.context.peers.get_peer(&peer) {
+            Some(_) => self.budgets.charge_cost(peer, cost, self.context.now.monotonic_ms),
             None => message.is_bulk() && cost == 0,
         };
         if !is_allowed {
@@ -79,15 +84,33 @@ impl Replica {
                 return;
             }
         }
+        let (is_shared, now_ms) = (uses_shared_budget(&message), self.context.now.monotonic_ms);
+        if is_shared && !self.budgets.begin_checks(peer, now_ms) {
+            return;
+        }
         if let Err(reason) = self.route_message(peer, sender, message) {
             self.reject_input(peer, reason.to_string());
         }
+        if is_shared {
+            self.budgets.finish_checks(peer, self.context.peers.count_connected(), now_ms);
+        }
+    }
+
+    /// The peer's certificate is verified only now, and its earlier ones may have used up its budget meanwhile.
+    pub(super) fn continue_fork_search(&mut self, search: ForkSearch, stored: Option<StoredCertificate>) {
+        let (peer, now_ms) = (search.peer, self.context.now.monotonic_ms);
+        let is_allowed = self.budgets.begin_checks(peer, now_ms);
+        let (stored, is_suspect) = (stored.filter(|_| is_allowed), self.budgets.is_near_invalid_limit(peer, now_ms));
+        if let Err(reason) =
+            self.fork_detector.continue_search(&self.context, &mut self.outbox, search, stored, is_suspect)
+        {
+            self.reject_input(peer, reason.to_string());
+        }
+        self.budgets.finish_checks(peer, self.context.peers.count_connected(), now_ms);
     }
 
     pub(super) fn reject_input(&mut self, peer: PublicKey, reason: String) {
-        if let Some(state) = self.context.peers.get_mut(&peer) {
-            state.record_invalid();
-        }
+        self.budgets.record_invalid(peer, self.context.now.monotonic_ms);
         self.outbox.push_report(Report::InvalidInput { peer, reason });
     }
 
@@ -119,10 +142,15 @@ impl Replica {
             (Message::Read(message), _) => self.read_barrier.receive_message(context, outbox, peer, message),
             (Message::RuleSupport(support), _) => self.upgrades.record_support(peer, support),
             (Message::Chain(message), _) => self.fork_detector.receive_message(context, outbox, peer, message),
+            (Message::ResendRequest, _) => self.send_current_state(peer),
             (Message::Status(status), _) => self.route_status(peer, status),
             // One request per peer bounds the signer's queue. The peer repeats an unanswered query.
             (Message::RecoveryQuery { .. }, _) if self.signer.is_pending(Purpose::Answer(peer)) => {}
             (Message::RecoveryQuery { nonce }, _) => {
+                // SW4: the peer may have lost its swap with its disk.
+                if let Some(declaration) = sender.and_then(|sender| self.evidence.get_declaration(sender)) {
+                    outbox.send_message(peer, Message::Operation(declaration.clone()));
+                }
                 if let Some(request) = self.recovery.receive_query(context, outbox, peer, nonce) {
                     self.signer.send_request(outbox, Purpose::Answer(peer), request);
                 }

@@ -80,11 +80,7 @@ impl Replica {
             return Consensus::build_block(context, block.header.round.min(votes.get_round()), block.body.clone());
         }
         let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
-        let mut operations = self.evidence.select_operations(context);
-        // Later operations may depend on a refused one.
-        let is_refused = |operation| self.upgrades.check_operation(context.get_membership(), operation).is_err();
-        let accepted_count = operations.iter().position(is_refused);
-        operations.truncate(accepted_count.unwrap_or(usize::MAX));
+        let operations = self.evidence.select_operations(context);
         Consensus::build_block(context, votes.get_round(), Body { cut, operations })
     }
 
@@ -104,7 +100,7 @@ impl Replica {
     pub(super) fn announce_round(&mut self) {
         let votes = self.consensus.get_votes();
         self.execution.retain_blocks(|block_hash| votes.get_block(block_hash).is_some());
-        self.evidence.record_schedule(votes.get_height(), votes.get_round(), self.consensus.get_round_view().proposers);
+        self.evidence.record_schedule(&self.context, votes.get_round(), self.consensus.get_round_view().proposers);
         self.mempool.require_report();
         self.has_new_round = true;
     }

@@ -48,7 +48,7 @@ fn count_evidence(fixture: &mut Fixture) -> usize {
     fixture.take_effects(|effect| matches!(effect, Effect::Report(Report::EvidenceFound(_))).then_some(())).len()
 }
 
-/// Uses up the current second's checks of former keys.
+/// A flood of proposals that only a former key verifies.
 fn send_past_proposals(fixture: &mut Fixture, offender: ValidatorId) {
     let message = Message::LateProposal(sign_past_proposal(offender, SIGNING_FORMER_KEY, 1));
     (0..MESSAGE_COUNT).for_each(|_| fixture.deliver_message(fixture.peer_ids[0], message.clone()));
@@ -87,11 +87,20 @@ fn invalid_evidence_is_charged_for_the_former_keys() {
 }
 
 #[test]
-fn stored_proposal_of_a_former_key_exposes_a_conflict_in_the_next_second() {
+fn stored_proposal_of_a_former_key_exposes_a_conflict_during_a_flood() {
     let (mut fixture, offender) = boot_with_offender();
     send_past_proposals(&mut fixture, offender);
-    fixture.advance_time(1000);
+    fixture.deliver_event(Event::ProposalLoaded {
+        stored: None,
+        received: sign_past_proposal(offender, SIGNING_FORMER_KEY, 1),
+    });
     let [stored, received] = [1, 2].map(|block_byte| sign_past_proposal(offender, SIGNING_FORMER_KEY, block_byte));
+    fixture.deliver_message(fixture.peer_ids[1], Message::LateProposal(received.clone()));
+    let loads = fixture.take_effects(|effect| match effect {
+        Effect::LoadProposal(proposal) => Some(proposal),
+        _ => None,
+    });
+    assert_eq!(loads.last(), Some(&received));
     fixture.deliver_event(Event::ProposalLoaded { stored: Some(stored), received });
     assert_eq!(count_evidence(&mut fixture), 1);
 }

@@ -12,6 +12,8 @@ mod former_keys;
 mod forward_limits;
 mod forwarding;
 mod operator_commands;
+mod peer_budgets;
+mod pending_changes;
 mod proposals;
 mod regressions;
 mod restarts;

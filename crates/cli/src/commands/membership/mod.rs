@@ -1,5 +1,6 @@
 //! `qledger membership`.
 
+mod checks;
 mod file;
 pub mod rules;
 mod submit;
@@ -25,7 +26,6 @@ use super::genesis::entry::read_entry;
 use super::key::parse_public_key;
 use super::quorum::{PolicyArguments, format_policy, print_analysis};
 use crate::connection::{NetworkArguments, run_async};
-use crate::files::read_genesis;
 use crate::output::{format_share, print_json, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,13 +42,16 @@ pub enum Command {
     /// Write a change for the operators to approve, and show its effect on the quorum rule
     #[command(subcommand)]
     Propose(Proposal),
-    /// Add an operator's signature to a change, offline
+    /// Add an operator's signature to a change, unless it would halt the chain or names an unusable account
     Approve {
         file: PathBuf,
         #[arg(long, value_name = "FILE")]
         operator_key: PathBuf,
-        #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
-        genesis: PathBuf,
+        /// Ask no node, and leave the checks to `submit`. This is the default if no node is named
+        #[arg(long)]
+        offline: bool,
+        #[command(flatten)]
+        network: NetworkArguments,
     },
     /// Sign a new key or address for your own validator. It needs no approvals
     Rotate(RotateArguments),
@@ -164,7 +167,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::List { json: true, network } => print_json(&fetch_membership(&network)?.1)?,
         Command::List { json: false, network } => print_membership(&fetch_membership(&network)?.1),
         Command::Propose(proposal) => return propose_change(&proposal),
-        Command::Approve { file, operator_key, genesis } => approve_change(&file, &operator_key, &genesis)?,
+        Command::Approve { file, operator_key, offline, network } => {
+            approve_change(&file, &operator_key, offline, &network)?
+        }
         Command::Rotate(arguments) => sign_rotation(arguments)?,
         Command::Submit(arguments) => return submit::submit_operation(&arguments),
     }
@@ -242,6 +247,7 @@ fn deliver_change(
     network: &NetworkArguments,
 ) -> Result<ExitCode> {
     let changed = preview_change(membership, 0, &action)?;
+    checks::check_account(network, &action)?;
     let change = Change { sequence: membership.change_count + 1, action };
     print_line!(
         "Change {}: {}\n\nAfter it:",
@@ -264,14 +270,19 @@ fn sign_approval(change: &Change, chain_id: &Hash, key_path: &Path) -> Result<Ap
     Ok(Approval { operator_key: key.get_public_key(), signature: change.clone().try_sign(chain_id, &key)?.signature })
 }
 
-fn approve_change(path: &Path, key_path: &Path, genesis_path: &Path) -> Result<()> {
-    let genesis = read_genesis(genesis_path)?;
+fn approve_change(path: &Path, key_path: &Path, is_offline: bool, network: &NetworkArguments) -> Result<()> {
+    let genesis = network.load_genesis()?;
     let chain_id = genesis.compute_chain_id();
     let Operation::Change(mut approved) = read_operation(path, chain_id)? else {
         bail!("{} holds no change from `membership propose`", path.display());
     };
     let approval = sign_approval(&approved.change, &chain_id, key_path)?;
     check_approver(&genesis, &approved.change, approval.operator_key, key_path)?;
+    if is_offline || (network.devnet.is_none() && network.urls.is_empty()) {
+        print_progress!("warning: no node was asked, so only `submit` checks this change against the network");
+    } else {
+        checks::check_before_approval(network, &approved.change)?;
+    }
     approved.approvals.retain(|other| other.operator_key != approval.operator_key);
     approved.approvals.push(approval);
     let Change { sequence, action } = &approved.change;

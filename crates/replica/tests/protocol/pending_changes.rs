@@ -1,0 +1,94 @@
+//! A node withholds no approved change, and one change never blocks another.
+
+use qledger_replica::{Effect, Event};
+use qledger_types::testing::derive_operator_key;
+use qledger_types::{
+    Approval, ApprovedChange, Change, ChangeAction, Declaration, Hash, Message, Operation, Rules, Signable, Vote,
+};
+
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_nil_prevote, get_validator_key};
+
+fn approve_change(action: ChangeAction) -> Operation {
+    let change = Change { sequence: 1, action };
+    let approvals = Vec::from_iter((0..4).map(derive_operator_key).map(|key| Approval {
+        operator_key: key.get_public_key(),
+        signature: change.clone().sign(&CHAIN_ID, &key).signature,
+    }));
+    Operation::Change(ApprovedChange { change, approvals })
+}
+
+fn approve_upgrade() -> Operation {
+    approve_change(ChangeAction::SetRules(Rules::default().get_settings()))
+}
+
+/// The operations of the next block that the replica proposes.
+fn list_proposed_operations(fixture: &mut Fixture) -> Vec<Operation> {
+    fixture.complete_recovery();
+    let block = (3..40).find_map(|round| {
+        fixture.enter_round(round);
+        fixture.advance_time(1200);
+        fixture.take_proposed_blocks().pop()
+    });
+    block.unwrap().body.operations.clone()
+}
+
+fn take_stored_operations(fixture: &mut Fixture) -> Vec<Vec<Operation>> {
+    fixture.take_effects(|effect| match effect {
+        Effect::StoreOperations(operations) => Some(operations),
+        _ => None,
+    })
+}
+
+#[test]
+fn accepted_upgrade_is_proposed_after_a_validator_disconnects() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.deliver_event(Event::SubmitOperation(approve_upgrade()));
+    fixture.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+    fixture.deliver_event(Event::PeerConnected(get_validator_key(3)));
+    assert_eq!(list_proposed_operations(&mut fixture), [approve_upgrade()]);
+}
+
+#[test]
+fn latest_change_is_proposed_also_after_a_restart() {
+    let [old_key, new_key] = [3, 77].map(|index| derive_operator_key(index).get_public_key());
+    let replacement = approve_change(ChangeAction::ReplaceOperatorKey { old_key, new_key });
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.deliver_event(Event::SubmitOperation(approve_upgrade()));
+    assert_eq!(fixture.replica.check_operation(&replacement), Ok(()));
+    // Peers repeat both changes. That must neither reorder them nor cause another sync.
+    for operation in [replacement.clone(), approve_upgrade(), replacement.clone(), approve_upgrade()] {
+        fixture.deliver_message(0, Message::Operation(operation));
+    }
+    let [_, operations] = take_stored_operations(&mut fixture).try_into().unwrap();
+    let restarted = Fixture::boot_validator(1, Options { operations, ..Options::default() });
+    for mut fixture in [fixture, restarted] {
+        assert_eq!(list_proposed_operations(&mut fixture), std::slice::from_ref(&replacement));
+    }
+}
+
+#[test]
+fn only_the_latest_eight_changes_stay_pending() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    let changes =
+        Vec::from_iter((0..10).map(|index| approve_change(ChangeAction::AddImplementation(format!("i{index}")))));
+    changes.iter().for_each(|change| fixture.deliver_event(Event::SubmitOperation(change.clone())));
+    assert_eq!(fixture.get_status().pending_operations, changes[2..]);
+}
+
+#[test]
+fn peer_returns_the_unrecorded_swap_of_a_validator_that_lost_its_disk() {
+    let declaration = Declaration { validator: 1, implementation: 3, sequence: 1 };
+    let declaration = Some(declaration.sign(&CHAIN_ID, &derive_operator_key(1)));
+    let mut peer = Fixture::boot_validator(2, Options::default());
+    let vote = Vote { declaration, ..build_nil_prevote(1, 1) };
+    peer.deliver_vote(vote.sign(&CHAIN_ID, &qledger_types::testing::derive_validator_key(1)));
+    peer.deliver_message(1, Message::RecoveryQuery { nonce: Hash::ZERO });
+
+    let mut restored = Fixture::boot_validator(1, Options { record: Default::default(), ..Options::default() });
+    let replies = peer.take_effects(|effect| match effect {
+        Effect::Send { peer, message } if peer == get_validator_key(1) => Some(message),
+        _ => None,
+    });
+    replies.into_iter().for_each(|message| restored.deliver_message(2, message));
+    assert_eq!((restored.get_status().implementation, restored.record.declaration.is_some()), (Some(3), true));
+}
