@@ -1,11 +1,12 @@
 """Headless Chromium, for the tests of the status page."""
 
 import os
-import shutil
 from collections.abc import Iterator
 
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
+
+from devnet_process import require_program
 
 CHROMIUM_ARGUMENTS = [
     "--disable-gpu",
@@ -17,8 +18,7 @@ CHROMIUM_ARGUMENTS = [
 
 @pytest.fixture(scope="module")
 def browser() -> Iterator[Browser]:
-    path = os.environ.get("QLEDGER_CHROMIUM") or shutil.which("chromium") or shutil.which("google-chrome")
-    assert path, "chromium is not on PATH; install it or set QLEDGER_CHROMIUM"
+    path = require_program(os.environ.get("QLEDGER_CHROMIUM", "chromium"), "google-chrome")
     expect.set_options(timeout=30_000)
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=path, args=CHROMIUM_ARGUMENTS)
