@@ -113,7 +113,7 @@ impl Layout {
     pub fn merge_config(&self, node_index: usize, overrides: &toml::Table) -> Result<()> {
         let mut table = self.read_config_table(node_index)?;
         merge_tables(&mut table, overrides);
-        remove_retired_settings(&mut table, "the overrides");
+        remove_retired_settings(&mut table).iter().for_each(|warning| eprintln!("warning: {warning}"));
         let config: Config = table.try_into()?;
         config.validate_settings()?;
         config.save_file(&self.get_config_path(node_index))
@@ -124,7 +124,7 @@ impl Layout {
         let path = self.get_config_path(node_index);
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut table = toml::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))?;
-        remove_retired_settings(&mut table, path.display());
+        remove_retired_settings(&mut table);
         Ok(table)
     }
 

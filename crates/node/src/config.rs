@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::Once;
 
 use anyhow::{Context, Result, ensure};
 pub use qledger_api::ApiConfig;
@@ -27,19 +26,10 @@ const RETIRED_SETTINGS: &[&str] = &[
     "replica.early_proposals",
 ];
 
-/// Removes each retired setting from `table`, and prints a warning that names `source`. Returns whether there was any.
-pub fn remove_retired_settings(table: &mut toml::Table, source: impl std::fmt::Display) -> bool {
-    // A supervisor loads every node's file many times, so each setting is reported once per process.
-    static WARNINGS: [Once; RETIRED_SETTINGS.len()] = [const { Once::new() }; RETIRED_SETTINGS.len()];
-    let mut has_retired_settings = false;
-    for (name, warning) in RETIRED_SETTINGS.iter().zip(&WARNINGS) {
-        if remove_setting(table, name).is_some() {
-            // Not through `tracing`, because the configuration is what sets up the log.
-            warning.call_once(|| eprintln!("warning: {name} is retired and has no effect; remove it from {source}"));
-            has_retired_settings = true;
-        }
-    }
-    has_retired_settings
+/// Removes each retired setting from `table`, and returns one warning for each.
+pub fn remove_retired_settings(table: &mut toml::Table) -> Vec<String> {
+    let names = RETIRED_SETTINGS.iter().filter(|name| remove_setting(table, name).is_some());
+    names.map(|name| format!("the setting {name} is retired and has no effect; remove it")).collect()
 }
 
 fn remove_setting(table: &mut toml::Table, dotted_name: &str) -> Option<toml::Value> {
@@ -94,6 +84,9 @@ pub struct Config {
     pub sync: SyncSettings,
     #[serde(default)]
     pub log: LogConfig,
+    /// What [`Self::load`] ignored in the file.
+    #[serde(skip)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +204,7 @@ impl Config {
             storage: StorageSettings::default(),
             sync: SyncSettings::default(),
             log: LogConfig::default(),
+            warnings: Vec::new(),
         }
     }
 
@@ -219,9 +213,10 @@ impl Config {
         let load = || {
             let text = std::fs::read_to_string(path)?;
             let mut table = toml::from_str(&text)?;
-            let has_retired_settings = remove_retired_settings(&mut table, path.display());
+            let warnings = remove_retired_settings(&mut table);
             // Only errors from the text have line numbers.
-            let mut config: Self = if has_retired_settings { table.try_into()? } else { toml::from_str(&text)? };
+            let mut config: Self = if warnings.is_empty() { toml::from_str(&text)? } else { table.try_into()? };
+            config.warnings = warnings;
             config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
             config.validate_settings()?;
             anyhow::Ok(config)
@@ -360,7 +355,9 @@ mod tests {
     fn retired_settings_are_ignored_and_hide_no_unknown_setting() {
         for name in RETIRED_SETTINGS {
             let text = format!("{MINIMAL}replica.base_timeout_ms = 77\n{name} = 'any value'\n");
-            assert_eq!(load_text(&text).unwrap().replica.base_timeout_ms, 77, "{name}");
+            let config = load_text(&text).unwrap();
+            assert_eq!(config.replica.base_timeout_ms, 77, "{name}");
+            assert!(matches!(&config.warnings[..], [warning] if warning.contains(name)), "{:?}", config.warnings);
             let message = format!("{:#}", load_text(&format!("{text}{name}_typo = 1")).unwrap_err());
             assert!(message.contains("_typo"), "{message}");
         }

@@ -49,6 +49,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 
 fn check_config(path: &Path) -> Result<()> {
     let config = Config::load(path)?;
+    config.warnings.iter().for_each(|warning| print_line!("warning: {warning}"));
     config.check_files()?;
     let genesis = config.load_genesis()?;
     if let Some(checkpoint_path) = &config.genesis_checkpoint_path {
