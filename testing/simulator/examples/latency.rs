@@ -1,15 +1,7 @@
 //! Prints the simulated latency and traffic of one network under the cost model.
 
-use clap::{Parser, ValueEnum};
-use qledger_simulator::{Counter, Scenario, ScriptedFault, run_scenario};
-
-#[derive(Clone, Copy, ValueEnum)]
-enum MachineFault {
-    Pause,
-    SlowLink,
-    SlowDisk,
-    SlowCpu,
-}
+use clap::Parser;
+use qledger_simulator::{Counter, MachineFault, Scenario, run_scenario};
 
 #[derive(Parser)]
 struct Arguments {
@@ -37,14 +29,24 @@ struct Arguments {
     /// Every validator reports every lane's head.
     #[arg(long)]
     reported_tips: bool,
-    /// Affects validator 0, which then has no clients.
+    /// Lasts from second 1 until `fault_end_second`. An isolation affects the fourth region.
     #[arg(long)]
     fault: Option<MachineFault>,
+    #[arg(long, default_value_t = 1)]
+    faulty_count: usize,
+    #[arg(long)]
+    fault_end_second: Option<u64>,
+    /// The faulty machines hold almost no stake, and so never propose.
+    #[arg(long)]
+    no_faulty_stake: bool,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
 }
 
 fn main() {
     let arguments = Arguments::parse();
-    let mut scenario = Scenario::build_loaded(0, arguments.validators, arguments.rate, arguments.seconds * 1000);
+    let mut scenario =
+        Scenario::build_loaded(arguments.seed, arguments.validators, arguments.rate, arguments.seconds * 1000);
     scenario.block_interval_ms = arguments.block_interval_ms;
     scenario.settings.optimistic_tips = !arguments.reported_tips;
     if arguments.direct {
@@ -57,23 +59,15 @@ fn main() {
         model.window_bytes = window_bytes;
     }
     let load = scenario.load.as_mut().expect("the scenario is loaded");
-    load.entry_nodes.retain(|node| *node != 0 || arguments.fault.is_none());
     load.entry_nodes.truncate(arguments.entry_nodes.unwrap_or(usize::MAX));
-    let (node, period_ms) = (0, load.period_ms.clone());
-    scenario.script = match arguments.fault {
-        None => Vec::new(),
-        Some(MachineFault::Pause) => {
-            vec![(period_ms.start, ScriptedFault::Pause { node, duration_ms: arguments.seconds * 1000 })]
-        }
-        Some(MachineFault::SlowLink) => vec![
-            (period_ms.start, ScriptedFault::SetLink { node, bytes_per_second: Some(1_250_000) }),
-            (period_ms.end, ScriptedFault::SetLink { node, bytes_per_second: None }),
-        ],
-        Some(MachineFault::SlowDisk) => vec![(period_ms.start, ScriptedFault::SlowDisk { node })],
-        Some(MachineFault::SlowCpu) => {
-            period_ms.step_by(100).map(|time_ms| (time_ms, ScriptedFault::Pause { node, duration_ms: 90 })).collect()
-        }
-    };
+    if let Some(fault) = arguments.fault {
+        let nodes = match fault {
+            MachineFault::Isolation => Vec::from_iter((3..arguments.validators).step_by(4)),
+            _ => Vec::from_iter(0..arguments.faulty_count),
+        };
+        scenario.add_machine_fault(fault, &nodes, 1000..arguments.fault_end_second.unwrap_or(arguments.seconds) * 1000);
+        nodes.iter().filter(|_| arguments.no_faulty_stake).for_each(|node| scenario.stakes[*node].1 = 1);
+    }
     let outcome = run_scenario(&scenario, false);
     let counters =
         [Counter::FinalizedBlocks, Counter::FinalizedAfterRoundZero, Counter::DuplicateSkipped, Counter::BatchesServed];

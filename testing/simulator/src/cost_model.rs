@@ -72,6 +72,7 @@ impl MessageCost {
 pub struct Resources {
     /// Replaces the model's `link_bytes_per_second`.
     pub link_bytes_per_second: Option<u64>,
+    pub extra_delay_ms: u64,
     uplink_us: u64,
     bulk_connections_us: rustc_hash::FxHashMap<NodeIndex, u64>,
     downlink_us: u64,
@@ -112,7 +113,8 @@ impl CostModel {
         let queued_us = reserve_time(&mut resources.uplink_us, written_us, transfer_us);
         let sent_us = if cost.is_bulk { queued_us } else { written_us + transfer_us };
         let region_count = self.round_trips_ms.len();
-        let flight_us = self.round_trips_ms[sender % region_count][receiver % region_count] * 500;
+        let flight_us =
+            self.round_trips_ms[sender % region_count][receiver % region_count] * 500 + resources.extra_delay_ms * 1000;
         let window_us = cost.byte_count * 2 * flight_us / self.window_bytes;
         let connection_us = resources.bulk_connections_us.entry(receiver).or_default();
         let sent_us = if cost.is_bulk { reserve_time(connection_us, sent_us, window_us) } else { sent_us };

@@ -70,6 +70,7 @@ impl World {
             }
             Effect::StoreBatch { batch, ordinal } => {
                 let hash = self.checker.record_batch(&batch);
+                self.load_recorder.record_holder(hash, &batch, self.nodes.len(), self.now_ms);
                 self.nodes[node].disk.store_batch(hash, batch);
                 let batch_count = self.nodes[node].disk.get_batch_count();
                 let batch_counts = &mut self.nodes[node].get_process().batch_counts;

@@ -107,12 +107,28 @@ impl World {
             ScriptedFault::SetLink { node, bytes_per_second } => {
                 self.nodes[node].resources.link_bytes_per_second = bytes_per_second
             }
+            ScriptedFault::SetDelay { node, delay_ms } => self.nodes[node].resources.extra_delay_ms = delay_ms,
+            ScriptedFault::Isolate { nodes, duration_ms } => {
+                for (inner, outer) in self.list_crossing_links(&nodes) {
+                    self.network.impair_link(inner, outer, Impairment::Drop, self.now_ms + duration_ms);
+                    self.network.impair_link(outer, inner, Impairment::Drop, self.now_ms + duration_ms);
+                }
+            }
+            ScriptedFault::Disconnect { nodes } => self
+                .list_crossing_links(&nodes)
+                .into_iter()
+                .for_each(|(inner, outer)| self.disconnect_nodes(inner, outer, 0)),
             ScriptedFault::BackUp => (0..self.nodes.len()).for_each(|node| self.back_up_disk(node)),
             ScriptedFault::Restore { nodes, downtime_ms } => self.restore_copies(&nodes, downtime_ms),
             ScriptedFault::ReplaceBug(bug) => self.replace_bug(bug),
             ScriptedFault::StartSharedBug => self.has_shared_bug = true,
             ScriptedFault::PatchSharedBug => self.patch_shared_bug(),
         }
+    }
+
+    fn list_crossing_links(&self, nodes: &[NodeIndex]) -> Vec<(NodeIndex, NodeIndex)> {
+        let others = (0..self.nodes.len()).filter(|node| !nodes.contains(node));
+        others.flat_map(|outer| nodes.iter().map(move |inner| (*inner, outer))).collect()
     }
 
     fn back_up_disk(&mut self, node: NodeIndex) {

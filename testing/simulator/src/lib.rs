@@ -13,6 +13,7 @@ mod effects;
 mod executor;
 mod faults;
 mod load;
+mod machine_faults;
 mod network;
 mod node;
 mod operator;
@@ -32,6 +33,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 pub use cost_model::CostModel;
 pub use coverage::{Counter, Coverage};
 pub use load::{Load, LoadReport};
+pub use machine_faults::MachineFault;
 use rayon::prelude::*;
 pub use scenario::{Behavior, BugKind, ExecutorBug, Fault, Scenario, ScriptedFault};
 

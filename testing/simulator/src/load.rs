@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use qledger_replica::Event;
-use qledger_types::{Height, Outputs, Reference};
+use qledger_types::{Batch, Hash, Height, Outputs, Reference};
 use rustc_hash::FxHashMap;
 
 use crate::Checked;
@@ -17,6 +17,8 @@ pub struct Load {
     pub period_ms: Range<u64>,
     /// Each millisecond's transfers enter at a random one of these. No client resends.
     pub entry_nodes: Vec<usize>,
+    /// Transfers that enter at these count only for [`LoadReport::faulty_p99_ms`].
+    pub faulty_nodes: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -27,6 +29,10 @@ pub struct LoadReport {
     pub max_ms: u64,
     /// The highest p99 of the finalized transfers that were submitted within 5 s of any whole second.
     pub window_p99_ms: u64,
+    pub faulty_p99_ms: u64,
+    /// From the submission until over two thirds of the nodes hold a batch with the transfer.
+    pub spread_p50_ms: u64,
+    pub spread_p99_ms: u64,
     /// Means over the nodes, during the load.
     pub control_messages_per_second: u64,
     pub bulk_messages_per_second: u64,
@@ -44,11 +50,35 @@ pub struct LoadRecorder {
     /// Each with its submission time.
     latencies_ms: Vec<(u64, u64)>,
     submitted_count: usize,
+    faulty_nodes: Vec<usize>,
+    faulty_latencies_ms: Vec<u64>,
+    holder_counts: FxHashMap<Hash, usize>,
+    spread_times_ms: FxHashMap<Reference, u64>,
     /// Of each node, during the load.
     traffic: Vec<Traffic>,
 }
 
+fn compute_percentile(mut samples: Vec<u64>, percent: usize) -> u64 {
+    samples.sort_unstable();
+    samples.get(samples.len() * percent / 100).copied().unwrap_or(0)
+}
+
 impl LoadRecorder {
+    pub fn record_holder(&mut self, hash: Hash, batch: &Batch, node_count: usize, now_ms: u64) {
+        let holder_count = self.holder_counts.entry(hash).or_default();
+        *holder_count += 1;
+        if *holder_count != node_count * 2 / 3 + 1 {
+            return;
+        }
+        for reference in batch.get_transactions().iter().map(|transaction| transaction.body.reference) {
+            if let Some((node, time_ms)) = self.submissions.get(&reference)
+                && !self.faulty_nodes.contains(node)
+            {
+                self.spread_times_ms.entry(reference).or_insert(now_ms - time_ms);
+            }
+        }
+    }
+
     pub fn record_commit(&mut self, node: NodeIndex, height: Height, outputs: &Outputs, now_ms: u64) {
         if height > self.recorded_height {
             self.recorded_height = height;
@@ -59,6 +89,9 @@ impl LoadRecorder {
             }
         }
         let times_ms = self.included.remove(&(height, node)).unwrap_or_default();
+        if self.faulty_nodes.contains(&node) {
+            return self.faulty_latencies_ms.extend(times_ms.into_iter().map(|time_ms| now_ms - time_ms));
+        }
         self.latencies_ms.extend(times_ms.into_iter().map(|time_ms| (now_ms - time_ms, time_ms)));
     }
 
@@ -89,6 +122,9 @@ impl LoadRecorder {
                 .filter_map(compute_window_p99_ms)
                 .max()
                 .unwrap_or(u64::MAX),
+            faulty_p99_ms: compute_percentile(self.faulty_latencies_ms.clone(), 99),
+            spread_p50_ms: compute_percentile(self.spread_times_ms.values().copied().collect(), 50),
+            spread_p99_ms: compute_percentile(self.spread_times_ms.values().copied().collect(), 99),
             control_messages_per_second: compute_mean(|traffic| traffic.received_control_count),
             bulk_messages_per_second: compute_mean(|traffic| traffic.received_bulk_count),
             mean_upload_bytes_per_second: compute_mean(|traffic| traffic.sent_bytes),
@@ -99,7 +135,9 @@ impl LoadRecorder {
 
 impl World {
     pub fn submit_load(&mut self) -> Checked {
-        let Some(Load { transfers_per_second, period_ms, entry_nodes }) = &self.scenario.load else { return Ok(()) };
+        let Some(Load { transfers_per_second, period_ms, entry_nodes, faulty_nodes }) = &self.scenario.load else {
+            return Ok(());
+        };
         if self.now_ms == period_ms.start || self.now_ms == period_ms.end {
             self.load_recorder.traffic =
                 self.nodes.iter_mut().map(|node| std::mem::take(&mut node.resources.traffic)).collect();
@@ -111,7 +149,8 @@ impl World {
         let indexes = transfers_per_second * self.now_ms / 1000..transfers_per_second * (self.now_ms + 1) / 1000;
         let transactions: Vec<_> = indexes.map(|_| self.clients.build_transaction()).collect();
         let recorder = &mut self.load_recorder;
-        recorder.submitted_count += transactions.len();
+        recorder.faulty_nodes.clone_from(faulty_nodes);
+        recorder.submitted_count += if faulty_nodes.contains(&node) { 0 } else { transactions.len() };
         recorder
             .submissions
             .extend(transactions.iter().map(|transaction| (transaction.body.reference, (node, self.now_ms))));

@@ -142,6 +142,20 @@ pub enum ScriptedFault {
         node: usize,
         bytes_per_second: Option<u64>,
     },
+    /// Adds to the cost model's delay of everything that the node sends.
+    SetDelay {
+        node: usize,
+        delay_ms: u64,
+    },
+    /// Drops every message between `nodes` and the others.
+    Isolate {
+        nodes: Vec<usize>,
+        duration_ms: u64,
+    },
+    /// Closes every connection between `nodes` and the others.
+    Disconnect {
+        nodes: Vec<usize>,
+    },
     /// Copies the files of every node.
     BackUp,
     /// Stops all nodes, starts `nodes` at once from their copies, and starts the others after `downtime_ms`.
@@ -247,7 +261,12 @@ impl Scenario {
             max_latency_ms: 1,
             heal_ms: period_ms.end,
             cost_model: Some(CostModel::default()),
-            load: Some(Load { transfers_per_second, period_ms, entry_nodes: (0..validator_count).collect() }),
+            load: Some(Load {
+                transfers_per_second,
+                period_ms,
+                entry_nodes: (0..validator_count).collect(),
+                faulty_nodes: Vec::new(),
+            }),
             ..Self::build_fault_free(seed, stakes.collect())
         }
     }
