@@ -219,6 +219,18 @@ def test_control_characters_in_files_do_not_reach_the_terminal(devnet: Devnet, t
         assert "marker" in message and not set(message) & set(controls)
 
 
+def test_control_characters_from_an_executor_do_not_reach_the_log(devnet: Devnet) -> None:
+    program = [
+        "--program=/bin/sh",
+        "--program-argument=-c",
+        "--program-argument=printf '\\033c%s\\n' $((6*7))marker >&2",
+    ]
+    run_program("swap", "--config", get_config_path(devnet), *program)
+    log_path = get_config_path(devnet).with_name("node.log")
+    wait_until(lambda: "42marker" in log_path.read_text())
+    assert "\x1b" not in log_path.read_text()
+
+
 def assert_failure_is_reported(devnet: Devnet, expected_text: str) -> None:
     url, peer_url = devnet.urls[TESTED_NODE], devnet.urls[0]
     wait_until(lambda: "validator-3" in str(fetch_json(peer_url, "/v1/halt")["unavailable_operators"]), 30)
@@ -302,4 +314,5 @@ def test_observer_serves_reads_and_blames_no_validator(
         assert (report["unavailable_operators"], report["margin_stake"]) == ([], None)
         assert "network.observers_file" in unlisted_status["problem"]
         if len(listing_nodes) == 1:
+            assert "network.observers_file" in fetch_json(url, "/v1/accounts/2")["error"]["message"]
             assert "network.observers_file" in run_program("status", f"--node={url}").stdout

@@ -44,7 +44,7 @@ do sleep 0.2; done
 qledger status --node https://127.0.1.11:7301 --token "monitoring$QLEDGER_TOKEN" --json > monitoring.json
 grep '"first_difference": *null' monitoring.json
 grep 'First differing' monitoring.json && exit 1
-until qledger status | grep 'operator-0 (.*Each runs .qledger swap --from flat --operator-key'; do sleep 0.2; done
+until qledger status | grep -A1 'operator-0 (' | grep 'qledger swap --from flat .*--operator-key'; do sleep 0.2; done
 """
 EXPECT_REFUSED_RETURN = """
 qledger swap --validators 0 --to flat --operator-key "$OPERATOR_KEY" 2> refusal.log && exit 1

@@ -5,6 +5,7 @@ Set QLEDGER_SCREENSHOT_DIR=docs/images to save the screenshot of the halt.
 
 import os
 import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -16,12 +17,15 @@ import httpx
 import pytest
 from playwright.sync_api import Page, Route, expect
 
+from api_node import is_ready, is_running
 from devnet_process import (
     delay_disk_syncs,
     find_program,
     pause_nodes,
+    read_node_entry,
     run_command,
     run_devnet,
+    run_process,
     signal_nodes,
     wait_until,
 )
@@ -162,7 +166,6 @@ def test_halt_shows_competing_roots_until_swap(page: Page, tmp_path: Path) -> No
         expect(page.locator("#lookup-result")).to_contain_text("pending")
         if output_directory := os.environ.get("QLEDGER_SCREENSHOT_DIR"):
             page.screenshot(path=Path(output_directory) / "halt.png", full_page=True)
-        page.click("#notice-summary")
         expect(page.locator("#notice-items li", has_text="qledger swap").first).to_be_visible()
         run_command(devnet, "swap", "--from=flat", "--to=sharded")
         expect(page.locator("#state")).to_have_text("live")
@@ -287,3 +290,104 @@ def test_resent_transfer_counts_as_one_pending(page: Page, tmp_path: Path) -> No
             page.reload()
             expect(page.locator("#backlog")).to_have_text("1")
         expect(page.locator("#backlog")).to_have_text("0")
+
+
+def start_dispute(devnet: Devnet) -> None:
+    """The faulty executor mints on a transfer to the sender."""
+    account, key = devnet.open_funded_account()
+    with Client(devnet.genesis, devnet.urls, token=TOKEN, timeout_s=3) as client:
+        trigger = client.sign_transaction(key, account, Transfer(account, 1234))
+        assert isinstance(client.submit_transaction(trigger), OutcomeUnknown)
+
+
+@pytest.fixture(scope="module")
+def disputed_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    tokens_path, directory = tmp_path_factory.mktemp("tokens") / "tokens", tmp_path_factory.mktemp("dispute")
+    tokens_path.write_text(f"member {TOKEN}\nprometheus m{TOKEN} monitoring\n")
+    (directory / "api.tokens").write_text(f"member {TOKEN}\n")
+    executor = f"--executor=flat={find_program('qledger-bug-self-transfer-mint')}"
+    with run_devnet(directory, executor, "--block-interval-ms=300", f"--set=api.tokens_file='{tokens_path}'") as devnet:
+        start_dispute(devnet)
+        yield devnet
+
+
+def open_with_token(page: Page, url: str, token: str) -> None:
+    page.goto(url)
+    page.fill("#token", token)
+    page.press("#token", "Enter")
+    expect(page.locator("#state")).to_have_text("halted")
+
+
+@pytest.mark.parametrize("node_index", range(4))
+def test_every_node_explains_the_dispute(page: Page, disputed_devnet: Devnet, node_index: int) -> None:
+    url, transaction = disputed_devnet.urls[node_index], "transfer of 1234 from account 1000 to account 1000"
+    open_with_token(page, url, TOKEN)
+    expect(page.get_by_text(transaction)).to_be_visible()
+    expect(page.locator(".command")).to_have_text([re.compile("^qledger swap --from flat ")])
+    expect(page.get_by_text("28.7% of the stake must swap from flat. Operators: operator-0 (62.0%).")).to_be_visible()
+    output = subprocess.check_output([find_program("qledger"), "status", "--node", url, "--token", TOKEN], text=True)
+    failed_check = (
+        "balances and holds change by 1234" if node_index == 0 else "62.0% of the stake report that their own"
+    )
+    for text in (output, page.inner_text("#notice")):
+        assert transaction in text and failed_check in text and "If the result of flat" not in text
+    page.set_viewport_size({"width": 390, "height": 800})
+    assert page.evaluate("() => document.documentElement.scrollWidth") <= 390
+
+
+@pytest.mark.parametrize("node_index", range(4))
+def test_monitoring_token_gets_no_blank_section_and_no_ledger_data(
+    page: Page, disputed_devnet: Devnet, node_index: int
+) -> None:
+    open_with_token(page, disputed_devnet.urls[node_index], f"m{TOKEN}")
+    expect(page.locator("#results article")).to_have_count(2)
+    expect(page.locator("#disputes")).to_have_text("None at a finalized height.")
+    expect(page.get_by_text(re.compile("needs? a member token", re.IGNORECASE)).filter(visible=True)).to_have_count(3)
+    expect(page.locator("#findings")).to_contain_text("failed the node's check")
+    assert not re.search(r"\b1234\b|account:? 1000", page.inner_text("body"))
+
+
+def test_shown_command_ends_the_halt(page: Page, tmp_path: Path) -> None:
+    program, executor_path = find_program("qledger"), find_program("qledger-bug-self-transfer-mint")
+    with run_devnet(tmp_path / "a net", f"--executor=flat={executor_path}", "--block-interval-ms=300") as devnet:
+        start_dispute(devnet)
+        page.goto(devnet.urls[2])
+        expect(page.locator(".command")).to_have_count(1)
+        page.fill("#operator-key", str(devnet.directory / "operators/0.key"))
+        page.fill("#genesis-path", str(devnet.directory / "genesis.json"))
+        subprocess.run(
+            shlex.split(page.inner_text(".command")), executable=program, env={"HOME": str(tmp_path)}, check=True
+        )
+        expect(page.locator("#state")).to_have_text("live")
+
+
+def test_restart_keeps_disputes_and_contradicted_programs(page: Page, tmp_path: Path) -> None:
+    executor_path = tmp_path / "executor"
+    shutil.copy(find_program("qledger-bug-self-transfer-mint"), executor_path)
+    with run_devnet(tmp_path / "net", f"--executor=flat={executor_path}", "--block-interval-ms=300") as devnet:
+        start_dispute(devnet)
+        wait_until(lambda: fetch_json(devnet, "halt")["cause"] == "dispute")
+        later_height = fetch_json(devnet, "status")["height"] + 6
+        run_command(devnet, "swap", "--from=flat", "--to=sharded")
+        wait_until(lambda: fetch_json(devnet, "status")["height"] > later_height)
+        signal_nodes(devnet, signal.SIGKILL, 0)
+        wait_until(lambda: not is_running(read_node_entry(devnet, 0)["pid"]))
+        for expected_ids in ([0], []):
+            with run_process(*read_node_entry(devnet, 0)["command"]):
+                wait_until(lambda: is_ready(devnet.urls[0]))
+                assert fetch_json(devnet, "halt")["contradicted_implementations"] == expected_ids
+                page.goto(devnet.urls[0])
+                expect(page.locator("#disputes")).to_contain_text("flat (62%) against")
+            executor_path.unlink()
+            shutil.copy(find_program("qledger-executor-flat"), executor_path)
+
+
+def test_thin_margins_have_their_own_color_and_label(page: Page, devnet: Devnet) -> None:
+    halt, colors = fetch_json(devnet, "halt") | {"total_stake": 1000, "is_halted": False}, set()
+    page.route("**/v1/halt", lambda route: route.fulfill(json=halt))
+    page.goto(devnet.urls[0])
+    for margin_stake, expected_text in [(60, "margin ?6%"), (37, "thin3.7%"), (9, "critical0.9%")]:
+        halt["margin_stake"] = margin_stake
+        expect(page.locator(".card:has(#margin)")).to_contain_text(re.compile(expected_text))
+        colors.add(page.locator("#margin").evaluate("element => getComputedStyle(element).color"))
+    assert len(colors) == 3

@@ -51,6 +51,7 @@ pub struct Context {
     pub outcome_budgets: Mutex<OutcomeBudgets>,
     pub id_indexes: BlockCache<IdIndex>,
     pub account_indexes: BlockCache<AccountIndex>,
+    pub disputed_transaction: crate::halt::TransactionCache,
     /// When the node was last found to follow the chain.
     pub following_check_time: Mutex<Option<Instant>>,
     /// The finalized height when the replica was first seen caught up, or `Height::MAX` before that.
@@ -83,6 +84,7 @@ impl Context {
             outcome_budgets: Mutex::new(OutcomeBudgets::new(limits.clone())),
             id_indexes: BlockCache::default(),
             account_indexes: BlockCache::default(),
+            disputed_transaction: Default::default(),
             following_check_time: Mutex::default(),
             caught_up_height: Height::MAX.into(),
             config,
@@ -124,7 +126,11 @@ impl Context {
     }
 
     async fn confirm_read_height(&self) -> ApiResult<Height> {
-        self.node.confirm_read_height().await.map_err(|reason| ApiError::new(ErrorCode::Partitioned, reason))
+        self.node.confirm_read_height().await.map_err(|reason| {
+            let is_observer = self.node.get_replica_status().is_some_and(|status| status.validator.is_none());
+            let hint = ". An observer reaches only the validators that list it in network.observers_file";
+            ApiError::new(ErrorCode::Partitioned, if is_observer { reason + hint } else { reason })
+        })
     }
 
     /// Every handler's ledger comes through here.

@@ -65,23 +65,28 @@ pub fn install_credentials(context: &Context) -> Result<(), ConfigError> {
 
 /// `loaded_digests` must have been computed before the credentials were installed.
 pub async fn watch_credentials(context: Arc<Context>, mut hangup: Signal, mut loaded_digests: FileDigests) {
-    let mut previous_digests = loaded_digests;
+    let (mut previous_digests, mut has_failed) = (loaded_digests, false);
     loop {
         let is_requested = matches!(tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await, Ok(Some(())));
         let context = Arc::clone(&context);
         let poll_files = move || {
             let digests = compute_file_digests(&context.config);
             // A change must last for one interval, so that a half-written file revokes nothing.
-            if !is_requested && (digests == loaded_digests || digests != previous_digests) {
-                return (loaded_digests, digests);
+            let is_due = is_requested || (digests != loaded_digests && digests == previous_digests);
+            // A failure may be transient, such as a lack of file descriptors.
+            let is_retry = has_failed && digests == loaded_digests;
+            if !is_due && !is_retry {
+                return (loaded_digests, digests, has_failed);
             }
-            match install_credentials(&context) {
+            let result = install_credentials(&context);
+            match &result {
                 Ok(()) => tracing::info!("reloaded the API's credentials"),
-                Err(error) => tracing::error!(%error, "cannot reload all of the API's credentials"),
+                Err(error) if is_due => tracing::error!(%error, "cannot reload all of the API's credentials"),
+                Err(_) => {}
             }
-            (digests, digests)
+            (digests, digests, result.is_err())
         };
-        let Ok(digests) = tokio::task::spawn_blocking(poll_files).await else { return };
-        (loaded_digests, previous_digests) = digests;
+        let Ok(outcome) = tokio::task::spawn_blocking(poll_files).await else { return };
+        (loaded_digests, previous_digests, has_failed) = outcome;
     }
 }

@@ -1,22 +1,31 @@
 //! Explains the votes at a height: which clause each result fails, and what would restore finality.
 //!
-//! It never says which result is correct, because the node cannot know.
+//! It never says which result is correct, because the node cannot know. Only a failed check rules one out.
+
+mod findings;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::{Evaluation, IMPLEMENTATION_FLOOR_DIVISOR, can_form_quorum};
 use qledger_replica::{NodeState, ReplicaStatus, ResultSupport, VoteSummary};
-use qledger_schema::{HaltCause, HaltReport, MissingOperator, ResultReport, VoteReport};
+use qledger_schema::{HaltCause, HaltReport, MissingOperator, NextStep, ResultReport, VoteReport};
 use qledger_types::{Height, Membership, ValidatorId};
 
+pub use self::findings::{LedgerDetails, TransactionCache};
+use self::findings::{has_failed_check, list_findings};
 use crate::Assessment;
+use crate::assessment::format_share;
+
+/// `votes` lists every validator.
+const MAX_LISTED_OPERATORS: usize = 8;
 
 pub fn build_halt_report(
     status: &ReplicaStatus,
     assessment: &Assessment,
     state: NodeState,
     height: Height,
+    details: LedgerDetails,
 ) -> HaltReport {
     let (membership, is_halted) = (&*status.membership, assessment.is_halted);
     let unavailable: BTreeSet<_> = assessment.list_unavailable_validators().collect();
@@ -26,7 +35,8 @@ pub fn build_halt_report(
         VoteReport { missing_operators: group_by_operator(membership, missing), ..build_vote_report(membership, votes) }
     };
     let votes = build_recent_report(&status.current_votes, is_halted && !status.current_votes.results.is_empty());
-    let cause = is_halted.then(|| find_cause(status));
+    let cause = is_halted.then(|| find_cause(status)).flatten();
+    let next_steps = if is_halted { list_next_steps(status, &votes) } else { Vec::new() };
     HaltReport {
         state,
         is_halted,
@@ -41,26 +51,32 @@ pub fn build_halt_report(
         backlog_count: status.backlog_count,
         total_stake: membership.sum_stake(),
         implementations: membership.implementations.clone(),
-        remedies: if is_halted { list_remedies(status, &votes) } else { Vec::new() },
+        min_implementations: membership.parameters.min_implementations,
+        findings: if is_halted { list_findings(status, &details) } else { Vec::new() },
+        remedies: next_steps.iter().map(|step| step.text.clone()).collect(),
+        next_steps,
         votes,
         previous_votes: status.previous_votes.as_ref().map(|votes| build_recent_report(votes, false)),
         contradicted_implementations: status.contradicted_implementations.clone(),
-        first_difference: status.first_difference,
+        first_difference: details.difference.map(|(difference, _)| difference),
+        disputed_transaction: details.transaction,
         declarations: status.declarations.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }
 }
 
-fn find_cause(status: &ReplicaStatus) -> HaltCause {
-    if status.fork_height.is_some() {
+fn find_cause(status: &ReplicaStatus) -> Option<HaltCause> {
+    Some(if status.fork_height.is_some() {
         HaltCause::Fork
+    } else if status.validator.is_none() {
+        (!status.diagnoses.is_empty()).then_some(HaltCause::Dispute)?
     } else if has_contested_result(status) {
         HaltCause::Dispute
     } else if status.current_votes.results.iter().any(|support| support.evaluation.lacks_only_independence()) {
         HaltCause::MissingCrossChecks
     } else {
         HaltCause::MissingVotes
-    }
+    })
 }
 
 /// Whether, at the height being decided, an executor gave no result or two gave different results for one block.
@@ -104,8 +120,10 @@ fn list_shortfalls(membership: &Membership, evaluation: &Evaluation) -> Vec<Stri
     let tallies = || membership.implementations.iter().zip(&evaluation.implementations);
     let mut shortfalls = Vec::new();
     if !evaluation.has_supermajority {
-        let required = 2 * total_stake / 3 + 1;
-        shortfalls.push(format!("Q1: its voters hold {voted_stake} of {total_stake} stake, and need {required}"));
+        shortfalls.push(format!(
+            "Q1: its voters hold {} of the stake, and need over 2/3",
+            format_share(voted_stake, total_stake)
+        ));
     }
     if !evaluation.has_diversity {
         let share = membership.parameters.implementation_quorum;
@@ -113,7 +131,8 @@ fn list_shortfalls(membership: &Membership, evaluation: &Evaluation) -> Vec<Stri
             let required = (u128::from(tally.registered_stake) * u128::from(share.numerator))
                 .div_ceil(share.denominator.into())
                 .max(u128::from(total_stake).div_ceil(IMPLEMENTATION_FLOOR_DIVISOR.into()));
-            format!("{name} has {} of the {required} stake that it needs", tally.voted_stake)
+            let [voted, required] = [tally.voted_stake, required as u64].map(|stake| format_share(stake, total_stake));
+            format!("{name} has {voted} of the {required} that it needs")
         });
         shortfalls.push(format!(
             "Q2: {} of the required {} implementations agree ({})",
@@ -125,9 +144,8 @@ fn list_shortfalls(membership: &Membership, evaluation: &Evaluation) -> Vec<Stri
     let weakest = tallies().min_by_key(|(_, tally)| tally.independent_stake);
     if let Some((name, tally)) = weakest.filter(|_| !evaluation.has_independence) {
         shortfalls.push(format!(
-            "Q3: {} stake computed it with an implementation other than {name}, and {} must",
-            tally.independent_stake,
-            total_stake.div_ceil(3)
+            "Q3: {} of the stake computed it with an implementation other than {name}, and 1/3 must",
+            format_share(tally.independent_stake, total_stake)
         ));
     }
     shortfalls
@@ -165,89 +183,92 @@ fn list_needed_operators(membership: &Membership, present: &BTreeSet<ValidatorId
     needed.into_iter().map(|operator| operator.operator).collect::<Vec<_>>().join(", ")
 }
 
-fn describe_first_difference(status: &ReplicaStatus) -> Option<String> {
-    let difference = status.first_difference?;
-    let get_name = |id| status.membership.implementations.get(usize::from(id));
-    Some(format!(
-        "This node compared {} with {}. First differing transaction: {}. First differing account: {}.",
-        get_name(difference.primary)?,
-        get_name(difference.cross_check)?,
-        difference.transaction_id.map_or("none".into(), |id| id.to_string()),
-        difference.account.map_or("none".into(), |id| id.to_string())
-    ))
-}
-
-/// The stake that `report` lacks for Q1, the operators that voted otherwise, and their command.
-fn describe_missing_swaps(status: &ReplicaStatus, votes: &VoteReport, report: &ResultReport) -> String {
+/// The swaps that would give the result of `report` a quorum.
+fn build_swap_step(membership: &Membership, votes: &VoteReport, report: &ResultReport) -> NextStep {
+    fn list_names(report: &ResultReport) -> impl Iterator<Item = String> {
+        report.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0).map(|(name, _)| name.clone())
+    }
+    let total_stake = report.evaluation.total_stake;
     let others =
         votes.results.iter().filter(|other| other.block_hash == report.block_hash && other.result != report.result);
-    let operators = group_by_operator(&status.membership, others.clone().flat_map(|other| &other.validators).copied());
-    let operators = operators.iter().map(|entry| format!("{} ({})", entry.operator, entry.stake));
-    let stakes = others.flat_map(|other| &other.stake_by_implementation);
-    let names: BTreeSet<_> = stakes.filter(|(_, stake)| **stake > 0).map(|(name, _)| name).collect();
-    let commands = names.iter().map(|name| format!("`qledger swap --from {name} --operator-key \"$OPERATOR_KEY\"`"));
-    format!(
-        " Stake still missing for Q1: {}. Operators that would have to swap, with their stake: {}. Each runs {}.",
-        (2 * report.evaluation.total_stake / 3 + 1).saturating_sub(report.evaluation.voted_stake),
-        Vec::from_iter(operators).join(", "),
-        Vec::from_iter(commands).join(" or ")
-    )
+    let swap_from = Vec::from_iter(others.clone().flat_map(list_names).collect::<BTreeSet<_>>());
+    let operators = group_by_operator(membership, others.flat_map(|other| &other.validators).copied());
+    let listed = operators.iter().take(MAX_LISTED_OPERATORS);
+    let listed = listed.map(|entry| format!("{} ({})", entry.operator, format_share(entry.stake, total_stake)));
+    let omitted =
+        (operators.len() > MAX_LISTED_OPERATORS).then(|| format!("{} more", operators.len() - MAX_LISTED_OPERATORS));
+    let required = match (2 * total_stake / 3 + 1).saturating_sub(report.evaluation.voted_stake) {
+        0 => "more validators".into(),
+        stake => format!("at least {} of the stake", format_share(stake, total_stake)),
+    };
+    let text = format!(
+        "If the result of {} is correct, {required} must swap from {}. Operators: {}.",
+        Vec::from_iter(list_names(report)).join(", "),
+        swap_from.join(" or "),
+        Vec::from_iter(listed.chain(omitted)).join(", ")
+    );
+    NextStep { text, swap_from }
 }
 
-fn list_remedies(status: &ReplicaStatus, votes: &VoteReport) -> Vec<String> {
+fn build_step(text: impl Into<String>) -> NextStep {
+    NextStep { text: text.into(), swap_from: Vec::new() }
+}
+
+fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec<NextStep> {
     if let Some(height) = status.fork_height {
-        return vec![format!(
+        return vec![build_step(format!(
             "Two certificates conflict at height {height}; `fork.json` in the data directory has both. The operators \
              must choose a branch, as the halt runbook describes."
-        )];
+        ))];
+    }
+    if status.validator.is_none() {
+        return vec![build_step("An observer gets no votes. A validator's status shows what would restore finality.")];
     }
     let membership = &*status.membership;
-    let mut remedies = Vec::new();
+    let mut steps = Vec::new();
     let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
+    let working: BTreeSet<_> = online.iter().copied().filter(|id| !status.silent_validators.contains(id)).collect();
+    let is_dispute = votes.results.iter().any(|report| is_contested(votes, report));
+    let build_voting_step = |voters| {
+        build_step(format!(
+            "Enough validators are connected, but too few vote; each one's status has the cause. Votes from these \
+             operators are enough: {}.",
+            list_needed_operators(membership, &voters)
+        ))
+    };
     if !can_form_quorum(membership, online.iter().copied()) {
-        remedies.push(format!(
+        steps.push(build_step(format!(
             "The validators connected to this node cannot form a quorum. Restarting or reconnecting the validators of \
              these operators is enough: {}.",
             list_needed_operators(membership, &online)
-        ));
+        )));
+    } else if !is_dispute && !can_form_quorum(membership, working.iter().copied()) {
+        steps.push(build_voting_step(working));
     }
-    for report in &votes.results {
-        let Some(result) = report.result else { continue };
+    for report in votes.results.iter().filter(|report| report.result.is_some() && !has_failed_check(status, report)) {
         let voters: BTreeSet<_> = report.validators.iter().copied().collect();
-        let (root, shortfalls) = (result.state_root, report.shortfalls.join("; "));
         if is_contested(votes, report) {
-            let names = report.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0);
-            remedies.push(format!(
-                "If the result of {} (state root {root:?}, receipts root {:?}) is correct, validators with another \
-                 result or none must move to a correct executor with `qledger swap`, until it meets every clause. \
-                 {shortfalls}.{}",
-                names.map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", "),
-                result.receipts_root,
-                describe_missing_swaps(status, votes, report)
-            ));
+            steps.push(build_swap_step(membership, votes, report));
         } else if report.evaluation.lacks_only_independence() {
-            remedies.push(format!(
+            steps.push(build_step(format!(
                 "More voters must cross-check with a second implementation. Check `executors` in their status, and \
-                 replace a faulty cross-check with `qledger swap --program`. {shortfalls}."
-            ));
-        } else if remedies.is_empty() && !can_form_quorum(membership, voters.iter().copied()) {
-            remedies.push(format!(
-                "Enough validators are connected, but too few vote: they may be syncing, abstaining or diverged. \
-                 Votes from these operators are enough: {}.",
-                list_needed_operators(membership, &voters)
-            ));
+                 replace a faulty cross-check with `qledger swap --program`. {}.",
+                report.shortfalls.join("; ")
+            )));
+        } else if steps.is_empty() && !can_form_quorum(membership, voters.iter().copied()) {
+            steps.push(build_voting_step(voters));
         }
     }
-    if votes.results.iter().any(|report| is_contested(votes, report)) {
-        remedies.extend(describe_first_difference(status));
-        remedies.push("`qledger dispute` names the first transaction and account on which executors differ.".into());
+    if is_dispute || status.violation.is_some() {
+        steps.push(build_step(
+            "To confirm which result is correct, replay the block on every executor, as the halt runbook describes.",
+        ));
     }
-    if remedies.is_empty() {
-        remedies.push(
-            "Enough validators are connected, but they finalize no block. Check `is_abstaining`, the executors and the \
-             clock on each, and the connections between them."
-                .into(),
-        );
+    if steps.is_empty() {
+        steps.push(build_step(
+            "Enough validators are connected, but they finalize no block. Check the status and the clock of each, and \
+             the connections between them.",
+        ));
     }
-    remedies
+    steps
 }

@@ -10,6 +10,8 @@ export function setToken(token) {
   memberToken = token;
 }
 
+export const hasToken = () => memberToken !== "";
+
 export async function fetchJson(path) {
   const headers = memberToken ? { Authorization: `Bearer ${memberToken}` } : {};
   const response = await fetch(`v1/${path}`, { headers, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });

@@ -21,6 +21,7 @@ let firstHeight = null;
 let membership = null;
 let needsToken = false;
 let isLoadingHistory = false;
+let isMonitoringToken = false;
 
 async function updateBlocks(height) {
   const oldestHeight = Math.max(1, height - CHART_BLOCK_COUNT);
@@ -107,7 +108,7 @@ async function fetchHaltReport() {
 
 // These reads are local, so that they also work on an isolated node.
 async function loadHistory(status) {
-  if (isLoadingHistory) return;
+  if (isLoadingHistory || isMonitoringToken) return;
   isLoadingHistory = true;
   try {
     const query = `?min_height=${status.height}`;
@@ -115,7 +116,8 @@ async function loadHistory(status) {
     renderEvidence((await fetchJson(`evidence${query}`)).evidence);
     await updateBlocks(status.height);
   } catch (error) {
-    setChildren("evidence", [createElement("p", "muted", `Unavailable: ${error.message}`)]);
+    isMonitoringToken = error.code === "forbidden" && membership === null;
+    setChildren("evidence", [createElement("p", "muted", isMonitoringToken ? "Needs a member token." : `Unavailable: ${error.message}`)]);
   }
   isLoadingHistory = false;
 }
@@ -129,10 +131,11 @@ async function refreshPage() {
   const role = status.validator === null ? "observer" : `validator ${status.validator}`;
   setText("identity", `${status.network_name} · chain ${status.chain_id.slice(0, 12)} · ${role} · version ${status.software_version}`);
   setText("rules", `Rule version ${status.rule_version}${status.supply === null ? "" : ` · supply ${formatInteger(status.supply)}`}`);
+  for (const id of ["rate-note", "lookup-note"]) getElement(id).hidden = !isMonitoringToken;
   renderNotice(status, halt);
-  renderMargin(halt);
+  renderMargin(halt, status.validator === null);
   renderMetrics(status, halt?.is_halted);
-  if (halt && membership) renderVotes(halt, membership);
+  if (halt) renderVotes(halt);
   const executors = status.executors.map((executor) => [
     executor.implementation,
     executor.is_primary ? "primary" : "cross-check",
@@ -172,6 +175,7 @@ getElement("token-form").addEventListener("submit", (event) => {
   // fetch throws on a header value with other characters.
   if (!/^[\x21-\x7e]+$/.test(token)) return;
   setToken(token);
+  isMonitoringToken = false;
   needsToken = false;
   getElement("token-form").hidden = true;
 });

@@ -2,6 +2,9 @@
 
 import { createElement, createTable, formatInteger, formatShare, getElement, setChildren, setText } from "./common.js";
 
+// Each level is [upper bound, class name, label]. QledgerThinQuorumMargin fires below the last bound.
+const MARGIN_LEVELS = [[0.02, "bad", "critical"], [0.04, "warning", "thin"]];
+
 // Each segment is [class name, CSS property, fraction of the bar's width].
 function createBar(className, segments) {
   const createSegment = ([segmentClass, property, fraction]) => {
@@ -22,10 +25,9 @@ function createClauseRow(name, holds, fraction, threshold, text) {
   ];
 }
 
-function createClauseRows(evaluation, parameters) {
+function createClauseRows(evaluation, requiredCount) {
   const { total_stake: total, voted_stake: voted, implementations: tallies } = evaluation;
   const agreeingCount = tallies.filter((tally) => tally.agrees).length;
-  const requiredCount = parameters.min_implementations;
   const independent = Math.min(...tallies.map((tally) => tally.independent_stake));
   return [
     ["Q1 Supermajority", evaluation.has_supermajority, voted / total, 2 / 3, `${formatShare(voted, total)}, needs over ⅔`],
@@ -48,7 +50,7 @@ function createImplementationRows(report, names) {
   });
 }
 
-function createResultCard(report, names, parameters) {
+function createResultCard(report, names, requiredCount) {
   const { result, failed_clauses: failedClauses } = report;
   const shortenHash = (hash) => hash.slice(0, 12);
   const title = result
@@ -64,14 +66,18 @@ function createResultCard(report, names, parameters) {
     createElement("small", "", `Block ${shortenHash(report.block_hash)}${outputs}`),
     createElement("div", "result-rows", createImplementationRows(report, names)),
   ]);
-  if (result) card.append(createElement("div", "result-rows clauses", createClauseRows(report.evaluation, parameters)));
+  if (result) card.append(createElement("div", "result-rows clauses", createClauseRows(report.evaluation, requiredCount)));
   return card;
 }
 
 // A node without a margin is syncing, stalled or isolated, so its view of the votes says nothing about other validators.
-export function renderMargin(halt) {
+export function renderMargin(halt, isObserver) {
   const isKnown = halt?.margin_stake != null;
-  getElement("votes").hidden = !isKnown;
+  getElement("votes").hidden = !isKnown || isObserver;
+  const [, className, label] = MARGIN_LEVELS.find(([bound]) => isKnown && halt.margin_stake < bound * halt.total_stake) ?? [0, "", ""];
+  getElement("margin-card").className = `card ${className}`;
+  getElement("margin-level").hidden = !label;
+  setText("margin-level", halt?.is_halted ? "halted" : label);
   setText("margin", isKnown ? formatShare(halt.margin_stake, halt.total_stake) : "–");
   if (!isKnown) return;
   const missing = (halt.is_halted ? halt.votes.missing_operators : halt.unavailable_operators).map(
@@ -80,10 +86,10 @@ export function renderMargin(halt) {
   setText("missing-operators", missing.length > 0 ? `No vote seen from ${missing.join(", ")}.` : "");
 }
 
-export function renderVotes(halt, membership) {
+export function renderVotes(halt) {
   const votes = halt.is_halted ? halt.votes : (halt.previous_votes ?? halt.votes);
   setText("votes-title", `${votes.results.length > 1 ? "Competing results" : "Votes"} at height ${formatInteger(votes.height)}`);
-  const cards = votes.results.map((report) => createResultCard(report, halt.implementations, membership.parameters));
+  const cards = votes.results.map((report) => createResultCard(report, halt.implementations, halt.min_implementations));
   setChildren("results", cards.length > 0 ? cards : [createElement("p", "card muted", "No validator has voted for a block.")]);
 
   const formatStake = ({ stake }) => formatShare(stake, halt.total_stake);

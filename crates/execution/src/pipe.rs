@@ -237,8 +237,11 @@ impl Drop for Pipe {
 fn forward_diagnostics(mut diagnostics: ChildStderr) {
     let mut buffer = [0; libc::PIPE_BUF];
     while let Ok(length @ 1..) = diagnostics.read(&mut buffer) {
+        // An executor must not control its operator's terminal.
+        let is_control = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
+        let text = String::from_utf8_lossy(&buffer[..length]).replace(is_control, "?");
         // A failed write to the log must not stop the executor.
-        let _ = io::stderr().write_all(&buffer[..length]);
+        let _ = io::stderr().write_all(text.as_bytes());
     }
 }
 

@@ -106,8 +106,10 @@ impl Driver {
             (Input::StartReplica(ledger, sync_commands), _) => {
                 let (sender, receiver) = crossbeam_channel::unbounded();
                 self.local_events = receiver;
+                let membership = ledger.get_head().tip.registry.membership.clone();
                 let session =
                     self.session.insert(ReplicaSession::start(self.node.clone(), ledger, sender, sync_commands)?);
+                crate::dispute_file::restore_disputes(&self.node, &membership, &mut session.replica);
                 self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))
             }
             (Input::StopReplica(acknowledgement), _) => {

@@ -14,6 +14,7 @@ mod batch_sender;
 mod chain_source;
 pub mod config;
 mod dependency_check;
+mod dispute_file;
 mod driver;
 mod duplicate_counter;
 mod fork_file;

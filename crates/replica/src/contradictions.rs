@@ -40,6 +40,10 @@ impl Contradictions {
         }
     }
 
+    pub fn add_contradicted(&mut self, implementations: Vec<ImplementationId>) {
+        self.contradicted.extend(implementations);
+    }
+
     pub fn forget_implementation(&mut self, implementation: ImplementationId) {
         self.contradicted.remove(&implementation);
     }

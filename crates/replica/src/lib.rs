@@ -12,6 +12,7 @@ mod budgets;
 mod consensus;
 mod context;
 mod contradictions;
+mod diagnoses;
 mod evidence;
 mod execution;
 mod fork_detector;

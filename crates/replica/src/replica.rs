@@ -18,6 +18,7 @@ use crate::budgets::Budgets;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::contradictions::Contradictions;
+use crate::diagnoses::Diagnoses;
 use crate::evidence::EvidencePool;
 use crate::execution::Execution;
 use crate::fork_detector::ForkDetector;
@@ -49,6 +50,7 @@ pub struct Replica {
     pub(crate) fork_detector: ForkDetector,
     read_barrier: ReadBarrier,
     pub(crate) contradictions: Contradictions,
+    pub(crate) diagnoses: Diagnoses,
     pub(crate) upgrades: Upgrades,
     budgets: Budgets,
     round_trips: RoundTrips,
@@ -89,6 +91,7 @@ impl Replica {
             fork_detector: ForkDetector::new(&context, boot.fork),
             read_barrier: ReadBarrier::new(boot.nonce),
             contradictions: Contradictions::default(),
+            diagnoses: Diagnoses::default(),
             upgrades: Upgrades::default(),
             budgets,
             round_trips: RoundTrips::default(),
@@ -270,6 +273,7 @@ impl Replica {
         self.evidence.send_unattached_proposals(context, outbox, next_prevote_round);
         let has_idle_lane = self.mempool.advance_lanes(context, outbox, &round, self.recovery.is_caught_up());
         self.upgrades.announce_support(context, outbox, self.execution.get_rule_support());
+        self.diagnoses.announce_own(context, outbox, self.execution.build_diagnosis(context.get_height()));
         let is_stalled = self.consensus.repeat_messages(context, outbox);
         let health = (self.execution.is_diverged(), crate::availability::can_vote(self));
         if std::mem::replace(&mut self.announced_health, health) != health || has_idle_lane || is_stalled {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use qledger_signer::State;
 
-pub(crate) use crate::availability::can_vote;
 use crate::availability::{find_voting_error, list_ready_nodes, list_silent_validators};
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
@@ -60,7 +59,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         silent_validators,
         duplicate_count: 0,
         contradicted_implementations: list_contradicted(replica),
-        first_difference: execution.get_first_difference(),
+        diagnoses: replica.diagnoses.list_current(context),
+        violation: execution.get_violation().map(String::from),
         declarations: evidence.list_declarations().collect(),
         backlog_count: mempool.get_backlog_count(),
         intake_capacity: mempool.compute_intake_capacity(context),
@@ -70,6 +70,18 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         disputes: consensus.list_conflicts(),
         pending_operations: evidence.list_gossiped().cloned().collect(),
         membership,
+    }
+}
+
+impl Replica {
+    /// Adds the `disputes` and `contradicted_implementations` of an earlier replica's status. Only reports use them.
+    pub fn restore_disputes(
+        &mut self,
+        disputes: Vec<crate::VoteSummary>,
+        contradicted: Vec<qledger_types::ImplementationId>,
+    ) {
+        self.consensus.restore_conflicts(disputes);
+        self.contradictions.add_contradicted(contradicted);
     }
 }
 

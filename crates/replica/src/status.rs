@@ -1,5 +1,6 @@
 //! Snapshots of a replica, for the API, metrics and admission control.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qledger_quorum::Evaluation;
@@ -72,10 +73,12 @@ pub struct ReplicaStatus {
     pub ready_nodes: Vec<qledger_types::ReadyNode>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
-    /// Those that lost a dispute or contradicted a certificate, since this node started or replaced their program.
+    /// Those that lost a dispute or contradicted a certificate, since this node replaced their program.
     pub contradicted_implementations: Vec<ImplementationId>,
-    /// Between two of this node's executors, at the current height.
-    pub first_difference: Option<qledger_types::FirstDifference>,
+    /// What each validator, this one included, has found out at the current height.
+    pub diagnoses: BTreeMap<ValidatorId, qledger_types::Diagnosis>,
+    /// Why the primary executor's result at the current height failed this node's check.
+    pub violation: Option<String>,
     /// Unfinalized transactions over all lanes.
     pub backlog_count: u64,
     /// The extra copies in `backlog_count`. The node sets it, because the replica holds only batch headers.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use qledger_quorum::Evaluation;
 use qledger_types::{
-    Declaration, ExecutionResult, ExecutorState, FirstDifference, Hash, Height, ImplementationId, NodeState, Round,
-    ValidatorId,
+    AccountId, Declaration, ExecutionResult, ExecutorState, FirstDifference, Hash, Height, ImplementationId, NodeState,
+    Round, TransactionKind, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -133,6 +133,22 @@ pub enum HaltCause {
     Fork,
 }
 
+/// A transaction as it is in this node's copy of the disputed block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DisputedTransaction {
+    pub kind: TransactionKind,
+    pub from: AccountId,
+    pub to: Option<AccountId>,
+    pub amount: Option<crate::Amount>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NextStep {
+    pub text: String,
+    /// The values of `--from` for `qledger swap`, if the step is a swap.
+    pub swap_from: Vec<String>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HaltReport {
     pub state: NodeState,
@@ -141,7 +157,7 @@ pub struct HaltReport {
     /// As in the status.
     #[serde(default)]
     pub is_isolated: bool,
-    /// Null unless halted.
+    /// Null unless halted. An observer gets no votes, so it knows only of a fork or a reported dispute.
     pub cause: Option<HaltCause>,
     /// The last finalized height.
     pub height: Height,
@@ -164,15 +180,27 @@ pub struct HaltReport {
     pub votes: VoteReport,
     /// The last finalized height, late prevotes included.
     pub previous_votes: Option<VoteReport>,
+    /// The number of agreeing implementations that Q2 requires.
+    #[serde(default)]
+    pub min_implementations: u8,
+    /// What validators' checks and cross-checks have found. Empty unless halted.
+    #[serde(default)]
+    pub findings: Vec<String>,
     /// What would restore finality. Empty unless halted.
+    #[serde(default)]
+    pub next_steps: Vec<NextStep>,
+    /// The texts of `next_steps`.
     pub remedies: Vec<String>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
-    /// The ids of those that a certificate has contradicted, since this node started or replaced their program.
+    /// The ids of those that a certificate has contradicted, since this node replaced their program.
     #[serde(default)]
     pub contradicted_implementations: Vec<ImplementationId>,
-    /// Null unless two of this node's executors disagree at the height being decided, and for a monitoring token.
+    /// This node's own, or else the one that the most stake reports. Null unless a validator's executors disagree at the
+    /// height being decided, and for a monitoring token.
     pub first_difference: Option<FirstDifference>,
+    /// The transaction that `first_difference` names.
+    pub disputed_transaction: Option<DisputedTransaction>,
     /// The latest finalized heights at which validators disagreed about a result.
     pub disputes: Vec<VoteReport>,
 }

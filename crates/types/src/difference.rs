@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, ImplementationId, Outputs, TransactionId};
+use crate::{AccountId, Height, ImplementationId, Outputs, TransactionId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize)]
 pub struct FirstDifference {
     pub primary: ImplementationId,
     pub cross_check: ImplementationId,
@@ -15,6 +16,15 @@ pub struct FirstDifference {
     pub transaction_id: Option<TransactionId>,
     /// The lowest account that differs after the block. Null if all changed accounts are equal.
     pub account: Option<AccountId>,
+}
+
+/// What a validator has found out about the results at `height`. It is unverified, and only reports use it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Diagnosis {
+    pub height: Height,
+    pub first_difference: Option<FirstDifference>,
+    /// The result of its primary executor failed the node's check (V26).
+    pub has_failed_check: bool,
 }
 
 impl Outputs {

@@ -43,7 +43,7 @@ pub use batch::*;
 pub use block::*;
 pub use collector_message::*;
 pub use crypto::*;
-pub use difference::FirstDifference;
+pub use difference::{Diagnosis, FirstDifference};
 pub use fork::*;
 pub use genesis::*;
 pub use group::*;

@@ -121,6 +121,7 @@ pub enum Message {
     ProposalAck(Proposal),
     /// Asks for the messages that follow a connected event, because the sender's replica started after that event.
     ResendRequest,
+    Diagnosis(crate::Diagnosis),
 }
 
 impl Message {

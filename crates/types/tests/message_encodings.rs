@@ -140,6 +140,16 @@ fn list_status_messages() -> Vec<Message> {
         Message::Read(ReadMessage::Answer { nonce: 0x31, sequence: 0x32, bound: Some(HEIGHT) }),
         Message::Chain(ChainMessage::Head { height: HEIGHT, value: VALUE }),
         Message::Chain(ChainMessage::Search { certificate, common_height: 1, conflict_height: 0x20 }),
+        Message::Diagnosis(qledger_types::Diagnosis {
+            height: HEIGHT,
+            first_difference: Some(qledger_types::FirstDifference {
+                primary: 1,
+                cross_check: 2,
+                transaction_id: Some(qledger_types::TransactionId::ZERO),
+                account: Some(0x33),
+            }),
+            has_failed_check: true,
+        }),
         Message::RuleSupport(RuleSupport {
             rule_version: 2,
             running: ImplementationSet(5),

@@ -16,7 +16,7 @@ use crate::assessment::{Assessment, assess_node};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Query, ReadQuery};
-use crate::halt::build_halt_report;
+use crate::halt::{LedgerDetails, build_halt_report};
 use crate::member::Resources;
 
 /// The replica's status, the certified state and the durable tip reach each height within milliseconds of each other.
@@ -76,6 +76,7 @@ async fn wait_for_snapshot(context: &Context, min_height: Height) -> ApiResult<S
 #[utoipa::path(get, path = "/v1/status", params(ReadQuery),
     responses((status = 200, description = "The status", body = Status)))]
 pub async fn get_status(
+    axum::Extension(caller): axum::Extension<crate::member::Caller>,
     State(context): State<Arc<Context>>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<Status>> {
@@ -89,7 +90,10 @@ pub async fn get_status(
         implementation: get_name(executor.implementation).unwrap_or_default(),
         is_primary: executor.is_primary,
         state: executor.state,
-        last_failure: executor.last_failure.clone(),
+        // The detail after the colon can name accounts and amounts.
+        last_failure: executor.last_failure.as_deref().map(|failure| {
+            failure.split_once(':').filter(|_| !caller.may_read_ledger).map_or(failure, |(summary, _)| summary).into()
+        }),
     });
     let sync = context.node.get_sync_progress();
     let sync_height = sync.as_ref().map_or(0, |sync| sync.target_height);
@@ -137,13 +141,12 @@ pub async fn get_halt(
 ) -> ApiResult<Json<HaltReport>> {
     let Snapshot { state, tip, replica, assessment, .. } =
         wait_for_snapshot(&context, query.min_height.unwrap_or(0)).await?;
-    let (mut replica, assessment) = replica
+    let (replica, assessment) = replica
         .zip(assessment)
         .ok_or_else(|| ApiError::new(ErrorCode::Syncing, "the node does not follow consensus yet"))?;
-    if !caller.may_read_ledger && replica.first_difference.is_some() {
-        Arc::make_mut(&mut replica).first_difference = None;
-    }
-    Ok(Json(build_halt_report(&replica, &assessment, state, tip.height)))
+    let details =
+        if caller.may_read_ledger { LedgerDetails::load(&context, &replica).await } else { LedgerDetails::default() };
+    Ok(Json(build_halt_report(&replica, &assessment, state, tip.height, details)))
 }
 
 /// Get Prometheus metrics

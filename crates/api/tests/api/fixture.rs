@@ -166,7 +166,8 @@ impl TestNode {
         };
         let status = ReplicaStatus {
             contradicted_implementations: Vec::new(),
-            first_difference: None,
+            diagnoses: Default::default(),
+            violation: None,
             state: NodeState::Live,
             is_caught_up: true,
             finalized_height: 0,

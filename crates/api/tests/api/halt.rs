@@ -37,11 +37,11 @@ async fn dispute_shows_both_results_and_picks_neither() {
     assert_eq!(majority.failed_clauses, ["Q1", "Q2", "Q3"]);
     assert_eq!((minority.stake, minority.stake_by_implementation["sharded"]), (38, 20));
     let expected = [
-        "Q1: its voters hold 38 of 100 stake, and need 67",
-        "Q3: 18 stake computed it with an implementation other than sharded, and 34 must",
+        "Q1: its voters hold 38.0% of the stake, and need over 2/3",
+        "Q3: 18.0% of the stake computed it with an implementation other than sharded, and 1/3 must",
     ];
     assert_eq!(minority.shortfalls, expected);
-    assert!(report.remedies[0].starts_with("If the result of flat (state root aaaa"), "{:?}", report.remedies);
+    assert!(report.remedies[0].starts_with("If the result of flat is correct, at least 5.0%"), "{:?}", report.remedies);
     assert!(report.remedies[1].starts_with("If the result of paged, sharded, tree"), "{:?}", report.remedies);
 
     node.update_status(|status| {
@@ -64,7 +64,7 @@ async fn missing_votes_name_the_operators_that_restore_a_quorum() {
     assert_eq!(report.cause, Some(HaltCause::MissingVotes));
     let missing: Vec<_> = report.votes.missing_operators.iter().map(|entry| (&*entry.operator, entry.stake)).collect();
     assert_eq!(missing, [("operator-2", 11), ("operator-3", 7)]);
-    assert!(report.votes.results[0].shortfalls[0].contains("paged has 0 of the 8 stake"), "{report:?}");
+    assert!(report.votes.results[0].shortfalls[0].contains("paged has 0.0% of the 8.0%"), "{report:?}");
     assert!(report.remedies[0].ends_with("is enough: operator-2."), "{:?}", report.remedies);
 }
 
@@ -77,4 +77,19 @@ async fn unanimous_votes_that_lack_only_q3_name_the_cross_checks() {
     let report = api.get_halt().await.unwrap();
     assert_eq!(report.cause, Some(HaltCause::MissingCrossChecks));
     assert!(report.remedies.iter().any(|remedy| remedy.contains("faulty cross-check")), "{:?}", report.remedies);
+}
+
+#[tokio::test]
+async fn reported_check_failure_rules_out_a_result_only_with_a_third_of_the_stake() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let results = vec![build_support(&node, 0xaa, &[0]), build_support(&node, 0xbb, &[1, 2, 3])];
+    node.update_status(|status| (status.state, status.current_votes.results) = (NodeState::Halted, results));
+    let diagnosis = qledger_types::Diagnosis { height: 1, first_difference: None, has_failed_check: true };
+    for (reporter, expected_swap_count) in [(1, 2), (2, 2), (3, 1)] {
+        node.update_status(|status| _ = status.diagnoses.insert(reporter, diagnosis));
+        let steps = api.get_halt().await.unwrap().next_steps;
+        assert_eq!(steps.iter().filter(|step| !step.swap_from.is_empty()).count(), expected_swap_count);
+        assert_eq!(steps[0].swap_from, ["paged", "sharded", "tree"]);
+    }
 }

@@ -59,7 +59,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             print_json(&json!({"nodes": entries.collect::<Vec<_>>(), "halt": halt}))?;
         } else {
             print_nodes(&nodes, &statuses);
-            halt.iter().for_each(print_halt_report);
+            halt.iter().for_each(|report| print_halt_report(report, &arguments.network));
         }
         if best.is_none() {
             bail!("none of the {} nodes answered", nodes.len());
@@ -102,21 +102,47 @@ fn print_nodes(nodes: &[RawClient], statuses: &[Result<Status, ClientError>]) {
     }
 }
 
-fn print_halt_report(report: &HaltReport) {
+/// Repeats this command's network options, except the token.
+fn format_swap_command(implementation: &str, network: &NetworkArguments) -> String {
+    let mut words = ["qledger", "swap", "--from", implementation].map(String::from).to_vec();
+    let paths =
+        [("--devnet", &network.devnet), ("--genesis", &network.genesis), ("--ca-certificate", &network.ca_certificate)];
+    for (option, path) in paths {
+        words.extend(path.iter().flat_map(|path| [option.into(), path.display().to_string()]));
+    }
+    words.extend(network.urls.iter().flat_map(|url| ["--node".into(), url.clone()]));
+    let command = shlex::try_join(words.iter().map(String::as_str)).unwrap_or_default();
+    match (&network.devnet, &network.genesis) {
+        (Some(_), _) => command,
+        (None, Some(_)) => format!("{command} --operator-key operator.key    # in the directory of this key"),
+        (None, None) => {
+            format!("{command} --genesis genesis.json --operator-key operator.key    # in the directory of both files")
+        }
+    }
+}
+
+fn print_halt_report(report: &HaltReport, network: &NetworkArguments) {
     let age_s = report.finality_age_ms as f64 / 1000.0;
     if report.is_halted {
         let cause = match report.cause {
             Some(HaltCause::Dispute) => "executors disagree about the next block",
             Some(HaltCause::MissingCrossChecks) => "too few voters cross-check the result",
             Some(HaltCause::Fork) => "the chain has forked",
-            Some(HaltCause::MissingVotes) | None => "too few validators vote",
+            Some(HaltCause::MissingVotes) => "too few validators vote",
+            None => "an observer cannot see the cause",
         };
         print_line!("\nHALTED after block {} for {age_s:.0} s: {cause}.", report.height);
         print_line!("Nothing is being confirmed. {} transactions are pending.", report.pending_count);
-        print_line!("\nPrevotes for block {}, now in round {}:", report.votes.height, report.round);
-        print_votes(&report.votes, report.total_stake);
+        report.findings.iter().for_each(|finding| print_line!("  - {finding}"));
+        if !report.votes.results.is_empty() || !report.votes.missing_operators.is_empty() {
+            print_line!("\nPrevotes for block {}, now in round {}:", report.votes.height, report.round);
+            print_votes(&report.votes, report.total_stake);
+        }
         print_line!("\nTo restore finality:");
-        report.remedies.iter().for_each(|remedy| print_line!("  - {remedy}"));
+        for step in &report.next_steps {
+            print_line!("  - {}", step.text);
+            step.swap_from.iter().for_each(|name| print_line!("      {}", format_swap_command(name, network)));
+        }
     } else if report.is_isolated {
         print_line!("\nThe node reaches too few validators to know the network's state. Check its connections.");
     } else if report.state == NodeState::Stalled {

@@ -24,6 +24,10 @@ impl Consensus {
         self.history.list_conflicts(self.votes.get_height(), previous)
     }
 
+    pub fn restore_conflicts(&mut self, conflicts: Vec<VoteSummary>) {
+        conflicts.into_iter().for_each(|conflict| self.history.record_conflict(conflict));
+    }
+
     /// The validators with no prevote at `height_count` consecutive heights, nor since.
     pub fn list_absent_voters(&self, height_count: u64) -> Vec<ValidatorId> {
         let mut absent: BTreeSet<_> = self.history.list_absent_voters(height_count).collect();

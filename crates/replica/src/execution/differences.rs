@@ -1,12 +1,22 @@
 //! Compares the primary's outputs with those of a cross-check that has another result.
 
-use qledger_types::{FirstDifference, Hash};
+use qledger_types::{Diagnosis, FirstDifference, Hash, Height};
 
 use super::Execution;
 
 impl Execution {
-    pub fn get_first_difference(&self) -> Option<FirstDifference> {
-        self.first_difference
+    pub fn get_violation(&self) -> Option<&str> {
+        self.executors.get_primary_violation()
+    }
+
+    /// `None` if this node has found nothing at the current `height`.
+    pub fn build_diagnosis(&self, height: Height) -> Option<Diagnosis> {
+        let (first_difference, has_failed_check) = (self.first_difference, self.get_violation().is_some());
+        (first_difference.is_some() || has_failed_check).then_some(Diagnosis {
+            height,
+            first_difference,
+            has_failed_check,
+        })
     }
 
     /// A cross-check normally returns no outputs, so this makes it execute the block again, until one comparison per

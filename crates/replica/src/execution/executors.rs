@@ -43,6 +43,8 @@ pub(super) struct Executor {
     failure_count: u32,
     restart_at_ms: u64,
     last_failure: Option<String>,
+    /// Why its latest checked result of the current height failed the node's check.
+    violation: Option<String>,
     contradiction_count: u32,
     /// Set in the step in which the executor is contradicted.
     contradicted_at_ms: Option<u64>,
@@ -58,6 +60,7 @@ impl Executor {
     fn reset_state(&mut self, state: ExecutorState) {
         self.state = state;
         self.requested = None;
+        self.violation = None;
         self.executions.clear();
     }
 
@@ -90,6 +93,10 @@ impl Executors {
 
     pub fn get_primary_state(&self) -> Option<ExecutorState> {
         self.get_state(self.primary?)
+    }
+
+    pub fn get_primary_violation(&self) -> Option<&str> {
+        self.processes.get(&self.primary?)?.violation.as_deref()
     }
 
     pub fn is_diverged(&self) -> bool {
@@ -174,6 +181,7 @@ impl Executors {
         if let Some(execution) = process.executions.iter_mut().find(is_match) {
             execution.has_passed_check = Some(violation.is_none());
         }
+        process.violation.clone_from(&violation);
         if violation.is_some() {
             process.last_failure = violation;
         }
@@ -240,6 +248,7 @@ impl Executors {
             restart_at_ms: 0,
             contradiction_count: previous.as_ref().map_or(0, |process| process.contradiction_count),
             contradicted_at_ms: None,
+            violation: None,
             may_retry: false,
             is_outdated: false,
             last_failure: previous.and_then(|process| process.last_failure),

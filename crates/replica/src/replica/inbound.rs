@@ -28,6 +28,7 @@ impl Replica {
         self.fork_detector.send_chain(&self.context, &mut self.outbox, peer);
         let mut messages = vec![self.build_status_message()];
         messages.extend(self.upgrades.build_message(&self.context));
+        messages.extend(self.diagnoses.get_own(&self.context).map(Message::Diagnosis));
         if self.context.peers.get_validator_id(&peer).is_some() {
             messages.extend(self.consensus.list_round_messages(&self.context));
             messages.extend(self.evidence.list_gossiped().cloned().map(Message::Operation));
@@ -46,7 +47,7 @@ impl Replica {
             round: self.consensus.get_round(),
             lane_head: self.mempool.get_own_head(&self.context),
             is_diverged: self.execution.is_diverged(),
-            can_vote: crate::snapshot::can_vote(self),
+            can_vote: crate::availability::can_vote(self),
         })
     }
 
@@ -186,6 +187,7 @@ impl Replica {
             (Message::Collector(CollectorMessage::Collected(collected)), Some(sender)) => {
                 self.consensus.receive_collected_votes(context, sender, &collected)?
             }
+            (Message::Diagnosis(diagnosis), Some(sender)) => self.diagnoses.record_diagnosis(sender, diagnosis),
             (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, timeout)?,
             (Message::RoundCertificate(certificate), _) => {
                 self.consensus.receive_round_certificate(context, certificate)?
@@ -211,6 +213,7 @@ impl Replica {
         }
         if let Some(state) = self.context.peers.get_mut(&peer) {
             state.is_diverged = status.is_diverged;
+            state.cannot_vote = !status.can_vote;
             state.ready_height = status.can_vote.then_some(status.finalized_height.min(self.context.tip.height));
         }
         if let Some(lane) = self.context.peers.get_validator_id(&peer) {

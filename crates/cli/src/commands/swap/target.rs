@@ -39,7 +39,7 @@ impl TargetPolicy<'_> {
         current: ImplementationId,
         ready: &[ImplementationId],
     ) -> Result<(ImplementationId, ImplementationId)> {
-        // A restarted node knows no contradiction, but the chain shows which implementation the validator has left.
+        // A node that joined later knows no contradiction, but the chain shows which implementation the validator has left.
         let original = self.genesis.validators.get(usize::from(validator)).map(|entry| entry.implementation);
         let mut candidates = plan_cross_checks(self.recorded, validator).candidates;
         candidates.retain(|id| *id != current && Some(*id) != original && !self.contradicted.contains(id));
