@@ -60,3 +60,9 @@ the block for 420 ms. Penalties (C5) are unchanged, so stored blocks replay. At 
   miss 0.3 s (computed). Signed answers that a collector aggregates would remove this, but need a new signer operation.
 - Heartbeats are unchanged: about one per idle connection and second, now as many as all consensus messages.
 - The mesh was not compared with quinn.
+
+## Deleting early proposals
+
+They gained nothing on real machines ([scaling.md](scaling.md)), caused three simulated halts, and needed an exception in the signer (G7), in peers'
+claims and in the check of a proposal. Keeping them behind their switch meant that every later change had to preserve those exceptions, so they are
+deleted. LASTCOMMIT is the last commit that has them, and release d329190 has them with their simulator coverage.

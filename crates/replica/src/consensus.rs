@@ -2,7 +2,6 @@
 
 mod certificates;
 mod collectors;
-mod early_proposal;
 mod inbound;
 mod reports;
 mod subscribers;
@@ -24,7 +23,6 @@ use qledger_types::{
 
 use self::certificates::{CertificateRequests, Stored};
 pub use self::collectors::list_collectors;
-use self::early_proposal::EarlyProposal;
 use self::subscribers::Subscribers;
 use self::vote_queue::VoteQueue;
 use self::vote_routing::VoteRouting;
@@ -78,9 +76,6 @@ pub(crate) struct Consensus {
     /// The proposers of the current and the next round.
     proposers: [ValidatorId; 2],
     own_proposal: OwnProposal,
-    early_proposal: EarlyProposal,
-    /// The height of this key's latest early proposal, after which it signs no other for round 0.
-    early_proposal_height: Height,
     next_repeat_ms: u64,
     /// A verified certificate whose following round is entered without a wait.
     received_certificate: Option<Arc<RoundCertificate>>,
@@ -112,8 +107,6 @@ impl Consensus {
             machine: RoundMachine::new(timeouts),
             proposers: [0; 2],
             own_proposal: OwnProposal::Absent,
-            early_proposal: EarlyProposal::default(),
-            early_proposal_height: 0,
             next_repeat_ms: 0,
             received_certificate: None,
             certificate_requests: CertificateRequests::default(),
@@ -182,7 +175,6 @@ impl Consensus {
         self.received_certificate = None;
         self.restore_certificates(context);
         self.start_round(context, outbox);
-        self.adopt_early_proposal(context);
     }
 
     /// Enters the round after `certificate`. Returns the value of the own prevote in the failed round, and its support.
@@ -262,7 +254,6 @@ impl Consensus {
             && matches!(self.own_proposal, OwnProposal::Absent)
             && self.votes.get_proposal(self.get_round()).is_none()
             && !self.has_prevoted(context)
-            && (context.get_height(), self.get_round()) != (self.early_proposal_height, 0)
             // A prevote quorum of this round or a later one means that this node is behind.
             && self.votes.is_above_valid(self.get_round())
     }
@@ -328,12 +319,8 @@ impl Consensus {
         Some(Action::Sign(Box::new(request)))
     }
 
-    /// Sends the signed proposal, unless its round has ended. Returns whether it is the current round's.
+    /// Sends the signed proposal, unless its round has ended. Returns whether it did.
     pub fn send_own_proposal(&mut self, context: &Context, outbox: &mut Outbox, proposal: &Signed<Proposal>) -> bool {
-        if proposal.height > self.votes.get_height() {
-            self.send_early_proposal(outbox, proposal);
-            return false;
-        }
         let OwnProposal::Requested(block, justification) = &self.own_proposal else { return false };
         if (proposal.height, proposal.round) != (self.votes.get_height(), self.votes.get_round()) {
             return false;

@@ -22,9 +22,6 @@ pub struct Settings {
     /// Up to this many validators, each sends its votes to all others. Larger networks use vote collectors
     /// (`journal/votes.md`).
     pub max_direct_voters: u64,
-    /// Proposes a due block on its parent's prevote quorum. With 100 ms blocks, the simulated p99 fell by 23 ms at 128
-    /// validators but rose by 97 ms at 320, so it is off. Try it with short blocks (`journal/votes.md`).
-    pub early_proposals: bool,
     /// The cap on how far a block's time may be behind the local clock at its prevote (C8).
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
@@ -66,7 +63,6 @@ impl Default for Settings {
             base_timeout_ms: 500,
             max_timeout_ms: 4000,
             max_direct_voters: 32,
-            early_proposals: false,
             clock_tolerance_ms: 10_000,
             backlog_limit: 30_000_000,
             seal_interval_ms: None,

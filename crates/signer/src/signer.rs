@@ -235,20 +235,9 @@ impl Signer {
     }
 
     fn sign_proposal(&mut self, proposal: Proposal) -> Result<Signed<Proposal>, Refusal> {
-        let (status, Proposal { height, round, .. }) = (self.get_status(), proposal);
+        let Proposal { height, round, .. } = proposal;
         self.check_author(proposal.proposer)?;
-        // An early proposal for a later height may have replaced the record of one for this slot.
-        let may_conflict = |early: Proposal| early.conflicts_with(&proposal) || (round == 0 && early.height > height);
-        if self.record.early_proposal.is_some_and(may_conflict) {
-            return Err(Refusal::Equivocation { height, round });
-        }
-        // G7: a prevote quorum allows one proposal for the next height, and changes neither the slot nor the lock.
-        let is_early = status.lock.is_some() && (height, round) == (status.height.saturating_add(1), 0);
-        if is_early && self.find_first_open_round(height) == 0 {
-            self.record.early_proposal = Some(proposal);
-        } else {
-            self.record_choice(height, round, |slot| &mut slot.proposal, proposal.block_hash)?;
-        }
+        self.record_choice(height, round, |slot| &mut slot.proposal, proposal.block_hash)?;
         self.sign_content(proposal)
     }
 

@@ -14,7 +14,7 @@ use crate::{DataDirectory, RecordFile};
 const FILE_NAME: &str = "signing";
 /// Precedes the version. A version 1 record starts with its height instead, which never has this value.
 const VERSION_MARKER: [u8; 8] = [0xFF; 8];
-const RECORD_VERSION: u32 = 2;
+const RECORD_VERSION: u32 = 3;
 /// The allowance for the time between reading the clock and writing the file.
 const WRITE_DELAY: Duration = Duration::from_secs(1);
 
@@ -117,10 +117,43 @@ fn decode_record(directory: &DataDirectory, bytes: &[u8]) -> Result<Option<(Opti
     };
     match u32::deserialize(&mut content) {
         Ok(RECORD_VERSION) => Ok(borsh::from_slice(content).ok().map(|(identity, record)| (Some(identity), record))),
+        Ok(2) => {
+            Ok(FileIdentity::deserialize(&mut content).ok().map(Some).zip(SignerRecord::decode_version_2(content).ok()))
+        }
         Ok(version) => Err(StorageError::Format {
             path: directory.get_path().into(),
             reason: format!("its signing record has version {version}, expected at most {RECORD_VERSION}"),
         }),
         Err(_) => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::{Hash, Proposal};
+
+    use super::*;
+
+    #[test]
+    fn version_2_record_closes_the_slot_of_its_early_proposal() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), Hash::ZERO).unwrap();
+        let identity = FileIdentity { inode: 1, birth_time_ns: None, max_change_time_ns: 2 };
+        let proposal = Proposal { height: 8, round: 0, proposer: 0, block_hash: Hash::ZERO };
+        for (early_proposal, skip_first_round_through) in [(None, 5), (Some(proposal), 8)] {
+            let absent = None::<()>;
+            let fields = (absent, 3_u64, absent, (7_u64, 2_u32), early_proposal, absent, true, 4_u64, 5_u64, absent);
+            let bytes = encode(&(VERSION_MARKER, 2_u32, identity, fields));
+            let (decoded_identity, record) = decode_record(&directory, &bytes).unwrap().unwrap();
+            let expected = SignerRecord {
+                membership_epoch: 3,
+                used_slot: (7, 2),
+                is_complete: true,
+                abstain_through: 4,
+                skip_first_round_through,
+                ..SignerRecord::default()
+            };
+            assert_eq!((decoded_identity.map(|identity| identity.inode), record), (Some(1), expected));
+        }
     }
 }

@@ -20,8 +20,6 @@ pub struct SignerRecord {
     pub round_certificate: Option<Arc<RoundCertificate>>,
     /// The latest height and round in which the key may have voted or proposed.
     pub used_slot: (Height, Round),
-    /// The latest proposal that was signed before its parent was final.
-    pub early_proposal: Option<Proposal>,
     /// The prevote quorum of the latest precommit for a value, or a higher one that recovery adopted.
     pub lock: Option<ValidBlock>,
     /// False if the key may have signed messages that the other fields do not cover.
@@ -32,6 +30,27 @@ pub struct SignerRecord {
     pub skip_first_round_through: Height,
     /// The operator's latest swap.
     pub declaration: Option<Signed<Declaration>>,
+}
+
+impl SignerRecord {
+    /// Decodes a version 2 record, which could hold a proposal that was signed before its parent was final. Round 0 of
+    /// that proposal's height is closed.
+    pub fn decode_version_2(mut bytes: &[u8]) -> std::io::Result<Self> {
+        let (parent, membership_epoch, round_certificate, used_slot) = BorshDeserialize::deserialize(&mut bytes)?;
+        let proposed_height = Option::<Proposal>::deserialize(&mut bytes)?.map_or(0, |proposal| proposal.height);
+        let (lock, is_complete, abstain_through, skipped_height, declaration) = borsh::from_slice(bytes)?;
+        Ok(Self {
+            parent,
+            membership_epoch,
+            round_certificate,
+            used_slot,
+            lock,
+            is_complete,
+            abstain_through,
+            skip_first_round_through: proposed_height.max(skipped_height),
+            declaration,
+        })
+    }
 }
 
 impl From<SigningRecord> for SignerRecord {

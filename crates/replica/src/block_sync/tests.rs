@@ -79,7 +79,7 @@ fn pruned_history_starts_a_state_sync_at_a_small_lag() {
 #[test]
 fn history_that_only_a_minority_reports_as_pruned_starts_a_state_sync_after_a_delay() {
     for has_advanced in [false, true] {
-        let mut fixture = Fixture::new(&[3], 100);
+        let mut fixture = Fixture::new(&[1], 100);
         let (height, peer) = fixture.request_blocks(0)[0];
         fixture.block_sync.receive_fetched_block(&fixture.context, peer, height, None);
         assert!(!fixture.requests_state(4999));

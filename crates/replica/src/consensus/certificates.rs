@@ -162,7 +162,6 @@ impl Consensus {
 
     /// Adopts the certificates in the signer's record, now or at their height.
     pub fn restore_record(&mut self, context: &Context, record: Box<SignerRecord>) {
-        self.early_proposal_height = record.early_proposal.map_or(0, |proposal| proposal.height);
         self.stored.record = Some(record);
         self.restore_certificates(context);
     }

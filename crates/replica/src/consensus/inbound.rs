@@ -7,7 +7,6 @@ use qledger_quorum::{verify_timeout, verify_vote};
 use qledger_registry::{check_block, select_proposer};
 use qledger_types::{Block, Certificate, Hash, Height, Message, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
 
-use super::early_proposal::has_tip_as_parent;
 use super::{Consensus, Finding};
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -54,10 +53,8 @@ impl Consensus {
         justification: Option<Certificate>,
     ) -> Result<(), InvalidInput> {
         let Proposal { height, round, proposer, block_hash } = proposal.content;
-        // C7: an honest proposer may have built on a locked value that was not finalized.
-        let is_obsolete = round == 0 && !has_tip_as_parent(context, &block);
         if proposer != select_proposer(&context.tip.registry, height, round) {
-            return is_obsolete.then_some(()).ok_or(InvalidInput::WrongProposer { proposer, height, round });
+            return Err(InvalidInput::WrongProposer { proposer, height, round });
         }
         if self.votes.get_proposal(round).is_some() {
             return Ok(());
@@ -67,10 +64,6 @@ impl Consensus {
         let justification =
             justification.map(|quorum| self.verify_prevote_quorum(context, block_hash, quorum)).transpose()?;
 
-        if is_obsolete {
-            self.votes.add_proposal(proposal, None, None);
-            return Ok(());
-        }
         let checked = match block.header.round {
             header_round if header_round > round => Err(InvalidInput::HeaderRound { header_round, round }),
             _ => check_block_rules(context, &block),

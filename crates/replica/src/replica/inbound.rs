@@ -72,10 +72,7 @@ impl Replica {
                 _ => {}
             }
             if sender.is_none_or(|sender| sender == signer) {
-                // C7: a proposal of round 0 may precede its parent's finality. Claims only rise, so an overstated
-                // height would mask the sender's later rounds at the parent's height (C14).
-                let may_be_early = round == 0 && matches!(message, Message::Proposal { .. });
-                self.record_claim(peer, height.saturating_sub(if may_be_early { 2 } else { 1 }), round, None);
+                self.record_claim(peer, height.saturating_sub(1), round, None);
             }
             // C4: nothing is allocated for a slot that this node may never reach.
             if self.consensus.is_future_slot(height, round) {

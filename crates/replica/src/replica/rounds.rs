@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use qledger_consensus::Role;
-use qledger_signer::Request;
-use qledger_types::{Block, Body, Lock, RoundCertificate};
+use qledger_types::{Block, Body, RoundCertificate};
 
 use super::Replica;
 use crate::consensus::{Action, Consensus};
@@ -38,11 +37,6 @@ impl Replica {
         {
             return Some(Action::Sign(Box::new(self.consensus.request_proposal(block))));
         }
-        if let Some((_, Role::Voting { lock: Some(lock) })) = role
-            && let Some(request) = self.poll_early_proposal(lock)
-        {
-            return Some(Action::Sign(Box::new(request)));
-        }
         let environment =
             RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
         self.consensus.poll_action(
@@ -51,20 +45,6 @@ impl Replica {
             role,
             self.execution.get_vote_declaration(&self.context),
         )
-    }
-
-    /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.
-    fn poll_early_proposal(&mut self, lock: Lock) -> Option<Request> {
-        let context = &self.context;
-        if !context.settings.early_proposals {
-            return None;
-        }
-        let parent = self.consensus.poll_early_parent(context, &mut self.outbox, lock)?;
-        let cut = self
-            .mempool
-            .build_cut_after(context, &parent)
-            .filter(|_| self.evidence.select_operations(context).is_empty());
-        self.consensus.request_early_proposal(context, &parent, cut)
     }
 
     /// C7: the valid block, else the disputed body with the current time, else a fresh block once it is due.

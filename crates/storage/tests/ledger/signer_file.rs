@@ -72,3 +72,14 @@ fn a_record_in_a_renamed_directory_is_complete() {
     fs::rename(&old_path, &new_path).unwrap();
     assert_eq!(open_record(&new_path).1, build_record(5));
 }
+
+/// A validator of release d329190 wrote the fixture.
+#[test]
+fn the_version_2_fixture_keeps_its_parent_and_slot() {
+    let root = tempfile::tempdir().unwrap();
+    let fixture_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/signing-version-2/signing");
+    fs::copy(fixture_path, root.path().join("signing")).unwrap();
+    let record = open_record(root.path()).1;
+    assert_eq!((record.parent.as_ref().unwrap().header.height, record.used_slot), (35, (35, 0)));
+    assert_eq!(open_record(root.path()).1, record);
+}
