@@ -44,6 +44,7 @@ pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()>
     config.check_sandbox()?;
     restrict_umask();
     let _log_guard = install_subscriber(&config.log);
+    config.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     // Each validator takes two sockets, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the open-file limit");

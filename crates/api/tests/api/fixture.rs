@@ -41,6 +41,8 @@ pub struct TestNode {
     pub ledger: Arc<Ledger>,
     /// After this many calls `get_ledger` returns `None`, as when a state sync starts.
     pub remaining_ledger_calls: AtomicU64,
+    /// Each `get_ledger` call first finalizes a block, so that two calls never see the same height.
+    pub advances_on_ledger_calls: AtomicBool,
     pub intake: Mutex<Vec<Transaction>>,
     pub is_intake_open: AtomicBool,
     /// The benchmark turns it off, to time the API alone.
@@ -75,6 +77,9 @@ impl NodeHandle for TestNode {
     fn get_ledger(&self) -> Option<Arc<Ledger>> {
         let decrement = |count: u64| count.checked_sub(1);
         self.remaining_ledger_calls.fetch_update(Ordering::SeqCst, Ordering::SeqCst, decrement).ok()?;
+        if self.advances_on_ledger_calls.load(Ordering::SeqCst) {
+            crate::snapshots::finalize_supply_change(self);
+        }
         Some(Arc::clone(&self.ledger))
     }
 
@@ -200,6 +205,7 @@ impl TestNode {
             chain_id,
             ledger,
             remaining_ledger_calls: u64::MAX.into(),
+            advances_on_ledger_calls: false.into(),
             intake: Mutex::default(),
             is_intake_open: true.into(),
             verifies_signatures: true.into(),
@@ -298,16 +304,20 @@ impl TestNode {
             self.ledger.store_batch(Arc::new(batch));
         }
         let cut = transactions.first().map(|_| LaneCut { lane: 0, tip }).into_iter().collect();
-        let body = Body { cut, operations };
+        self.queue_block(Body { cut, operations }, self.execute_block(height, transactions));
+        self.ledger.subscribe_height().wait_for(|published| *published >= height).await.unwrap();
+    }
+
+    pub fn queue_block(&self, body: Body, (outputs, result): (Outputs, ExecutionResult)) {
+        let parent = Arc::clone(&self.ledger.get_head().tip);
+        let height = parent.height + 1;
         let (header, registry) = build_header(&parent, &ChainVerifier(self.chain_id), 0, height * 1000, &body).unwrap();
-        let (outputs, result) = self.execute_block(height, transactions);
         let value = Value { block_hash: header.compute_hash(), result };
         let certificate = build_certificate(&self.chain_id, &parent.registry.membership, height, value);
         let tip = Arc::new(build_tip(&header, result, registry));
         let block = Arc::new(Block { header, body });
         let finalized = FinalizedBlock { block, certificate, proposal: None, outputs: Arc::new(outputs) };
         self.ledger.queue_commit(Arc::new(finalized), tip).unwrap();
-        self.ledger.subscribe_height().wait_for(|published| *published >= height).await.unwrap();
     }
 
     /// The subset of `spec/execution.md` that these tests use: transfers, rotations and `insufficient_funds`.
