@@ -65,4 +65,4 @@ the block for 420 ms. Penalties (C5) are unchanged, so stored blocks replay. At 
 
 They gained nothing on real machines ([scaling.md](scaling.md)), caused three simulated halts, and needed an exception in the signer (G7), in peers'
 claims and in the check of a proposal. Keeping them behind their switch meant that every later change had to preserve those exceptions, so they are
-deleted. LASTCOMMIT is the last commit that has them, and release d329190 has them with their simulator coverage.
+deleted. 794a9cd is the last commit that has them, and release d329190 has them with their simulator coverage.
