@@ -11,6 +11,7 @@ use qledger_client::{Client, ClientError, ClientOptions, ConnectionOptions, RawC
 use qledger_registry::{build_header, build_tip};
 use qledger_replica::{NodeState, ReplicaStatus, VoteSummary};
 use qledger_schema::{ErrorCode, Outcome};
+use qledger_state::StateError;
 use qledger_state::testing::ModelState;
 use qledger_storage::{DataDirectory, Ledger, LedgerOptions, Snapshot};
 use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis};
@@ -78,7 +79,7 @@ impl NodeHandle for TestNode {
         let decrement = |count: u64| count.checked_sub(1);
         self.remaining_ledger_calls.fetch_update(Ordering::SeqCst, Ordering::SeqCst, decrement).ok()?;
         if self.advances_on_ledger_calls.load(Ordering::SeqCst) {
-            crate::snapshots::finalize_supply_change(self);
+            finalize_supply_change(self);
         }
         Some(Arc::clone(&self.ledger))
     }
@@ -357,6 +358,20 @@ impl TestNode {
         let result = outputs.build_result(model.apply_outputs(&outputs));
         (outputs, result)
     }
+}
+
+/// Finalizes a block whose supply equals its height.
+fn finalize_supply_change(node: &TestNode) {
+    let height = node.ledger.get_height() + 1;
+    let summary = OutputSummary { supply: height, ..OutputSummary::from_bytes(&[0; 32]) };
+    let extension = OutputExtension { summary, hold_changes: Records::default() };
+    let outputs = Outputs::with_extension(Records::default(), Records::default(), Some(extension));
+    let error = node.ledger.get_state().apply_outputs(height, &outputs, &Hash::ZERO).unwrap_err();
+    let StateError::RootMismatch { actual: state_root, .. } = error else { panic!("unexpected error: {error}") };
+    let result = outputs.build_result(state_root);
+    node.queue_block(Body { cut: Vec::new(), operations: Vec::new() }, (outputs, result));
+    node.ledger.wait_until_published(height).unwrap();
+    node.update_status(|status| status.finalized_height = height);
 }
 
 /// For requests that the typed client cannot make.

@@ -3,25 +3,10 @@
 use std::sync::atomic::Ordering;
 
 use qledger_schema::NodeState;
-use qledger_state::StateError;
 use qledger_types::testing::derive_validator_key;
 use qledger_types::*;
 
 use crate::fixture::*;
-
-/// Finalizes a block whose supply equals its height.
-pub fn finalize_supply_change(node: &TestNode) {
-    let height = node.ledger.get_height() + 1;
-    let summary = OutputSummary { supply: height, ..OutputSummary::from_bytes(&[0; 32]) };
-    let extension = OutputExtension { summary, hold_changes: Records::default() };
-    let outputs = Outputs::with_extension(Records::default(), Records::default(), Some(extension));
-    let error = node.ledger.get_state().apply_outputs(height, &outputs, &Hash::ZERO).unwrap_err();
-    let StateError::RootMismatch { actual: state_root, .. } = error else { panic!("unexpected error: {error}") };
-    let result = outputs.build_result(state_root);
-    node.queue_block(Body { cut: Vec::new(), operations: Vec::new() }, (outputs, result));
-    node.ledger.wait_until_published(height).unwrap();
-    node.update_status(|status| status.finalized_height = height);
-}
 
 async fn wait_for_request(node: &TestNode) {
     while node.remaining_ledger_calls.load(Ordering::SeqCst) == u64::MAX {
