@@ -81,16 +81,16 @@ impl Budget {
     }
 }
 
-/// Keeps `reservations` for as long as any part of `bytes` is referenced.
-pub fn attach_reservations(bytes: Bytes, reservations: Vec<Reservation>) -> Bytes {
-    struct Owner {
+/// Keeps `guard` for as long as any part of `bytes` is referenced.
+pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct Owner<G> {
         bytes: Bytes,
-        _reservations: Vec<Reservation>,
+        _guard: G,
     }
-    impl AsRef<[u8]> for Owner {
+    impl<G> AsRef<[u8]> for Owner<G> {
         fn as_ref(&self) -> &[u8] {
             &self.bytes
         }
     }
-    Bytes::from_owner(Owner { bytes, _reservations: reservations })
+    Bytes::from_owner(Owner { bytes, _guard: guard })
 }

@@ -53,8 +53,9 @@ impl Connections {
         }
         table.open_count += 1;
         drop(table);
-        let (eviction, signature_check, idle_key) = Default::default();
-        let connection = Connection { eviction, signature_check, idle_key, table: Arc::clone(&self.table) };
+        let (eviction, signature_check, idle_key, request_count) = Default::default();
+        let connection =
+            Connection { eviction, signature_check, idle_key, request_count, table: Arc::clone(&self.table) };
         connection.mark_idle(None);
         Some(Arc::new(connection))
     }
@@ -66,11 +67,16 @@ pub struct Connection {
     pub signature_check: Arc<SignatureCheck>,
     table: Arc<Mutex<Table>>,
     idle_key: Mutex<Option<(Owner, u64)>>,
+    /// Authenticated requests in progress. Locked during each change between idle and busy.
+    request_count: Mutex<usize>,
 }
 
 impl Connection {
     pub fn begin_request(self: Arc<Self>, member_name: Arc<str>) -> BusyConnection {
+        let mut request_count = self.request_count.lock();
+        *request_count += 1;
         self.clear_idle();
+        drop(request_count);
         BusyConnection { connection: self, member_name }
     }
 
@@ -104,6 +110,10 @@ pub struct BusyConnection {
 
 impl Drop for BusyConnection {
     fn drop(&mut self) {
-        self.connection.mark_idle(Some(Arc::clone(&self.member_name)));
+        let mut request_count = self.connection.request_count.lock();
+        *request_count -= 1;
+        if *request_count == 0 {
+            self.connection.mark_idle(Some(Arc::clone(&self.member_name)));
+        }
     }
 }

@@ -38,6 +38,8 @@ pub struct Context {
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     pub connections: Connections,
+    /// Unsent chunks of HTTP/2 responses.
+    pub excess_chunks: Budget,
     pub resources: Resources,
     pub admission_window: AdmissionWindow,
     // Separate, so that statements and streams delay neither a submission nor the reads that prove its receipt.
@@ -72,6 +74,7 @@ impl Context {
             metrics: Metrics::default(),
             shutdown: CancellationToken::new(),
             connections: Connections::new(limits.max_connections),
+            excess_chunks: Budget::new("unsent chunks", crate::http2::MAX_EXCESS_CHUNKS),
             resources,
             admission_window: AdmissionWindow::new(limits.max_admitting_transactions),
             submission_workers: Budget::new("worker_count", limits.worker_count),

@@ -36,10 +36,12 @@ pub fn load_tls(config: &ApiConfig) -> Result<Option<TlsAcceptor>, ConfigError> 
         .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
     let key =
         PrivateKeyDer::from_pem_file(key_path).map_err(|error| ConfigError::from_file("tls_key", key_path, error))?;
-    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
-        .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    let mut config =
+        rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
+            .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into(), b"http/1.0".into()];
     Ok(Some(Arc::new(config).into()))
 }
 

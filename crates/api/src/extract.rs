@@ -3,15 +3,17 @@
 use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use qledger_schema::{BinaryHeader, ErrorCode, MAX_SUBMISSION_TRANSACTIONS};
 use qledger_types::{Height, Transaction};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 
-use crate::budget::attach_reservations;
+use crate::budget::attach_guard;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::member::Member;
@@ -20,9 +22,25 @@ pub const MAX_JSON_BODY_BYTES: usize = 4096;
 pub const MAX_BINARY_BODY_BYTES: usize =
     size_of::<BinaryHeader>() + MAX_SUBMISSION_TRANSACTIONS * size_of::<Transaction>();
 
-#[derive(FromRequestParts)]
-#[from_request(via(axum::extract::Query), rejection(ApiError))]
+/// The `maximum` of every 64-bit parameter in the OpenAPI document.
+const MAX_INTEGER: u64 = i64::MAX as u64;
+
 pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri)?.0;
+        let mut pairs = parts.uri.query().unwrap_or_default().split('&').filter_map(|pair| pair.split_once('='));
+        match pairs.find(|(_, value)| value.parse::<u64>().is_ok_and(|value| value > MAX_INTEGER)) {
+            Some((name, value)) => {
+                Err(ApiError::from_request(format!("{name} is {value:.40}, expected at most {MAX_INTEGER}")))
+            }
+            None => Ok(Self(query)),
+        }
+    }
+}
 
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(ApiError))]
@@ -79,5 +97,5 @@ async fn collect_body(member: &Member, mut body: Body, max_bytes: usize) -> ApiR
         }
         buffer.extend_from_slice(data);
     }
-    Ok(attach_reservations(buffer.into(), reservations))
+    Ok(attach_guard(buffer.into(), reservations))
 }

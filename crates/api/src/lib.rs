@@ -14,6 +14,7 @@ mod error;
 mod extract;
 mod first_results;
 mod halt;
+mod http2;
 mod intake_log;
 mod member;
 mod memory;

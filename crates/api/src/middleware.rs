@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::Version;
 use axum::http::header::HOST;
 use axum::http::uri::Authority;
 use axum::middleware::Next;
@@ -15,7 +16,7 @@ use hyper::body::Body as _;
 use qledger_schema::ErrorCode;
 
 use crate::ApiConfig;
-use crate::budget::attach_reservations;
+use crate::budget::attach_guard;
 use crate::connections::Connection;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
@@ -56,18 +57,26 @@ async fn run_request(
     let reservation = member.open_requests.reserve_units((path != "/metrics").into())?;
     let request_guard = (reservation, connection.begin_request(Arc::clone(&member.name)));
     request.extensions_mut().insert(caller);
+    let is_multiplexed = request.version() == Version::HTTP_2;
     let (parts, body) = next.run(request).await.into_parts();
     let body = match body.size_hint().exact() {
+        // One HTTP/2 connection holds many unread responses, so each keeps its request open.
+        Some(..=LARGE_RESPONSE_BYTES) if is_multiplexed => {
+            attach_guard(collect_bytes(body).await?, request_guard).into()
+        }
         Some(..=LARGE_RESPONSE_BYTES) => body,
         Some(length) => {
             let reservation = member.resources.response_bytes.reserve_units(length as usize)?;
-            let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::from_internal)?;
-            attach_reservations(bytes, vec![reservation]).into()
+            attach_guard(collect_bytes(body).await?, reservation).into()
         }
         // A stream's request lasts as long as its body.
         None => Body::from_stream(body.into_data_stream().inspect(move |_| _ = (&request_guard,))),
     };
     Ok(Response::from_parts(parts, body))
+}
+
+async fn collect_bytes(body: Body) -> ApiResult<bytes::Bytes> {
+    axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::from_internal)
 }
 
 fn authorize_request(context: &Context, connection: &Connection, request: &Request) -> ApiResult<Caller> {

@@ -36,9 +36,9 @@ const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_EXCESS_SOCKETS: u32 = MAX_REFUSED_CONNECTIONS + 16;
 const MIN_CONNECTIONS: u32 = 16;
 /// Bounds a request's head, and each connection's read and write buffers.
-const MAX_BUFFER_BYTES: usize = 128 << 10;
+pub(crate) const MAX_BUFFER_BYTES: usize = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ApiServer {
     listener: TcpListener,
@@ -168,9 +168,11 @@ async fn serve_socket(
     Box::pin(async move {
         match tls {
             Some(tls) => {
-                serve_http(&context, router, connection, timeout(io_timeout, tls.accept(socket)).await??).await
+                let socket = timeout(io_timeout, tls.accept(socket)).await??;
+                let is_http2 = socket.get_ref().1.alpn_protocol() == Some(b"h2");
+                serve_http(&context, router, connection, socket, is_http2).await
             }
-            None => serve_http(&context, router, connection, socket).await,
+            None => serve_http(&context, router, connection, socket, false).await,
         }
     })
     .await
@@ -181,6 +183,7 @@ async fn serve_http(
     router: Router,
     connection: Option<Arc<Connection>>,
     socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    is_http2: bool,
 ) -> Result<(), axum::BoxError> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
@@ -189,6 +192,9 @@ async fn serve_http(
         }
         router.call(request)
     });
+    if is_http2 {
+        return crate::http2::serve_http2(context, service, socket).await;
+    }
     let mut connection = pin!(
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())

@@ -24,6 +24,12 @@ use crate::error::{describe_error, sanitize_text};
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// Below the server's idle timeout, so that a request is not sent on a connection that is being closed.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const HTTP2_STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// Large, so that unread event streams do not block the other responses of their connection.
+const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// All requests share one HTTP/2 connection, so a silent one is probed, and replaced after `HTTP2_PING_TIMEOUT`.
+const HTTP2_PING_INTERVAL: Duration = Duration::from_secs(2);
+const HTTP2_PING_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct ConnectionOptions {
@@ -78,6 +84,10 @@ impl RawClient {
         let mut builder = reqwest::Client::builder()
             .connect_timeout(options.connect_timeout)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+            .http2_initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
+            .http2_initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES)
+            .http2_keep_alive_interval(HTTP2_PING_INTERVAL)
+            .http2_keep_alive_timeout(HTTP2_PING_TIMEOUT)
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy();
         if let Some(pem) = &options.root_certificates_pem {

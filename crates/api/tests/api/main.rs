@@ -8,6 +8,7 @@ mod client_state;
 mod fairness;
 mod fixture;
 mod halt;
+mod http2;
 mod limits;
 mod lookups;
 mod lying_node;

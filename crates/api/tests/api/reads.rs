@@ -104,7 +104,8 @@ async fn statement_pages_have_no_gap_and_export_as_csv() {
     assert_eq!((first.next_after_entry, last.next_after_entry, last.entries.len()), (Some(4), None, 2));
     let entry = &last.entries[1];
     assert_eq!((entry.entry, entry.direction, entry.balance.0), (6, Direction::Credit, INITIAL_BALANCE - 18));
-    assert!(api.get_statement(1, u64::MAX, 4).await.unwrap().entries.is_empty());
+    assert!(api.get_statement(1, i64::MAX as u64, 4).await.unwrap().entries.is_empty());
+    assert_eq!(get_code(api.get_statement(1, 1 << 63, 4).await), ErrorCode::InvalidRequest);
 
     let csv = api.get_bytes("/v1/accounts/1/statement?format=csv&after_entry=5").await.unwrap();
     let expected = format!(

@@ -1,0 +1,184 @@
+//! HTTP/2 connections. Flow control lets a client stall a response while it still reads the socket, so `io_timeout_ms`
+//! is applied to each chunk of a response instead.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::response::Response;
+use bytes::Bytes;
+use hyper::body::{Frame, Incoming, SizeHint};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::budget::{Budget, Reservation, attach_guard};
+use crate::context::Context;
+use crate::server::{MAX_BUFFER_BYTES, SHUTDOWN_TIMEOUT};
+
+/// Per connection. A client queues further requests itself.
+const MAX_CONCURRENT_STREAMS: u32 = 1024;
+/// Holds the largest submission, which therefore takes no round trip for flow control.
+const RECEIVE_WINDOW_BYTES: u32 = 4 << 20;
+const MAX_CHUNK_BYTES: usize = 64 << 10;
+/// A connection's further unsent chunks count against [`MAX_EXCESS_CHUNKS`].
+const FREE_CHUNK_COUNT: usize = 16;
+/// For all connections together. Bounds the responses that count against no member, such as refusals.
+pub const MAX_EXCESS_CHUNKS: u32 = 65_536;
+
+struct Progress {
+    request_count: usize,
+    last_request_end: Instant,
+    next_sequence: u64,
+    /// When each unsent chunk became ready, oldest first.
+    unsent_chunks: BTreeMap<u64, Instant>,
+}
+
+struct Monitor {
+    progress: Mutex<Progress>,
+    excess_chunks: Budget,
+    overflow: CancellationToken,
+}
+
+impl Monitor {
+    fn track_request(self: &Arc<Self>) -> OpenRequest {
+        self.progress.lock().request_count += 1;
+        OpenRequest(Arc::clone(self))
+    }
+
+    fn track_chunk(self: &Arc<Self>) -> Arc<UnsentChunk> {
+        let mut progress = self.progress.lock();
+        let sequence = progress.next_sequence;
+        progress.next_sequence += 1;
+        progress.unsent_chunks.insert(sequence, Instant::now());
+        let reservation = (progress.unsent_chunks.len() > FREE_CHUNK_COUNT)
+            .then(|| self.excess_chunks.reserve_units(1).inspect_err(|_| self.overflow.cancel()).ok());
+        Arc::new(UnsentChunk { monitor: Arc::clone(self), sequence, _reservation: reservation.flatten() })
+    }
+
+    /// Returns once the connection has been idle for `io_timeout`, and fails once a chunk has been unsent for as long.
+    async fn wait_for_timeout(&self, io_timeout: Duration) -> Result<(), &'static str> {
+        loop {
+            let sleep = self.overflow.run_until_cancelled(tokio::time::sleep(io_timeout / 8));
+            sleep.await.ok_or("the client has too many unread responses")?;
+            let progress = self.progress.lock();
+            match progress.unsent_chunks.first_key_value() {
+                Some((_, time)) if time.elapsed() >= io_timeout => return Err("the client stopped reading a response"),
+                None if progress.request_count == 0 && progress.last_request_end.elapsed() >= io_timeout => {
+                    return Ok(());
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+struct OpenRequest(Arc<Monitor>);
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        let mut progress = self.0.progress.lock();
+        progress.request_count -= 1;
+        progress.last_request_end = Instant::now();
+    }
+}
+
+struct UnsentChunk {
+    monitor: Arc<Monitor>,
+    sequence: u64,
+    _reservation: Option<Reservation>,
+}
+
+impl Drop for UnsentChunk {
+    fn drop(&mut self) {
+        self.monitor.progress.lock().unsent_chunks.remove(&self.sequence);
+    }
+}
+
+struct MonitoredBody {
+    body: Body,
+    remainder: Bytes,
+    request: OpenRequest,
+    /// Held until the next poll, which a closed flow-control window prevents.
+    last_chunk: Option<Arc<UnsentChunk>>,
+}
+
+impl hyper::body::Body for MonitoredBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        task_context: &mut std::task::Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        self.last_chunk = None;
+        if self.remainder.is_empty() {
+            match ready!(Pin::new(&mut self.body).poll_frame(task_context)?).map(Frame::into_data) {
+                Some(Ok(data)) => self.remainder = data,
+                Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
+                None => return Poll::Ready(None),
+            }
+        }
+        let (length, chunk) = (self.remainder.len().min(MAX_CHUNK_BYTES), self.request.0.track_chunk());
+        self.last_chunk = Some(Arc::clone(&chunk));
+        Poll::Ready(Some(Ok(Frame::data(attach_guard(self.remainder.split_to(length), chunk)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.remainder.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let length = self.body.size_hint().exact().map(|length| length + self.remainder.len() as u64);
+        length.map(SizeHint::with_exact).unwrap_or_default()
+    }
+}
+
+pub async fn serve_http2(
+    context: &Context,
+    service: impl Service<hyper::Request<Incoming>, Response = Response, Error = Infallible, Future: Send + 'static>,
+    socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
+) -> Result<(), axum::BoxError> {
+    let progress = Progress {
+        request_count: 0,
+        last_request_end: Instant::now(),
+        next_sequence: 0,
+        unsent_chunks: BTreeMap::new(),
+    };
+    let excess_chunks = context.excess_chunks.clone();
+    let monitor = Arc::new(Monitor { progress: progress.into(), excess_chunks, overflow: CancellationToken::new() });
+    let service = service_fn(|request| {
+        let (response, request) = (service.call(request), monitor.track_request());
+        async move {
+            Ok::<_, Infallible>(response.await?.map(|body| {
+                let last_chunk = Some(request.0.track_chunk());
+                MonitoredBody { body, remainder: Bytes::new(), request, last_chunk }
+            }))
+        }
+    });
+    let mut connection = pin!(
+        hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            // A hedging client may cancel all of its requests at once.
+            .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
+            .max_header_list_size(MAX_BUFFER_BYTES as u32)
+            .max_send_buf_size(MAX_BUFFER_BYTES)
+            .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .serve_connection(TokioIo::new(socket), service)
+    );
+    tokio::select! {
+        result = connection.as_mut() => return Ok(result?),
+        result = monitor.wait_for_timeout(context.get_io_timeout()) => result?,
+        () = context.shutdown.cancelled() => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    Ok(tokio::time::timeout(SHUTDOWN_TIMEOUT, connection).await??)
+}
