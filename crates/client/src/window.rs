@@ -25,6 +25,11 @@ pub fn check_creation_time(created_at_ms: u64) -> Result<(), ClientError> {
     }
 }
 
+/// The lifetime of a new body, in heights.
+pub fn compute_default_lifetime(max_lifetime: u16) -> u16 {
+    max_lifetime - max_lifetime / 8 * 3
+}
+
 /// The payment window at the verified head.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct PaymentWindow {
@@ -40,7 +45,7 @@ impl PaymentWindow {
     pub fn select_lifetime(&self, unused_through: Height) -> Option<u16> {
         let Self { height, max_lifetime, min_bound } = *self;
         let is_sufficient = |lifetime: &u16| height.saturating_sub(unused_through) <= u64::from(*lifetime) * 3 / 4;
-        let lifetime = [max_lifetime - max_lifetime / 8 * 3, max_lifetime].into_iter().find(is_sufficient);
+        let lifetime = [compute_default_lifetime(max_lifetime), max_lifetime].into_iter().find(is_sufficient);
         lifetime.filter(|_| unused_through >= min_bound)
     }
 

@@ -67,12 +67,15 @@ pub struct Arguments {
     /// Requests that wait for results at once; further results come from the certified blocks
     #[arg(long, value_name = "N", default_value_t = BenchOptions::default().max_waiting_requests)]
     max_waiting: usize,
-    /// Heights from signing to expiry [default: two minutes of blocks]
+    /// Heights from signing to expiry [default: the clients' lifetime]
     #[arg(long, value_name = "HEIGHTS")]
     lifetime: Option<u64>,
     /// Signing threads, and as many I/O threads
     #[arg(long, value_name = "N", default_value_t = BenchOptions::default().thread_count)]
     threads: usize,
+    /// The length of each of the report's windows
+    #[arg(long, value_name = "N", default_value_t = BenchOptions::default().window_seconds)]
+    window_seconds: u64,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -103,6 +106,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         read_rate: arguments.read_rate.into(),
         has_linearizable_reads: arguments.linearizable_reads,
         thread_count: arguments.threads,
+        window_seconds: arguments.window_seconds,
     };
     let bench = Bench::start(target, options, rows)?;
     watch_bench(&bench)?;

@@ -20,7 +20,7 @@ use crate::{ClientError, ClientOptions, RawClient};
 /// The delay before a node that failed is asked again.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The cap on a node's `retry_after_ms`, and the delay after an error that is not retryable.
-pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const READ_HEDGES_PER_SECOND: f64 = 64.0;
 const TRANSACTION_HEDGES_PER_SECOND: f64 = 4096.0;

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
-use qledger_client::{Client, ClientOptions, ConnectionOptions, NodeSet, StateLocation};
+use qledger_client::{Client, ClientOptions, ConnectionOptions, NodeSet, StateLocation, compute_default_lifetime};
 use qledger_types::{Genesis, Hash, Height, MAX_LIFETIME, MAX_UNIT_TRANSACTIONS, Membership};
 use tokio::sync::mpsc;
 
@@ -40,7 +40,6 @@ use crate::trace::TraceRow;
 
 /// Lets the signer get ahead of the first row.
 const START_DELAY: Duration = Duration::from_millis(200);
-const DEFAULT_LIFETIME: Duration = Duration::from_secs(120);
 const MAX_VIOLATION_MESSAGES: usize = 20;
 /// Each event holds at most one request's or one slice's worth of rows.
 const EVENT_QUEUE_LENGTH: usize = 256;
@@ -77,7 +76,7 @@ pub struct BenchOptions {
     pub drain_timeout: Duration,
     /// Requests that wait for their results at once. Further submissions get theirs from the certified blocks.
     pub max_waiting_requests: usize,
-    /// Heights from signing to expiry. The default corresponds to two minutes.
+    /// Heights from signing to expiry. The default is that of the clients (K16).
     pub lifetime: Option<u64>,
     /// The most rows under one signature. A bulk's rows are consecutive, and share their key, time and entry node.
     pub bulk_size: usize,
@@ -89,6 +88,8 @@ pub struct BenchOptions {
     pub has_linearizable_reads: bool,
     /// The size of the signing pool and of the I/O pool.
     pub thread_count: usize,
+    /// The length of each of the report's `windows`.
+    pub window_seconds: u64,
 }
 
 impl Default for BenchOptions {
@@ -105,6 +106,7 @@ impl Default for BenchOptions {
             read_rate: 0,
             has_linearizable_reads: false,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from).min(8),
+            window_seconds: 30,
         }
     }
 }
@@ -185,9 +187,8 @@ fn select_lifetime(options: &BenchOptions, membership: &Membership) -> Result<u1
         true => membership.get_max_lifetime().context("unique transfers need rule version 2")?.into(),
         false => MAX_LIFETIME - 1,
     };
-    let block_count = (DEFAULT_LIFETIME.as_millis() as u64).div_ceil(membership.parameters.block_interval_ms.into());
-    // The margin lets a node that lags admit the transfers.
-    let lifetime = options.lifetime.unwrap_or(block_count.max(30).min(limit - limit / 44));
+    let max_lifetime = membership.get_max_lifetime().map_or(limit, u64::from).min(limit);
+    let lifetime = options.lifetime.unwrap_or(compute_default_lifetime(max_lifetime.try_into()?).into());
     ensure!((1..=limit).contains(&lifetime), "lifetime is {lifetime}, expected 1 to {limit}");
     Ok(lifetime.try_into()?)
 }
@@ -214,6 +215,7 @@ impl Bench {
     ) -> Result<Self> {
         ensure!(options.thread_count > 0, "thread_count is 0, expected at least 1");
         ensure!(!options.group_interval.is_zero(), "group_interval is 0, expected at least 1 ms");
+        ensure!(options.window_seconds > 0, "window_seconds is 0, expected at least 1");
         let bulk_size = options.bulk_size;
         ensure!(
             (1..=MAX_UNIT_TRANSACTIONS).contains(&bulk_size),
@@ -307,6 +309,7 @@ async fn execute_run(
     let reads = readers.await??;
 
     let check = check::check_run(&run, &transfers, counters.followed_height, &balances).await;
-    let report = Report::new(start_time, &transfers, &counters, &blocks, reads, validators, check);
+    let mut report = Report::new(start_time, &counters, &blocks, reads, validators, check);
+    report.count_transfers(&transfers, run.options.window_seconds);
     Ok(BenchOutput { report, transfers, blocks })
 }

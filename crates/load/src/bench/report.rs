@@ -11,7 +11,6 @@ use super::dispatcher::Counters;
 use super::{BlockRecord, CheckReport, TransferLog, TransferResult, ValidatorUsage};
 
 const REPORT_VERSION: u32 = 1;
-const WINDOW_SECONDS: u64 = 30;
 
 /// Nearest-rank percentiles. An infinite one is null in JSON.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize)]
@@ -34,7 +33,7 @@ impl LatencySummary {
     }
 }
 
-/// The rows scheduled in one 30-second window.
+/// The rows scheduled in one window of `window_seconds`.
 #[derive(Debug, Clone, Serialize)]
 pub struct WindowReport {
     pub start_s: u64,
@@ -91,7 +90,6 @@ pub struct Report {
 impl Report {
     pub(super) fn new(
         start_time: SystemTime,
-        transfers: &TransferLog,
         counters: &Counters,
         blocks: &[BlockRecord],
         reads: Option<ReadReport>,
@@ -104,7 +102,7 @@ impl Report {
         }
         let mut intervals: Vec<_> =
             blocks.windows(2).map(|pair| pair[1].time_ms.saturating_sub(pair[0].time_ms) as f32).collect();
-        let mut report = Self {
+        Self {
             version: REPORT_VERSION,
             start_unix_ms: start_time.duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as u64),
             requests: counters.request_count,
@@ -117,12 +115,10 @@ impl Report {
             validators,
             check,
             ..Self::default()
-        };
-        report.count_transfers(transfers);
-        report
+        }
     }
 
-    fn count_transfers(&mut self, transfers: &TransferLog) {
+    pub(super) fn count_transfers(&mut self, transfers: &TransferLog, window_seconds: u64) {
         let mut window_latencies = BTreeMap::<u64, Vec<f32>>::new();
         let (mut distinct_settled_count, mut end_us) = (0u64, 0);
         for (row, transfer) in transfers.iter().enumerate() {
@@ -138,7 +134,7 @@ impl Report {
             self.resolved_from_blocks += u64::from(transfer.is_resolved() && transfer.answering_node.is_none());
             distinct_settled_count += u64::from(transfer.result.is_settled() && transfer.original_row == row);
             end_us = end_us.max(transfer.resolved_us).max(transfer.scheduled_us);
-            let start_s = transfer.scheduled_us / 1_000_000 / WINDOW_SECONDS * WINDOW_SECONDS;
+            let start_s = transfer.scheduled_us / 1_000_000 / window_seconds * window_seconds;
             window_latencies.entry(start_s).or_default().push(transfer.get_latency_ms() as f32);
         }
         self.seconds = end_us as f64 / 1e6;

@@ -20,7 +20,12 @@ fn start_bench(target: Target, seconds: Option<f64>) -> Bench {
         account_count: ACCOUNT_COUNT,
         node_count: 4,
     };
-    let options = BenchOptions { max_waiting_requests: MAX_WAITING_REQUESTS, thread_count: 2, ..Default::default() };
+    let options = BenchOptions {
+        max_waiting_requests: MAX_WAITING_REQUESTS,
+        thread_count: 2,
+        window_seconds: 1,
+        ..Default::default()
+    };
     Bench::start(target, options, Traffic::new(traffic).unwrap()).unwrap()
 }
 
@@ -42,6 +47,19 @@ fn one_healthy_node_settles_what_the_others_stall_refuse_or_lose() {
     assert_eq!((report.sent, report.settled, report.check.receipts_checked), (200, 200, 200), "{report:?}");
     assert!(report.check.passed && report.check.balances_checked > 0 && report.resent > 0, "{report:?}");
     assert_eq!(report.check.unreachable_nodes, [1]);
+}
+
+#[test]
+fn rate_limited_rows_are_retried_and_reported_per_window() {
+    let runtime = Runtime::new().unwrap();
+    let (network, target) = Network::start(&runtime);
+    network.chain.lock().faults = [Fault::LimitsRate; 4];
+    let bench = start_bench(target, Some(2.0));
+    wait_for_rows(&bench, 200);
+    network.chain.lock().faults = [Fault::None; 4];
+    let report = bench.wait_for_output().unwrap().report;
+    assert!(report.check.passed && report.settled == 800 && report.resent > 0, "{report:?}");
+    assert_eq!(Vec::from_iter(report.windows.iter().map(|window| (window.start_s, window.sent))), [(0, 400), (1, 400)]);
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub enum Fault {
     /// Answers `pending` and forgets the transactions.
     DropsSubmissions,
     ReportsWrongIndexes,
+    LimitsRate,
 }
 
 #[derive(Default)]
@@ -161,6 +162,7 @@ impl Network {
         let chain = self.chain.lock();
         let results = ids.iter().map(|id| match (fault, chain.outcomes.get(id).copied().unwrap_or(Outcome::Pending)) {
             (Fault::RefusesSubmissions, _) => Outcome::Refused(Refusal::BacklogFull),
+            (Fault::LimitsRate, _) => Outcome::Refused(Refusal::RejectionBudget),
             (Fault::ReportsWrongIndexes, Outcome::Executed { height, index, status }) => {
                 Outcome::Executed { height, index: index + 1, status }
             }

@@ -1,6 +1,7 @@
 //! Submits rows on schedule, sends them again after failures, and records their results.
 //!
-//! An unresolved row is in exactly one of: a node's queue, the overflow queue, or a tracked submission.
+//! An unresolved row is in exactly one of: a node's queue, the overflow queue, the backoff queue, or a
+//! tracked submission.
 
 mod results;
 mod routing;
@@ -72,6 +73,8 @@ pub struct Dispatcher {
     nodes: Vec<EntryNode>,
     /// Rows that no node accepts at the moment.
     overflow: VecDeque<usize>,
+    /// Rate-limited rows, each with its retry time and the node that refused it last.
+    backoff: VecDeque<(u64, usize, usize)>,
     submissions: BTreeMap<u64, Arc<Submission>>,
     /// Retry rows without a waiting request. A receipt's reference names only the original row.
     unawaited_retries: Vec<usize>,
@@ -93,6 +96,7 @@ impl Dispatcher {
             nodes: vec![EntryNode::default(); run.get_nodes().count_nodes()],
             transfers: TransferLog::default(),
             overflow: VecDeque::new(),
+            backoff: VecDeque::new(),
             submissions: BTreeMap::new(),
             unawaited_retries: Vec::new(),
             waiting_request_count: 0,
@@ -130,6 +134,7 @@ impl Dispatcher {
             if !self.run.is_stopped.load(Ordering::Relaxed) && !self.admit_due_rows(&mut signed, &mut slices) {
                 self.run.is_stopped.store(true, Ordering::Relaxed);
             }
+            self.retry_due_rows();
             self.flush_queues();
             *self.run.progress.lock() = Progress {
                 sent_count: self.transfers.count_rows() as u64,

@@ -21,7 +21,7 @@ impl Dispatcher {
         // An untracked submission was rerouted already. Its results are still recorded and compared.
         let is_tracked = self.submissions.remove(&id).is_some();
         let (mut pending_rows, failed_rows) = match answer {
-            Ok(answer) => self.record_outcomes(&submission, answer.outcomes),
+            Ok(answer) => self.record_outcomes(&submission, answer.outcomes, is_tracked),
             Err(error) => {
                 self.counters.failed_request_count += 1;
                 self.counters.last_error = Some(error.to_string());
@@ -44,7 +44,12 @@ impl Dispatcher {
     }
 
     /// Returns the rows that are pending at the node, and the rows that another node must get.
-    fn record_outcomes(&mut self, submission: &Submission, outcomes: Vec<Outcome>) -> (Vec<usize>, Vec<usize>) {
+    fn record_outcomes(
+        &mut self,
+        submission: &Submission,
+        outcomes: Vec<Outcome>,
+        is_tracked: bool,
+    ) -> (Vec<usize>, Vec<usize>) {
         let (mut pending_rows, mut failed_rows) = (Vec::new(), Vec::new());
         let node = Some(submission.node_index as u32);
         for (row, outcome) in submission.rows.iter().copied().zip(outcomes) {
@@ -60,6 +65,11 @@ impl Dispatcher {
                 Outcome::Pending => pending_rows.push(row),
                 Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
                     failed_rows.push(row)
+                }
+                Outcome::Refused(refusal) if refusal.is_retryable() && !self.has_timed_out(row) => {
+                    if is_tracked {
+                        self.retry_limited_row(row, submission.node_index);
+                    }
                 }
                 Outcome::Refused(refusal) => self.record_result(row, TransferResult::Refused(refusal), node),
             }

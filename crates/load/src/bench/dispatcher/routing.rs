@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use qledger_client::RequestKind;
+use qledger_client::{ClientOptions, MAX_RETRY_DELAY, RequestKind};
 
 use super::Dispatcher;
 
@@ -29,6 +29,27 @@ impl Dispatcher {
         match self.find_accepting_after(failed_index) {
             Some(node_index) => self.nodes[node_index].queue.extend(rows),
             None => self.overflow.extend(rows),
+        }
+    }
+
+    /// Whether a client's call for `row` would have ended.
+    pub(super) fn has_timed_out(&self, row: usize) -> bool {
+        Duration::from_micros(self.now_us - self.transfers[row].scheduled_us) >= ClientOptions::default().timeout
+    }
+
+    /// Sends `row` to the next node at once, or after [`MAX_RETRY_DELAY`] if every node has refused it (K8).
+    pub(super) fn retry_limited_row(&mut self, row: usize, node_index: usize) {
+        if usize::from(self.transfers[row].submission_count).is_multiple_of(self.nodes.len()) {
+            self.transfers[row].is_awaited = false;
+            self.backoff.push_back((self.now_us + MAX_RETRY_DELAY.as_micros() as u64, node_index, row));
+        } else {
+            self.reroute_rows(&[row], node_index);
+        }
+    }
+
+    pub(super) fn retry_due_rows(&mut self) {
+        while let Some((_, node_index, row)) = self.backoff.pop_front_if(|(retry_us, ..)| *retry_us <= self.now_us) {
+            self.reroute_rows(&[row], node_index);
         }
     }
 
