@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), deny(clippy::indexing_slicing, clippy::arithmetic_side_effects))]
 
+mod failure_cause;
 mod proposal_delays;
 mod round_machine;
 mod round_votes;
@@ -14,6 +15,7 @@ mod tally;
 mod tests;
 mod vote_keeper;
 
+pub use failure_cause::FailureCause;
 use qledger_types::{Membership, ValidatorId};
 pub use round_machine::*;
 pub use tally::*;

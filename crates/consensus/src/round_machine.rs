@@ -7,8 +7,8 @@ use qledger_types::{
     ValidatorId, Value,
 };
 
-use crate::VoteKeeper;
 use crate::proposal_delays::ProposalDelays;
+use crate::{FailureCause, VoteKeeper};
 
 /// Timeouts from the start of a round within which its proposal must be fetched and executed.
 const PREVOTE_TIMEOUT_COUNT: u64 = 3;
@@ -119,6 +119,7 @@ struct RoundState {
     start_ms: u64,
     /// The proposal is complete, and its delay was recorded.
     has_proposal_delay: bool,
+    was_proposal_overdue: bool,
     has_prevoted_on_timeout: bool,
     prevote_deadline_ms: Option<u64>,
     precommit_deadline_ms: Option<u64>,
@@ -180,6 +181,16 @@ impl RoundMachine {
         self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
         votes.enter_round(certificate);
         is_deadlocked
+    }
+
+    /// Call it before [`Self::enter_round`].
+    pub fn find_failure_cause(
+        &self,
+        votes: &VoteKeeper,
+        environment: &impl Environment,
+        proposer: ValidatorId,
+    ) -> FailureCause {
+        FailureCause::find_cause(votes, environment, proposer, self.round.was_proposal_overdue)
     }
 
     pub fn get_due_ms(&self) -> u64 {
@@ -306,9 +317,11 @@ impl<E: Environment> Step<'_, E> {
     /// C13. Unlike `nil`, a timeout lets its signer vote later, so it costs nothing unless a third signs one.
     fn poll_overdue_proposal(&mut self) -> bool {
         let round = self.votes.get_round();
-        round < MEASURED_ROUND_COUNT
+        let is_overdue = round < MEASURED_ROUND_COUNT
             && !self.machine.round.has_proposal_delay
-            && self.machine.compute_overdue_time_ms().is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms))
+            && self.machine.compute_overdue_time_ms().is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms));
+        self.machine.round.was_proposal_overdue |= is_overdue;
+        is_overdue
     }
 
     /// C12: the value of the own vote, if a late cross-check has enlarged its attested set and no quorum exists yet.

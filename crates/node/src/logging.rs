@@ -60,13 +60,15 @@ impl PeerLog {
 pub fn log_report(node: &Node, report: &Report) {
     match report {
         Report::InvalidInput { peer, reason } => node.peer_log.record_invalid_input(peer, reason),
-        Report::RoundFailed { height, round, is_deadlocked: true } => {
+        Report::RoundFailed { height, round, cause: qledger_replica::FailureCause::Dispute, .. } => {
             warn!(
                 height,
                 round, "round ended without a quorum: results differ, or an implementation's votes are missing"
             );
         }
-        Report::RoundFailed { height, round, .. } => info!(height, round, "round ended without a decision"),
+        Report::RoundFailed { height, round, proposer, cause, duration_ms } => {
+            info!(height, round, proposer, cause = cause.get_label(), duration_ms, "round ended without a decision");
+        }
         Report::CaughtUp { height, is_abstaining } => info!(height, is_abstaining, "caught up with the network"),
         // C19 and C20: every validator of a new network starts without a signing record.
         Report::Rejoined { height: height @ 1, round } => {

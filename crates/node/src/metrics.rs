@@ -9,7 +9,9 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use qledger_replica::Stage;
 
-const BUCKETS_SECONDS: [f64; 14] = [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 30.0];
+const BUCKETS_SECONDS: [f64; 19] = [
+    0.0001, 0.0003, 0.001, 0.003, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 1.0, 2.0, 5.0, 30.0,
+];
 
 type Label = [(&'static str, &'static str); 1];
 type Histograms<Labels> = Family<Labels, Histogram>;
@@ -17,6 +19,7 @@ type Histograms<Labels> = Family<Labels, Histogram>;
 pub struct Metrics {
     registry: Registry,
     stage_seconds: Histograms<Label>,
+    transfer_seconds: Histograms<Label>,
     step_seconds: Histograms<Label>,
     executor_seconds: Histograms<[(&'static str, String); 2]>,
     pub finalized_transactions: Counter,
@@ -58,6 +61,11 @@ impl Metrics {
         let registry = &mut root;
         Self {
             stage_seconds: register_histograms(registry, "stage_seconds", "Time from a proposal to each stage"),
+            transfer_seconds: register_histograms(
+                registry,
+                "transfer_seconds",
+                "Duration of a sampled transfer's stage",
+            ),
             step_seconds: register_histograms(registry, "step_seconds", "Duration of a step inside the node"),
             executor_seconds: register_histograms(registry, "executor_seconds", "Duration of an executor's step"),
             finalized_transactions: register_metric(registry, "finalized_transactions", "Receipts in finalized blocks"),
@@ -95,6 +103,10 @@ impl Metrics {
             Stage::Finalized => "finalized",
         };
         self.stage_seconds.get_or_create(&[("stage", label)]).observe(since_proposal.as_secs_f64());
+    }
+
+    pub fn record_transfer_stage(&self, stage: &'static str, duration: Duration) {
+        self.transfer_seconds.get_or_create(&[("stage", stage)]).observe(duration.as_secs_f64());
     }
 
     pub fn record_step(&self, step: &'static str, duration: Duration) {

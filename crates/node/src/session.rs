@@ -1,8 +1,9 @@
 //! One replica, from its start to the next state sync or shutdown, and the execution of its effects.
 
+mod latency_trace;
 mod proposal_writer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -11,12 +12,13 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use qledger_execution::{Worker, WorkerOptions};
 use qledger_network::Channel;
-use qledger_replica::{Boot, Effect, Event, ExecutorId, NodeState, Now, Replica, Report, Stage, StoredCertificate};
+use qledger_replica::{Boot, Effect, Event, ExecutorId, NodeState, Now, Replica, Report, StoredCertificate};
 use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
     ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed, encode,
 };
 
+use self::latency_trace::LatencyTrace;
 use self::proposal_writer::ProposalWriter;
 use crate::batch_sealer::start_sealer;
 use crate::batch_sender::BatchSender;
@@ -55,10 +57,7 @@ pub struct ReplicaSession {
     last_status_time: Instant,
     /// How long after `last_status_time` the next snapshot is due.
     status_interval: Duration,
-    /// The latest proposal's height and arrival.
-    proposal_time: Option<(Height, Instant)>,
-    /// Commits that are not durable yet.
-    commit_times: VecDeque<(Height, Instant)>,
+    trace: LatencyTrace,
 }
 
 fn read_clocks(start_time: Instant) -> Now {
@@ -122,6 +121,7 @@ impl ReplicaSession {
         let (replica, effects) = Replica::new(boot, read_clocks(start_time));
         let effects = node.interceptor.rewrite_initial_effects(effects);
         let mut session = Self {
+            trace: LatencyTrace::new(node.metrics.clone()),
             seal_requests: start_sealer(node.chain_id, node.key.clone(), local_events.clone())?,
             batch_sender: BatchSender::new(&node, ledger.clone()),
             node,
@@ -140,8 +140,6 @@ impl ReplicaSession {
             start_time,
             last_status_time: start_time,
             status_interval: Duration::ZERO,
-            proposal_time: None,
-            commit_times: VecDeque::new(),
         };
         effects.into_iter().try_for_each(|effect| session.run_effect(effect))?;
         // N20: the peers' earlier messages reached no replica, or the previous one.
@@ -185,11 +183,7 @@ impl ReplicaSession {
 
     pub fn process_event(&mut self, event: Event) -> Result<()> {
         let start = Instant::now();
-        if let Event::Committed { height } = event {
-            while let Some((_, time)) = self.commit_times.pop_front_if(|(queued, _)| *queued <= height) {
-                self.node.metrics.record_step("commit", time.elapsed());
-            }
-        }
+        self.trace.record_event(&event, start);
         if matches!(event, Event::ExecutorFailed { .. }) {
             self.node.metrics.executor_failures.inc();
         }
@@ -213,6 +207,7 @@ impl ReplicaSession {
     }
 
     fn run_effect(&mut self, effect: Effect) -> Result<()> {
+        self.trace.record_effect(&effect, Instant::now());
         match effect {
             _ if self.has_ended => {}
             Effect::Sign(request) => self.signer.submit_request(*request),
@@ -337,7 +332,6 @@ impl ReplicaSession {
     fn commit_block(&mut self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
         let (height, receipt_count) = (tip.height, finalized.outputs.get_receipts().len());
         tracing::debug!(height, round = finalized.certificate.round, receipt_count, "finalized a block");
-        self.commit_times.push_back((height, Instant::now()));
         self.ledger
             .queue_commit(finalized.clone(), tip.clone())
             .with_context(|| format!("cannot store block {height}"))?;
@@ -383,17 +377,8 @@ impl ReplicaSession {
     fn record_report(&mut self, report: &Report) {
         log_report(&self.node, report);
         match *report {
-            Report::Stage { height, stage: Stage::ProposalReceived } => {
-                self.proposal_time = Some((height, Instant::now()));
-            }
-            Report::Stage { height, stage } => {
-                if let Some((_, time)) = self.proposal_time.filter(|(proposed, _)| *proposed == height) {
-                    self.node.metrics.record_stage(stage, time.elapsed());
-                }
-            }
-            Report::RoundFailed { is_deadlocked, .. } => {
-                let cause = if is_deadlocked { "dispute" } else { "other" };
-                self.node.metrics.failed_rounds.get_or_create(&[("cause", cause)]).inc();
+            Report::RoundFailed { cause, .. } => {
+                self.node.metrics.failed_rounds.get_or_create(&[("cause", cause.get_label())]).inc();
             }
             Report::ForeignVote { .. } => _ = self.node.metrics.foreign_votes.inc(),
             Report::EvidenceFound(_) => _ = self.node.metrics.evidence_found.inc(),

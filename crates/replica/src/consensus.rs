@@ -189,8 +189,11 @@ impl Consensus {
         self.routing.leave_round(outbox);
         let (round, support) = (self.get_round(), self.evaluate_own_prevote(context));
         self.archive_round();
-        let is_deadlocked = self.machine.enter_round(&mut self.votes, environment, certificate);
-        outbox.push_report(Report::RoundFailed { height: context.get_height(), round, is_deadlocked });
+        let proposer = self.proposers[0];
+        let cause = self.machine.find_failure_cause(&self.votes, environment, proposer);
+        let duration_ms = context.now.monotonic_ms.saturating_sub(self.machine.get_round_start_ms());
+        outbox.push_report(Report::RoundFailed { height: context.get_height(), round, proposer, cause, duration_ms });
+        self.machine.enter_round(&mut self.votes, environment, certificate);
         self.start_round(context, outbox);
         support
     }

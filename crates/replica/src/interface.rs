@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+pub use qledger_consensus::FailureCause;
 use qledger_signer::{Refusal, Request, Response};
 use qledger_types::{
     Batch, BatchHeader, Certificate, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
@@ -369,11 +370,13 @@ pub enum Report {
         peer: PublicKey,
         reason: String,
     },
-    /// A round ended without a decision. If `is_deadlocked`, no longer wait could have given a quorum (C15).
+    /// A round ended without a decision.
     RoundFailed {
         height: Height,
         round: Round,
-        is_deadlocked: bool,
+        proposer: qledger_types::ValidatorId,
+        cause: FailureCause,
+        duration_ms: u64,
     },
     /// The node knows the certified tip and may answer clients.
     CaughtUp {

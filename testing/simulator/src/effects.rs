@@ -204,7 +204,7 @@ impl World {
                 require!(is_byzantine, "node {node} rejected input from the honest peer {peer:?}: {reason}");
                 Counter::InvalidInputRejected
             }
-            Report::RoundFailed { is_deadlocked: true, .. } => Counter::RoundDeadlocked,
+            Report::RoundFailed { cause: qledger_replica::FailureCause::Dispute, .. } => Counter::RoundDeadlocked,
             Report::RoundFailed { .. } => Counter::RoundFailed,
             Report::CaughtUp { height, is_abstaining } => {
                 self.check_caught_up(node, height)?;
