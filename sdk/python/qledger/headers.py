@@ -1,9 +1,10 @@
 """Fetches headers and membership transitions from one node, and verifies them against the known chain."""
 
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .chain import VerifiedChain, VerifiedHeader, check_same_block
+from .coalescing import KeyedLocks
 from .errors import NODE_ERRORS, VerificationError, WrongChainError
 from .hedging import MAX_FANOUT, READ, Call
 from .nodes import NodeSet
@@ -28,6 +29,8 @@ def fetch_certified(node: Node, height: int) -> CertifiedHeader:
 class HeaderReader:
     chain: VerifiedChain
     nodes: NodeSet
+    # By URL and height, so that a slow node delays no request to another.
+    _fetch_locks: KeyedLocks = field(default_factory=KeyedLocks)
 
     def fetch_latest_header(self, node: Node) -> VerifiedHeader:
         block, header = node.fetch_json("blocks/latest", {}, BlockView), self.chain.genesis_header
@@ -37,7 +40,10 @@ class HeaderReader:
         return header
 
     def fetch_header(self, node: Node, height: int) -> VerifiedHeader:
-        return self.chain.get_header(height) or self.verify_header(node, fetch_certified(node, height))
+        if header := self.chain.get_header(height):
+            return header
+        with self._fetch_locks.hold_lock((node.url, height), node.deadline):
+            return self.chain.get_header(height) or self.verify_header(node, fetch_certified(node, height))
 
     def verify_header(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
         if header := self.chain.insert_matching(certified):

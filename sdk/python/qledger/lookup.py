@@ -12,6 +12,7 @@ from functools import partial
 
 import msgspec
 
+from .coalescing import Coalescer, Waiter
 from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError
 from .hedging import DOWNLOAD, READ, compute_retry_delay, is_permanent_error, require_recoverable
 from .reader import Reader
@@ -28,6 +29,8 @@ LOOKUP_KEY_SIZE = 68
 # A longer lookup is a download.
 MAX_READ_LOOKUPS = 512
 MAX_CONCURRENT_STATEMENTS = 16
+# Concurrent calls share one lookup per interval. It costs a request at every node (journal/python-sdk.md).
+LOOKUP_INTERVAL_PER_NODE_S = 0.005
 
 Results = dict[PaymentId, Receipt]
 
@@ -69,22 +72,31 @@ def rank_result(receipt: Receipt) -> tuple[bool, bool, int, int]:
     return not receipt.is_settlement(), not receipt.is_unique, receipt.height, receipt.index
 
 
-@dataclass(frozen=True)
+# Each caller's orders, and the report that it receives.
+Batch = list[Waiter[tuple[Sequence[Order], LookupReport]]]
+
+
 class PaymentIndex:
-    session: Session
-    reader: Reader
-    statements: StatementIndex
+    def __init__(self, session: Session, reader: Reader, statements: StatementIndex) -> None:
+        self.session, self.reader, self.statements = session, reader, statements
+        interval_s = LOOKUP_INTERVAL_PER_NODE_S * len(session.nodes.urls)
+        self._coalescers = {
+            evidence: Coalescer(session.nodes.workers, interval_s, partial(self._look_up_batch, evidence))
+            for evidence in Evidence
+        }
 
     def find_results(
         self, orders: Sequence[Order], evidence: Evidence = Evidence.EVERY_NODE_OR_STATEMENT
     ) -> LookupReport:
         """Search the heights after each order's `unused_through`."""
-        self.session.prepare_call(is_local=True)
         report = LookupReport(self.session.get_verified_height())
         if orders:
-            Lookup(self, orders, report, evidence).complete_report()
-        self.session.state.save_head()
+            self._coalescers[evidence].process_item((orders, report), len(orders))
         return report
+
+    def _look_up_batch(self, evidence: Evidence, batch: Batch) -> None:
+        self.session.prepare_call(is_local=True)
+        Lookup(self, batch, evidence).complete_reports()
 
     def fetch_statuses(self, node: Node, orders: Sequence[Order]) -> list[PaymentStatus]:
         statuses: list[PaymentStatus] = []
@@ -126,9 +138,11 @@ class Lookup:
     Worker threads only fetch and verify. They queue callbacks, which the calling thread runs.
     """
 
-    def __init__(self, index: PaymentIndex, orders: Sequence[Order], report: LookupReport, evidence: Evidence) -> None:
+    def __init__(self, index: PaymentIndex, batch: Batch, evidence: Evidence) -> None:
+        orders = [order for waiter in batch for order in waiter.item[0]]
         self._index, self._session, self._nodes = index, index.session, index.session.nodes
-        self._report, self._evidence = report, evidence
+        self._waiters, self._evidence = batch, evidence
+        self._report = LookupReport(self._session.get_verified_height())
         # Of two orders with one id, the one with the lower `unused_through` remains.
         self._undecided = {order.id: order for order in sorted(orders, key=lambda item: -(item.unused_through or 0))}
         self._orders = list(self._undecided.values())
@@ -145,7 +159,7 @@ class Lookup:
         self._callbacks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._ended = threading.Event()
 
-    def complete_report(self) -> None:
+    def complete_reports(self) -> None:
         try:
             for url in self._nodes.urls:
                 self._nodes.workers.start_task(partial(self._ask_node, url))
@@ -153,14 +167,35 @@ class Lookup:
                 if (now := time.monotonic()) >= self._deadline:
                     break
                 wake_time = self._fallback_time if now < self._fallback_time else self._deadline
+                undecided_count = len(self._undecided)
                 with suppress(queue.Empty):
                     self._callbacks.get(timeout=wake_time - now)()
                 self._decide_orders()
+                if len(self._undecided) < undecided_count:
+                    self._resume_callers()
         finally:
             self._ended.set()
         for order in self._undecided.values():
             if order.id not in self._report.results:
                 self._report.errors[order.id] = self._describe_failure(order)
+        self._undecided.clear()
+        self._resume_callers()
+
+    def _resume_callers(self) -> None:
+        """Resume each caller whose orders are all decided."""
+        results, errors, remaining = self._report.results, self._report.errors, []
+        if results:
+            self._session.state.save_head()
+        for waiter in self._waiters:
+            orders, report = waiter.item
+            if any(order.id in self._undecided for order in orders):
+                remaining.append(waiter)
+                continue
+            report.height = self._report.height
+            report.results = {order.id: results[order.id] for order in orders if order.id in results}
+            report.errors = {order.id: errors[order.id] for order in orders if order.id in errors}
+            waiter.resume_caller()
+        self._waiters = remaining
 
     def _decide_orders(self) -> None:
         awaited_urls = (url for url in self._open_urls - self._node_errors.keys() if self._nodes.is_available(url))

@@ -7,6 +7,7 @@ from functools import partial
 from itertools import groupby
 
 from .chain import VerifiedHeader
+from .coalescing import KeyedLocks
 from .commitments import ACCOUNTS_TAG, compute_receipts_root, compute_state_root, open_proof, open_receipt_proof
 from .errors import ApiError, VerificationError
 from .hedging import DOWNLOAD, READ, RequestKind
@@ -17,12 +18,21 @@ from .transport import Node, decode_records
 
 # Above this many receipts of one block, the whole list is fetched instead of a proof for each.
 MAX_SINGLE_PROOFS = 8
+# Hashing this many receipts takes about as long as one request.
+RECEIPTS_PER_REQUEST = 400
 MAX_CACHED_BLOCKS = 2
 RECEIPT_KIND_OFFSET = 48
 
 
 def decode_proof(proof: MerkleProof) -> tuple[int, bytes, list[bytes]]:
     return proof.record_count, bytes.fromhex(proof.group), [bytes.fromhex(sibling) for sibling in proof.siblings]
+
+
+def needs_whole_list(positions: Sequence[ReceiptPosition]) -> bool:
+    """Whether to prove these receipts of one block from its whole list, whose length the highest index estimates."""
+    is_cheaper = max(position.index for position in positions) < RECEIPTS_PER_REQUEST * (len(positions) - 1)
+    # The release of a hold has expiry height 0. It is no transaction, so no lookup finds it.
+    return is_cheaper or len(positions) > MAX_SINGLE_PROOFS or any(item.id.startswith("0" * 16) for item in positions)
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +82,7 @@ class Reader:
         self._session, self._headers, self._chain = session, session.headers, session.chain
         # Keyed by header, so that a list is never returned for another header of its height.
         self._blocks: dict[VerifiedHeader, BlockReceipts] = {}
-        self._lock = threading.Lock()
+        self._lock, self._fetch_locks = threading.Lock(), KeyedLocks()
 
     def fetch_account(self, node: Node, account: int) -> Account | AccountAbsence:
         # Ids are consecutive, and the proof of account 0 commits to their count.
@@ -106,7 +116,11 @@ class Reader:
 
     def fetch_block_receipts(self, node: Node, height: int) -> BlockReceipts:
         header = self._headers.fetch_header(node, height)
-        if (block := self._blocks.get(header)) is None:
+        if (block := self._blocks.get(header)) is not None:
+            return block
+        with self._fetch_locks.hold_lock((node.url, height), node.deadline):
+            if (block := self._blocks.get(header)) is not None:
+                return block
             data = node.fetch_bytes(f"blocks/{height}/receipts", {"min_height": height})
             block = BlockReceipts(header, *decode_records(b"QLRC", self._chain.chain_id, RECEIPT.size, data))
             with self._lock:
@@ -120,9 +134,7 @@ class Reader:
         receipts: list[Receipt] = []
         for height, iterator in groupby(positions, lambda position: position.height):
             group = list(iterator)
-            # The release of a hold has expiry height 0. It is no transaction, so no lookup finds it.
-            has_release = any(position.id.startswith(bytes(8).hex()) for position in group)
-            if len(group) > MAX_SINGLE_PROOFS or has_release or self._chain.get_header(height) in self._blocks:
+            if needs_whole_list(group) or self._chain.get_header(height) in self._blocks:
                 block = self.fetch_block_receipts(node, height)
                 receipts += (block.get_receipt(position.index) for position in group)
             else:

@@ -42,19 +42,14 @@ class OutcomeResolver:
     comparator: ResultComparator
 
     def resolve_trackers(self, trackers: Sequence[Tracker]) -> list[Outcome]:
-        self._find_version_1_receipts(
-            [item for item in trackers if item.is_expired and not item.transaction.is_unique()]
-        )
+        if expired := [tracker for tracker in trackers if tracker.is_expired and not tracker.transaction.is_unique()]:
+            self._find_version_1_receipts(expired)
         outcomes = list(map(get_direct_outcome, trackers))
         undecided = [tracker for tracker, outcome in zip(trackers, outcomes, strict=True) if outcome is None]
         try:
             found = iter(self._find_outcomes(undecided) if undecided else [])
         except QledgerError as error:
             found = iter([build_unknown(error)] * len(undecided))
-        try:
-            self.index.session.state.save_head()
-        except QledgerError as error:
-            return [build_unknown(error)] * len(trackers)
         return [outcome or next(found) for outcome in outcomes]
 
     def _find_version_1_receipts(self, trackers: Sequence[Tracker]) -> None:

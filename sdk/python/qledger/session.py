@@ -41,6 +41,9 @@ class Session:
     def get_verified_height(self) -> int:
         return max(self.chain.head.height, self._min_height)
 
+    def has_recent_survey(self) -> bool:
+        return self._survey_time is not None and time.monotonic() - self._survey_time < SURVEY_INTERVAL_S
+
     def run_call(self, kind: RequestKind, attempt: Callable[[Node], T], max_timeout_s: float = math.inf) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
         self.prepare_call()
@@ -82,7 +85,7 @@ class Session:
                 raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
             return False
         try:
-            if self._survey_time is not None and time.monotonic() - self._survey_time < SURVEY_INTERVAL_S:
+            if self.has_recent_survey():
                 return False
             if self._survey_time is None and self._trusted_header:
                 self._fetch_trusted_header(*self._trusted_header)

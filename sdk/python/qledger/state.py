@@ -1,6 +1,7 @@
 """Shares a verified chain with other processes, in the format of the Rust client (K1 and K2 of spec/client.md)."""
 
 import os
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -42,6 +43,8 @@ class ChainState:
         self._chain, self._head_path = chain, self.directory / "head.jsonl"
         # The head file as this process last loaded or wrote it.
         self._stored = NO_HEAD
+        self._exported: HeadSummary | None = None
+        self._lock = threading.Lock()
         self._conflict: ConflictError | None = None
         with self._convert_errors():
             create_directory(self.directory)
@@ -81,14 +84,21 @@ class ChainState:
     def load_head(self) -> None:
         """Adopt what other processes have verified. Without a change it costs one short read."""
         with self._convert_errors():
-            if self._read_summary() != self._stored:
-                with lock_file(self.directory / "lock"):
+            # This process's own head needs no import, and so no wait for the sync that may be in progress.
+            if self._read_summary() not in (self._stored, self._exported):
+                with self._lock, lock_file(self.directory / "lock"):
                     self._import_files()
 
-    def save_head(self) -> None:
-        """Make the head durable. It writes once for each new head, however many calls rely on it."""
-        with self._convert_errors():
-            if self._chain.head.height > self._stored.height:
+    def save_head(self, height: int | None = None) -> None:
+        """Make the head durable, unless the stored one has reached `height`, by default that of the head.
+
+        It writes once for each new head, however many calls rely on it.
+        """
+        height = self._chain.head.height if height is None else height
+        if height <= self._stored.height and self._conflict is None:
+            return
+        with self._convert_errors(), self._lock:
+            if height > self._stored.height:
                 with lock_file(self.directory / "lock"):
                     self._import_files()
                     self._export_files()
@@ -129,5 +139,6 @@ class ChainState:
             path = self.directory / f"transition-{transition.membership.epoch}.json"
             replace_file(path, msgspec.json.encode(transition))
         summary = HeadSummary(STATE_VERSION, head.header.height, head.header.compute_hash().hex(), len(transitions))
+        self._exported = summary
         replace_file(self._head_path, msgspec.json.Encoder().encode_lines([summary, head]))
         self._stored = summary

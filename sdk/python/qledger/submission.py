@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from .coalescing import Coalescer, Waiter
 from .errors import ApiError, QledgerError, VerificationError
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
 from .keys import SecretKey
@@ -18,6 +19,8 @@ from .transport import LIST_HEADER, Node, decode_records, encode_records, saniti
 
 # How long one request waits at a node for the results.
 REQUEST_WAIT_S = 10.0
+# Concurrent calls share one request per interval (journal/python-sdk.md).
+SUBMISSION_INTERVAL_S = 0.01
 RESULT = struct.Struct("<BB2xIQ")
 PENDING, SETTLED, REJECTED, EXPIRED, UNKNOWN, REFUSED, DUPLICATE = range(7)
 # The HTTP status, error code and message of each refusal.
@@ -94,23 +97,29 @@ class Response:
     errors: list[ApiError]
 
 
-@dataclass(frozen=True)
+Batch = list[Waiter[Sequence[Unit]]]
+
+
 class Submitter:
-    session: Session
-    reader: Reader
+    def __init__(self, session: Session, reader: Reader) -> None:
+        self.session, self.reader = session, reader
+        self._coalescer = Coalescer(session.nodes.workers, SUBMISSION_INTERVAL_S, self._submit_batch)
 
     def submit_units(self, units: Sequence[Unit]) -> None:
-        """Return once every tracker is closed, or has a `failure`."""
-        trackers = [tracker for unit in units for tracker in unit.trackers]
-        if not trackers:
-            return
+        """Return once every tracker is closed, or has a `failure`. The head that proves a receipt is then durable."""
+        if units:
+            self._coalescer.process_item(units, sum(len(unit.trackers) for unit in units))
+
+    def _submit_batch(self, batch: Batch) -> None:
+        trackers = [tracker for waiter in batch for unit in waiter.item for tracker in unit.trackers]
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s, len(trackers))
         try:
             self.session.prepare_call(is_local=True)
-            self.session.run_call(kind, partial(self._submit_to_node, units))
+            self.session.run_call(kind, partial(self._submit_to_node, batch))
         except QledgerError as error:
             for tracker in trackers:
-                tracker.failure = str(error)
+                # The error may be the refusal of another caller's transaction.
+                tracker.failure = str(tracker.refusal if tracker.refusal and isinstance(error, ApiError) else error)
 
     def wait_for_receipt(self, transaction_id: bytes) -> Receipt:
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s)
@@ -133,14 +142,18 @@ class Submitter:
                 raise ApiError(404, "not_found", sanitize_text(message, 512))
             time.sleep(max(0, next_request_time - time.monotonic()))
 
-    def _submit_to_node(self, units: Sequence[Unit], node: Node) -> None:
+    def _submit_to_node(self, batch: Batch, node: Node) -> None:
         """Return when every tracker is closed. Keep a request open while `node` reports a transaction as pending."""
         nodes, next_request_time, refusal = self.session.nodes, 0.0, None
+        units = [unit for waiter in batch for unit in waiter.item]
         while True:
             limit = (nodes.health[node.url].max_body_size - LIST_HEADER.size) // TRANSACTION_SIZE
             requests = pack_lists((rows for unit in units for rows in unit.iterate_open_rows(limit)), limit)
             if not requests:
                 return
+            for waiter in batch:
+                if all(tracker.is_closed for unit in waiter.item for tracker in unit.trackers):
+                    waiter.resume_caller()
             if refusal:
                 raise refusal
             if (delay_s := next_request_time - time.monotonic()) > 0:
@@ -196,6 +209,7 @@ class Submitter:
                 response.errors.append(error)
         claims.sort(key=lambda claim: claim[0].height)
         receipts = self.reader.fetch_receipts(node, [position for position, _ in claims])
+        self.session.state.save_head(receipts[-1].height if receipts else 0)
         for (_, tracker), receipt in zip(claims, receipts, strict=True):
             tracker.receipt, tracker.is_closed = receipt, True
         return response

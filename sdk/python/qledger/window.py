@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 from .chain import VerifiedHeader
+from .coalescing import Coalescer, Waiter
 from .errors import ApiError, UnavailableError, VerificationError
 from .hedging import DOWNLOAD, READ
 from .schema import HeightView
@@ -18,6 +19,7 @@ from .transport import Node
 CLOCK_MARGIN_MS = 60_000
 # A known header replaces a later one if that costs at most this fraction of the window.
 MAX_HEADER_AGE_FRACTION = 1 / 16
+HEAD_READ_INTERVAL_S = 0.01
 SAMPLE_INTERVAL_MS = 1000
 MAX_SAMPLES = 4096
 
@@ -28,16 +30,22 @@ class PaymentWindow:
         # The time and height of verified headers, ascending.
         self._samples: list[tuple[int, int]] = []
         self._samples_lock, self._fetch_lock = threading.Lock(), threading.Lock()
+        self._head_reads = Coalescer(session.nodes.workers, HEAD_READ_INTERVAL_S, self._read_head)
 
     def refresh_head(self, *, is_forced: bool) -> None:
         """Read the latest header unless the head is recent. No read takes the barrier, which a halt can block."""
-        if not self._session.prepare_call(is_local=True):
-            age_ms = 1000 * time.time() - self._chain.head.time_ms
-            if is_forced or abs(age_ms) >= self._chain.get_max_lifetime_ms() * MAX_HEADER_AGE_FRACTION:
-                self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        age_ms = abs(1000 * time.time() - self._chain.head.time_ms)
+        is_recent = age_ms < self._chain.get_max_lifetime_ms() * MAX_HEADER_AGE_FRACTION
+        if is_forced or not (is_recent and self._session.has_recent_survey()):
+            self._head_reads.process_item(None, 0)
         head = self._chain.head
         if not self._samples or head.time_ms - self._samples[-1][0] >= SAMPLE_INTERVAL_MS:
             self._insert_sample(head)
+
+    def _read_head(self, _: list[Waiter[None]]) -> None:
+        if not self._session.prepare_call(is_local=True):
+            self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        self._session.state.save_head()
 
     def get_max_lifetime(self) -> int:
         if (max_lifetime := self._chain.get_max_lifetime()) is None:

@@ -1,0 +1,150 @@
+"""Measures one Python process that sends one payment per call, from many threads, and verifies every receipt.
+
+The load is open-loop: latency runs from the scheduled time. Senders and recipients are Zipf-distributed genesis
+accounts of a test network. Run from the repository root:
+
+    PYTHONPATH=sdk/python:testing/harness python benchmarks/python_gateway.py --genesis FILE --node URL,URL
+"""
+
+import argparse
+import json
+import math
+import os
+import random
+import sys
+import threading
+import time
+from collections import Counter
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+from devnet_keys import GenesisAccountKey
+from qledger import Client, OutcomeUnknown, Payment, SecretKey, Settled, Transfer, read_genesis
+from qledger.devnet import Devnet
+
+MAX_ACTIVE_ACCOUNTS = 100_000
+ZIPF_EXPONENT = 1.1
+# A payment that has not started this long after the schedule's end is not sent, and has infinite latency.
+DRAIN_TIMEOUT_S = 5
+
+
+@dataclass(slots=True)
+class Row:
+    offset_s: float
+    key: SecretKey
+    sender: int
+    reference: bytes
+    transfer: Transfer
+    status: str = "not_sent"
+    latency_s: float = math.inf
+
+
+def build_schedule(account_count: int, rate: int, seconds: int) -> list[Row]:
+    accounts = random.sample(range(account_count), min(account_count, MAX_ACTIVE_ACCOUNTS))
+    weights = [rank**-ZIPF_EXPONENT for rank in range(1, len(accounts) + 1)]
+    senders, recipients = (random.choices(accounts, weights, k=rate * seconds) for _ in range(2))
+    keys, rows = {sender: GenesisAccountKey(sender) for sender in set(senders)}, []
+    for index, (sender, recipient) in enumerate(zip(senders, recipients, strict=True)):
+        transfer = Transfer((recipient + (recipient == sender)) % account_count, random.randint(1, 100))
+        rows.append(Row(index / rate, keys[sender], sender, os.urandom(16), transfer))
+    return rows
+
+
+def send_row(client: Client, row: Row, mode: str) -> str:
+    """Return `settled` only if the verified receipt has the row's fields."""
+    if mode == "two-step":
+        transaction = client.sign_transaction(
+            row.key, row.sender, row.transfer, reference=row.reference, created_at=datetime.now(UTC)
+        )
+        outcome = client.submit_transaction(transaction)
+    else:
+        options: dict[str, Any] = {"created_at": datetime.now(UTC)} if mode == "created-at" else {}
+        outcome = client.send_payment(row.key, Payment(row.sender, row.reference, row.transfer, **options))
+    if not isinstance(outcome, Settled):
+        return outcome.reason[:60] if isinstance(outcome, OutcomeUnknown) else type(outcome).__name__.lower()
+    receipt, expected = outcome.receipt, (row.sender, row.reference, row.transfer.recipient, row.transfer.amount)
+    is_expected = (receipt.sender, receipt.reference, receipt.recipient, receipt.amount) == expected
+    return "settled" if is_expected else "wrong_receipt"
+
+
+def run_schedule(client: Client, rows: list[Row], thread_count: int, mode: str) -> float:
+    """Return the elapsed seconds."""
+    pending_rows, started = iter(rows), threading.Event()
+
+    def send_rows() -> None:
+        started.wait()
+        for row in pending_rows:
+            if (elapsed_s := time.monotonic() - start_time) > rows[-1].offset_s + DRAIN_TIMEOUT_S:
+                return
+            if row.offset_s > elapsed_s:
+                time.sleep(row.offset_s - elapsed_s)
+            row.status = send_row(client, row, mode)
+            if row.status == "settled":
+                row.latency_s = time.monotonic() - start_time - row.offset_s
+
+    threads = [threading.Thread(target=send_rows, daemon=True) for _ in range(thread_count)]
+    for thread in threads:
+        thread.start()
+    start_time = time.monotonic() + 0.5
+    started.set()
+    for thread in threads:
+        thread.join()
+    return time.monotonic() - start_time
+
+
+def compute_percentile_ms(rows: list[Row], fraction: float) -> int | None:
+    """Return None if that payment did not settle."""
+    latency_s = sorted(row.latency_s for row in rows)[math.ceil(fraction * len(rows)) - 1]
+    return None if math.isinf(latency_s) else round(1000 * latency_s)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    network = parser.add_mutually_exclusive_group(required=True)
+    network.add_argument("--devnet", type=Path, help="the directory of a running devnet")
+    network.add_argument("--genesis", type=Path, help="the genesis of a test network; needs --node")
+    parser.add_argument("--node", help="node URLs, separated by commas. QLEDGER_TOKEN gives the token")
+    parser.add_argument("--ca-certificate", type=Path)
+    parser.add_argument("--rate", type=int, default=3000, help="payments per second")
+    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--window-seconds", type=int, default=5)
+    parser.add_argument("--threads", type=int, default=1000, help="must exceed the rate times the mean latency")
+    parser.add_argument("--mode", choices=["created-at", "lookup", "two-step"], default="created-at")
+    arguments = parser.parse_args()
+    if arguments.genesis and not arguments.node:
+        parser.error("--genesis needs --node")
+    if min(arguments.rate, arguments.seconds, arguments.window_seconds, arguments.threads) < 1:
+        parser.error("--rate, --seconds, --window-seconds and --threads must be at least 1")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    genesis = read_genesis(arguments.genesis or arguments.devnet / "genesis.json")
+    urls = arguments.node.split(",") if arguments.node else Devnet(arguments.devnet).urls
+    rows = build_schedule(genesis.account_count, arguments.rate, arguments.seconds)
+    token = os.environ.get("QLEDGER_TOKEN")
+    with Client(genesis, urls, token=token, ca_certificate=arguments.ca_certificate) as client:
+        client.get_latest_header()
+        start_cpu_s = time.process_time()
+        elapsed_s = run_schedule(client, rows, arguments.threads, arguments.mode)
+        cpu_s = time.process_time() - start_cpu_s
+    statuses, window_size = Counter(row.status for row in rows), arguments.rate * arguments.window_seconds
+    windows = [rows[start : start + window_size] for start in range(0, len(rows), window_size)]
+    report = {
+        "settled_per_second": round(statuses["settled"] / elapsed_s),
+        "p50_ms": compute_percentile_ms(rows, 0.5),
+        "p99_ms": compute_percentile_ms(rows, 0.99),
+        "max_ms": compute_percentile_ms(rows, 1),
+        "cpu_us_per_payment": round(1e6 * cpu_s / max(1, statuses["settled"])),
+        "statuses": statuses,
+        "window_p99_ms": [compute_percentile_ms(window, 0.99) for window in windows],
+    }
+    print(json.dumps(report))
+    sys.exit(statuses["settled"] != len(rows))
+
+
+if __name__ == "__main__":
+    main()
