@@ -1,12 +1,13 @@
 """Measures one Python process that sends one payment per call, from many threads, and verifies every receipt.
 
-The load is open-loop: latency runs from the scheduled time. Senders and recipients are Zipf-distributed genesis
-accounts of a test network. Run from the repository root:
+The load is open-loop: latency runs from the scheduled time. Senders and recipients are Zipf-distributed. Each
+sender has its own key, and is opened by a genesis account of the test network. Run from the repository root:
 
     PYTHONPATH=sdk/python:testing/harness python benchmarks/python_gateway.py --genesis FILE --node URL,URL
 """
 
 import argparse
+import gc
 import json
 import math
 import os
@@ -15,19 +16,26 @@ import sys
 import threading
 import time
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from devnet_keys import GenesisAccountKey
-from qledger import Client, OutcomeUnknown, Payment, SecretKey, Settled, Transfer, read_genesis
+from qledger import Client, OpenAccount, OutcomeUnknown, Payment, SecretKey, Settled, Transfer, read_genesis
 from qledger.devnet import Devnet
 
-MAX_ACTIVE_ACCOUNTS = 100_000
+SENDER_COUNT = 2000
+SENDER_BALANCE = 100_000_000
+MAX_RECIPIENTS = 100_000
 ZIPF_EXPONENT = 1.1
 # A payment that has not started this long after the schedule's end is not sent, and has infinite latency.
 DRAIN_TIMEOUT_S = 5
+# The time for starting the threads.
+START_DELAY_S = 1
+
+T = TypeVar("T")
 
 
 @dataclass(slots=True)
@@ -41,15 +49,35 @@ class Row:
     latency_s: float = math.inf
 
 
-def build_schedule(account_count: int, rate: int, seconds: int) -> list[Row]:
-    accounts = random.sample(range(account_count), min(account_count, MAX_ACTIVE_ACCOUNTS))
-    weights = [rank**-ZIPF_EXPONENT for rank in range(1, len(accounts) + 1)]
-    senders, recipients = (random.choices(accounts, weights, k=rate * seconds) for _ in range(2))
-    keys, rows = {sender: GenesisAccountKey(sender) for sender in set(senders)}, []
-    for index, (sender, recipient) in enumerate(zip(senders, recipients, strict=True)):
-        transfer = Transfer((recipient + (recipient == sender)) % account_count, random.randint(1, 100))
-        rows.append(Row(index / rate, keys[sender], sender, os.urandom(16), transfer))
-    return rows
+def open_senders(client: Client, account_count: int) -> list[tuple[int, SecretKey]]:
+    funding_keys = {
+        account: GenesisAccountKey(account)
+        for account in random.sample(range(account_count), min(account_count, SENDER_COUNT))
+    }
+    keys, height = [SecretKey.generate_key() for _ in funding_keys], client.get_latest_header().height
+    payments = [
+        Payment(account, os.urandom(16), OpenAccount(key.public_key, SENDER_BALANCE), unused_through=height)
+        for account, key in zip(funding_keys, keys, strict=True)
+    ]
+    senders = []
+    for outcome, key in zip(client.send_payments(funding_keys, payments), keys, strict=True):
+        if not isinstance(outcome, Settled) or outcome.receipt.recipient is None:
+            sys.exit(f"opening a sender's account gave {outcome}")
+        senders.append((outcome.receipt.recipient, key))
+    return senders
+
+
+def draw_zipf(items: Sequence[T], count: int) -> list[T]:
+    return random.choices(items, [rank**-ZIPF_EXPONENT for rank in range(1, len(items) + 1)], k=count)
+
+
+def build_schedule(client: Client, account_count: int, rate: int, seconds: int) -> list[Row]:
+    senders = draw_zipf(open_senders(client, account_count), rate * seconds)
+    recipients = draw_zipf(random.sample(range(account_count), min(account_count, MAX_RECIPIENTS)), rate * seconds)
+    return [
+        Row(index / rate, key, sender, os.urandom(16), Transfer(recipients[index], random.randint(1, 100)))
+        for index, (sender, key) in enumerate(senders)
+    ]
 
 
 def send_row(client: Client, row: Row, mode: str) -> str:
@@ -71,10 +99,9 @@ def send_row(client: Client, row: Row, mode: str) -> str:
 
 def run_schedule(client: Client, rows: list[Row], thread_count: int, mode: str) -> float:
     """Return the elapsed seconds."""
-    pending_rows, started = iter(rows), threading.Event()
+    pending_rows, start_time = iter(rows), time.monotonic() + START_DELAY_S
 
     def send_rows() -> None:
-        started.wait()
         for row in pending_rows:
             if (elapsed_s := time.monotonic() - start_time) > rows[-1].offset_s + DRAIN_TIMEOUT_S:
                 return
@@ -87,8 +114,6 @@ def run_schedule(client: Client, rows: list[Row], thread_count: int, mode: str) 
     threads = [threading.Thread(target=send_rows, daemon=True) for _ in range(thread_count)]
     for thread in threads:
         thread.start()
-    start_time = time.monotonic() + 0.5
-    started.set()
     for thread in threads:
         thread.join()
     return time.monotonic() - start_time
@@ -124,10 +149,11 @@ def main() -> None:
     arguments = parse_arguments()
     genesis = read_genesis(arguments.genesis or arguments.devnet / "genesis.json")
     urls = arguments.node.split(",") if arguments.node else Devnet(arguments.devnet).urls
-    rows = build_schedule(genesis.account_count, arguments.rate, arguments.seconds)
     token = os.environ.get("QLEDGER_TOKEN")
     with Client(genesis, urls, token=token, ca_certificate=arguments.ca_certificate) as client:
-        client.get_latest_header()
+        rows = build_schedule(client, genesis.account_count, arguments.rate, arguments.seconds)
+        # The schedule is no part of a gateway, so the garbage collector should not scan it.
+        gc.freeze()
         start_cpu_s = time.process_time()
         elapsed_s = run_schedule(client, rows, arguments.threads, arguments.mode)
         cpu_s = time.process_time() - start_cpu_s

@@ -7,6 +7,7 @@ from pathlib import Path
 from .accounts import AccountReader
 from .chain import VerifiedChain
 from .comparison import ResultComparator
+from .connections import HttpClient
 from .cutoff import CutoffReader
 from .freezes import FreezeSender
 from .headers import HeaderReader
@@ -21,7 +22,6 @@ from .session import Session
 from .state import ChainState
 from .statement_index import StatementIndex
 from .submission import Submitter
-from .transport import create_http_client
 from .view_reader import ViewReader
 from .window import PaymentWindow
 
@@ -46,7 +46,7 @@ class Components:
         self.process_id = os.getpid()
         self.chain = VerifiedChain(settings.genesis)
         state = ChainState(self.chain, settings.state_directory)
-        http = create_http_client(settings.urls, settings.token, settings.ca_certificate)
+        http = HttpClient(settings.urls, settings.token, settings.ca_certificate)
         self.nodes = NodeSet(self.chain, settings.urls, http, settings.request_timeout_s, state.directory)
         headers = HeaderReader(self.chain, self.nodes)
         self.session = Session(headers, state, settings.timeout_s, settings.min_height, settings.trusted_header)

@@ -7,6 +7,11 @@ if TYPE_CHECKING:
     from .schema import CertifiedHeader
 
 
+def sanitize_text(text: str, max_length: int) -> str:
+    """Bound a node's text and replace its control characters, because callers print errors to terminals and logs."""
+    return "".join(character if character.isprintable() else " " for character in text[:max_length])
+
+
 class QledgerError(Exception):
     """The base class of this package's exceptions."""
 

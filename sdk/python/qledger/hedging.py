@@ -18,8 +18,8 @@ MAX_BACKOFF_FACTOR = 8
 RETRY_DELAY_S = 0.25
 # The cap on a node's retry hint, and the delay after an error that is not retryable.
 MAX_RETRY_DELAY_S = 1.0
-# The resolution of the timers. An answer ends the wait at once.
-TIMER_INTERVAL_S = 0.025
+# How often a call checks the probes of its open nodes. An answer ends the wait at once.
+TIMER_INTERVAL_S = 0.1
 
 T = TypeVar("T")
 
@@ -88,7 +88,7 @@ class Call(Generic[T]):
             while len(self._answers) < self._expected_count and time.monotonic() < self._get_end_time():
                 self._start_attempts()
                 try:
-                    self._record_result(*self._results.get(timeout=TIMER_INTERVAL_S))
+                    self._record_result(*self._results.get(timeout=self._compute_wait()))
                 except queue.Empty:
                     pass
                 self._probe_open_nodes()
@@ -104,6 +104,13 @@ class Call(Generic[T]):
             details = "; ".join(f"{url}: {reason}" for url, reason in reasons.items())
             raise UnavailableError(f"no verified result before the timeout; {details}")
         return self._answers
+
+    def _compute_wait(self) -> float:
+        """Return the seconds until the next timer."""
+        now = time.monotonic()
+        probe_time = min(self._start_times.values(), default=now) + PROBE_INTERVAL_S
+        timers = [self._hedge_time, self._get_end_time(), max(probe_time, now + TIMER_INTERVAL_S)]
+        return max(0, min(timers + [value for value in self._retry_times.values() if value > now]) - now)
 
     def _select_node(self) -> str | None:
         """Prefer an available node that was not asked, then an unavailable one, then the earliest retry."""

@@ -8,10 +8,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-import httpx
 import msgspec
 
 from .chain import VerifiedChain
+from .connections import HttpClient
 from .errors import ApiError, QledgerError, VerificationError
 from .files import replace_file
 from .schema import NodeStatus, decode_json
@@ -76,7 +76,7 @@ class Health:
 
 class NodeSet:
     def __init__(
-        self, chain: VerifiedChain, urls: Sequence[str], http: httpx.Client, request_timeout_s: float, directory: Path
+        self, chain: VerifiedChain, urls: Sequence[str], http: HttpClient, request_timeout_s: float, directory: Path
     ) -> None:
         self.urls, self.http, self.request_timeout_s = list(urls), http, request_timeout_s
         self.preferred_url = self.urls[0]
@@ -158,8 +158,7 @@ class NodeSet:
 
     def _probe_node(self, url: str) -> None:
         health, verified_height, is_available = self.health[url], self.verified_height, False
-        # httpx raises RuntimeError if the client is closed meanwhile.
-        with suppress(QledgerError, RuntimeError):
+        with suppress(QledgerError):
             node = Node(self.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
             status = node.fetch_json("status", {}, NodeStatus)
             is_serving = bytes.fromhex(status.chain_id) == self._chain.chain_id and status.state != "syncing"

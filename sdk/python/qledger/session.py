@@ -44,9 +44,16 @@ class Session:
     def has_recent_survey(self) -> bool:
         return self._survey_time is not None and time.monotonic() - self._survey_time < SURVEY_INTERVAL_S
 
-    def run_call(self, kind: RequestKind, attempt: Callable[[Node], T], max_timeout_s: float = math.inf) -> T:
+    def run_call(
+        self,
+        kind: RequestKind,
+        attempt: Callable[[Node], T],
+        max_timeout_s: float = math.inf,
+        *,
+        is_local: bool = False,
+    ) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
-        self.prepare_call()
+        self.prepare_call(is_local=is_local)
         ((self.nodes.preferred_url, answer),) = self._collect_answers(kind, 1, attempt, max_timeout_s).items()
         self.state.save_head()
         return answer

@@ -14,6 +14,7 @@ from .files import create_directory, lock_file, replace_file, sync_directory
 from .schema import U63, CertifiedHeader, Hex32, Transition, decode_json
 
 STATE_VERSION = 1
+MAX_SUMMARY_SIZE = 1024
 
 
 class Versioned(msgspec.Struct):
@@ -104,11 +105,15 @@ class ChainState:
                     self._export_files()
 
     def _read_summary(self) -> HeadSummary:
+        # Three system calls. A file object makes about twice as many, and each releases the interpreter lock.
         try:
-            with self._head_path.open("rb") as file:
-                line = file.readline()
+            descriptor = os.open(self._head_path, os.O_RDONLY)
         except FileNotFoundError:
             return NO_HEAD
+        try:
+            line = os.read(descriptor, MAX_SUMMARY_SIZE).partition(b"\n")[0]
+        finally:
+            os.close(descriptor)
         if (version := decode_json(line, Versioned).version) != STATE_VERSION:
             raise StateError(f"{self._head_path} has version {version}, expected {STATE_VERSION}")
         return decode_json(line, HeadSummary)

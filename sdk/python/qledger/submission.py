@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .coalescing import Coalescer, Waiter
-from .errors import ApiError, QledgerError, VerificationError
+from .errors import ApiError, QledgerError, VerificationError, sanitize_text
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
 from .keys import SecretKey
 from .reader import Reader
@@ -15,7 +15,7 @@ from .records import Receipt
 from .schema import ReceiptPosition, TransactionStatus
 from .session import Session
 from .transactions import BODY, TRANSACTION_SIZE, Transaction, get_expiry_height, pack_lists, sign_bulk
-from .transport import LIST_HEADER, Node, decode_records, encode_records, sanitize_text
+from .transport import LIST_HEADER, Node, decode_records, encode_records
 
 # How long one request waits at a node for the results.
 REQUEST_WAIT_S = 10.0
@@ -114,8 +114,7 @@ class Submitter:
         trackers = [tracker for waiter in batch for unit in waiter.item for tracker in unit.trackers]
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s, len(trackers))
         try:
-            self.session.prepare_call(is_local=True)
-            self.session.run_call(kind, partial(self._submit_to_node, batch))
+            self.session.run_call(kind, partial(self._submit_to_node, batch), is_local=True)
         except QledgerError as error:
             for tracker in trackers:
                 # The error may be the refusal of another caller's transaction.

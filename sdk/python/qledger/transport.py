@@ -1,27 +1,22 @@
-"""HTTP requests to one node, with limits on time and size."""
+"""Requests to the API of one node."""
 
 import ipaddress
-import ssl
+import re
 import struct
 import threading
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import Self, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
 
-import httpx
-
-from .errors import ApiError, QledgerError, TransportError, VerificationError
+from .connections import HttpClient
+from .errors import ApiError, QledgerError, TransportError, VerificationError, sanitize_text
 from .schema import ErrorResponse, decode_json
 
-# The receipts of a full block take 52 MiB.
-MAX_RESPONSE_BYTES = 64 << 20
-MAX_ERROR_BYTES = 64 << 10
-CONNECT_TIMEOUT_S = 2.0
-MAX_IDLE_CONNECTIONS = 64
 SALT_SIZE = 16
 LIST_HEADER = struct.Struct("<4sH2xQQ32s")
+DEFAULT_PORTS = {"http": 80, "https": 443}
 PROXY_ERROR_CODES = {413: "body_too_large", 429: "rate_limited"}
 
 Query = Mapping[str, int | str]
@@ -43,11 +38,6 @@ def decode_records(magic: bytes, chain_id: bytes, record_size: int, data: bytes)
     return data[LIST_HEADER.size : start], data[start:]
 
 
-def sanitize_text(text: str, max_length: int) -> str:
-    """Bound a node's text and replace its control characters, because callers print errors to terminals and logs."""
-    return "".join(character if character.isprintable() else " " for character in text[:max_length])
-
-
 def parse_api_error(http_status: int, body: bytes) -> QledgerError:
     try:
         detail = decode_json(body, ErrorResponse).error
@@ -63,7 +53,7 @@ def parse_api_error(http_status: int, body: bytes) -> QledgerError:
 class Node:
     """One node, for the duration of one call. `deadline` is on the time.monotonic clock."""
 
-    http: httpx.Client
+    http: HttpClient
     url: str
     request_timeout_s: float
     deadline: float
@@ -91,19 +81,11 @@ class Node:
         self.check_call_is_open()
         if (timeout_s := min(self.deadline - time.monotonic(), self.request_timeout_s)) <= 0:
             raise TransportError("the timeout passed before the request")
-        method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": content_type})
-        timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CONNECT_TIMEOUT_S))
-        url, deadline = f"{self.url}/v1/{path}", time.monotonic() + timeout_s
         query = {"min_height": self.min_height, **query} if self.min_height or self.is_local else query
-        try:
-            with self.http.stream(
-                method, url, params=query, content=body, headers=headers, timeout=timeout
-            ) as response:
-                if response.status_code != 200:
-                    raise parse_api_error(response.status_code, read_body(response, MAX_ERROR_BYTES, deadline))
-                data = read_body(response, MAX_RESPONSE_BYTES, deadline)
-        except httpx.HTTPError as error:
-            raise TransportError(f"{type(error).__name__}: {error}") from error
+        target = f"/v1/{path}?{urlencode(query)}".removesuffix("?")
+        http_status, data = self.http.send_request(self.url, target, body, content_type, timeout_s)
+        if http_status != 200:
+            raise parse_api_error(http_status, data)
         self.check_call_is_open()
         return data
 
@@ -121,17 +103,6 @@ class Node:
                 time.sleep(min(max(error.retry_after_s, 0.25), 1))
 
 
-def read_body(response: httpx.Response, max_bytes: int, deadline: float) -> bytes:
-    body = bytearray()
-    for chunk in response.iter_raw():
-        body += chunk
-        if len(body) > max_bytes:
-            raise TransportError(f"the response exceeds {max_bytes} bytes")
-        if time.monotonic() > deadline:
-            raise TransportError(f"the response was incomplete at the timeout, after {len(body)} bytes")
-    return bytes(body)
-
-
 def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
@@ -141,14 +112,19 @@ def is_loopback(host: str) -> bool:
 
 def normalize_url(text: str, has_token: bool) -> str:
     try:
-        url = httpx.URL(text)
-    except httpx.InvalidURL as error:
+        url = urlsplit(text)
+        host, port = (url.hostname or "").encode("idna").decode(), url.port
+    except ValueError as error:
         raise ValueError(f"node URL {text!r} is invalid: {error}") from error
-    if url.scheme not in ("http", "https") or not url.host:
+    if "@" in url.netloc:
+        raise ValueError(f"the node URL for {host!r} has a user name or password; give `token` instead")
+    if url.scheme not in DEFAULT_PORTS or not re.fullmatch(r"[\w.:%-]+", host) or url.query or url.fragment:
         raise ValueError(f"node URL is {text!r}, expected http://HOST:PORT or https://HOST:PORT")
-    if has_token and url.scheme == "http" and not is_loopback(url.host):
+    if has_token and url.scheme == "http" and not is_loopback(host):
         raise ValueError(f"node URL {text!r} would send the token unencrypted; use https")
-    return str(url).rstrip("/")
+    host = f"[{host}]" if ":" in host else host
+    authority = host if port in (None, DEFAULT_PORTS[url.scheme]) else f"{host}:{port}"
+    return f"{url.scheme}://{authority}{quote(url.path, '/%').rstrip('/')}"
 
 
 def normalize_urls(urls: Sequence[str], has_token: bool) -> list[str]:
@@ -156,16 +132,3 @@ def normalize_urls(urls: Sequence[str], has_token: bool) -> list[str]:
     if isinstance(urls, str) or not urls:
         raise ValueError(f"urls is {urls!r}, expected a non-empty list of node URLs")
     return list(dict.fromkeys(normalize_url(url, has_token) for url in urls))
-
-
-def create_http_client(urls: Sequence[str], token: str | None, ca_certificate: str | Path | None) -> httpx.Client:
-    if token is not None and not (token.isascii() and token.isprintable() and token.split() == [token]):
-        raise ValueError("token must be non-empty printable ASCII without whitespace")
-    headers = {"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {})
-    # Without a limit on connections, waiting requests cannot block a probe.
-    limits = httpx.Limits(max_connections=None, max_keepalive_connections=MAX_IDLE_CONNECTIONS)
-    context = ssl.create_default_context(cafile=ca_certificate)
-    # One pool for each node, because every request polls all idle connections of its pool.
-    origins = {f"{url.scheme}://{url.netloc.decode()}" for url in map(httpx.URL, urls)}
-    mounts = {origin: httpx.HTTPTransport(verify=context, limits=limits, trust_env=False) for origin in origins}
-    return httpx.Client(headers=headers, verify=context, mounts=mounts, trust_env=False)

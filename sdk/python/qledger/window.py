@@ -1,6 +1,5 @@
 """Which heights the ledger's payment window covers, and the height of a creation time (K16 of spec/client.md)."""
 
-import threading
 import time
 from bisect import bisect_right, insort
 from collections.abc import Iterable
@@ -29,7 +28,7 @@ class PaymentWindow:
         self._session, self._chain = session, session.chain
         # The time and height of verified headers, ascending.
         self._samples: list[tuple[int, int]] = []
-        self._samples_lock, self._fetch_lock = threading.Lock(), threading.Lock()
+        self._sample_reads = Coalescer(session.nodes.workers, HEAD_READ_INTERVAL_S, self._fetch_samples)
         self._head_reads = Coalescer(session.nodes.workers, HEAD_READ_INTERVAL_S, self._read_head)
 
     def refresh_head(self, *, is_forced: bool) -> None:
@@ -71,29 +70,32 @@ class PaymentWindow:
                 heights[created_at_ms] = head.height
                 continue
             if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
-                self._fetch_sample(time_ms, max_age_ms)
+                self._sample_reads.process_item((time_ms, max_age_ms), 1)
                 # Before the window a height only shortens a lookup, so the oldest order's suffices for all.
                 next_fetch_ms = max(time_ms + max_age_ms, head.time_ms - window_ms)
             heights[created_at_ms] = self._find_sample(time_ms)[1]
         return heights
 
     def _find_sample(self, time_ms: int) -> tuple[int, int]:
-        with self._samples_lock:
-            index = bisect_right(self._samples, (time_ms, 1 << 64))
-            return self._samples[index - 1] if index else (self._chain.genesis_header.time_ms, 0)
+        index = bisect_right(samples := self._samples, (time_ms, 1 << 64))
+        return samples[index - 1] if index else (self._chain.genesis_header.time_ms, 0)
 
     def _insert_sample(self, header: VerifiedHeader) -> None:
-        with self._samples_lock:
-            insort(self._samples, (header.time_ms, header.height))
-            if len(self._samples) > MAX_SAMPLES:
-                del self._samples[1 if self._samples[0][1] == header.height else 0]
+        """Replace the list, so that no reader needs a lock. A lost update costs one more request."""
+        samples = self._samples[-MAX_SAMPLES:]
+        insort(samples, (header.time_ms, header.height))
+        self._samples = samples
 
-    def _fetch_sample(self, time_ms: int, max_age_ms: float) -> None:
+    def _fetch_samples(self, batch: list[Waiter[tuple[int, float]]]) -> None:
         """A failure leaves an earlier sample in use, which is safe."""
-        with self._fetch_lock, suppress(ApiError, UnavailableError):
-            if time_ms - self._find_sample(time_ms)[0] > max_age_ms:
-                attempt = partial(self._fetch_header, time_ms)
-                self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=DOWNLOAD.hedge_delay_s))
+        next_fetch_ms = 0.0
+        for waiter in sorted(batch, key=lambda waiter: waiter.item):
+            time_ms, max_age_ms = waiter.item
+            if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
+                next_fetch_ms, attempt = time_ms + max_age_ms, partial(self._fetch_header, time_ms)
+                with suppress(ApiError, UnavailableError):
+                    self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=DOWNLOAD.hedge_delay_s))
+            waiter.resume_caller()
 
     def _fetch_header(self, time_ms: int, node: Node) -> VerifiedHeader:
         height = node.fetch_json("height", {"time_ms": time_ms}, HeightView).height

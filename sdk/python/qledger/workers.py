@@ -14,21 +14,25 @@ MAX_CONCURRENT_ITEMS = 16
 
 T = TypeVar("T")
 R = TypeVar("R")
+TaskQueue = queue.SimpleQueue[Callable[[], None]]
 
 
 class WorkerPool:
     def __init__(self) -> None:
-        self._tasks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
-        self._idle_workers = threading.Semaphore(0)
+        # The task queue of each idle thread. Its operations are atomic, so no caller blocks on a lock.
+        self._idle_queues: deque[TaskQueue] = deque()
         self._process_id = os.getpid()
 
     def start_task(self, task: Callable[[], None]) -> None:
         """Run `task` at once, in a new thread if none is idle."""
         if os.getpid() != self._process_id:
             raise RuntimeError("this iterator or reader was created before fork; get a new one from the Client")
-        self._tasks.put(task)
-        if not self._idle_workers.acquire(blocking=False):
-            threading.Thread(target=self._run_tasks, daemon=True).start()
+        try:
+            self._idle_queues.pop().put(task)
+        except IndexError:
+            tasks = TaskQueue()
+            tasks.put(task)
+            threading.Thread(target=self._run_tasks, args=(tasks,), daemon=True).start()
 
     def map_concurrently(self, function: Callable[[T], R], items: Sequence[T]) -> list[R]:
         """Run up to MAX_CONCURRENT_ITEMS calls at once. After an exception, no further call starts."""
@@ -53,14 +57,14 @@ class WorkerPool:
         finally:
             pending.clear()
 
-    def _run_tasks(self) -> None:
+    def _run_tasks(self, tasks: TaskQueue) -> None:
         while True:
             try:
-                task = self._tasks.get(timeout=IDLE_TIMEOUT_S)
+                task = tasks.get(timeout=IDLE_TIMEOUT_S)
             except queue.Empty:
-                # A failed acquisition means that `start_task` has just reserved this thread.
-                if self._idle_workers.acquire(blocking=False):
-                    return
+                # The queue is missing if `start_task` has just taken it, and a concurrent change fails the search.
+                with suppress(ValueError, IndexError):
+                    return self._idle_queues.remove(tasks)
             else:
                 task()
-                self._idle_workers.release()
+                self._idle_queues.append(tasks)
