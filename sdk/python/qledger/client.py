@@ -10,6 +10,7 @@ from typing import Self, TypeVar
 from .actions import Action, Cancel, Post, Void
 from .arguments import Reference, Timestamp, check_bytes, check_integer
 from .chain import VerifiedHeader
+from .coalescing import OWN_THREAD, Steps
 from .components import Components, Settings
 from .cutoff import CutoffReader
 from .errors import QledgerError
@@ -124,7 +125,15 @@ class Client:
 
     def send_payment(self, key: SecretKey, payment: Payment) -> Outcome:
         """Safe to repeat: a retry returns the first receipt. After OutcomeUnknown, call it again or cancel."""
-        return self.send_payments(key, [payment])[0]
+        return self._components.session.run_steps(self._send_payment(key, payment))
+
+    def _send_payment(self, key: SecretKey, payment: Payment) -> Steps[Outcome]:
+        order = payment.encode_order()
+        keys = select_keys(key, [order])
+        if not order.action.kept_flags:
+            return (yield from self._components.payer.decide_chunk(keys, False, [order]))[0]
+        yield OWN_THREAD
+        return self._components.freezes.send_freeze(keys[payment.sender], order)
 
     def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
         """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""
@@ -169,8 +178,11 @@ class Client:
         decide_chunk = partial(self._components.payer.decide_chunk, select_keys(keys, orders), is_cancel)
         return self._run_chunks(decide_chunk, chunks)
 
-    def _run_chunks(self, decide_chunk: Callable[[T], list[Outcome]], chunks: list[T]) -> list[Outcome]:
-        outcome_lists = self._components.nodes.workers.map_concurrently(decide_chunk, chunks)
+    def _run_chunks(self, decide_chunk: Callable[[T], Steps[list[Outcome]]], chunks: list[T]) -> list[Outcome]:
+        session = self._components.session
+        outcome_lists = session.nodes.workers.map_concurrently(
+            lambda chunk: session.run_steps(decide_chunk(chunk)), chunks
+        )
         return [outcome for outcomes in outcome_lists for outcome in outcomes]
 
     def find_payment(
@@ -190,7 +202,8 @@ class Client:
         ).encode_order()
         self.get_latest_header()
         components = self._components
-        report = components.index.find_results(components.references.resolve_heights([order]))
+        orders = components.session.run_steps(components.references.resolve_heights([order]))
+        report = components.session.run_steps(components.index.find_results(orders))
         report.require_complete()
         return report.results.get(order.id)
 
@@ -206,7 +219,7 @@ class Client:
 
     def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
         """Like `send_payment`, with one outcome for each leg."""
-        return self._components.payer.send_group(keys, group)
+        return self._components.session.run_steps(self._components.payer.send_group(keys, group))
 
     def prepare_group(self, group: Group) -> list[Transaction]:
         """Return the unsigned legs. Pass them through each sender's `sign_group` to `submit_transactions`."""
@@ -222,7 +235,8 @@ class Client:
         return replace(group, unused_through=unused_through).sign_legs(self.chain_id, key, prepared)
 
     def _require_unused(self, orders: Sequence[Order], min_unused_through: int) -> list[Order]:
-        unused, report = self._components.references.check_orders(orders, min_unused_through=min_unused_through)
+        steps = self._components.references.check_orders(orders, min_unused_through=min_unused_through)
+        unused, report = self._components.session.run_steps(steps)
         if report.results:
             sender, reference = min(report.results)
             raise ValueError(f"sender {sender} has already used reference {reference.hex()}")
@@ -244,13 +258,15 @@ class Client:
         If `reference` has a result, no block can execute the transaction, and its submission returns that result.
         """
         if reference is None:
-            return self._sign_payments(key, [self._create_payment(sender, action, deadline_ms)])[0]
-        payment = Payment(sender, reference, action, deadline_ms=deadline_ms, created_at=created_at)
-        return self._sign_payments(key, [payment])[0]
+            payment = self._create_payment(sender, action, deadline_ms)
+        else:
+            payment = Payment(sender, reference, action, deadline_ms=deadline_ms, created_at=created_at)
+        return self._components.session.run_steps(self._sign_payments(key, [payment]))[0]
 
     def sign_transactions(self, key: SecretKey, sender: int, actions: Iterable[Action]) -> list[Transaction]:
         """Sign each action separately, with a random reference. `send_payments` signs in bulks."""
-        return self._sign_payments(key, [self._create_payment(sender, action, 0) for action in actions])
+        payments = [self._create_payment(sender, action, 0) for action in actions]
+        return self._components.session.run_steps(self._sign_payments(key, payments))
 
     def _create_payment(self, sender: int, action: Action, deadline_ms: int) -> Payment:
         """Draw a random reference. A repeated post or void takes the reference of the first one instead (W9)."""
@@ -262,31 +278,35 @@ class Client:
                 )
         return Payment(sender, os.urandom(16), action, deadline_ms=deadline_ms, unused_through=MAX_HEIGHT)
 
-    def _sign_payments(self, key: SecretKey, payments: Sequence[Payment]) -> list[Transaction]:
+    def _sign_payments(self, key: SecretKey, payments: Sequence[Payment]) -> Steps[list[Transaction]]:
         orders = {order.id: order for order in map(Payment.encode_order, payments)}
         for order in orders.values():
             order.action.require_explicit_flags()
-        unused, report = self._components.references.check_orders(list(orders.values()))
+        unused, report = yield from self._components.references.check_orders(list(orders.values()))
         report.require_complete()
         orders |= {order.id: order for order in unused}
         for payment_id, receipt in report.results.items():
             # The body expires at the height of the result, which is finalized.
             orders[payment_id] = orders[payment_id]._replace(unused_through=receipt.height - 1, lifetime=1)
+        if len(orders) > 1:
+            yield OWN_THREAD
         return [sign_bulk(self.chain_id, key, [order.encode_body(key.public_key)])[0] for order in orders.values()]
 
     def submit_transaction(self, transaction: Transaction) -> Outcome:
         """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown."""
-        return self.submit_transactions([transaction])[0]
+        self._check_chain_ids([transaction])
+        return self._components.session.run_steps(self._submit_chunk([transaction]))[0]
 
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Outcome]:
         """Return one outcome per transaction, in order. The order of execution is not specified."""
         self._check_chain_ids(transactions)
         return self._run_chunks(self._submit_chunk, pack_lists(split_units(transactions), CHUNK_SIZE))
 
-    def _submit_chunk(self, transactions: Sequence[Transaction]) -> list[Outcome]:
+    def _submit_chunk(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
         units = [Unit.from_transactions(unit) for unit in split_units(transactions)]
-        self._components.submitter.submit_units(units)
-        return self._components.resolver.resolve_trackers([tracker for unit in units for tracker in unit.trackers])
+        yield from self._components.submitter.submit_units(units)
+        trackers = [tracker for unit in units for tracker in unit.trackers]
+        return (yield from self._components.resolver.resolve_trackers(trackers))
 
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         """Wait for a transaction's receipt without sending it, and return the outcome of its payment.

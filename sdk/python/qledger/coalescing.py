@@ -1,19 +1,18 @@
 """Lets concurrent calls share requests.
 
-A caller blocks on no shared lock. A thread that acquires a contended lock holds it while it waits for the interpreter
-lock, so with hundreds of callers the contention would never end (journal/python-sdk.md).
+A call is a generator of steps. It yields an item to a Coalescer, whose worker thread processes a batch of items and
+resumes each generator. The calling thread only waits, because the same code takes several times as long if it moves
+to another core for every call. No caller blocks on a shared lock (journal/python-sdk.md).
 """
 
 import queue
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Hashable, Iterator
-from contextlib import contextmanager, suppress
-from typing import Generic, TypeVar
-from weakref import WeakValueDictionary
+from collections.abc import Callable, Generator
+from contextlib import suppress
+from typing import Any, Generic, TypeVar
 
-from .errors import TransportError
 from .workers import WorkerPool
 
 MAX_BATCH_SIZE = 4096
@@ -21,22 +20,26 @@ MAX_BATCH_SIZE = 4096
 MAX_WAKING_THREADS = 8
 # Above this many running batches the interval grows in proportion, so that a delay causes fewer requests, not more.
 BASE_BATCH_COUNT = 4
+START_INTERVAL_S = 0.005
 
 T = TypeVar("T")
 
 
-Signal = queue.SimpleQueue[Exception | None]
+Signal = queue.SimpleQueue[None]
+# Yields a coalescer, an item and its size. A generator shares its thread, so it yields OWN_THREAD before it blocks.
+Steps = Generator[tuple["Coalescer[Any]", Any, int] | None, None, T]
+OWN_THREAD = None
 
 
 class WakeupQueue:
     """Wakes at most MAX_WAKING_THREADS threads at once. Each thread that has started to run wakes the next."""
 
     def __init__(self) -> None:
-        self._pending: deque[tuple[Signal, Exception | None]] = deque()
+        self._pending: deque[Signal] = deque()
         self._permits = [None] * MAX_WAKING_THREADS
 
-    def schedule_wakeup(self, signal: Signal, error: Exception | None) -> None:
-        self._pending.append((signal, error))
+    def schedule_wakeup(self, signal: Signal) -> None:
+        self._pending.append(signal)
         self._wake_next()
 
     def release_permit(self) -> None:
@@ -50,41 +53,68 @@ class WakeupQueue:
             except IndexError:
                 return
             try:
-                signal, error = self._pending.popleft()
-                signal.put(error)
+                self._pending.popleft().put(None)
             except IndexError:
                 self._permits.append(None)
+
+
+class Task(Generic[T]):
+    """One call, from its first step until its caller has the result."""
+
+    __slots__ = ("_steps", "_workers", "_wakeups", "_signal", "_ended", "_result")
+
+    def __init__(self, steps: Steps[T], workers: WorkerPool, wakeups: WakeupQueue) -> None:
+        self._steps, self._workers, self._wakeups = steps, workers, wakeups
+        self._signal: Signal = queue.SimpleQueue()
+        # Acquired once: by the last step, or by a caller that was interrupted.
+        self._ended = threading.Lock()
+        self._result: T | Exception
+
+    def run_step(self, error: Exception | None = None) -> None:
+        if self._ended.locked():
+            return
+        try:
+            if (request := self._steps.throw(error) if error else next(self._steps)) is None:
+                return self._workers.start_task(self.run_step)
+            coalescer, item, size = request
+            return coalescer.add_waiter(Waiter(item, size, self))
+        except StopIteration as stop:
+            self._result = stop.value
+        except Exception as failure:
+            self._result = failure
+        if self._ended.acquire(blocking=False):
+            self._wakeups.schedule_wakeup(self._signal)
+
+    def wait_for_result(self, starter: "Coalescer[None]") -> T:
+        try:
+            starter.add_waiter(Waiter(None, 0, self))
+            self._signal.get()
+        finally:
+            if not self._ended.acquire(blocking=False):
+                self._wakeups.release_permit()
+        if isinstance(self._result, Exception):
+            raise self._result
+        return self._result
 
 
 class Waiter(Generic[T]):
     """One call's item in a batch."""
 
-    __slots__ = ("item", "size", "_signal", "_wakeups", "_resumed")
+    __slots__ = ("item", "size", "_task", "_resumed")
 
-    def __init__(self, item: T, size: int, wakeups: WakeupQueue) -> None:
-        self.item, self.size = item, size
-        self._signal: Signal = queue.SimpleQueue()
-        self._wakeups, self._resumed = wakeups, threading.Lock()
+    def __init__(self, item: T, size: int, task: Task[Any]) -> None:
+        self.item, self.size, self._task, self._resumed = item, size, task, threading.Lock()
 
-    def resume_caller(self, error: Exception | None = None) -> None:
-        """Only the first call has an effect."""
+    def resume_call(self, error: Exception | None = None) -> None:
+        """Run the call's next step, unless that was done already."""
         if self._resumed.acquire(blocking=False):
-            self._wakeups.schedule_wakeup(self._signal, error)
-
-    def wait_until_resumed(self) -> None:
-        if (error := self._signal.get()) is not None:
-            raise error
-
-    def end_wait(self) -> None:
-        """Pass the wakeup on. After an interrupt, prevent a wakeup that no thread would pass on."""
-        if not self._resumed.acquire(blocking=False):
-            self._wakeups.release_permit()
+            self._task.run_step(error)
 
 
 class Coalescer(Generic[T]):
     """Starts the waiting items as one batch per `interval_s`. After a longer pause, an item does not wait.
 
-    Batches run concurrently. `process_batch` may resume a caller early, so that a slow item delays no other.
+    Batches run concurrently. `process_batch` may resume a call early, so that a slow item delays no other.
     """
 
     def __init__(
@@ -92,19 +122,14 @@ class Coalescer(Generic[T]):
     ) -> None:
         self._workers, self._interval_s, self._process_batch = workers, interval_s, process_batch
         self._waiters: deque[Waiter[T]] = deque()
-        self._wakeups, self._next_start_time = WakeupQueue(), 0.0
+        self._next_start_time = 0.0
         self._running_thread_ids: set[int] = set()
         # Held while a task is scheduled that will take every waiter.
         self._scheduled = threading.Lock()
 
-    def process_item(self, item: T, size: int) -> None:
-        waiter = Waiter(item, size, self._wakeups)
-        try:
-            self._waiters.append(waiter)
-            self._schedule_batch()
-            waiter.wait_until_resumed()
-        finally:
-            waiter.end_wait()
+    def add_waiter(self, waiter: Waiter[T]) -> None:
+        self._waiters.append(waiter)
+        self._schedule_batch()
 
     def _schedule_batch(self) -> None:
         if self._waiters and self._scheduled.acquire(blocking=False):
@@ -142,23 +167,14 @@ class Coalescer(Generic[T]):
             failure = error
         self._running_thread_ids.remove(threading.get_ident())
         for waiter in batch:
-            waiter.resume_caller(failure)
+            waiter.resume_call(failure)
 
 
-class KeyedLocks:
-    """Lets one thread fetch and cache a value while the others that need it wait."""
+class Scheduler:
+    def __init__(self, workers: WorkerPool) -> None:
+        self._workers, self._wakeups = workers, WakeupQueue()
+        self._starter = Coalescer[None](workers, START_INTERVAL_S, lambda _: None)
 
-    def __init__(self) -> None:
-        self._locks: WeakValueDictionary[Hashable, threading.Lock] = WeakValueDictionary()
-        self._table_lock = threading.Lock()
-
-    @contextmanager
-    def hold_lock(self, key: Hashable, deadline: float) -> Iterator[None]:
-        with self._table_lock:
-            lock = self._locks.setdefault(key, threading.Lock())
-        if not lock.acquire(timeout=max(0, deadline - time.monotonic())):
-            raise TransportError("the timeout passed during another call's request for the same block")
-        try:
-            yield
-        finally:
-            lock.release()
+    def run_steps(self, steps: Steps[T]) -> T:
+        """Run `steps` on worker threads, and return its result or raise its exception."""
+        return Task(steps, self._workers, self._wakeups).wait_for_result(self._starter)

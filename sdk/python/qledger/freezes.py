@@ -26,7 +26,8 @@ class FreezeSender:
             if isinstance(account, Account):
                 flags = account.are_debits_frozen | account.are_credits_frozen << 1
                 action = action._replace(value=action.value | flags & action.kept_flags)
-            [outcome] = self.payer.decide_chunk({sender: key}, False, [order._replace(action=action)])
+            steps = self.payer.decide_chunk({sender: key}, False, [order._replace(action=action)])
+            [outcome] = self.accounts.session.run_steps(steps)
             if not (isinstance(outcome, Settled) and isinstance(account, Account)):
                 return outcome
             overwritten = self._find_previous_freeze(account, outcome.receipt)

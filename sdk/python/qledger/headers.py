@@ -4,9 +4,9 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from .chain import VerifiedChain, VerifiedHeader, check_same_block
-from .coalescing import KeyedLocks
 from .errors import NODE_ERRORS, VerificationError, WrongChainError
 from .hedging import MAX_FANOUT, READ, Call
+from .locks import KeyedLocks
 from .nodes import NodeSet
 from .schema import BlockView, CertifiedHeader, NodeStatus, TransitionPage
 from .transport import Node

@@ -12,7 +12,7 @@ from functools import partial
 
 import msgspec
 
-from .coalescing import Coalescer, Waiter
+from .coalescing import Coalescer, Steps, Waiter
 from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError
 from .hedging import DOWNLOAD, READ, compute_retry_delay, is_permanent_error, require_recoverable
 from .reader import Reader
@@ -87,11 +87,11 @@ class PaymentIndex:
 
     def find_results(
         self, orders: Sequence[Order], evidence: Evidence = Evidence.EVERY_NODE_OR_STATEMENT
-    ) -> LookupReport:
+    ) -> Steps[LookupReport]:
         """Search the heights after each order's `unused_through`."""
         report = LookupReport(self.session.get_verified_height())
         if orders:
-            self._coalescers[evidence].process_item((orders, report), len(orders))
+            yield self._coalescers[evidence], (orders, report), len(orders)
         return report
 
     def _look_up_batch(self, evidence: Evidence, batch: Batch) -> None:
@@ -172,16 +172,16 @@ class Lookup:
                     self._callbacks.get(timeout=wake_time - now)()
                 self._decide_orders()
                 if len(self._undecided) < undecided_count:
-                    self._resume_callers()
+                    self._resume_calls()
         finally:
             self._ended.set()
         for order in self._undecided.values():
             if order.id not in self._report.results:
                 self._report.errors[order.id] = self._describe_failure(order)
         self._undecided.clear()
-        self._resume_callers()
+        self._resume_calls()
 
-    def _resume_callers(self) -> None:
+    def _resume_calls(self) -> None:
         """Resume each caller whose orders are all decided."""
         results, errors, remaining = self._report.results, self._report.errors, []
         if results:
@@ -194,7 +194,7 @@ class Lookup:
             report.height = self._report.height
             report.results = {order.id: results[order.id] for order in orders if order.id in results}
             report.errors = {order.id: errors[order.id] for order in orders if order.id in errors}
-            waiter.resume_caller()
+            waiter.resume_call()
         self._waiters = remaining
 
     def _decide_orders(self) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import groupby
 
 from .actions import Cancel, EncodedAction, encode_action
+from .coalescing import OWN_THREAD, Steps
 from .errors import QledgerError
 from .groups import Group, build_group_bodies
 from .keys import SecretKey
@@ -44,18 +45,23 @@ class Payer:
     submitter: Submitter
     resolver: OutcomeResolver
 
-    def decide_chunk(self, keys: Mapping[int, SecretKey], is_cancel: bool, orders: Sequence[Order]) -> list[Outcome]:
+    def decide_chunk(
+        self, keys: Mapping[int, SecretKey], is_cancel: bool, orders: Sequence[Order]
+    ) -> Steps[list[Outcome]]:
         requests: dict[PaymentId, Order] = {}
         for order in orders:
             requests.setdefault(order.id, order._replace(action=CANCEL, deadline_ms=0) if is_cancel else order)
-        results, unknown, signed_actions = Results(), dict[PaymentId, Outcome](), dict[bytes, EncodedAction]()
+        results: Results = {}
+        unknown: dict[PaymentId, Outcome] = {}
+        signed_actions: dict[bytes, EncodedAction] = {}
         try:
-            trackers = self._send_orders(keys, list(requests.values()), results, unknown, reads_head=False)
+            trackers = yield from self._send_orders(keys, list(requests.values()), results, unknown, reads_head=False)
             if stale := [requests[item.transaction.payment_id] for item in trackers if has_stale_heights(item)]:
                 stale_ids = {order.id for order in stale}
                 trackers = [tracker for tracker in trackers if tracker.transaction.payment_id not in stale_ids]
-                trackers += self._send_orders(keys, stale, results, unknown, reads_head=True)
-            for tracker, outcome in zip(trackers, self.resolver.resolve_trackers(trackers), strict=True):
+                trackers += yield from self._send_orders(keys, stale, results, unknown, reads_head=True)
+            submitted = yield from self.resolver.resolve_trackers(trackers)
+            for tracker, outcome in zip(trackers, submitted, strict=True):
                 request = requests[tracker.transaction.payment_id]
                 if (
                     isinstance(outcome, Settled | Rejected | Cancelled | Mismatch)
@@ -68,6 +74,8 @@ class Payer:
                     unknown[request.id] = outcome
                 else:
                     unknown[request.id] = build_unknown(f"the reference is unused after {outcome}")
+            if any(receipt.id not in signed_actions for receipt in results.values()):
+                yield OWN_THREAD
             outcomes = self.resolver.comparator.compare_results(orders, results, signed_actions)
         except QledgerError as error:
             return [build_unknown(error)] * len(orders)
@@ -81,9 +89,9 @@ class Payer:
         unknown: dict[PaymentId, Outcome],
         *,
         reads_head: bool,
-    ) -> list[Tracker]:
+    ) -> Steps[list[Tracker]]:
         """Sign and submit the unused orders. Add each other one to `results` or `unknown`."""
-        unused, report = self.references.check_orders(orders, reads_head=reads_head)
+        unused, report = yield from self.references.check_orders(orders, reads_head=reads_head)
         results |= report.results
         unknown |= {payment_id: build_unknown(error) for payment_id, error in report.errors.items()}
         bodies_by_key: dict[bytes, tuple[SecretKey, list[bytes]]] = {}
@@ -95,15 +103,16 @@ class Payer:
             for key, bodies in bodies_by_key.values()
             for start in range(0, len(bodies), BULK_SIZE)
         ]
-        self.submitter.submit_units(units)
+        yield from self.submitter.submit_units(units)
         return [tracker for unit in units for tracker in unit.trackers]
 
-    def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
+    def send_group(self, keys: Keys, group: Group) -> Steps[list[Outcome]]:
         orders = group.list_orders()
         keys = select_keys(keys, orders)
         try:
-            unused, report = self.references.check_orders(orders)
+            unused, report = yield from self.references.check_orders(orders)
             report.require_complete()
+            yield OWN_THREAD
             outcomes = self.resolver.comparator.compare_results(orders, report.results, {})
         except QledgerError as error:
             return [build_unknown(error)] * len(orders)
@@ -119,5 +128,5 @@ class Payer:
         for public_key, bulk in groupby(bodies, lambda body: body[48:80]):
             legs += sign_bulk(self.chain_id, signing_keys[public_key], list(bulk))
         unit = Unit.from_transactions(legs)
-        self.submitter.submit_units([unit])
-        return self.resolver.resolve_trackers(unit.trackers)
+        yield from self.submitter.submit_units([unit])
+        return (yield from self.resolver.resolve_trackers(unit.trackers))

@@ -7,10 +7,10 @@ from functools import partial
 from itertools import groupby
 
 from .chain import VerifiedHeader
-from .coalescing import KeyedLocks
 from .commitments import ACCOUNTS_TAG, compute_receipts_root, compute_state_root, open_proof, open_receipt_proof
 from .errors import ApiError, VerificationError
 from .hedging import DOWNLOAD, READ, RequestKind
+from .locks import KeyedLocks
 from .records import ACCOUNT, KINDS, RECEIPT, RECEIPT_PARTIES, Account, Receipt
 from .schema import AccountView, MerkleProof, ReceiptPosition, TransactionStatus
 from .session import Session

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from .actions import CANCEL_KIND
+from .coalescing import Steps
 from .lookup import Evidence, LookupReport, PaymentIndex
 from .transactions import Order
 from .window import PaymentWindow
@@ -16,22 +17,22 @@ class ReferenceChecker:
 
     def check_orders(
         self, orders: Sequence[Order], *, reads_head: bool = True, min_unused_through: int = 0
-    ) -> tuple[list[Order], LookupReport]:
+    ) -> Steps[tuple[list[Order], LookupReport]]:
         """Return the orders that are safe to sign, with `unused_through` and `lifetime`, and a report on the others.
 
         Consensus detects a result after a height that the payment window covers. Any other order is looked up, and so
         is one that is not known to be unused through `min_unused_through`.
         """
-        self.window.refresh_head(is_forced=reads_head)
+        yield from self.window.refresh_head(is_forced=reads_head)
         max_lifetime = self.window.get_max_lifetime()
-        orders = self.resolve_heights(orders)
+        orders = yield from self.resolve_heights(orders)
         for index, order in enumerate(orders):
             if (order.unused_through or 0) >= min_unused_through:
                 orders[index] = Order(*order[:4], self.window.select_lifetime(order.unused_through) or 0)
-        report = self.index.find_results([order for order in orders if not order.lifetime])
+        report = yield from self.index.find_results([order for order in orders if not order.lifetime])
         # A cancel would succeed after a settled body of version 1, which the payment window does not record.
         if cancels := [order for order in orders if order.lifetime and order.action.kind == CANCEL_KIND]:
-            cancel_report = self.index.find_results(cancels, Evidence.ONE_ANSWER)
+            cancel_report = yield from self.index.find_results(cancels, Evidence.ONE_ANSWER)
             report.results |= cancel_report.results
             report.errors |= cancel_report.errors
         lifetime = self.window.select_lifetime(report.height) or max_lifetime
@@ -41,11 +42,11 @@ class ReferenceChecker:
             if order.id not in report.results and order.id not in report.errors
         ], report
 
-    def resolve_heights(self, orders: Sequence[Order]) -> list[Order]:
+    def resolve_heights(self, orders: Sequence[Order]) -> Steps[list[Order]]:
         """Set `unused_through` to the lowest of the stated one, that of `created_at`, and the verified height."""
         verified_height = self.index.session.get_verified_height()
         creation_times_ms = {order.created_at_ms for order in orders if order.created_at_ms is not None}
-        creation_heights = self.window.find_creation_heights(creation_times_ms)
+        creation_heights = yield from self.window.find_creation_heights(creation_times_ms)
 
         def resolve_height(order: Order) -> int | None:
             height = None if order.unused_through is None else min(order.unused_through, verified_height)

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from .coalescing import OWN_THREAD, Steps
 from .comparison import ResultComparator
 from .errors import QledgerError
 from .lookup import Evidence, PaymentIndex, Results, rank_result
@@ -41,7 +42,13 @@ class OutcomeResolver:
     index: PaymentIndex
     comparator: ResultComparator
 
-    def resolve_trackers(self, trackers: Sequence[Tracker]) -> list[Outcome]:
+    def resolve_trackers(self, trackers: Sequence[Tracker]) -> Steps[list[Outcome]]:
+        if len(outcomes := list(filter(None, map(get_direct_outcome, trackers)))) == len(trackers):
+            return outcomes
+        yield OWN_THREAD
+        return self._resolve_by_lookup(trackers)
+
+    def _resolve_by_lookup(self, trackers: Sequence[Tracker]) -> list[Outcome]:
         if expired := [tracker for tracker in trackers if tracker.is_expired and not tracker.transaction.is_unique()]:
             self._find_version_1_receipts(expired)
         outcomes = list(map(get_direct_outcome, trackers))
@@ -78,9 +85,8 @@ class OutcomeResolver:
             pairs = zip(orders, defaults, strict=True)
             selected = [order for order, default in pairs if isinstance(default, Expired) == is_expired]
             selected = [order for order in selected if order.id not in settled_ids]
-            report = self.index.find_results(
-                selected, Evidence.STATEMENT if is_expired else Evidence.EVERY_NODE_OR_STATEMENT
-            )
+            evidence = Evidence.STATEMENT if is_expired else Evidence.EVERY_NODE_OR_STATEMENT
+            report = self.index.session.run_steps(self.index.find_results(selected, evidence))
             receipts += report.results.values()
             errors |= report.errors
         receipts.sort(key=rank_result, reverse=True)
@@ -101,4 +107,4 @@ class OutcomeResolver:
         if not receipt.is_unique or receipt.is_payment_result():
             return convert_receipt(receipt)
         transaction = self.comparator.read_transactions([receipt])[receipt.id]
-        return self.resolve_trackers([Tracker(receipt.id, transaction, True, True, receipt)])[0]
+        return self._resolve_by_lookup([Tracker(receipt.id, transaction, True, True, receipt)])[0]

@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import TypeVar
 
+from .coalescing import Scheduler
 from .errors import NODE_ERRORS, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
 from .hedging import MAX_FANOUT, READ, Call, RequestKind
@@ -36,6 +37,7 @@ class Session:
         self.timeout_s, self._min_height = timeout_s, min_height
         self._trusted_header = None if trusted_header is None else parse_trusted_header(trusted_header)
         self._survey_time: float | None = None
+        self.run_steps = Scheduler(self.nodes.workers).run_steps
         self._survey_lock = threading.Lock()
 
     def get_verified_height(self) -> int:

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from .coalescing import Coalescer, Waiter
+from .coalescing import Coalescer, Steps, Waiter
 from .errors import ApiError, QledgerError, VerificationError, sanitize_text
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
 from .keys import SecretKey
@@ -105,10 +105,10 @@ class Submitter:
         self.session, self.reader = session, reader
         self._coalescer = Coalescer(session.nodes.workers, SUBMISSION_INTERVAL_S, self._submit_batch)
 
-    def submit_units(self, units: Sequence[Unit]) -> None:
+    def submit_units(self, units: Sequence[Unit]) -> Steps[None]:
         """Return once every tracker is closed, or has a `failure`. The head that proves a receipt is then durable."""
         if units:
-            self._coalescer.process_item(units, sum(len(unit.trackers) for unit in units))
+            yield self._coalescer, units, sum(len(unit.trackers) for unit in units)
 
     def _submit_batch(self, batch: Batch) -> None:
         trackers = [tracker for waiter in batch for unit in waiter.item for tracker in unit.trackers]
@@ -152,7 +152,7 @@ class Submitter:
                 return
             for waiter in batch:
                 if all(tracker.is_closed for unit in waiter.item for tracker in unit.trackers):
-                    waiter.resume_caller()
+                    waiter.resume_call()
             if refusal:
                 raise refusal
             if (delay_s := next_request_time - time.monotonic()) > 0:

@@ -42,7 +42,7 @@ class ViewReader:
     def _get_duplicate_view(self, duplicate: Receipt) -> PaymentView:
         # The signer's `unused_through` may be wrong, and so lie above the result.
         order = self.comparator.read_transactions([duplicate])[duplicate.id].decode_order()._replace(unused_through=0)
-        if not (results := self.index.find_results([order]).results):
+        if not (results := self.index.session.run_steps(self.index.find_results([order])).results):
             return build_view(duplicate, None)
         [outcome] = self.comparator.compare_results([order], results, {})
         return add_duplicate(self.get_view(results[order.id]), duplicate, not isinstance(outcome, Mismatch))

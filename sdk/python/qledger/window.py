@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from .chain import VerifiedHeader
-from .coalescing import Coalescer, Waiter
+from .coalescing import Coalescer, Steps, Waiter
 from .errors import ApiError, UnavailableError, VerificationError
 from .hedging import DOWNLOAD, READ
 from .schema import HeightView
@@ -31,12 +31,12 @@ class PaymentWindow:
         self._sample_reads = Coalescer(session.nodes.workers, HEAD_READ_INTERVAL_S, self._fetch_samples)
         self._head_reads = Coalescer(session.nodes.workers, HEAD_READ_INTERVAL_S, self._read_head)
 
-    def refresh_head(self, *, is_forced: bool) -> None:
+    def refresh_head(self, *, is_forced: bool) -> Steps[None]:
         """Read the latest header unless the head is recent. No read takes the barrier, which a halt can block."""
         age_ms = abs(1000 * time.time() - self._chain.head.time_ms)
         is_recent = age_ms < self._chain.get_max_lifetime_ms() * MAX_HEADER_AGE_FRACTION
         if is_forced or not (is_recent and self._session.has_recent_survey()):
-            self._head_reads.process_item(None, 0)
+            yield self._head_reads, None, 0
         head = self._chain.head
         if not self._samples or head.time_ms - self._samples[-1][0] >= SAMPLE_INTERVAL_MS:
             self._insert_sample(head)
@@ -59,7 +59,7 @@ class PaymentWindow:
         age, shorter = self._chain.head.height - unused_through, longest - longest // 8 * 3
         return shorter if age <= shorter * 3 // 4 else longest if age <= longest * 3 // 4 else None
 
-    def find_creation_heights(self, creation_times_ms: Iterable[int]) -> dict[int, int]:
+    def find_creation_heights(self, creation_times_ms: Iterable[int]) -> Steps[dict[int, int]]:
         """Return for each time the height of a verified header at least CLOCK_MARGIN_MS before it, or else 0."""
         heights: dict[int, int] = {}
         head, window_ms = self._chain.head, self._chain.get_max_lifetime_ms()
@@ -70,7 +70,7 @@ class PaymentWindow:
                 heights[created_at_ms] = head.height
                 continue
             if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
-                self._sample_reads.process_item((time_ms, max_age_ms), 1)
+                yield self._sample_reads, (time_ms, max_age_ms), 1
                 # Before the window a height only shortens a lookup, so the oldest order's suffices for all.
                 next_fetch_ms = max(time_ms + max_age_ms, head.time_ms - window_ms)
             heights[created_at_ms] = self._find_sample(time_ms)[1]
@@ -95,7 +95,7 @@ class PaymentWindow:
                 next_fetch_ms, attempt = time_ms + max_age_ms, partial(self._fetch_header, time_ms)
                 with suppress(ApiError, UnavailableError):
                     self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=DOWNLOAD.hedge_delay_s))
-            waiter.resume_caller()
+            waiter.resume_call()
 
     def _fetch_header(self, time_ms: int, node: Node) -> VerifiedHeader:
         height = node.fetch_json("height", {"time_ms": time_ms}, HeightView).height
