@@ -10,12 +10,13 @@ from functools import partial
 from typing import Generic, Self, TypeVar
 
 from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError
-from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, NodeSet
+from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, UNAVAILABLE_DURATION_S, NodeSet
 from .transport import Node
 
 MAX_FANOUT = 16
 MAX_BACKOFF_FACTOR = 8
 RETRY_DELAY_S = 0.25
+MIN_HEDGE_DELAY_S = 0.1
 # The cap on a node's retry hint, and the delay after an error that is not retryable.
 MAX_RETRY_DELAY_S = 1.0
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
@@ -26,7 +27,7 @@ T = TypeVar("T")
 
 @dataclass(frozen=True, slots=True)
 class RequestKind:
-    """A request is late after `hedge_delay_s`. Only a submission has a `transaction_count`."""
+    """A request is late after `hedge_delay_s` at most. Only a submission has a `transaction_count`."""
 
     hedge_delay_s: float
     transaction_count: int = 0
@@ -71,7 +72,12 @@ class Call(Generic[T]):
         self._untried_urls = nodes.list_urls()
         # `_target_count` attempts should be open or answered. Each hedge adds one.
         self._expected_count = self._target_count = min(fanout, len(nodes.urls))
-        self._backoff_factor, self._hedge_time = 1, time.monotonic() + kind.hedge_delay_s
+        self._latencies = (
+            nodes.submission_latencies if kind.transaction_count else nodes.read_latencies if kind == READ else None
+        )
+        self._hedge_delay_s = self._compute_hedge_delay()
+        self._backoff_factor, self._hedge_time = 1, time.monotonic() + self._hedge_delay_s
+        self._first_url = self._untried_urls[0]
         self._budget = nodes.transaction_budget if kind.transaction_count else nodes.read_budget
         self._start_times: dict[str, float] = {}
         self._retry_times: dict[str, float] = {}
@@ -104,6 +110,19 @@ class Call(Generic[T]):
             details = "; ".join(f"{url}: {reason}" for url, reason in reasons.items())
             raise UnavailableError(f"no verified result before the timeout; {details}")
         return self._answers
+
+    def _compute_hedge_delay(self) -> float:
+        measured_s = self._latencies.compute_late_threshold() if self._latencies else math.inf
+        block_wait_s = self._nodes.block_interval_s if self._kind.transaction_count else 0
+        return min(self._kind.hedge_delay_s, max(measured_s, MIN_HEDGE_DELAY_S + block_wait_s))
+
+    def _record_first_answer(self, url: str, start_time: float) -> None:
+        if self._latencies:
+            self._latencies.record_latency(time.monotonic() - start_time)
+        # An answer from the node that was preferred at the start must not undo a concurrent call's change.
+        if self._expected_count == 1 and url != self._first_url:
+            self._nodes.preferred_url = url
+            self._nodes.health[self._first_url].slow_until = time.monotonic() + UNAVAILABLE_DURATION_S
 
     def _compute_wait(self) -> float:
         """Return the seconds until the next timer."""
@@ -145,6 +164,8 @@ class Call(Generic[T]):
         if isinstance(result, tuple):
             (self._answers[url],) = result
             self._errors.pop(url, None)
+            if len(self._answers) == 1:
+                self._record_first_answer(url, start_time)
             return
         result = require_recoverable(result)
         # A request that the call's own deadline interrupted says less than the node's earlier error.
@@ -177,7 +198,7 @@ class Call(Generic[T]):
         if is_useful and self._select_node() and not is_queued and self._budget.reserve_tokens(unit_count):
             self._target_count += 1
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
-            delay_s = self._kind.hedge_delay_s * self._backoff_factor
+            delay_s = self._hedge_delay_s * self._backoff_factor
         self._hedge_time = time.monotonic() + delay_s
 
     def _get_end_time(self) -> float:

@@ -5,10 +5,9 @@ import re
 from pathlib import Path
 from typing import Self
 
-from ed25519_zebra import ed_verify  # type: ignore[import-untyped]
+from ed25519_zebra import ed_from_seed, ed_sign, ed_verify  # type: ignore[import-untyped]
 from nacl.bindings import crypto_core_ed25519_add
 from nacl.exceptions import CryptoError
-from nacl.signing import SigningKey
 
 from .files import sync_directory
 
@@ -23,7 +22,7 @@ def build_message(label: bytes, chain_id: bytes, payload: bytes) -> bytes:
 
 
 def verify_signature(key: bytes, message: bytes, signature: bytes) -> bool:
-    """Verify under ZIP-215 rules. libsodium refuses some signatures that nodes accept, so it only signs."""
+    """Verify under ZIP-215 rules. libsodium refuses some signatures that nodes accept."""
     return bool(ed_verify(signature, message, key))
 
 
@@ -45,8 +44,8 @@ class SecretKey:
     def __init__(self, seed: bytes) -> None:
         if len(seed) != 32:
             raise ValueError(f"seed has {len(seed)} bytes, expected 32")
-        self._key = SigningKey(seed)
-        self.public_key = bytes(self._key.verify_key)
+        self._seed = bytes(seed)
+        self.public_key = bytes(ed_from_seed(self._seed)[1])
 
     def __repr__(self) -> str:
         return f"SecretKey(public_key={self.public_key.hex()})"
@@ -70,10 +69,11 @@ class SecretKey:
     def write_file(self, path: str | Path) -> None:
         """Create an owner-only key file. Raise FileExistsError instead of overwriting one."""
         with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            file.write(KEY_FILE_PREFIX + bytes(self._key).hex().encode() + b"\n")
+            file.write(KEY_FILE_PREFIX + self._seed.hex().encode() + b"\n")
             file.flush()
             os.fsync(file.fileno())
         sync_directory(Path(path).parent)
 
     def sign_message(self, message: bytes) -> bytes:
-        return self._key.sign(message).signature
+        # libsodium would release the interpreter lock for each signature, which costs more than it saves.
+        return bytes(ed_sign(self._seed, message))

@@ -6,6 +6,7 @@ import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ from .chain import VerifiedChain
 from .connections import HttpClient
 from .errors import ApiError, QledgerError, VerificationError
 from .files import replace_file
+from .latency import LatencySamples
 from .schema import NodeStatus, decode_json
 from .state import STATE_VERSION, Versioned
 from .transport import LIST_HEADER, Node
@@ -22,6 +24,9 @@ from .workers import WorkerPool
 STALL_TIMEOUT_S = 0.75
 PROBE_INTERVAL_S = 0.2
 UNAVAILABLE_DURATION_S = 60.0
+ROUND_TRIP_SAMPLE_COUNT = 3
+# A smaller difference between two nodes may be noise.
+MIN_ROUND_TRIP_GAIN_S = 0.03
 BACKLOG_REPORT_DURATION_S = 2.0
 # Two blocks of the largest size.
 BACKLOG_THRESHOLD = 1 << 20
@@ -71,6 +76,10 @@ class Health:
     backlog_until: float = -math.inf
     next_probe_time: float = -math.inf
     failed_probe_time: float = -math.inf
+    # Until then the node is not preferred, because a later copy of its request was answered first.
+    slow_until: float = -math.inf
+    # Of its latest probes.
+    round_trips_s: tuple[float, ...] = ()
     max_body_size: int = MAX_BODY_SIZE
 
 
@@ -83,6 +92,7 @@ class NodeSet:
         self.workers = WorkerPool()
         # Lag is measured against a proved height, so that no node can make the others appear to lag.
         self.verified_height = 0
+        self.read_latencies, self.submission_latencies = LatencySamples(), LatencySamples()
         self.read_budget = HedgeBudget(READ_HEDGES_PER_SECOND)
         self.transaction_budget = HedgeBudget(TRANSACTION_HEDGES_PER_SECOND)
         self._chain, self._path = chain, directory / "nodes.json"
@@ -154,13 +164,15 @@ class NodeSet:
             if time.monotonic() < self.health[url].next_probe_time:
                 return
             self.health[url].next_probe_time = math.inf
-        threading.Thread(target=self._probe_node, args=(url,), daemon=True).start()
+        self.workers.start_task(partial(self._probe_node, url))
 
     def _probe_node(self, url: str) -> None:
         health, verified_height, is_available = self.health[url], self.verified_height, False
         with suppress(QledgerError):
             node = Node(self.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
+            start_time = time.monotonic()
             status = node.fetch_json("status", {}, NodeStatus)
+            health.round_trips_s = (*health.round_trips_s, time.monotonic() - start_time)[-ROUND_TRIP_SAMPLE_COUNT:]
             is_serving = bytes.fromhex(status.chain_id) == self._chain.chain_id and status.state != "syncing"
             is_available = is_serving and not self._is_lagging(status.height, verified_height)
             if is_available and status.backlog_count > BACKLOG_THRESHOLD:
@@ -169,3 +181,13 @@ class NodeSet:
             self.set_available(url, is_available)
         health.failed_probe_time = -math.inf if is_available else time.monotonic()
         health.next_probe_time = time.monotonic() + PROBE_INTERVAL_S
+        for candidate_url in filter(self.is_available, self.urls):
+            self._prefer_if_faster(candidate_url)
+
+    def _prefer_if_faster(self, url: str) -> None:
+        health, preferred_s = self.health[url], min(self.health[self.preferred_url].round_trips_s, default=0)
+        if (
+            health.slow_until < time.monotonic()
+            and max(health.round_trips_s, default=math.inf) + MIN_ROUND_TRIP_GAIN_S < preferred_s
+        ):
+            self.preferred_url = url

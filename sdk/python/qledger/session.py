@@ -56,7 +56,7 @@ class Session:
     ) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
         self.prepare_call(is_local=is_local)
-        ((self.nodes.preferred_url, answer),) = self._collect_answers(kind, 1, attempt, max_timeout_s).items()
+        (answer,) = self._collect_answers(kind, 1, attempt, max_timeout_s).values()
         self.state.save_head()
         return answer
 
@@ -113,6 +113,9 @@ class Session:
         # A header that a later answer's transition has discarded counts as height 0.
         heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
         self.nodes.record_heights(heights)
+        # A probe measures the round trip alone, without the verification of a header.
+        for url in heights if len(heights) > 1 else ():
+            self.nodes.start_probe(url)
         url = max(heights, key=heights.__getitem__)
         node = Node(self.nodes.http, url, STALL_TIMEOUT_S, time.monotonic() + self.timeout_s)
         # Detects a fork whose tips have different heights. The node may have pruned a height, so only a conflict fails.

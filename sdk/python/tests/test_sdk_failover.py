@@ -1,12 +1,16 @@
 """Hedged requests, and the memory of silent nodes."""
 
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 import pytest
 from mock_network import Handler, Network, Request
 
+from devnet_process import wait_until
 from qledger import Client, Settled
+from qledger.hedging import MIN_HEDGE_DELAY_S, READ, Call
+from qledger.latency import SAMPLE_COUNT
 
 # Below the timeout of one request, so a call succeeds only if it leaves the silent node early.
 CALL_TIMEOUT_S = 9
@@ -58,3 +62,28 @@ def test_submission_behind_a_backlog_reaches_at_most_two_nodes(
     client = network.create_client(*[create_silent_handler("transactions")] * 4, timeout_s=6)
     client.submit_transaction(network.chain.sign_transfer())
     assert 1 <= sum(bool(request.body) for node in network.nodes for request in node.requests) <= 2
+
+
+def test_faster_node_becomes_preferred(network: Network) -> None:
+    def respond_slowly(request: Request) -> object:
+        time.sleep(0.25)
+        return network.honest_handler(request)
+
+    transaction = network.chain.sign_transfer()
+    network.chain.append_block([transaction])
+    client = network.create_client(respond_slowly, network.honest_handler)
+
+    def submit_to_second_node() -> bool:
+        assert isinstance(client.submit_transaction(transaction), Settled)
+        return any(request.body for request in network.nodes[1].requests)
+
+    wait_until(submit_to_second_node, timeout_s=5)
+
+
+def test_hedge_delay_follows_the_measured_latency(network: Network) -> None:
+    nodes = network.create_client(network.honest_handler)._components.nodes
+    assert Call(nodes, READ, 1, 1, id)._hedge_delay_s == READ.hedge_delay_s
+    for latency_s, expected_s in [(0.001, MIN_HEDGE_DELAY_S), (0.125, 0.1875), (9, READ.hedge_delay_s)]:
+        for _ in range(SAMPLE_COUNT):
+            nodes.read_latencies.record_latency(latency_s)
+        assert Call(nodes, READ, 1, 1, id)._hedge_delay_s == expected_s
