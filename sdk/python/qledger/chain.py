@@ -56,8 +56,8 @@ class VerifiedChain:
     """Thread-safe. `head` is the highest verified header."""
 
     def __init__(self, genesis: Genesis) -> None:
-        if genesis.version != (expected_version := 1 if genesis.rules is None else 2):
-            raise ValueError(f"genesis.version is {genesis.version}, expected {expected_version}")
+        if genesis.version not in (expected_versions := [1] if genesis.rules is None else [2, 3]):
+            raise ValueError(f"genesis.version is {genesis.version}, expected one of {expected_versions}")
         self.chain_id = genesis.compute_chain_id()
         state_root = bytes.fromhex(genesis.state_root)
         self.head = self.genesis_header = VerifiedHeader(0, self.chain_id, genesis.time_ms, state_root, bytes(32))
