@@ -1,7 +1,7 @@
 """Lets concurrent calls share requests.
 
 A call is a generator of steps. It yields an item to a Coalescer, whose worker thread processes a batch of items and
-resumes each generator. The calling thread only waits, because the same code takes several times as long if it moves
+resumes each generator. The calling thread only waits, because the same code takes about twice as long if it moves
 to another core for every call. No caller blocks on a shared lock (journal/python-sdk.md).
 """
 

@@ -17,6 +17,8 @@ MAX_FANOUT = 16
 MAX_BACKOFF_FACTOR = 8
 RETRY_DELAY_S = 0.25
 MIN_HEDGE_DELAY_S = 0.1
+# A node may delay a larger submission on purpose, so it keeps the fixed hedging delay.
+MAX_MEASURED_TRANSACTIONS = 512
 # The cap on a node's retry hint, and the delay after an error that is not retryable.
 MAX_RETRY_DELAY_S = 1.0
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
@@ -72,8 +74,9 @@ class Call(Generic[T]):
         self._untried_urls = nodes.list_urls()
         # `_target_count` attempts should be open or answered. Each hedge adds one.
         self._expected_count = self._target_count = min(fanout, len(nodes.urls))
+        is_small_submission = 0 < kind.transaction_count < MAX_MEASURED_TRANSACTIONS
         self._latencies = (
-            nodes.submission_latencies if kind.transaction_count else nodes.read_latencies if kind == READ else None
+            nodes.submission_latencies if is_small_submission else nodes.read_latencies if kind == READ else None
         )
         self._hedge_delay_s = self._compute_hedge_delay()
         self._backoff_factor, self._hedge_time = 1, time.monotonic() + self._hedge_delay_s
@@ -122,7 +125,9 @@ class Call(Generic[T]):
         # An answer from the node that was preferred at the start must not undo a concurrent call's change.
         if self._expected_count == 1 and url != self._first_url:
             self._nodes.preferred_url = url
-            self._nodes.health[self._first_url].slow_until = time.monotonic() + UNAVAILABLE_DURATION_S
+            # A refusal, such as a rate limit, does not show that the node is slow.
+            if self._first_url in self._start_times:
+                self._nodes.health[self._first_url].slow_until = time.monotonic() + UNAVAILABLE_DURATION_S
 
     def _compute_wait(self) -> float:
         """Return the seconds until the next timer."""

@@ -1,0 +1,48 @@
+# One payment per call in Python
+
+## Problem
+
+A gateway calls `send_payment` from hundreds of threads. Each call made its own lookups, submission, header read and proof request, and
+verified the same certificate again. With 200 threads on one core it settled 47 payments/s, at 20 ms of CPU each. The target is 3,000/s.
+
+## Measurements
+
+All figures are measured with `benchmarks/python_gateway.py`: CPython 3.11, four local validators, 100 ms blocks, 3,000 payments/s offered for
+2 to 15 s, and 1,000 threads. The 32-core virtual machine had up to 470 other runnable threads, so rates and latencies were mostly noise, and CPU time varied
+up to threefold. Each row adds one change to the row above. The rows ran at the same time, in three rounds; a dash did not finish in 30 s.
+
+| Change | Commit | µs of CPU per payment, pinned to one core | On four cores |
+|---|---|---|---|
+| Shared submissions and lookups; one fetch of each header and receipt list | 1528596 | 822; 2,823; 1,064 | 21,925; -; - |
+| No contended lock, `http.client` for httpx, 8 wakeups at once, fewer batches when they are slow | 46def87 | 991; -; 451 | 1,232; -; 1,335 |
+| Calls are generators that the batch's thread resumes | 466ed44 | 319; 632; 287 | 877; 573; 502 |
+| Signing keeps the interpreter lock; measured hedging delays | 62342e2 | 345; 787; 453 | 696; -; 500 |
+
+The four parts of the second row were not measured apart. Signing with `ed25519-zebra` takes 66 µs, and with libsodium 29 µs. It shows no gain in the table.
+On more cores it gained in three pairs of runs: 1,577 to 1,279 and 958 to 692 µs on 32, and 929 to 642 µs on eight. It stays, because an unpinned process is the default.
+
+The best runs, pinned, settled every payment at 2,870 to 2,880/s with p99 0.51 s. The best unpinned run reached 1,715/s. At 1,500/s, pinned, a payment without
+`created_at` cost 577 µs, and `sign_transaction` with `submit_transaction` 516 µs.
+
+**The limit.** The SDK's own steps take 73 µs per payment in one thread, signature included. The benchmark with a sleep in place of the call takes 205 µs
+unpinned, for two thread wakeups. Only an API without a thread per call would remove those.
+
+## Wrong guesses and failures
+
+| Guess | Result |
+|---|---|
+| Fewer requests suffice | Unpinned, the first row settled 251/s. Stack dumps showed up to 400 threads queued on one lock, and 119 on httpx's pool. A thread that gets a contended lock holds it while it waits for the interpreter lock, so the queue never drains |
+| One batch every 10 ms | When batches slowed, more of them ran at once, which slowed them further. The interval now grows with their number |
+| Longer intervals save CPU | Starting calls every 5, 10, 20 or 30 ms cost 299, 370, 296 and 318 µs |
+| The number of simultaneous wakeups matters | 1, 2 and 8 cost 651, 771 and 692 µs unpinned. Pinned, 64 cost 437 µs against 289 for 8, in one run |
+
+HTTP/2 was not measured. Coalescing leaves about ten requests open, and httpx would restore the pool lock. The hedging delays have tests, but their gain was not measured.
+
+## Exactly once
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A listed node is slow | Reading the statement after a fixed wait: a busy sender's statement outlasts the slow node | Both run at once, and the first sufficient evidence decides |
+| A listed node stays down | Reading the statement for each payment | An index of each sender's references, which later lookups extend |
+| A bulk exceeds a proxy's limit | Failing, although the client has the key | Signing the same bodies again in smaller bulks. Their ids do not change |
+| `sign_transaction` for a used reference | A body that is valid from just before the result: after a result of rule version 1, it paid again | A body that expired at the result's height |

@@ -1,0 +1,75 @@
+"""The connection pool, against a loopback server that sends fixed bytes."""
+
+import socket
+import ssl
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from qledger import TransportError
+from qledger.connections import MAX_ERROR_BYTES, HttpClient
+from qledger.transport import normalize_url
+
+RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+
+
+@contextmanager
+def serve_response(response: bytes, context: ssl.SSLContext | None = None) -> Iterator[tuple[str, list[bytes]]]:
+    """Answer one request per connection, then close it. Yield the URL and the received requests."""
+    requests: list[bytes] = []
+
+    def accept_connections() -> None:
+        with suppress(OSError):
+            while True:
+                plain = listener.accept()[0]
+                with suppress(OSError), context.wrap_socket(plain, True) if context else plain as connection:
+                    requests.append(connection.recv(4096))
+                    connection.sendall(response)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept_connections, daemon=True).start()
+        yield f"{'https' if context else 'http'}://127.0.0.1:{listener.getsockname()[1]}/prefix", requests
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_tls_is_verified_and_a_closed_connection_is_replaced(tmp_path: Path) -> None:
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=node -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*command.split(), "-keyout", "api.key", "-out", "api.crt"], cwd=tmp_path, check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "api.crt", tmp_path / "api.key")
+    for server_context in (None, context):
+        with serve_response(RESPONSE, server_context) as (url, requests):
+            http = HttpClient([url], "token", tmp_path / "api.crt")
+            assert [http.send_request(url, "/v1/status", None, "", 10) for _ in range(2)] == [(200, b"ok")] * 2
+            assert requests[1].startswith(b"GET /prefix/v1/status ") and b"Authorization: Bearer token" in requests[1]
+    with (
+        serve_response(RESPONSE, context) as (url, _),
+        pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED"),
+    ):
+        HttpClient([url], "token", None).send_request(url, "/", None, "", 10)
+
+
+@pytest.mark.parametrize(
+    ("response", "message"),
+    [
+        (RESPONSE[:-1], "IncompleteRead"),
+        (b"HTTP/1.1 500 Error\r\n\r\n" + bytes(MAX_ERROR_BYTES + 1), "exceeds"),
+        (b"\x1b[2Ksettled\r\n", r"BadStatusLine:  \[2Ksettled"),
+    ],
+    ids=["truncated", "oversized", "control characters"],
+)
+def test_malformed_response_is_a_transport_error(response: bytes, message: str) -> None:
+    with serve_response(response) as (url, _), pytest.raises(TransportError, match=message):
+        HttpClient([url], None, None).send_request(url, "/", None, "", 10)
+
+
+def test_urls_are_normalized_or_refused() -> None:
+    assert normalize_url("HTTPS://Node.invalid:443/a b/", True) == "https://node.invalid/a%20b"
+    assert normalize_url("http://[::1]:8600", True) == "http://[::1]:8600"
+    for url in ("node.invalid:1", "http://", "http://a b", "http://a.invalid:x", "http://u:p@a.invalid"):
+        with pytest.raises(ValueError, match="node URL"):
+            normalize_url(url, False)
