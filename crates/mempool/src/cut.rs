@@ -98,7 +98,7 @@ impl TipReports {
                 !is_supermajority(holder_stake, total_stake)
             });
             let sent_sequence = if id == limits.own_head.lane { limits.own_head.tip.sequence } else { u64::MAX };
-            let lane = lanes.get_lane(id)?;
+            let lane = lanes.get_lane(id).filter(|lane| lane.next_cut_ms <= limits.max_arrival_ms)?;
             Some(OpenLane {
                 id,
                 lane,

@@ -9,9 +9,7 @@ use qledger_types::{Hash, LaneTip, Records, Transaction, ValidatorId};
 #[derive(Debug)]
 pub struct SentForward {
     pub transactions: Records<Transaction>,
-    pub sent_ms: u64,
     pub deadline_ms: u64,
-    pub refusal_count: u8,
 }
 
 /// A forward inside a held batch. Its transactions are on disk, so a halt's backlog takes little memory.
@@ -19,7 +17,7 @@ pub struct SentForward {
 pub struct SealedForward {
     pub batch: LaneTip,
     pub range: Range<usize>,
-    pub sent_ms: u64,
+    pub deadline_ms: u64,
 }
 
 /// By lane, oldest first. No queue is empty.
@@ -73,7 +71,7 @@ impl PendingForwards {
             let Some(range) = find_range(transactions, &forward.transactions) else { return true };
             let sealed = self.sealed.entry(lane).or_default();
             let index = sealed.partition_point(|other| other.batch.sequence <= batch.sequence);
-            sealed.insert(index, SealedForward { batch, range, sent_ms: forward.sent_ms });
+            sealed.insert(index, SealedForward { batch, range, deadline_ms: forward.deadline_ms });
             false
         });
         self.sent.retain(|_, forwards| !forwards.is_empty());

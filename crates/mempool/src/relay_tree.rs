@@ -8,6 +8,8 @@ use crate::{Quota, TokenBucket};
 
 /// Peers whose round trips differ by more than this are taken to be in different regions.
 pub const REGION_GAP_MS: u64 = 8;
+/// A relay is skipped if it is this much slower than the median of its group.
+const SLOW_RELAY_MARGIN_MS: u64 = 15;
 /// Sending any message costs about as much as this many transactions in it.
 const MIN_CHARGED_COUNT: u64 = 64;
 const MIN_BURST_COUNT: u64 = 2 * MAX_BATCH_TRANSACTIONS as u64;
@@ -30,27 +32,32 @@ pub struct RelayGroup {
 }
 
 /// Splits `peers`, each with its round trip in milliseconds, into groups of similar round trips. `rotation_index`
-/// selects each group's relay among the members that pass `can_relay`. A group without one has no targets.
+/// selects each group's relay among the members that are not slow by `estimate_delay_ms`. At least half are not, so
+/// an overload of all does not fall on a few.
 pub fn build_relay_groups(
     mut peers: Vec<(u64, ValidatorId)>,
     group_size: usize,
     rotation_index: u64,
-    can_relay: impl Fn(ValidatorId) -> bool,
+    estimate_delay_ms: impl Fn(ValidatorId) -> u64,
 ) -> Vec<RelayGroup> {
     peers.sort_unstable();
     let mut groups = Vec::new();
     for region in peers.chunk_by(|nearer, farther| farther.0.saturating_sub(nearer.0) <= REGION_GAP_MS) {
-        for members in region.chunks(region.len().div_ceil(region.len().div_ceil(group_size))) {
+        // With two groups, a near peer always holds what one relay dropped.
+        for members in region.chunks(region.len().div_ceil(region.len().div_ceil(group_size).max(2))) {
+            let delays_ms: Vec<_> =
+                members.iter().map(|(round_trip_ms, id)| estimate_delay_ms(*id).max(*round_trip_ms)).collect();
+            let median_ms = *delays_ms.clone().select_nth_unstable(members.len().saturating_sub(1) / 2).1;
             let ids = members.iter().map(|(_, id)| *id);
-            let offset = rotation_index.checked_rem(members.len() as u64).unwrap_or(0) as usize;
-            match ids.clone().cycle().skip(offset).take(members.len()).find(|id| can_relay(*id)) {
-                Some(relay) => {
-                    let mut targets: Vec<_> = ids.filter(|id| *id != relay).collect();
-                    targets.sort_unstable();
-                    groups.push(RelayGroup { relay, targets });
-                }
-                None => groups.extend(ids.map(|relay| RelayGroup { relay, targets: Vec::new() })),
-            }
+            let fast = ids
+                .clone()
+                .zip(delays_ms)
+                .filter(|(_, delay_ms)| *delay_ms <= median_ms.saturating_add(SLOW_RELAY_MARGIN_MS));
+            let offset = rotation_index.checked_rem(fast.clone().count() as u64).unwrap_or(0) as usize;
+            let (relay, _) = fast.clone().nth(offset).expect("the median member is not slow");
+            let mut targets: Vec<_> = ids.filter(|id| *id != relay).collect();
+            targets.sort_unstable();
+            groups.push(RelayGroup { relay, targets });
         }
     }
     groups

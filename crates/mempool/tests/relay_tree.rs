@@ -24,9 +24,15 @@ fn rotation_is_a_permutation_whose_prefixes_cover_all_regions() {
 }
 
 #[test]
-fn members_relay_in_turn_unless_they_are_excluded() {
-    let select_relay = |index| build_relay_groups((0..4).map(|id| (5, id)).collect(), 4, index, |id| id != 2)[0].relay;
-    assert_eq!([0, 1, 2, 3].map(select_relay), [0, 1, 3, 3]);
+fn members_relay_in_turn_unless_they_are_slower_than_their_group() {
+    let list_relays = |delays_ms: [u64; 4]| {
+        let build_groups = |index| {
+            build_relay_groups((0..8).map(|id| (5, id)).collect(), 4, index, |id| delays_ms[usize::from(id) % 4])
+        };
+        [0, 1, 2, 3].map(|index| build_groups(index)[0].relay)
+    };
+    assert_eq!(list_relays([0, 6, 200, 7]), [0, 1, 3, 0]);
+    assert_eq!(list_relays([900, 905, 910, 900]), [0, 1, 2, 3]);
 }
 
 #[test]

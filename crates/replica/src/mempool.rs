@@ -1,19 +1,21 @@
 //! The lanes: routes intake into batches, stores and fetches batches, and builds and resolves cuts (C26 to C32).
 
 mod cuts;
+mod deferred_intake;
 mod fetching;
 mod forwarding;
 mod pacing;
+mod relaying;
 mod sealing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qledger_mempool::{BatchSource, CutError, Lane, Lanes, LoadMeter, Orphans, QuotaReports, ResolvedCut};
 use qledger_registry::select_proposer;
 use qledger_types::{
     Batch, BatchHeader, BatchRequest, ChainTip, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey,
-    Transaction, ValidatorId,
+    RelayedBatch, Transaction, ValidatorId,
 };
 
 use self::cuts::Cuts;
@@ -27,6 +29,8 @@ use crate::outbox::Outbox;
 
 /// Steps of a walk through a lane's batches that cost one work unit.
 const WALK_STEPS_PER_UNIT: usize = 64;
+/// The time in which a returning validator reconnects to all others, and they fetch the batches that they missed.
+const RECONNECTION_MS: u64 = 1500;
 /// What an observer holds while no validator takes it.
 const MAX_OBSERVER_INTAKE: u64 = 65_536;
 
@@ -61,6 +65,8 @@ pub(crate) struct Mempool {
     /// The first proposer of the next height, unless the current block changes a penalty.
     next_proposer: ValidatorId,
     must_send_head: bool,
+    /// For each validator that connected while this node was finalizing blocks, when its [`RECONNECTION_MS`] end.
+    reconnection_ends_ms: BTreeMap<ValidatorId, u64>,
 }
 
 /// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
@@ -86,11 +92,12 @@ impl Mempool {
             quota_reports: QuotaReports::default(),
             next_proposer: predict_next_proposer(context),
             must_send_head: false,
+            reconnection_ends_ms: BTreeMap::new(),
         }
     }
 
     pub fn get_backlog_count(&self) -> u64 {
-        self.lanes.get_backlog_count()
+        self.lanes.get_backlog_count().saturating_add(self.forwarder.deferred.get_count())
     }
 
     /// Grows with every stored batch.
@@ -200,8 +207,11 @@ impl Mempool {
                 self.set_clock(context);
                 self.quota_reports.apply_report(&mut self.lanes, sender, &report)
             }
+            LaneMessage::RelayAck(sequence) => {
+                self.sealer.relays.record_acknowledgement(context.now.monotonic_ms, sender, sequence)
+            }
             LaneMessage::ForwardRefusal(first_id) => {
-                self.forwarder.receive_refusal(view, outbox, &mut self.sealer, sender, first_id)
+                self.forwarder.receive_refusal(context, &mut self.sealer, sender, first_id)
             }
         }
     }
@@ -274,8 +284,18 @@ impl Mempool {
     }
 
     /// A relay cannot be charged for the owner's detached branch, so a batch that would walk one is left to a fetch.
-    pub fn receive_relayed_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Arc<Batch>) {
+    pub fn receive_relayed_batch(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        peer: PublicKey,
+        relayed: RelayedBatch,
+    ) {
+        let RelayedBatch { targets, batch } = relayed;
         let header = batch.get_header();
+        if !targets.is_empty() {
+            outbox.send_message(peer, Message::Lane(LaneMessage::RelayAck(header.sequence)));
+        }
         if self.estimate_batch_cost(header) == 0 {
             self.receive_batch(context, outbox, None, batch);
         } else if let Some(tip) = self.lanes.check_batch(header) {
@@ -313,6 +333,8 @@ impl Mempool {
         let Some(ordinal) = ordinal else { return };
         if !self.fetches.record_batch(view, header.lane, &tip) {
             self.load.record_transactions(now_ms, header.transaction_count.into());
+        } else if let Some(end_ms) = self.reconnection_ends_ms.get(&header.lane) {
+            self.lanes.delay_cuts(header.lane, *end_ms);
         }
         self.forwarder.pending.record_batch(header.lane, tip, batch.get_transactions());
         outbox.push_effect(Effect::StoreBatch { batch, ordinal });
@@ -352,6 +374,12 @@ impl Mempool {
     pub fn connect_validator(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey) {
         self.require_report();
         self.set_clock(context);
+        if let Some(id) =
+            context.peers.get_validator_id(&peer).filter(|_| self.sealer.is_caught_up && !context.is_halted())
+        {
+            self.reconnection_ends_ms.insert(id, context.now.monotonic_ms.saturating_add(RECONNECTION_MS));
+            self.forwarder.avoid_lane(context, id, RECONNECTION_MS);
+        }
         let report = self.lanes.build_quota_report();
         if !report.is_empty() {
             outbox.send_message(peer, Message::Lane(LaneMessage::QuotaReport(report)));
@@ -379,9 +407,9 @@ impl Mempool {
             self.forwarder.advance_forwards(view, outbox, &mut self.sealer);
         }
         let Some(lane) = context.validator else { return false };
-        self.sealer.request_seal(view, outbox, round, lane);
+        self.sealer.request_seal(view, outbox, lane);
         let upcoming_proposer = if round.has_proposal { self.next_proposer } else { round.proposers[0] };
-        self.sealer.send_batches(view, outbox, upcoming_proposer, |id| !self.forwarder.is_avoided(context, id));
+        self.sealer.send_batches(view, outbox, upcoming_proposer);
         self.fetches.send_requests(view, outbox, round);
         for late_lane in self.fetches.poll_late_lanes(view, outbox) {
             self.cuts.suspect_lane(context, late_lane);
@@ -392,7 +420,7 @@ impl Mempool {
         let own_lane = self.lanes.get_lane(lane).expect("every validator has a lane");
         let has_backlog = own_lane.get_batch_count() > 0;
         // No later batch may follow to reveal that a relay dropped the last one.
-        if std::mem::take(&mut self.must_send_head) && has_backlog && !view.pacing.is_direct {
+        if std::mem::take(&mut self.must_send_head) && has_backlog {
             let head = Message::Lane(LaneMessage::Head(self.get_own_head(context)));
             outbox.send_to_proposers(context, round.proposers, &head);
         }

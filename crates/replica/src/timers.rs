@@ -21,7 +21,6 @@ pub enum Timer {
     TipReport,
     LaneAnnouncement,
     Seal,
-    SealWindow,
     BatchFetch,
     Forward,
     ForwardTimeout,

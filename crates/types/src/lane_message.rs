@@ -40,6 +40,8 @@ pub enum LaneMessage {
     QuotaReport(
         #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, { crate::MAX_VALIDATORS }>")] Vec<QuotaUsage>,
     ),
+    /// The sender has relayed and verified the receiver's batch with this sequence number.
+    RelayAck(u64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

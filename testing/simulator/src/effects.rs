@@ -198,6 +198,9 @@ impl World {
     }
 
     fn inspect_report(&mut self, node: NodeIndex, report: Report) -> Checked {
+        if let Report::Stage { height, stage } = report {
+            self.load_recorder.record_stage(node, height, stage, self.now_ms);
+        }
         let counter = match report {
             Report::InvalidInput { peer, reason } => {
                 let is_byzantine = self.nodes.iter().any(|sender| sender.public_key == peer && sender.is_byzantine);

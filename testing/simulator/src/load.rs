@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qledger_replica::Event;
+use qledger_replica::{Event, Stage};
 use qledger_types::{Batch, Hash, Height, Outputs, Reference};
 use rustc_hash::FxHashMap;
 
@@ -33,6 +33,8 @@ pub struct LoadReport {
     /// From the submission until over two thirds of the nodes hold a batch with the transfer.
     pub spread_p50_ms: u64,
     pub spread_p99_ms: u64,
+    /// The longest time from a proposal's arrival until a node that is not faulty held its batches.
+    pub max_batch_wait_ms: u64,
     /// Means over the nodes, during the load.
     pub control_messages_per_second: u64,
     pub bulk_messages_per_second: u64,
@@ -50,6 +52,8 @@ pub struct LoadRecorder {
     /// Each with its submission time.
     latencies_ms: Vec<(u64, u64)>,
     submitted_count: usize,
+    proposal_times_ms: FxHashMap<(NodeIndex, Height), u64>,
+    max_batch_wait_ms: u64,
     faulty_nodes: Vec<usize>,
     faulty_latencies_ms: Vec<u64>,
     holder_counts: FxHashMap<Hash, usize>,
@@ -76,6 +80,13 @@ impl LoadRecorder {
             {
                 self.spread_times_ms.entry(reference).or_insert(now_ms - time_ms);
             }
+        }
+    }
+
+    pub fn record_stage(&mut self, node: NodeIndex, height: Height, stage: Stage, now_ms: u64) {
+        if stage <= Stage::BatchesResolved && self.submitted_count > 0 && !self.faulty_nodes.contains(&node) {
+            let proposal_ms = *self.proposal_times_ms.entry((node, height)).or_insert(now_ms);
+            self.max_batch_wait_ms = self.max_batch_wait_ms.max(now_ms - proposal_ms);
         }
     }
 
@@ -125,6 +136,7 @@ impl LoadRecorder {
             faulty_p99_ms: compute_percentile(self.faulty_latencies_ms.clone(), 99),
             spread_p50_ms: compute_percentile(self.spread_times_ms.values().copied().collect(), 50),
             spread_p99_ms: compute_percentile(self.spread_times_ms.values().copied().collect(), 99),
+            max_batch_wait_ms: self.max_batch_wait_ms,
             control_messages_per_second: compute_mean(|traffic| traffic.received_control_count),
             bulk_messages_per_second: compute_mean(|traffic| traffic.received_bulk_count),
             mean_upload_bytes_per_second: compute_mean(|traffic| traffic.sent_bytes),

@@ -1,6 +1,6 @@
 //! What a faulty lane owner or relay costs other validators' clients, under the cost model (C27 to C30).
 
-use qledger_simulator::{Behavior, Counter, Outcome, Scenario, ScriptedFault, run_scenario};
+use qledger_simulator::{Behavior, Counter, MachineFault, Outcome, Scenario, ScriptedFault, run_scenario};
 
 /// Every lane is active once during the load.
 const VALIDATOR_COUNT: usize = 20;
@@ -59,4 +59,53 @@ fn slow_or_paused_validator_keeps_p99_under_1600_ms() {
         });
         assert!(outcome.load_report.p99_ms < 1600, "{fault:?}");
     }
+}
+
+/// The farthest region is 40 ms away.
+const MAX_SPREAD_MS: u64 = 50;
+
+/// Runs 16 validators with 100 ms blocks at 15,000 transfers per second. Every lane is active once during the fault.
+fn assert_fault_does_not_delay_batches(fault: MachineFault, nodes: &[usize]) {
+    let mut scenario = Scenario::build_loaded(0, 16, 15_000, 24_000);
+    scenario.block_interval_ms = 100;
+    scenario.add_machine_fault(fault, nodes, 1000..17_000);
+    nodes.iter().for_each(|node| scenario.stakes[*node].1 = 1);
+    let Outcome { violation, load_report: report, .. } = run_scenario(&scenario, false);
+    assert_eq!(violation, None);
+    assert!(report.spread_p99_ms < MAX_SPREAD_MS && report.max_ms < 1000, "{report:?}");
+}
+
+#[test]
+fn crash_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::Crash, &[0]);
+}
+
+#[test]
+fn pause_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::Pause, &[0]);
+}
+
+#[test]
+fn slow_link_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::SlowLink, &[0]);
+}
+
+#[test]
+fn long_round_trip_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::Delay, &[0]);
+}
+
+#[test]
+fn slow_disk_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::SlowDisk, &[0]);
+}
+
+#[test]
+fn slow_cpu_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::SlowCpu, &[0]);
+}
+
+#[test]
+fn returning_region_does_not_delay_other_batches() {
+    assert_fault_does_not_delay_batches(MachineFault::Isolation, &[3, 7, 11, 15]);
 }

@@ -132,8 +132,7 @@ impl Cuts {
         if self.cut_time.0 != context.get_height() {
             self.cut_time = (context.get_height(), round.due_ms);
         }
-        let is_optimistic = context.settings.optimistic_tips;
-        if is_optimistic && now_ms >= self.suspicion_end_ms {
+        if now_ms >= self.suspicion_end_ms {
             return;
         }
         let update_ms = compute_next_due_ms(context, round).saturating_sub(REPORT_LEAD_MS).max(self.next_report_ms);
@@ -143,7 +142,7 @@ impl Cuts {
             return;
         }
         let is_suspected = |lane| self.suspicions.get(&lane).is_some_and(|suspicion| now_ms < suspicion.end_ms);
-        let tips = lanes.list_held_tips(|lane| !is_optimistic || is_suspected(lane));
+        let tips = lanes.list_held_tips(is_suspected);
         if self.sent_report.as_ref().is_none_or(|(_, sent)| *sent != tips) {
             self.next_report_ms = now_ms.saturating_add((lanes.get_active_count() / 8).clamp(4, 40));
             for proposer in BTreeSet::from(proposers).into_iter().filter(|id| Some(*id) != context.validator) {

@@ -169,9 +169,13 @@ impl Fetch {
             Purpose::Gap => ([id, proposer], MAX_GAP_TIMEOUT_MS, view.lanes.compute_admission_credit(lane)),
         };
         let (request, transaction_count) = self.build_request(id, lane, oldest, credit);
+        // One near peer may be the relay that dropped the batch, or in its group. A light load can afford a second reply.
+        let is_hedged = self.asked_peer.is_none() && !self.is_announced && view.pacing.lanes_per_region == 1;
         self.asked_peer = self.select_peer(view, outbox, likely_holders);
-        if let Some(peer) = self.asked_peer {
-            outbox.send_message(view.context.get_key(peer), request);
+        let second_peer =
+            is_hedged.then(|| select_near_peer(view, outbox)).flatten().filter(|peer| Some(*peer) != self.asked_peer);
+        for peer in self.asked_peer.into_iter().chain(second_peer) {
+            outbox.send_message(view.context.get_key(peer), request.clone());
         }
         let wait_ms = view.pacing.fetch_delay_ms.saturating_mul(2 << self.unanswered_count.min(8)).min(max_timeout_ms);
         let round_trip_ms = self.asked_peer.and_then(|peer| view.get_round_trip_ms(peer)).unwrap_or(0);

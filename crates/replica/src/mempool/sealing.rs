@@ -3,20 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qledger_mempool::{
-    BatchSource, Lane, Lanes, Quota, ROTATION_STEP_MS, RelayGroup, SealQueue, TokenBucket, build_relay_groups,
-    compute_group_size,
-};
-use qledger_types::{Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Message, Records, RelayedBatch, Transaction, ValidatorId};
+use qledger_mempool::{BatchSource, Lane, Lanes, Quota, ROTATION_STEP_MS, SealQueue, TokenBucket};
+use qledger_types::{Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Records, Transaction, ValidatorId};
 
 use super::View;
-use super::pacing::{MAX_SEAL_INTERVAL_MS, Pacing, compute_next_due_ms};
-use crate::context::{Context, RoundView};
+use super::pacing::MAX_SEAL_INTERVAL_MS;
+use super::relaying::Relays;
+use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{Effect, SealRequest, Timer};
 
-/// A proposal counts as imminent from this long before the block is due: enough for a sync and a batch's two hops.
-const SEAL_LEAD_MS: u64 = 160;
+/// After a sync that took this long, the lane takes only what no other lane does, for [`SLOW_DISK_AVOIDANCE_MS`].
+const SLOW_SYNC_MS: u64 = 100;
+const SLOW_DISK_AVOIDANCE_MS: u64 = 5000;
 /// An owner whose lane has unfinalized batches, of which no block has taken any for this long, announces its head again.
 const ANNOUNCE_INTERVAL_MS: u64 = 3000;
 /// Unused bandwidth accumulates for this long, so that a short burst stays in one lane.
@@ -40,6 +39,9 @@ pub(super) struct Sealer {
     unsent: VecDeque<(u64, Arc<Batch>)>,
     requested_ordinal: u64,
     synced_ordinal: u64,
+    sync_start_ms: Option<u64>,
+    slow_disk_end_ms: u64,
+    pub relays: Relays,
     bandwidth_bucket: TokenBucket,
     /// What each validator has forwarded. A reconnection does not reset it.
     sender_buckets: BTreeMap<ValidatorId, TokenBucket>,
@@ -99,7 +101,8 @@ impl Sealer {
     pub fn compute_credit(&self, view: View) -> u64 {
         let quota = build_bandwidth_quota(view.pacing.bandwidth_rate);
         let credit = self.bandwidth_bucket.compute_credit(quota, view.context.now.monotonic_ms);
-        if self.is_caught_up && self.is_open(view, 0) { credit } else { 0 }
+        let is_disk_slow = view.context.now.monotonic_ms < self.slow_disk_end_ms;
+        if self.is_caught_up && !is_disk_slow && self.is_open(view, 0) { credit } else { 0 }
     }
 
     /// Queues `transactions`, and charges them to the lane's bandwidth.
@@ -128,18 +131,8 @@ impl Sealer {
         is_accepted
     }
 
-    /// Every seal costs one message per validator, and only the last one before a proposal affects latency.
-    fn poll_seal_timer(&self, context: &Context, outbox: &mut Outbox, pacing: Pacing, round: &RoundView) -> bool {
-        let due_ms = compute_next_due_ms(context, round);
-        let lead_ms = SEAL_LEAD_MS.saturating_add(pacing.min_batch_age_ms.saturating_mul(2));
-        let is_imminent =
-            !context.is_halted() && outbox.timers.poll_timer(Timer::SealWindow, due_ms.saturating_sub(lead_ms));
-        let interval_ms = if is_imminent { pacing.seal_interval_ms } else { pacing.relaxed_seal_interval_ms };
-        self.is_stopping || outbox.timers.poll_timer(Timer::Seal, self.last_seal_ms.saturating_add(interval_ms))
-    }
-
     /// Has the next batch signed: a full one at once, and any other once per interval.
-    pub fn request_seal(&mut self, view: View, outbox: &mut Outbox, round: &RoundView, lane: ValidatorId) {
+    pub fn request_seal(&mut self, view: View, outbox: &mut Outbox, lane: ValidatorId) {
         let is_ready = self.count_queued() > 0 && self.is_caught_up && !self.is_signing;
         if !is_ready || !outbox.timers.poll_timer(Timer::Seal, self.retry_ms) {
             return;
@@ -153,7 +146,8 @@ impl Sealer {
         }
         if self.unsigned_payload.is_none() {
             if self.queue.get_count() < MAX_BATCH_TRANSACTIONS as u64 {
-                if !self.poll_seal_timer(view.context, outbox, view.pacing, round) {
+                let seal_ms = self.last_seal_ms.saturating_add(view.pacing.seal_interval_ms);
+                if !self.is_stopping && !outbox.timers.poll_timer(Timer::Seal, seal_ms) {
                     return;
                 }
                 self.last_seal_ms = view.context.now.monotonic_ms;
@@ -195,22 +189,17 @@ impl Sealer {
     }
 
     /// Sends the batches that are durable, so that a crash cannot fork the lane, and starts one sync for the others.
-    pub fn send_batches(
-        &mut self,
-        view: View,
-        outbox: &mut Outbox,
-        proposer: ValidatorId,
-        can_relay: impl Fn(ValidatorId) -> bool,
-    ) {
+    pub fn send_batches(&mut self, view: View, outbox: &mut Outbox, proposer: ValidatorId) {
         while let Some((_, batch)) = self.unsent.pop_front_if(|(ordinal, _)| *ordinal <= self.synced_ordinal) {
-            if view.pacing.is_direct {
-                outbox.broadcast_message(Message::Batch(batch));
-            } else {
-                send_through_relays(view, outbox, &batch, proposer, &can_relay);
-            }
+            self.relays.send_batch(view, outbox, &batch, proposer);
         }
+        let now_ms = view.context.now.monotonic_ms;
+        if self.sync_start_ms.is_some_and(|start_ms| now_ms >= start_ms.saturating_add(SLOW_SYNC_MS)) {
+            self.slow_disk_end_ms = now_ms.saturating_add(SLOW_DISK_AVOIDANCE_MS);
+        }
+        self.sync_start_ms.take_if(|_| self.requested_ordinal <= self.synced_ordinal);
         if let Some((ordinal, _)) = self.unsent.back().filter(|_| self.requested_ordinal <= self.synced_ordinal) {
-            self.requested_ordinal = *ordinal;
+            (self.requested_ordinal, self.sync_start_ms) = (*ordinal, Some(now_ms));
             outbox.push_effect(Effect::SyncBatches { ordinal: *ordinal });
         }
     }
@@ -225,28 +214,5 @@ impl Sealer {
             self.next_announcement_ms = outbox.timers.start_timer(Timer::LaneAnnouncement, ANNOUNCE_INTERVAL_MS);
         }
         is_due
-    }
-}
-
-/// `proposer` receives its copy directly, so that no relay can keep the batch out of the next block.
-fn send_through_relays(
-    view: View,
-    outbox: &mut Outbox,
-    batch: &Arc<Batch>,
-    proposer: ValidatorId,
-    can_relay: impl Fn(ValidatorId) -> bool,
-) {
-    let header = batch.get_header();
-    let others = view.lanes.get_active_ids().iter().filter(|id| **id != proposer);
-    let peers = others.filter_map(|id| Some((view.get_round_trip_ms(*id)?, *id))).collect();
-    let group_size = compute_group_size(view.lanes.get_active_count()) as usize;
-    let groups = build_relay_groups(peers, group_size, header.sequence.wrapping_add(header.lane.into()), can_relay);
-    if proposer != header.lane {
-        outbox.send_message(view.context.get_key(proposer), Message::Batch(Arc::clone(batch)));
-    }
-    // The farthest group is first, because it decides when the batch has arrived everywhere.
-    for RelayGroup { relay, targets } in groups.into_iter().rev() {
-        let relayed = RelayedBatch { targets, batch: Arc::clone(batch) };
-        outbox.send_message(view.context.get_key(relay), Message::RelayedBatch(relayed));
     }
 }

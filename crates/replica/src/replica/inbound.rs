@@ -155,7 +155,7 @@ impl Replica {
             }
             (Message::CertificateRequest { height }, _) => self.consensus.send_certificates(outbox, peer, height),
             (Message::Batch(batch), _) => self.mempool.receive_batch(context, outbox, sender, batch),
-            (Message::RelayedBatch(relayed), _) => self.mempool.receive_relayed_batch(context, outbox, relayed.batch),
+            (Message::RelayedBatch(relayed), _) => self.mempool.receive_relayed_batch(context, outbox, peer, relayed),
             (Message::Operation(Operation::Declaration(declaration)), _) => self.route_declaration(declaration, false),
             (Message::Operation(operation), _) => self.evidence.receive_operation(context, outbox, operation),
             // The sender may have rotated its key or left in the block that it voted on.

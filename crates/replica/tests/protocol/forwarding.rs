@@ -9,7 +9,7 @@ use qledger_types::{
     Batch, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Probe, PublicKey, Records, Transaction, ValidatorId,
 };
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block, get_validator_key};
 
 const VALIDATOR_COUNT: u16 = 64;
 /// From validator 0 to each region. Validator `id` is in region `id % 4`.
@@ -115,17 +115,49 @@ fn forward_that_appears_in_no_batch_is_sealed_in_the_own_lane() {
 }
 
 #[test]
-fn refused_forward_tries_three_lanes_and_then_the_own() {
+fn refused_forward_is_sealed_in_the_own_lane_at_once() {
     let mut fixture = boot_entry_node(VALIDATOR_COUNT);
     let refusal = Message::Lane(LaneMessage::ForwardRefusal(build_transactions(1)[0].body.compute_id(&CHAIN_ID)));
-    let mut lanes = vec![submit_and_forward(&mut fixture)];
-    for expected_sealed_count in [0, 0, 10] {
-        fixture.deliver_message(*lanes.last().unwrap(), refusal.clone());
-        let routed = take_routed(&mut fixture);
-        assert_eq!(routed.sealed_count, expected_sealed_count);
-        lanes.extend(routed.forwards.iter().map(|(lane, _)| lane));
+    let refusing_lane = submit_and_forward(&mut fixture);
+    fixture.deliver_message(refusing_lane, refusal);
+    assert_eq!(take_routed(&mut fixture), Routed { sealed_count: 10, forwards: Vec::new() });
+    fixture.advance_time(10);
+    assert_ne!(submit_and_forward(&mut fixture), refusing_lane);
+}
+
+#[test]
+fn busy_entry_node_seals_its_own_intake() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    fixture.deliver_event(Event::Intake(build_transactions(4000)));
+    assert_eq!(take_routed(&mut fixture), Routed { sealed_count: 4000, forwards: Vec::new() });
+}
+
+/// 20 s of intake leaves in 5 s, from 1 s after the reconnection. A stopping validator seals it at once.
+#[test]
+fn isolated_validator_defers_its_intake_and_releases_it_gradually() {
+    for is_stopping in [false, true] {
+        let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+        let far_keys: Vec<_> = (1..VALIDATOR_COUNT).filter(|id| id % 4 > 0).map(get_validator_key).collect();
+        far_keys.iter().for_each(|key| fixture.deliver_event(Event::PeerDisconnected(*key)));
+        for _ in 0..20 {
+            fixture.deliver_event(Event::Intake(build_transactions(1000)));
+            fixture.advance_time(1000);
+        }
+        assert_eq!((take_routed(&mut fixture), fixture.get_status().backlog_count), (Routed::default(), 20_000));
+        if is_stopping {
+            fixture.deliver_event(Event::Stopping);
+            assert_eq!(take_routed(&mut fixture).sealed_count, 20_000);
+            continue;
+        }
+        far_keys.iter().for_each(|key| fixture.deliver_event(Event::PeerConnected(*key)));
+        let counts = [900, 1100, 1000, 1000, 1000, 1100].map(|duration_ms| {
+            fixture.advance_time(duration_ms);
+            take_routed(&mut fixture).sealed_count
+        });
+        fixture.advance_time(10_000);
+        assert!(counts[0] == 0 && counts.iter().all(|count| *count < 8000), "{counts:?}");
+        assert_eq!(counts.iter().sum::<usize>() + take_routed(&mut fixture).sealed_count, 20_000);
     }
-    assert_eq!(BTreeSet::from_iter(lanes).len(), 3);
 }
 
 #[test]
@@ -183,12 +215,13 @@ fn stopping_validator_refuses_forwards_and_sends_its_intake() {
 fn own_batch_is_sent_only_after_its_sync() {
     let mut fixture = Fixture::boot_validator(0, Options::default());
     fixture.complete_recovery();
-    fixture.deliver_event(Event::Intake(build_transactions(10)));
+    fixture.deliver_message(1, Message::Forward(build_transactions(10)));
     fixture.advance_time(250);
-    let is_batch = |effect| matches!(effect, Effect::Broadcast(Message::Batch(_))).then_some(());
+    let is_batch =
+        |effect| matches!(effect, Effect::Send { message, .. } if message.get_batch().is_some()).then_some(());
     assert_eq!(fixture.take_effects(is_batch).len(), 0);
     fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
-    assert_eq!(fixture.take_effects(is_batch).len(), 1);
+    assert_eq!(fixture.take_effects(is_batch).len(), 3);
 }
 
 #[test]
@@ -231,9 +264,9 @@ fn burst_is_spread_over_lanes_within_their_bandwidth() {
     let mut fixture = boot_entry_node(320);
     fixture.deliver_event(Event::Intake(build_transactions(50_000)));
     let Routed { sealed_count, forwards } = take_routed(&mut fixture);
-    assert_eq!((sealed_count, forwards.iter().map(|(_, count)| count).sum()), (0, 50_000));
-    // Half of 60 MB/s to 18 relays, for 250 ms, is 2,367 transactions.
-    assert_eq!(BTreeSet::from_iter(forwards.iter().map(|(lane, _)| lane)).len(), 50_000_usize.div_ceil(2367));
+    assert_eq!((sealed_count, forwards.iter().map(|(_, count)| count).sum()), (4734, 45_266));
+    // Half of 60 MB/s to 18 relays, for 250 ms, is 2,367 transactions. The own lane takes twice that.
+    assert_eq!(BTreeSet::from_iter(forwards.iter().map(|(lane, _)| lane)).len(), 45_266_usize.div_ceil(2367));
 }
 
 #[test]

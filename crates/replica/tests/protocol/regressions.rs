@@ -5,22 +5,31 @@ use std::sync::Arc;
 use qledger_registry::select_proposer;
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Batch, HeldTip, LaneTip, Message, Operation, Proposal, Records, Signable, Transaction};
+use qledger_types::{
+    Batch, Body, HeldTip, LaneCut, LaneTip, Message, Operation, Proposal, Records, Signable, Transaction,
+};
 
 use crate::fixture::{
-    BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_empty_block, build_genesis_tip, build_valid_block,
+    BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, build_empty_block, build_genesis_tip, build_valid_block,
 };
 
 #[test]
 fn holder_reports_the_announced_branch() {
-    let settings = qledger_replica::Settings { optimistic_tips: false, ..Default::default() };
-    let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    fixture.complete_recovery();
     let (lane, owner_key) = (1, derive_validator_key(1));
     let branches = [1, 2].map(|byte| {
         let transactions = Records::from_bytes(vec![byte; size_of::<Transaction>()]).unwrap();
         let batch = Arc::new(Batch::seal(&CHAIN_ID, &owner_key, lane, LaneTip::EMPTY, transactions));
-        fixture.deliver_message(lane, Message::Batch(Arc::clone(&batch)));
-        LaneTip { sequence: 1, hash: batch.compute_hash() }
+        let tip = LaneTip { sequence: 1, hash: batch.compute_hash() };
+        // A block waits for the first batch, so the lane is suspected.
+        if byte == 1 {
+            let body = Body { cut: vec![LaneCut { lane, tip }], operations: Vec::new() };
+            fixture.deliver_proposal(&build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
+            fixture.advance_time(500);
+        }
+        fixture.deliver_message(lane, Message::Batch(batch));
+        tip
     });
 
     for lane_head in branches {
@@ -28,7 +37,7 @@ fn holder_reports_the_announced_branch() {
         // A new connection prompts a report.
         let effects = fixture.replica.step(fixture.now, Event::PeerConnected(owner_key.get_public_key()));
         let reported = effects.into_iter().find_map(|effect| match effect {
-            Effect::Send { message: Message::HeldTips(tips), .. } => Some(tips[usize::from(lane)]),
+            Effect::Send { message: Message::HeldTips(tips), .. } => Some(tips[0]),
             _ => None,
         });
         assert_eq!(reported, Some(HeldTip::new(lane, lane_head)));
