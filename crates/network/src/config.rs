@@ -21,11 +21,11 @@ pub struct Config {
     pub limits: Limits,
 }
 
+/// Only tests change the skipped fields.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Sessions with unknown keys, which receive nothing.
-    #[serde(alias = "max_observers")]
     pub max_unknown_peers: usize,
     /// Inbound handshakes in progress, in addition to two for each validator.
     pub max_pending_handshakes: usize,
@@ -34,15 +34,20 @@ pub struct Limits {
     /// Observers' requests that are served at once.
     pub max_observer_requests: usize,
     /// Per peer. Overflow closes the session.
+    #[serde(skip)]
     pub control_queue_bytes: usize,
     /// Per peer. Overflow drops the message.
+    #[serde(skip)]
     pub bulk_queue_bytes: usize,
     /// A further cap on each of the two queues to a peer that is not a validator.
+    #[serde(skip)]
     pub observer_queue_bytes: usize,
     /// Closes a session whose control connection delivers nothing. The peer sends heartbeats at a third of it.
     pub silence_timeout_ms: u64,
     /// Closes a bulk or request connection that has data outstanding and makes no progress.
+    #[serde(skip)]
     pub stall_timeout_ms: u64,
+    #[serde(skip)]
     pub handshake_timeout_ms: u64,
 }
 

@@ -23,7 +23,16 @@ pub const MAX_THREAD_COUNT: usize = 1024;
 /// The dotted names of settings that an earlier release accepted. They are ignored with a warning.
 const RETIRED_SETTINGS: &[&str] = &[
     // One name per line, sorted.
+    "network.limits.bulk_queue_bytes",
+    "network.limits.control_queue_bytes",
+    "network.limits.handshake_timeout_ms",
+    "network.limits.max_observers",
+    "network.limits.observer_queue_bytes",
+    "network.limits.stall_timeout_ms",
     "replica.early_proposals",
+    "replica.max_direct_validators",
+    "replica.optimistic_tips",
+    "replica.seal_interval_ms",
 ];
 
 /// Removes each retired setting from `table`, and returns one warning for each.

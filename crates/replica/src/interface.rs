@@ -27,14 +27,8 @@ pub struct Settings {
     pub clock_tolerance_ms: u64,
     /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
     pub backlog_limit: u64,
-    /// How long intake waits for more while a proposal is imminent. By default it grows with the active lanes.
-    pub seal_interval_ms: Option<u64>,
     /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
     pub lane_bytes_per_second: u64,
-    /// Up to this many validators, each seals its own intake and sends its batches to all others without relays.
-    pub max_direct_validators: u64,
-    /// When false, the node reports the heads of all lanes to the proposers, and not only of those that it suspects.
-    pub optimistic_tips: bool,
     /// The rate quota of all lanes together, of which each gets an equal share. It bounds the replay window, and
     /// should be the same on every validator (`journal/lanes.md`).
     pub network_transactions_per_second: u64,
@@ -66,10 +60,7 @@ impl Default for Settings {
             max_direct_voters: 32,
             clock_tolerance_ms: 10_000,
             backlog_limit: 30_000_000,
-            seal_interval_ms: None,
             lane_bytes_per_second: 60_000_000,
-            max_direct_validators: 16,
-            optimistic_tips: true,
             network_transactions_per_second: 500_000,
             forward_transactions_per_second: 50_000,
             warm_cross_checks: true,

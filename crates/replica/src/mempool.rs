@@ -14,8 +14,8 @@ use std::sync::Arc;
 use qledger_mempool::{BatchSource, CutError, Lane, Lanes, LoadMeter, Orphans, QuotaReports, ResolvedCut};
 use qledger_registry::select_proposer;
 use qledger_types::{
-    Batch, BatchHeader, BatchRequest, ChainTip, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey,
-    RelayedBatch, Transaction, ValidatorId,
+    Batch, BatchHeader, BatchRequest, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, RelayedBatch,
+    Transaction, ValidatorId,
 };
 
 use self::cuts::Cuts;
@@ -268,19 +268,6 @@ impl Mempool {
 
     pub fn has_batch(&self, cut: &LaneCut) -> bool {
         self.lanes.get_lane(cut.lane).is_some_and(|lane| lane.is_held(&cut.tip))
-    }
-
-    /// The cut on top of `parent`, the unfinalized child of the tip. `None` if both blocks together would fill one.
-    pub fn build_cut_after(&mut self, context: &Context, parent: &ChainTip) -> Option<Vec<LaneCut>> {
-        let own_head = LaneCut { lane: context.validator?, tip: self.get_own_head(context) };
-        let mut cut = self.cuts.build_cut(View::new(context, &self.lanes, &self.load), own_head);
-        cut.lanes.retain(|cut| {
-            let base = parent.registry.progress.lane_tips.get(usize::from(cut.lane));
-            self.lanes.get_lane(cut.lane).zip(base).is_some_and(|(lane, base)| {
-                cut.tip.sequence > base.sequence && (*base == lane.get_finalized() || lane.is_preferred(base))
-            })
-        });
-        (!cut.is_full).then_some(cut.lanes)
     }
 
     /// A relay cannot be charged for the owner's detached branch, so a batch that would walk one is left to a fetch.

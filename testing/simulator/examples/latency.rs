@@ -20,15 +20,9 @@ struct Arguments {
     /// Submit only to this many validators.
     #[arg(long)]
     entry_nodes: Option<usize>,
-    /// Every validator seals its own intake and sends it to all others.
-    #[arg(long)]
-    direct: bool,
     /// Every validator sends its votes to all others.
     #[arg(long)]
     direct_votes: bool,
-    /// Every validator reports every lane's head.
-    #[arg(long)]
-    reported_tips: bool,
     /// Lasts from second 1 until `fault_end_second`. An isolation affects the fourth region.
     #[arg(long)]
     fault: Option<MachineFault>,
@@ -48,10 +42,6 @@ fn main() {
     let mut scenario =
         Scenario::build_loaded(arguments.seed, arguments.validators, arguments.rate, arguments.seconds * 1000);
     scenario.block_interval_ms = arguments.block_interval_ms;
-    scenario.settings.optimistic_tips = !arguments.reported_tips;
-    if arguments.direct {
-        scenario.settings.max_direct_validators = u64::MAX;
-    }
     if arguments.direct_votes {
         scenario.settings.max_direct_voters = u64::MAX;
     }

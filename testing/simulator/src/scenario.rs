@@ -206,9 +206,9 @@ pub struct Scenario {
     pub has_permanent_faults: bool,
 }
 
-/// The default settings, except that a network of any size uses relays and collectors.
+/// The default settings, except that a network of any size uses collectors.
 pub fn build_full_size_settings() -> Settings {
-    Settings { max_direct_validators: 0, max_direct_voters: 0, ..Settings::default() }
+    Settings { max_direct_voters: 0, ..Settings::default() }
 }
 
 pub fn is_full_size_seed(seed: u64) -> bool {
@@ -345,12 +345,8 @@ impl Scenario {
             settings.base_timeout_ms = select_item(rng, &[100, 250, 500]);
         }
         settings.warm_cross_checks = rng.u8(..3) > 0;
-        settings.optimistic_tips = rng.u8(..4) > 0;
         if rng.u8(..3) == 0 {
             settings.lane_bytes_per_second = 2000 * self.stakes.len() as u64;
-        }
-        if rng.u8(..3) == 0 {
-            settings.max_direct_validators = 0;
         }
         if rng.u8(..3) == 0 {
             settings.max_direct_voters = 0;

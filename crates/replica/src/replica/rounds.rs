@@ -85,7 +85,3 @@ impl Replica {
         self.has_new_round = true;
     }
 }
-
-// `Mempool::build_cut_after` has no caller. Delete it together with this reference.
-#[allow(dead_code)]
-const _: () = _ = crate::mempool::Mempool::build_cut_after;

@@ -35,7 +35,6 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (byzantine, receiver) = (harness.list_group("byzantine")[0], harness.list_group("receiver")[0]);
     let receiver_key = harness.devnet.get_genesis().build_membership().validators[receiver].key;
     let receivers = Vec::from_iter((case == ONE_RECEIVER).then_some(receiver_key));
-    harness.edit_all_configs(|config| config.replica.max_direct_validators = 0)?;
     harness.set_behavior(byzantine, Some(&Behavior::Withholding(Withholding { receivers })))?;
     // A transfer that the owner drops then settles only if its entry node takes it back.
     harness.load.set_resending_admitted(false);
