@@ -24,6 +24,7 @@ from api_load import Load
 
 from api_node import build_batch_head, encode_batch, open_socket, raise_descriptor_limit, restart_node
 from devnet_process import find_program, run_devnet
+from overload import OVERLOADS, measure_light_member, run_member_devnet, run_overload
 from qledger import Action, OpenAccount, SecretKey, Transfer, sign_transaction
 from qledger.devnet import Devnet
 
@@ -134,16 +135,34 @@ def measure_scenario(name: str, seconds: int) -> float:
         return p99_ms
 
 
+def measure_overload(name: str, seconds: int) -> None:
+    """Uses 100 ms blocks, and takes the usual latency from the same network."""
+    with tempfile.TemporaryDirectory() as directory, run_member_devnet(Path(directory)) as devnet:
+        usual = measure_light_member(devnet, seconds)
+        with run_overload(devnet, name, seconds):
+            loaded = measure_light_member(devnet, seconds, name)
+    print(
+        f"{name}: p50 {usual.p50_ms:.0f} to {loaded.p50_ms:.0f} ms; p99 {usual.p99_ms:.0f} to {loaded.p99_ms:.0f} ms "
+        f"({loaded.p99_ms / usual.p99_ms:.2f} times); {loaded.heavy_rate}/s for the heavy member; "
+        f"slowest of {len(loaded.refusal_times_ms)} refusals {max(loaded.refusal_times_ms, default=0):.0f} ms",
+        flush=True,
+    )
+
+
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=int, default=20, help="the duration of each run")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--scenarios", nargs="+", choices=[*SCENARIOS, *OVERLOADS], default=[*SCENARIOS, *OVERLOADS])
     arguments = parser.parse_args()
     raise_descriptor_limit()
     results = defaultdict(list)
-    for _, name in itertools.product(range(arguments.repeats), dict.fromkeys(["baseline", *arguments.scenarios])):
-        results[name].append(measure_scenario(name, arguments.seconds))
+    baseline = ["baseline"] if SCENARIOS.keys() & arguments.scenarios else []
+    for _, name in itertools.product(range(arguments.repeats), dict.fromkeys(baseline + arguments.scenarios)):
+        if name in OVERLOADS:
+            measure_overload(name, arguments.seconds)
+        else:
+            results[name].append(measure_scenario(name, arguments.seconds))
     medians = {name: statistics.median(values) for name, values in results.items()}
     for name, median in medians.items():
         print(f"{name}: median p99 {median:.0f} ms, {median / medians['baseline'] - 1:+.1%}")

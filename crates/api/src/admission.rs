@@ -5,17 +5,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use qledger_schema::Refusal;
+use qledger_schema::{ErrorCode, Refusal};
 use qledger_storage::{Ledger, Outcome};
 use qledger_types::{
-    Account, Height, MAX_LIFETIME, Records, Transaction, TransactionBody, TransactionId, UnusableKey, check_unit,
-    split_units,
+    Height, MAX_LIFETIME, Records, Transaction, TransactionBody, TransactionId, UnusableKey, check_unit, split_units,
 };
 
+use crate::budget::QUEUE_TIMEOUT;
 use crate::context::Context;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
+use crate::fair_share::{Grant, RETRY_DELAY, RequestClass};
 use crate::first_results::apply_first_results;
 use crate::member::{Caller, Member};
+
+/// A paced request enters the lane this many signatures at a time, because later batches wait for their verification.
+const PACED_SLICE_UNIT_COUNT: usize = 128;
 
 /// `Ok(Outcome::Unexpired)` is `pending`. A receipt with another id is the first result of the transaction's reference.
 pub type Verdict = Result<Outcome, Refusal>;
@@ -35,13 +39,10 @@ impl Lookup {
     }
 }
 
-/// The transactions that passed every check but those of the signature and the budgets.
+/// Whole units that passed every check but those of the signature and the budgets.
 struct Candidates {
     indexes: Vec<usize>,
     transactions: Arc<Records<Transaction>>,
-    /// The sender of each transaction of the request, at `sender_height`.
-    senders: Vec<Option<Account>>,
-    sender_height: Height,
 }
 
 pub async fn admit_transactions(
@@ -51,30 +52,80 @@ pub async fn admit_transactions(
     transactions: impl AsRef<[Transaction]> + Send + 'static,
     allow_incomplete_history: bool,
 ) -> ApiResult<Lookup> {
-    let (transaction_count, signature_check) = (transactions.as_ref().len(), &caller.signature_check);
+    let transaction_count = transactions.as_ref().len();
+    let grant = request_grant(context, &caller.member, transactions.as_ref())?;
+    wait_for_release(&grant, 0).await;
+    let (workers, heavy_count) = match grant.is_light {
+        true => (&context.submission_workers, 0),
+        false => (&context.heavy_submission_workers, transaction_count),
+    };
+    let mut reservations = Some([
+        context.heavy_admitting_transactions.reserve_within(heavy_count, QUEUE_TIMEOUT).await?,
+        context.admitting_transactions.reserve_within(transaction_count, QUEUE_TIMEOUT).await?,
+    ]);
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
+        let max_unit_count = grant.get_release_time(0).map_or(usize::MAX, |_| PACED_SLICE_UNIT_COUNT);
         // The request body is kept until admission ends, so that it counts against `max_request_bytes`.
         move || {
-            Ok((screen_transactions(&context, &ledger, transactions.as_ref(), allow_incomplete_history)?, transactions))
+            let (lookup, units) =
+                screen_transactions(&context, &ledger, transactions.as_ref(), allow_incomplete_history)?;
+            let slices = units.chunks(max_unit_count).map(|units| select_candidates(transactions.as_ref(), units));
+            Ok((lookup, Vec::from_iter(slices), transactions))
         }
     };
-    let shared_checks = async {
-        let ((lookup, candidates), body) = context.submission_workers.run_blocking(work).await?;
-        let is_confirmed = signature_check.confirm_signatures(&*context.node, &candidates.transactions).await;
-        Ok((lookup, candidates, is_confirmed, body))
-    };
-    let (mut lookup, candidates, is_confirmed, _body) =
-        context.admission_window.run_admission(transaction_count, shared_checks).await?;
-    if !is_confirmed {
-        for index in signature_check.find_invalid_signatures(&*context.node, &candidates.transactions).await? {
-            lookup.verdicts[candidates.indexes[index]] = Err(Refusal::InvalidSignature);
+    let (mut lookup, slices, _body) = workers.run_blocking(work).await?;
+    let (mut released_count, mut admitted_count, mut last_index) = (0, 0, None);
+    for candidates in slices {
+        wait_for_release(&grant, released_count).await;
+        released_count += candidates.indexes.len();
+        if !caller.signature_check.confirm_signatures(&*context.node, &candidates.transactions).await {
+            drop(reservations.take());
+            let (indexes, refusal) =
+                match caller.signature_check.find_invalid_signatures(&*context.node, &candidates.transactions).await {
+                    Ok(indexes) => (indexes, Refusal::InvalidSignature),
+                    // An error says that nothing was admitted.
+                    Err(error) if admitted_count == 0 => return Err(error),
+                    Err(_) => ((0..candidates.indexes.len()).collect(), Refusal::BacklogFull),
+                };
+            indexes.into_iter().for_each(|index| lookup.verdicts[candidates.indexes[index]] = Err(refusal));
         }
+        let admitted_indexes = send_candidates(context, &caller.member, &mut lookup, candidates);
+        admitted_count += admitted_indexes.len();
+        last_index = admitted_indexes.last().copied().or(last_index);
     }
-    let account_count = ledger.get_state().get_summary().account_count;
-    send_candidates(context, &caller.member, account_count, &mut lookup, candidates);
+    if let Some(index) = last_index {
+        context.fair_share.lock().record_admission(grant, lookup.ids[index], admitted_count, Instant::now());
+    }
     context.metrics.count_refusals(&lookup.verdicts);
     Ok(lookup)
+}
+
+/// Precedes every lookup, so that a refusal is quick and costs the node almost nothing.
+fn request_grant(context: &Context, member: &Member, transactions: &[Transaction]) -> ApiResult<Grant> {
+    let (class, count) = (RequestClass::classify_request(transactions), transactions.len());
+    let grant = context.fair_share.lock().request_grant(&member.name, class, count, Instant::now());
+    context.metrics.count_grant(grant.as_ref(), count);
+    grant.ok_or_else(|| {
+        let message = "this member exceeds its share of the network's capacity; send the same bytes again later";
+        ApiError::new(ErrorCode::RateLimited, message).with_retry_after(RETRY_DELAY)
+    })
+}
+
+async fn wait_for_release(grant: &Grant, index: usize) {
+    if let Some(time) = grant.get_release_time(index).filter(|time| *time > Instant::now()) {
+        tokio::time::sleep_until(time.into()).await;
+    }
+}
+
+fn select_candidates(transactions: &[Transaction], units: &[Range<usize>]) -> Candidates {
+    let indexes = Vec::from_iter(units.iter().cloned().flatten());
+    let selected = if indexes.len() == transactions.len() {
+        transactions.into()
+    } else {
+        indexes.iter().map(|index| transactions[*index]).collect()
+    };
+    Candidates { indexes, transactions: Arc::new(selected) }
 }
 
 /// Checks the key that `transaction` would store, if any.
@@ -130,12 +181,13 @@ pub fn refuse_unit(verdicts: &mut [Verdict], refusal: Refusal) {
         .for_each(|verdict| *verdict = Err(refusal));
 }
 
+/// Also returns the units that are candidates.
 fn screen_transactions(
     context: &Context,
     ledger: &Ledger,
     transactions: &[Transaction],
     allow_incomplete_history: bool,
-) -> ApiResult<(Lookup, Candidates)> {
+) -> ApiResult<(Lookup, Vec<Range<usize>>)> {
     let ids = transactions.iter().map(|transaction| transaction.body.compute_id(&context.chain_id)).collect();
     let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
     let (key_height, accounts) = ledger.read_accounts(&senders)?;
@@ -170,7 +222,7 @@ fn screen_transactions(
             Some(_) => Ok(()),
         }
     };
-    let mut indexes = Vec::with_capacity(transactions.len());
+    let (mut units, mut candidate_count) = (Vec::new(), 0);
     let mut log = context.intake_log.lock();
     log.advance_height(lookup.height);
     let capacity = log.refresh_capacity(context.node.get_replica_status());
@@ -188,32 +240,22 @@ fn screen_transactions(
         match outcome {
             Err(refusal) => refuse_unit(&mut lookup.verdicts[unit], refusal),
             Ok(()) if !is_new => {}
-            Ok(()) if (indexes.len() + unit.len()) as u64 > capacity => {
+            Ok(()) if (candidate_count + unit.len()) as u64 > capacity => {
                 refuse_unit(&mut lookup.verdicts[unit], Refusal::BacklogFull)
             }
-            Ok(()) => indexes.extend(unit),
+            Ok(()) => {
+                candidate_count += unit.len();
+                units.push(unit);
+            }
         }
     }
-    drop(log);
-
-    let selected = if indexes.len() == transactions.len() {
-        transactions.into()
-    } else {
-        indexes.iter().map(|index| transactions[*index]).collect()
-    };
-    Ok((lookup, Candidates { indexes, transactions: Arc::new(selected), senders: accounts, sender_height: key_height }))
+    Ok((lookup, units))
 }
 
 /// Ids and capacity are checked again under the lock, because other requests ran during signature verification.
-fn send_candidates(
-    context: &Context,
-    member: &Member,
-    account_count: u64,
-    lookup: &mut Lookup,
-    candidates: Candidates,
-) {
-    let mut budgets = context.outcome_budgets.lock();
-    let submission = budgets.begin_submission(&member.name, candidates.sender_height, account_count);
+/// Returns the indexes of the newly admitted transactions.
+fn send_candidates(context: &Context, member: &Member, lookup: &mut Lookup, candidates: Candidates) -> Vec<usize> {
+    let mut budgets = context.opening_budgets.lock();
     let mut log = context.intake_log.lock();
     let capacity = log.refresh_capacity(context.node.get_replica_status());
     let (mut admitted, mut charged) =
@@ -229,8 +271,7 @@ fn send_candidates(
                 if (admitted.len() + unit.len()) as u64 > capacity {
                     return Err(Refusal::BacklogFull);
                 }
-                let sender = candidates.senders[index].as_ref().ok_or(Refusal::UnknownSender)?;
-                budgets.charge_transaction(&submission, &lookup.ids[index], &transaction.body, sender)?;
+                budgets.charge_transaction(&member.name, &lookup.ids[index], &transaction.body)?;
                 log.insert_id(&lookup.ids[index]);
                 charged.push(index);
                 Ok(())
@@ -238,7 +279,7 @@ fn send_candidates(
         if let Err(refusal) = outcome {
             for index in charged.drain(charged_count..) {
                 log.remove_id(&lookup.ids[index]);
-                budgets.refund_deposit(&lookup.ids[index], Instant::now());
+                budgets.refund_deposit(&lookup.ids[index]);
             }
             refuse_unit(&mut lookup.verdicts[indexes], refusal);
         } else if charged.len() > charged_count {
@@ -252,15 +293,16 @@ fn send_candidates(
     };
     if admitted.is_empty() || context.node.send_intake(transactions) {
         context.metrics.count_admissions(admitted.len());
-        return;
+        return charged;
     }
     for id in charged.iter().map(|index| &lookup.ids[*index]) {
         log.remove_id(id);
-        budgets.refund_deposit(id, Instant::now());
+        budgets.refund_deposit(id);
     }
     for index in candidates.indexes {
         if lookup.verdicts[index] == Ok(Outcome::Unexpired) && !log.contains_id(&lookup.ids[index]) {
             lookup.verdicts[index] = Err(Refusal::BacklogFull);
         }
     }
+    Vec::new()
 }

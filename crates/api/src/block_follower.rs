@@ -1,12 +1,13 @@
 //! Reports each finalized block's receipts to admission.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use qledger_storage::Ledger;
-use qledger_types::Height;
+use qledger_types::{Block, Height, split_units};
 
 use crate::context::Context;
+use crate::fair_share::BlockSample;
 
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Older blocks are skipped while the node catches up, so that none is read from the disk.
@@ -43,13 +44,33 @@ async fn follow_ledger(context: &Arc<Context>, ledger: Arc<Ledger>) {
 
 fn record_block(context: &Context, ledger: &Ledger, height: Height) {
     // Storage reports an unreadable block itself, and no answer depends on this one.
-    if let Ok(Some(block)) = ledger.get_block(height) {
-        for receipts in block.outputs.get_receipts().chunks(RECEIPTS_PER_LOCK) {
-            context.outcome_budgets.lock().record_receipts(receipts);
+    if let Ok(Some(finalized)) = ledger.get_block(height) {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() * 1000.0;
+        let mut remote_count = 0;
+        for receipts in finalized.outputs.get_receipts().chunks(RECEIPTS_PER_LOCK) {
+            context.fair_share.lock().record_receipts(receipts, Instant::now());
+            context.opening_budgets.lock().record_receipts(receipts);
             let mut log = context.intake_log.lock();
-            receipts.iter().for_each(|receipt| log.record_receipt(receipt));
+            remote_count += receipts.iter().filter(|receipt| !log.record_receipt(receipt)).count();
         }
+        let interval_ms = ledger.get_head().tip.registry.membership.parameters.block_interval_ms;
+        let sample = BlockSample {
+            block_interval: Duration::from_millis(interval_ms.into()),
+            receipt_count: finalized.outputs.get_receipts().len(),
+            remote_count,
+            delay_ms: now_ms - finalized.block.header.time_ms as f64,
+            has_singles: has_single_transaction(ledger, &finalized.block),
+        };
+        let mut fair_share = context.fair_share.lock();
+        fair_share.finish_block(&sample, Instant::now());
+        context.metrics.record_pacing_rate(fair_share.get_pacing_rate());
     }
     context.intake_log.lock().advance_height(height);
-    context.outcome_budgets.lock().finish_block(height);
+    context.opening_budgets.lock().finish_block(height);
+}
+
+/// Samples the last batch of each lane. A lane without large bulks is always recognized.
+fn has_single_transaction(ledger: &Ledger, block: &Block) -> bool {
+    let mut batches = block.body.cut.iter().filter_map(|lane| ledger.load_batch(&lane.tip.hash).ok()?);
+    batches.any(|batch| split_units(batch.get_transactions()).any(|unit| unit.len() == 1))
 }

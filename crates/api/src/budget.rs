@@ -9,8 +9,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ApiResult};
 
-/// How long work may queue for a blocking thread before it is refused.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long work may queue before it is refused.
+pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Budget {

@@ -56,7 +56,7 @@ pub struct Limits {
     pub max_streams: u32,
     /// Transactions whose requests wait for a receipt.
     pub max_waiting_transactions: u32,
-    /// Transactions that are being looked up and verified. A request that gets no capacity within a second is refused.
+    /// Transactions that are being looked up and verified.
     pub max_admitting_transactions: u32,
     /// Request bodies that are being received or checked.
     pub max_request_bytes: u32,
@@ -64,7 +64,7 @@ pub struct Limits {
     pub max_response_bytes: u32,
     /// Admitted ids that are remembered, at about 16 bytes each, to keep resends out of the lane.
     pub max_recent_admissions: u32,
-    /// Blocking threads for each kind of work: submissions, history reads, statements and streams.
+    /// Blocking threads for each kind of work: light and heavy submissions, history reads, statements and streams.
     pub worker_count: u32,
     /// The cap on `wait_ms`. With the other waits of a request, the default stays below a proxy's usual 60 s timeout.
     pub max_wait_ms: u32,
@@ -76,9 +76,6 @@ pub struct Limits {
     pub requests_per_second: NonZeroU32,
     /// Per member token.
     pub transactions_per_second: NonZeroU32,
-    /// Rejected transactions per member.
-    pub rejections_per_second: NonZeroU32,
-    pub account_rejections_per_second: NonZeroU32,
     /// Opened accounts per member.
     pub openings_per_hour: NonZeroU32,
     pub account_openings_per_hour: NonZeroU32,
@@ -100,8 +97,6 @@ impl Default for Limits {
             io_timeout_ms: 30_000,
             requests_per_second: const { NonZeroU32::new(10_000).unwrap() },
             transactions_per_second: const { NonZeroU32::new(50_000).unwrap() },
-            rejections_per_second: const { NonZeroU32::new(1000).unwrap() },
-            account_rejections_per_second: const { NonZeroU32::new(100).unwrap() },
             openings_per_hour: const { NonZeroU32::new(100_000).unwrap() },
             account_openings_per_hour: const { NonZeroU32::new(50_000).unwrap() },
         }

@@ -13,15 +13,15 @@ use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::admission_window::AdmissionWindow;
 use crate::block_cache::{AccountIndex, BlockCache, IdIndex};
 use crate::budget::Budget;
 use crate::connections::Connections;
 use crate::error::{ApiError, ApiResult};
+use crate::fair_share::FairShare;
 use crate::intake_log::IntakeLog;
 use crate::member::{Member, Resources};
 use crate::metrics::Metrics;
-use crate::outcome_budgets::OutcomeBudgets;
+use crate::opening_budgets::OpeningBudgets;
 use crate::tokens::{Tokens, TokensFile};
 use crate::{ApiConfig, NodeHandle};
 
@@ -41,16 +41,20 @@ pub struct Context {
     /// Unsent chunks of HTTP/2 responses.
     pub excess_chunks: Budget,
     pub resources: Resources,
-    pub admission_window: AdmissionWindow,
+    pub fair_share: Mutex<FairShare>,
+    pub admitting_transactions: Budget,
+    /// The part of `admitting_transactions` that heavy flows may hold.
+    pub heavy_admitting_transactions: Budget,
     // Separate, so that statements and streams delay neither a submission nor the reads that prove its receipt.
     pub submission_workers: Budget,
+    pub heavy_submission_workers: Budget,
     pub history_workers: Budget,
     pub statement_workers: Budget,
     pub stream_workers: Budget,
     /// Scans of whole tables share one thread.
     pub export_worker: Budget,
     pub intake_log: Mutex<IntakeLog>,
-    pub outcome_budgets: Mutex<OutcomeBudgets>,
+    pub opening_budgets: Mutex<OpeningBudgets>,
     pub id_indexes: BlockCache<IdIndex>,
     pub account_indexes: BlockCache<AccountIndex>,
     pub disputed_transaction: crate::halt::TransactionCache,
@@ -63,7 +67,7 @@ pub struct Context {
 impl Context {
     pub fn new(node: Arc<dyn NodeHandle>, genesis: Arc<Genesis>, config: ApiConfig) -> Self {
         let limits = &config.limits;
-        let resources = Resources::new(limits);
+        let (resources, admitting_limit) = (Resources::new(limits), limits.max_admitting_transactions);
         Self {
             node,
             chain_id: genesis.compute_chain_id(),
@@ -76,7 +80,13 @@ impl Context {
             connections: Connections::new(limits.max_connections),
             excess_chunks: Budget::new("unsent chunks", crate::http2::MAX_EXCESS_CHUNKS),
             resources,
-            admission_window: AdmissionWindow::new(limits.max_admitting_transactions),
+            fair_share: Mutex::default(),
+            admitting_transactions: Budget::new("max_admitting_transactions", admitting_limit),
+            heavy_admitting_transactions: Budget::new(
+                "max_admitting_transactions",
+                admitting_limit - admitting_limit / 4,
+            ),
+            heavy_submission_workers: Budget::new("worker_count", limits.worker_count),
             submission_workers: Budget::new("worker_count", limits.worker_count),
             swap_mutex: tokio::sync::Mutex::default(),
             history_workers: Budget::new("worker_count", limits.worker_count),
@@ -84,7 +94,7 @@ impl Context {
             stream_workers: Budget::new("worker_count", limits.worker_count),
             export_worker: Budget::new("export threads", 1),
             intake_log: Mutex::new(IntakeLog::new(limits.max_recent_admissions as usize)),
-            outcome_budgets: Mutex::new(OutcomeBudgets::new(limits.clone())),
+            opening_budgets: Mutex::new(OpeningBudgets::new(limits)),
             id_indexes: BlockCache::default(),
             account_indexes: BlockCache::default(),
             disputed_transaction: Default::default(),

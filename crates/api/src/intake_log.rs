@@ -57,12 +57,10 @@ impl IntakeLog {
         self.insert_unexecuted(self.hasher.hash_one(id));
     }
 
-    /// The ledger answers for this id from now on.
-    pub fn record_receipt(&mut self, receipt: &Receipt) {
+    /// The ledger answers for this id from now on. Returns whether this node admitted it lately.
+    pub fn record_receipt(&mut self, receipt: &Receipt) -> bool {
         let fingerprint = self.hasher.hash_one(receipt.id);
-        if !self.current_ids.remove(&fingerprint) {
-            self.previous_ids.remove(&fingerprint);
-        }
+        self.current_ids.remove(&fingerprint) || self.previous_ids.remove(&fingerprint)
     }
 
     pub fn has_received(&self, id: &TransactionId) -> bool {

@@ -1,7 +1,6 @@
 //! The HTTP API of a node (`docs/api.md`). It serves members and auditors, and has no administration.
 
 mod admission;
-mod admission_window;
 mod assessment;
 mod block_cache;
 mod block_follower;
@@ -12,6 +11,7 @@ mod context;
 mod credentials;
 mod error;
 mod extract;
+mod fair_share;
 mod first_results;
 mod halt;
 mod http2;
@@ -21,7 +21,7 @@ mod memory;
 mod metrics;
 mod middleware;
 mod node;
-mod outcome_budgets;
+mod opening_budgets;
 mod routes;
 mod server;
 mod signature_check;

@@ -7,24 +7,32 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::admission::Verdict;
+use crate::fair_share::Grant;
 
 pub struct Metrics {
     registry: Registry,
     responses: Family<[(&'static str, u16); 1], Counter>,
     admitted: Counter,
     refused: Counter,
+    paced: Counter,
+    over_share: Counter,
+    pacing_rate: Gauge,
     reload_failed: Gauge,
     reserved: Family<[(&'static str, &'static str); 1], Gauge>,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
-        let (responses, admitted, refused, reload_failed, reserved) = Default::default();
+        let (responses, admitted, refused, paced, over_share, pacing_rate, reload_failed, reserved) =
+            Default::default();
         let mut metrics = Self {
             registry: Registry::with_prefix("qledger_api"),
             responses,
             admitted,
             refused,
+            paced,
+            over_share,
+            pacing_rate,
             reload_failed,
             reserved,
         };
@@ -32,6 +40,9 @@ impl Default for Metrics {
         registry.register("responses", "Responses by HTTP status", metrics.responses.clone());
         registry.register("admitted_transactions", "Transactions passed to the lane", metrics.admitted.clone());
         registry.register("refused_transactions", "Transactions refused at admission", metrics.refused.clone());
+        registry.register("paced_transactions", "Transactions delayed in favour of light flows", metrics.paced.clone());
+        registry.register("over_share_transactions", "Transactions refused above a share", metrics.over_share.clone());
+        registry.register("pacing_rate", "Transactions per second for each paced flow", metrics.pacing_rate.clone());
         registry.register("reload_failed", "1 if a credentials file is invalid", metrics.reload_failed.clone());
         registry.register("limit_usage", "Units in use of each named limit", metrics.reserved.clone());
         metrics
@@ -49,6 +60,17 @@ impl Metrics {
 
     pub fn count_refusals(&self, verdicts: &[Verdict]) {
         self.refused.inc_by(verdicts.iter().filter(|verdict| verdict.is_err()).count() as u64);
+    }
+
+    pub fn count_grant(&self, grant: Option<&Grant>, transaction_count: usize) {
+        match grant {
+            None => self.over_share.inc_by(transaction_count as u64),
+            Some(grant) => self.paced.inc_by(grant.get_release_time(0).map_or(0, |_| transaction_count as u64)),
+        };
+    }
+
+    pub fn record_pacing_rate(&self, rate: f64) {
+        self.pacing_rate.set(rate as i64);
     }
 
     pub fn record_reload(&self, is_successful: bool) {

@@ -1,7 +1,7 @@
 //! Keeps the cost of one client's invalid signatures away from other clients.
 //!
 //! Confirming that a list is valid is cheap. Finding its invalid signatures costs many times more, so that search runs
-//! outside the admission window and the node's shared verification threads.
+//! outside `max_admitting_transactions` and the node's shared verification threads.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -23,6 +23,8 @@ pub const MAX_THREAD_COUNT: usize = 1024;
 /// The dotted names of settings that an earlier release accepted. They are ignored with a warning.
 const RETIRED_SETTINGS: &[&str] = &[
     // One name per line, sorted.
+    "api.limits.account_rejections_per_second",
+    "api.limits.rejections_per_second",
     "network.limits.bulk_queue_bytes",
     "network.limits.control_queue_bytes",
     "network.limits.handshake_timeout_ms",

@@ -121,6 +121,7 @@ pub enum Refusal {
     WrongKey = 5,
     #[error("the backlog is full; send the same bytes again later")]
     BacklogFull = 6,
+    /// Only nodes of earlier releases send it.
     #[error("the current state would reject it, and its sender or member has used up the budget for rejections")]
     RejectionBudget = 7,
     #[error("the sender or its member has used up the budget for account openings; send the same bytes again later")]

@@ -154,7 +154,7 @@ pub async fn get_halt(
 pub async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
     let Resources { streams, exports, waiting_transactions, request_bytes, response_bytes } = &context.resources;
     for budget in
-        [streams, exports, waiting_transactions, context.admission_window.get_budget(), request_bytes, response_bytes]
+        [streams, exports, waiting_transactions, &context.admitting_transactions, request_bytes, response_bytes]
     {
         context.metrics.record_usage(budget.get_name(), budget.count_reserved());
     }

@@ -5,18 +5,15 @@ use std::time::Duration;
 use qledger_api::{ApiConfig, Limits};
 use qledger_client::{ConnectionOptions, RawClient};
 use qledger_schema::{ErrorCode, Outcome, Refusal, StreamCursor};
-use qledger_types::{Action, Transaction};
+use qledger_types::{Action, Transaction, TransactionBody};
 
 use crate::fixture::*;
 
 const NO_WAIT: Duration = Duration::ZERO;
-const OVER_BUDGET: Outcome = Outcome::Refused(Refusal::RejectionBudget);
 
-/// Each account may have 200 rejections and 10 openings at once, and each member 400 and 15.
+/// Each account may have 10 openings at once, and each member 15.
 fn build_limits() -> Limits {
     Limits {
-        account_rejections_per_second: 1.try_into().unwrap(),
-        rejections_per_second: 2.try_into().unwrap(),
         account_openings_per_hour: 10.try_into().unwrap(),
         openings_per_hour: 15.try_into().unwrap(),
         ..Limits::default()
@@ -72,54 +69,60 @@ async fn member_cannot_take_every_stream_or_connection() {
 }
 
 #[tokio::test]
-async fn rejections_are_limited_per_account_and_member_but_covered_transfers_are_not() {
+async fn account_that_runs_short_is_not_refused() {
     let node = TestNode::new();
-    let [first, second] = serve_two_members(&node, build_limits()).await;
-    // Each alone is covered by the balance.
-    let [from_1, from_2, from_3] = [1, 2, 3].map(|from| sign_transfers(&node, from, INITIAL_BALANCE - 1, 400));
-    let outcomes = node.submit_batch(&first, &from_1, NO_WAIT).await;
-    assert_eq!(outcomes, [vec![Outcome::Pending; 201], vec![OVER_BUDGET; 199]].concat());
-    assert_eq!(count_admitted(&node, &first, &from_2).await, 201);
-    assert!(count_admitted(&node, &first, &from_3).await < 100);
-    assert!(count_admitted(&node, &second, &from_3).await >= 201);
-    assert_eq!(count_admitted(&node, &first, &sign_transfers(&node, 1, 1, 1)).await, 1);
-}
-
-#[tokio::test]
-async fn forged_transfers_use_no_budget() {
-    let node = TestNode::new();
-    let api = node.serve_with_limits(build_limits()).await;
-    let transfers = sign_transfers(&node, 1, u64::MAX, 400);
-    let forged = transfers[200..].iter().map(|transfer| Transaction { signature: transfers[0].signature, ..*transfer });
-    assert_eq!(count_admitted(&node, &api, &forged.collect::<Vec<_>>()).await, 0);
-    assert_eq!(count_admitted(&node, &api, &transfers[..200]).await, 200);
-}
-
-#[tokio::test]
-async fn rejections_through_other_nodes_use_the_account_budget() {
-    let node = TestNode::new();
-    let api = node.serve_with_limits(build_limits()).await;
-    api.get_status().await.unwrap();
-    node.finalize_block(&sign_transfers(&node, 1, u64::MAX, 300), Vec::new()).await;
-    wait_until(async || count_admitted(&node, &api, &sign_transfers(&node, 1, u64::MAX, 1)).await == 0).await;
-    assert!(node.intake.lock().len() < 200);
-    assert_eq!(count_admitted(&node, &api, &sign_transfers(&node, 1, 1, 500)).await, 500);
-}
-
-#[tokio::test]
-async fn payments_funded_in_the_same_block_use_no_budget() {
-    let node = TestNode::new();
-    let api = node.serve_with_limits(build_limits()).await;
-    node.finalize_block(&sign_transfers(&node, 1, INITIAL_BALANCE, 1), Vec::new()).await;
-    let funded_here = [vec![node.sign_transfer(2, 1, 1000)], sign_transfers(&node, 1, 1, 1000)].concat();
-    assert_eq!(count_admitted(&node, &api, &funded_here).await, 1001);
-    node.finalize_intake(1001).await;
-    // The funding enters through another node. A receipt returns each deposit shortly after its block.
-    for _ in 0..5 {
-        let payments = sign_transfers(&node, 1, 1, 200);
-        wait_until(async || count_admitted(&node, &api, &payments).await == 200).await;
-        node.finalize_block(&[vec![node.sign_transfer(2, 1, 200)], payments].concat(), Vec::new()).await;
+    let api = node.serve_api().await;
+    node.verifies_signatures.store(false, std::sync::atomic::Ordering::SeqCst);
+    let template = node.sign_transfer(1, 0, 1);
+    let build_transfer = |index: u64| Transaction {
+        body: TransactionBody { amount: (u64::MAX - index).into(), ..template.body },
+        ..template
+    };
+    for transfers in Vec::from_iter((0..30_000).map(build_transfer)).chunks(10_000) {
+        assert_eq!(count_admitted(&node, &api, transfers).await, 10_000);
     }
+}
+
+#[tokio::test]
+async fn forged_openings_use_no_budget() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(build_limits()).await;
+    let action = Action::OpenAccount { key: derive_key(99).get_public_key(), amount: 1 };
+    let openings: Vec<_> = (0..20).map(|_| node.sign_action(1, &derive_key(1), action, 1000)).collect();
+    let forged = openings[10..].iter().map(|opening| Transaction { signature: openings[0].signature, ..*opening });
+    assert_eq!(count_admitted(&node, &api, &forged.collect::<Vec<_>>()).await, 0);
+    assert_eq!(count_admitted(&node, &api, &openings[..10]).await, 10);
+}
+
+#[tokio::test]
+async fn light_member_overtakes_large_requests_and_their_excess_is_refused() {
+    let node = TestNode::new();
+    let limits = Limits { transactions_per_second: 1_000_000.try_into().unwrap(), ..Limits::default() };
+    let [heavy, light] = serve_two_members(&node, limits).await;
+    node.verifies_signatures.store(false, std::sync::atomic::Ordering::SeqCst);
+    let (transfers, light_transfers) = (node.build_unsigned_transfers(160_000), sign_transfers(&node, 1, 1, 2));
+    assert_eq!(count_admitted(&node, &light, &light_transfers[..1]).await, 1);
+    let finalize_blocks = async {
+        loop {
+            node.finalize_empty_blocks(1).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let submit_all = async {
+        wait_until(async || light.get_metrics().await.unwrap().contains("qledger_api_pacing_rate 30000")).await;
+        let requests = transfers.chunks(16_000).map(|chunk| heavy.submit_batch(&node.chain_id, chunk, NO_WAIT));
+        tokio::join!(futures_util::future::join_all(requests), async {
+            wait_until(async || node.intake.lock().len() > 1).await;
+            count_admitted(&node, &light, &light_transfers[1..]).await
+        })
+    };
+    let (answers, light_count) =
+        tokio::select! { results = submit_all => results, results = finalize_blocks => results };
+    let (admitted, refused): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
+    assert!(!refused.is_empty() && refused.into_iter().all(|answer| get_code(answer) == ErrorCode::RateLimited));
+    let intake = node.intake.lock();
+    assert_eq!((light_count, intake.len()), (1, 2 + 16_000 * admitted.len()));
+    assert!(intake.iter().position(|transaction| *transaction == light_transfers[1]).unwrap() < 16_000);
 }
 
 #[tokio::test]

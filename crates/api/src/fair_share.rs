@@ -1,0 +1,245 @@
+//! Admission by delay (`spec/admission.md`). Lanes are first in, first out, so priority is applied before sealing.
+
+mod congestion;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use qledger_types::{Receipt, Transaction, TransactionId, split_units};
+
+pub use self::congestion::BlockSample;
+use self::congestion::{Congestion, DecayingSum, RATE_PERIOD};
+
+/// Transactions per second that are never an overload: twice the load for which a network is sized.
+const ORDINARY_RATE: f64 = 30_000.0;
+/// F2: the latency limit is this plus two block intervals.
+const BASE_LATENCY_LIMIT: Duration = Duration::from_millis(1500);
+/// A transaction that was lost or skipped gets no receipt, so it leaves its window after this many latency limits.
+const IN_FLIGHT_LIFETIME_FACTOR: u32 = 4;
+/// F3: how long after a light submission heavy flows are paced.
+const PROTECTION_DURATION: Duration = Duration::from_secs(5);
+/// F3: a paced request that would start later is refused.
+const MAX_PACING_DELAY: Duration = Duration::from_millis(500);
+/// A client that retries after this time finds its flow's queue half empty.
+pub const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// For sealing and dissemination, before a transaction counts as queued.
+const DISSEMINATION_ALLOWANCE: Duration = Duration::from_millis(200);
+const MIN_LARGE_REQUEST_SIZE: usize = 1024;
+const MIN_LARGE_BULK_SIZE: usize = 64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RequestClass {
+    Small,
+    Large,
+    Bulk,
+}
+
+impl RequestClass {
+    pub fn classify_request(transactions: &[Transaction]) -> Self {
+        match transactions.len() {
+            length if length >= MIN_LARGE_BULK_SIZE * split_units(transactions).count().max(1) => Self::Bulk,
+            MIN_LARGE_REQUEST_SIZE.. => Self::Large,
+            _ => Self::Small,
+        }
+    }
+}
+
+/// One member's requests of one class.
+#[derive(Default)]
+struct Flow {
+    in_flight_count: Arc<AtomicUsize>,
+    /// Receipts within the latency limit.
+    completions: DecayingSum,
+    /// When the paced requests so far will have been admitted.
+    pacing_end: Option<Instant>,
+}
+
+#[derive(Default)]
+struct MemberFlows {
+    /// By [`RequestClass`].
+    flows: [Flow; 3],
+    /// Offered transactions outside large bulks, refused ones included.
+    demand: DecayingSum,
+    last_request_time: Option<Instant>,
+    last_small_request_time: Option<Instant>,
+}
+
+impl MemberFlows {
+    /// The member's demand per second, if it has a light flow.
+    fn get_light_rate(&self, now: Instant) -> Option<f64> {
+        let is_active = is_recent(self.last_small_request_time, now);
+        is_active.then(|| self.demand.get_sum(now, RATE_PERIOD)).filter(|rate| *rate <= ORDINARY_RATE)
+    }
+}
+
+fn is_recent(time: Option<Instant>, now: Instant) -> bool {
+    time.is_some_and(|time| now - time < PROTECTION_DURATION)
+}
+
+/// A request's part of its flow's window, until it is dropped.
+pub struct Grant {
+    pub is_light: bool,
+    /// The start time, and transactions per second.
+    pacing: Option<(Instant, f64)>,
+    member_name: Arc<str>,
+    class: RequestClass,
+    transaction_count: usize,
+    in_flight_count: Arc<AtomicUsize>,
+}
+
+impl Grant {
+    /// When the transaction at `index` may be admitted, or `None` if the request is not paced.
+    pub fn get_release_time(&self, index: usize) -> Option<Instant> {
+        self.pacing.map(|(start, rate)| start + Duration::from_secs_f64(index as f64 / rate))
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.in_flight_count.fetch_sub(self.transaction_count, Ordering::Relaxed);
+    }
+}
+
+#[derive(Default)]
+pub struct FairShare {
+    members: HashMap<Arc<str>, MemberFlows>,
+    /// By the last admitted transaction of each request, with its admission time.
+    in_flight: HashMap<TransactionId, (Grant, Instant)>,
+    congestion: Congestion,
+    remote_receipts: DecayingSum,
+    /// The longest latency of a paced transaction in the block that is being recorded.
+    max_paced_latency: Duration,
+    block_interval: Duration,
+    last_block_time: Option<Instant>,
+    /// The time between the last two blocks, up to the latency limit.
+    last_block_gap: Duration,
+    last_single_time: Option<Instant>,
+}
+
+impl FairShare {
+    pub fn get_pacing_rate(&self) -> f64 {
+        self.congestion.pacing_rate
+    }
+
+    fn get_latency_limit(&self) -> Duration {
+        BASE_LATENCY_LIMIT + 2 * self.block_interval
+    }
+
+    fn get_block_age(&self, now: Instant) -> Duration {
+        self.last_block_time.map_or(Duration::MAX, |time| now - time)
+    }
+
+    /// F5. An overload's large blocks are slow too, and must not lift the windows.
+    fn is_block_overdue(&self, now: Instant) -> bool {
+        self.get_block_age(now) > self.get_latency_limit() / 2 + 2 * self.last_block_gap
+    }
+
+    /// Returns `None` if the request exceeds its flow's share.
+    pub fn request_grant(
+        &mut self,
+        member_name: &Arc<str>,
+        class: RequestClass,
+        transaction_count: usize,
+        now: Instant,
+    ) -> Option<Grant> {
+        let member = self.members.entry(Arc::clone(member_name)).or_default();
+        member.last_request_time = Some(now);
+        if class != RequestClass::Bulk {
+            member.demand.add_count(transaction_count, now, RATE_PERIOD);
+        }
+        if class == RequestClass::Small {
+            member.last_small_request_time = Some(now);
+        }
+        let is_light = class == RequestClass::Small && member.get_light_rate(now).is_some();
+        // F5.
+        let (is_overdue, is_halted) =
+            (self.is_block_overdue(now), self.get_block_age(now) > 2 * self.get_latency_limit());
+        let pacing_rate = if is_light || is_halted { None } else { self.select_pacing_rate(member_name, class, now) };
+
+        // F2.
+        let (latency_limit, member_count) = (self.get_latency_limit(), self.members.len());
+        let flow = &mut self.members.get_mut(member_name)?.flows[class as usize];
+        let min_window = ORDINARY_RATE * latency_limit.as_secs_f64() / if is_light { 1.0 } else { member_count as f64 };
+        let window = min_window + flow.completions.get_sum(now, latency_limit);
+        if !is_overdue && flow.in_flight_count.load(Ordering::Relaxed) as f64 >= window {
+            return None;
+        }
+        let start = flow.pacing_end.map_or(now, |end| end.max(now));
+        if pacing_rate.is_some() && start - now > MAX_PACING_DELAY {
+            return None;
+        }
+        flow.in_flight_count.fetch_add(transaction_count, Ordering::Relaxed);
+        let grant = Grant {
+            is_light,
+            pacing: pacing_rate.map(|rate| (start, rate)),
+            member_name: Arc::clone(member_name),
+            class,
+            transaction_count,
+            in_flight_count: Arc::clone(&flow.in_flight_count),
+        };
+        flow.pacing_end = grant.get_release_time(transaction_count);
+        Some(grant)
+    }
+
+    /// F3: the rate of a heavy flow, or `None` if it has nobody to yield to.
+    fn select_pacing_rate(&self, member_name: &str, class: RequestClass, now: Instant) -> Option<f64> {
+        let is_bulk = class == RequestClass::Bulk;
+        let others = self.members.iter().filter(|(name, _)| is_bulk || name.as_ref() != member_name);
+        let light_rate = others.filter_map(|(_, member)| member.get_light_rate(now)).reduce(f64::max);
+        let has_remote_flow = if is_bulk {
+            is_recent(self.last_single_time, now)
+        } else {
+            !member_name.is_empty() && (1.0..ORDINARY_RATE).contains(&self.remote_receipts.get_sum(now, RATE_PERIOD))
+        };
+        light_rate.or(has_remote_flow.then_some(0.0)).map(|rate| rate.max(self.congestion.pacing_rate))
+    }
+
+    /// Keeps `admitted_count` transactions in the flow's window until `last_id` has a receipt.
+    pub fn record_admission(&mut self, mut grant: Grant, last_id: TransactionId, admitted_count: usize, now: Instant) {
+        grant.in_flight_count.fetch_sub(grant.transaction_count - admitted_count, Ordering::Relaxed);
+        grant.transaction_count = admitted_count;
+        self.in_flight.insert(last_id, (grant, now));
+    }
+
+    pub fn record_receipts(&mut self, receipts: &[Receipt], now: Instant) {
+        let latency_limit = self.get_latency_limit();
+        for (grant, admission_time) in receipts.iter().filter_map(|receipt| self.in_flight.remove(&receipt.id)) {
+            if let Some(member) = self.members.get_mut(&grant.member_name) {
+                member.flows[grant.class as usize].completions.add_count(grant.transaction_count, now, latency_limit);
+            }
+            if grant.pacing.is_some() {
+                self.max_paced_latency = self.max_paced_latency.max(now - admission_time);
+            }
+        }
+    }
+
+    /// Call it after the block's receipts are recorded.
+    pub fn finish_block(&mut self, block: &BlockSample, now: Instant) {
+        // F5: the backlog of a halt counts against no window.
+        let lifetime = if self.is_block_overdue(now) {
+            Duration::ZERO
+        } else {
+            IN_FLIGHT_LIFETIME_FACTOR * self.get_latency_limit()
+        };
+        self.in_flight.retain(|_, (_, admission_time)| now - *admission_time < lifetime);
+        self.members.retain(|_, member| {
+            let has_grants = member.flows.iter().any(|flow| flow.in_flight_count.load(Ordering::Relaxed) > 0);
+            has_grants || is_recent(member.last_request_time, now)
+        });
+        self.last_block_gap = self.get_block_age(now).min(self.get_latency_limit());
+        (self.block_interval, self.last_block_time) = (block.block_interval, Some(now));
+        self.remote_receipts.add_count(block.remote_count, now, RATE_PERIOD);
+        if block.has_singles {
+            self.last_single_time = Some(now);
+        }
+        let mut flows = self.members.values().flat_map(|member| &member.flows);
+        let is_limiting = flows.any(|flow| flow.pacing_end.is_some_and(|end| end + block.block_interval > now));
+        let wait_ms = std::mem::take(&mut self.max_paced_latency).as_millis() as f64 - block.delay_ms.max(0.0);
+        let has_queue = wait_ms > (2 * block.block_interval + DISSEMINATION_ALLOWANCE).as_millis() as f64;
+        self.congestion.record_block(block, is_limiting, has_queue, now);
+    }
+}

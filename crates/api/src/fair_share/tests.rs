@@ -1,0 +1,128 @@
+//! One node's admission in front of a model network: a first-in, first-out queue whose blocks take longer as they grow.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use zerocopy::FromZeros;
+
+use super::RequestClass::{Bulk, Large, Small};
+use super::*;
+
+const BLOCK_INTERVAL_MS: usize = 100;
+const EMPTY_BLOCK_DELAY_MS: usize = 60;
+/// With the next, a capacity of 450,000 transactions per second.
+const TRANSACTIONS_PER_MS: usize = 500;
+const BLOCK_LIMIT: usize = 245_760;
+const DURATION_MS: usize = 30_000;
+/// Every client but the first starts at this time.
+const LOAD_START_MS: usize = 3000;
+
+/// The member, the class, transactions per request, and milliseconds between requests.
+type Client = (&'static str, RequestClass, usize, usize);
+const LIGHT_CLIENT: Client = ("light", Small, 75, 5);
+
+#[derive(Default, Clone)]
+struct Report {
+    latencies_ms: Vec<usize>,
+    settled_count: usize,
+    refused_count: usize,
+}
+
+impl Report {
+    fn compute_p99_ms(&mut self) -> usize {
+        self.latencies_ms.sort_unstable();
+        self.latencies_ms[self.latencies_ms.len() * 99 / 100]
+    }
+}
+
+/// The member `remote` enters through another node. No block is proposed during `pause_ms`.
+fn run_model(clients: &[Client], pause_ms: Range<usize>) -> Vec<Report> {
+    let (mut fair_share, start) = (FairShare::default(), Instant::now());
+    let mut reports = vec![Report::default(); clients.len()];
+    let (mut queue, mut block) = (VecDeque::new(), Vec::<(usize, usize, TransactionId)>::new());
+    let (mut proposal_ms, mut final_ms, mut receipt_count) = (0, 0, 0);
+    for now_ms in 0..DURATION_MS {
+        let now = start + Duration::from_millis(now_ms as u64);
+        if now_ms == final_ms {
+            let requests = block.iter().map(|(index, ..)| clients[*index]);
+            let remote_count = requests.filter(|client| client.0 == "remote").map(|client| client.2).sum();
+            let has_singles = block.iter().any(|(index, ..)| clients[*index].1 != Bulk);
+            for (index, arrival_ms, id) in block.drain(..) {
+                fair_share.record_receipts(&[Receipt { id, ..Receipt::new_zeroed() }], now);
+                reports[index].latencies_ms.push(now_ms - arrival_ms);
+                reports[index].settled_count += clients[index].2;
+            }
+            let (block_interval, delay_ms) =
+                (Duration::from_millis(BLOCK_INTERVAL_MS as u64), (now_ms - proposal_ms) as f64);
+            fair_share
+                .finish_block(&BlockSample { block_interval, receipt_count, remote_count, delay_ms, has_singles }, now);
+        }
+        for (index, &(member, class, size, interval_ms)) in clients.iter().enumerate() {
+            if now_ms % interval_ms != 0 || (index > 0 && now_ms < LOAD_START_MS) {
+                continue;
+            }
+            let (mut id, mut release_time) = (TransactionId::ZERO, now);
+            id.0[..8].copy_from_slice(&((now_ms * clients.len() + index) as u64).to_le_bytes());
+            if member != "remote" {
+                let Some(grant) = fair_share.request_grant(&member.into(), class, size, now) else {
+                    reports[index].refused_count += size;
+                    continue;
+                };
+                release_time = grant.get_release_time(0).unwrap_or(now);
+                fair_share.record_admission(grant, id, size, release_time);
+            }
+            let position = queue.partition_point(|(time, _)| *time <= release_time);
+            queue.insert(position, (release_time, (index, now_ms, id)));
+        }
+        if now_ms >= final_ms.max(proposal_ms + BLOCK_INTERVAL_MS) && !pause_ms.contains(&now_ms) {
+            receipt_count = 0;
+            while receipt_count < BLOCK_LIMIT && queue.front().is_some_and(|(time, _)| *time <= now) {
+                let (_, request) = queue.pop_front().unwrap();
+                receipt_count += clients[request.0].2;
+                block.push(request);
+            }
+            (proposal_ms, final_ms) = (now_ms, now_ms + EMPTY_BLOCK_DELAY_MS + receipt_count / TRANSACTIONS_PER_MS);
+        }
+    }
+    reports
+}
+
+#[test]
+fn overload_raises_a_light_p99_by_under_30_percent() {
+    let usual_ms = run_model(&[LIGHT_CLIENT], 0..0)[0].compute_p99_ms();
+    let cases = [
+        ("light", ("heavy", Bulk, 4000, 3)),
+        ("light", ("heavy", Large, 4000, 3)),
+        ("light", ("heavy", Small, 1000, 1)),
+        ("", ("", Bulk, 4000, 3)),
+        ("remote", ("heavy", Large, 4000, 3)),
+        ("remote", ("", Bulk, 4000, 3)),
+    ];
+    for (member, heavy_client) in cases {
+        let mut reports = run_model(&[(member, Small, 75, 5), heavy_client], 0..0);
+        let (p99_ms, heavy_rate) = (reports[0].compute_p99_ms(), reports[1].settled_count * 1000 / DURATION_MS);
+        println!("{member:?} beside {heavy_client:?}: {p99_ms} ms, usually {usual_ms} ms; {heavy_rate}/s");
+        assert!(10 * p99_ms <= 13 * usual_ms && heavy_rate > 50_000);
+        assert!(reports[0].refused_count == 0 && reports[1].refused_count > 0);
+    }
+}
+
+#[test]
+fn sole_client_gets_the_whole_capacity_with_a_bounded_queue() {
+    for class in [Small, Large, Bulk] {
+        assert_eq!(run_model(&[("sole", class, 700, 2)], 0..0)[0].refused_count, 0);
+        let mut report = run_model(&[("sole", class, 1350, 1)], 0..0).remove(0);
+        let (p99_ms, rate) = (report.compute_p99_ms(), report.settled_count * 1000 / DURATION_MS);
+        assert!(rate > 420_000 && p99_ms < 3000 && report.refused_count > 0, "{rate}/s, {p99_ms} ms");
+    }
+}
+
+#[test]
+fn pause_of_any_length_refuses_no_sustainable_load() {
+    for pause_ms in [300, 800, 1000, 2000, 10_000] {
+        for clients in [&[LIGHT_CLIENT, ("other", Small, 1, 100)][..], &[("sole", Small, 500, 5)]] {
+            let reports = run_model(clients, 10_000..10_000 + pause_ms);
+            assert!(reports.iter().all(|report| report.refused_count == 0), "{clients:?}, {pause_ms} ms");
+        }
+    }
+}

@@ -1,0 +1,102 @@
+"""Measures a light member's latency on a devnet with short blocks, while another member overloads the network."""
+
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import httpx
+
+from api_node import encode_batch
+from devnet_process import find_program, run_devnet, run_process, wait_until
+from qledger.devnet import Devnet
+from qledger.transactions import CONTINUED
+
+LIGHT_TOKEN, HEAVY_TOKEN = "1" * 32, "2" * 32
+ACCOUNT_COUNT = 100_000
+FILE_ROW_COUNT = 1_000_000
+BULK_ARGUMENTS = ["bench", "--rate=1200000", "--bulk=1000"]
+# The heavy member's command and entry nodes. The light member uses only node 0.
+OVERLOADS = {
+    "payment-file": (["pay"], [0, 1, 2, 3]),
+    "bulks": (BULK_ARGUMENTS, [0, 1, 2, 3]),
+    "bulks-at-other-nodes": (BULK_ARGUMENTS, [1, 2, 3]),
+    "singles": (["bench", "--rate=200000"], [0]),
+}
+
+
+@dataclass
+class Measurement:
+    p50_ms: float
+    p99_ms: float
+    failed_request_count: int
+    heavy_rate: int
+    refusal_times_ms: list[float] = field(repr=False)
+
+
+@contextmanager
+def run_member_devnet(directory: Path) -> Iterator[Devnet]:
+    tokens_file = directory / "tokens"
+    tokens_file.write_text(f"light {LIGHT_TOKEN}\nheavy {HEAVY_TOKEN}\n")
+    settings = [f'--set=api.tokens_file="{tokens_file}"', "--set=api.limits.transactions_per_second=10000000"]
+    arguments = ["--cores-per-node=4", "--block-interval-ms=100", *settings]
+    with run_devnet(directory / "devnet", *arguments, account_count=ACCOUNT_COUNT) as devnet:
+        yield devnet
+
+
+def build_command(devnet: Devnet, token: str, node_indexes: list[int], *arguments: str) -> list[str]:
+    urls = ",".join(devnet.urls[index] for index in node_indexes)
+    connection = [f"--node={urls}", f"--genesis={devnet.directory / 'genesis.json'}", f"--token={token}"]
+    return [str(find_program("qledger")), *arguments, *connection]
+
+
+def count_admissions(client: httpx.Client, devnet: Devnet) -> int:
+    name = "\nqledger_api_admitted_transactions_total "
+    return sum(int(client.get(f"{url}/metrics").text.split(name)[1].split()[0]) for url in devnet.urls)
+
+
+def create_heavy_client() -> httpx.Client:
+    return httpx.Client(headers={"Authorization": f"Bearer {HEAVY_TOKEN}"}, trust_env=False, timeout=60)
+
+
+@contextmanager
+def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[None]:
+    arguments, node_indexes = OVERLOADS[name]
+    if arguments == ["pay"]:
+        path = devnet.directory / "payments.csv"
+        rows = (f"{1 + row // 1000},{2000 + row % 90_000},1\n" for row in range(FILE_ROW_COUNT))
+        path.write_text("from,to,amount\n" + "".join(rows))
+        options = [f"--batch-id={time.time_ns()}", f"--devnet={devnet.directory}", f"--token={HEAVY_TOKEN}"]
+        command = [str(find_program("qledger")), "pay", str(path), f"--total={FILE_ROW_COUNT}", *options]
+    else:
+        command = build_command(devnet, HEAVY_TOKEN, node_indexes, *arguments, f"--seconds={seconds + 2}")
+    with create_heavy_client() as client:
+        initial_count = count_admissions(client, devnet)
+        # A real client has its own machine.
+        with run_process("nice", *command):
+            wait_until(lambda: count_admissions(client, devnet) > initial_count)
+            yield
+
+
+def measure_light_member(devnet: Devnet, seconds: int, overload_name: str | None = None) -> Measurement:
+    """Sends 15,000 transfers/s. Also times the refusals of requests that join the flow of `overload_name`."""
+    command = build_command(devnet, LIGHT_TOKEN, [0], "bench", "--rate=15000", f"--seconds={seconds}", "--json")
+    with create_heavy_client() as client:
+        chain_id = bytes.fromhex(client.get(f"{devnet.urls[0]}/v1/status").json()["chain_id"])
+        body = encode_batch(chain_id, [bytes(112) + (b"\1" * 64 if overload_name == "singles" else CONTINUED)] * 1024)
+        initial_count, start, refusal_times_ms = count_admissions(client, devnet), time.monotonic(), []
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            while overload_name and time.monotonic() < start + seconds:
+                url = devnet.urls[OVERLOADS[overload_name][1][0]]
+                response = client.post(f"{url}/v1/transactions/batch", content=body)
+                if response.status_code == 429:
+                    refusal_times_ms.append(response.elapsed.total_seconds() * 1000)
+                time.sleep(0.1)
+            report = json.loads(process.communicate()[0])
+        assert process.returncode == 0, report
+        heavy_count = count_admissions(client, devnet) - initial_count - report["sent"]
+    heavy_rate = round(heavy_count / (time.monotonic() - start))
+    return Measurement(report["p50_ms"], report["p99_ms"], report["failed_requests"], heavy_rate, refusal_times_ms)
