@@ -139,7 +139,10 @@ impl Context {
     }
 
     async fn confirm_read_height(&self) -> ApiResult<Height> {
-        self.node.confirm_read_height().await.map_err(|reason| {
+        let start = Instant::now();
+        let result = self.node.confirm_read_height().await;
+        self.metrics.barrier_seconds.observe(start.elapsed().as_secs_f64());
+        result.map_err(|reason| {
             let is_observer = self.node.get_replica_status().is_some_and(|status| status.validator.is_none());
             let hint = ". An observer reaches only the validators that list it in network.observers_file";
             ApiError::new(ErrorCode::Partitioned, if is_observer { reason + hint } else { reason })
@@ -170,9 +173,14 @@ impl Context {
     }
 
     pub async fn require_height(&self, ledger: &Ledger, min_height: Height) -> ApiResult<()> {
-        let timeout = Duration::from_millis(self.config.limits.min_height_timeout_ms.into());
-        if ledger.get_height() >= min_height || self.wait_for_height(ledger, min_height, Instant::now() + timeout).await
-        {
+        if ledger.get_height() >= min_height {
+            return Ok(());
+        }
+        let (start, timeout) = (Instant::now(), Duration::from_millis(self.config.limits.min_height_timeout_ms.into()));
+        // Boxed, because every request's future would otherwise carry the timer.
+        let is_reached = Box::pin(self.wait_for_height(ledger, min_height, start + timeout)).await;
+        self.metrics.height_wait_seconds.observe(start.elapsed().as_secs_f64());
+        if is_reached {
             return Ok(());
         }
         let message = format!("the node's height is {}, below min_height {min_height}", ledger.get_height());

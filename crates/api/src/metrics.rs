@@ -4,10 +4,13 @@ use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use crate::admission::Verdict;
 use crate::fair_share::Grant;
+
+const WAIT_BUCKETS_SECONDS: [f64; 12] = [0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.5, 1.0];
 
 pub struct Metrics {
     registry: Registry,
@@ -17,6 +20,10 @@ pub struct Metrics {
     paced: Counter,
     over_share: Counter,
     pacing_rate: Gauge,
+    /// Every linearizable read.
+    pub barrier_seconds: Histogram,
+    /// Only the requests that had to wait.
+    pub height_wait_seconds: Histogram,
     reload_failed: Gauge,
     reserved: Family<[(&'static str, &'static str); 1], Gauge>,
 }
@@ -33,6 +40,8 @@ impl Default for Metrics {
             paced,
             over_share,
             pacing_rate,
+            barrier_seconds: Histogram::new(WAIT_BUCKETS_SECONDS),
+            height_wait_seconds: Histogram::new(WAIT_BUCKETS_SECONDS),
             reload_failed,
             reserved,
         };
@@ -43,6 +52,8 @@ impl Default for Metrics {
         registry.register("paced_transactions", "Transactions delayed in favour of light flows", metrics.paced.clone());
         registry.register("over_share_transactions", "Transactions refused above a share", metrics.over_share.clone());
         registry.register("pacing_rate", "Transactions per second for each paced flow", metrics.pacing_rate.clone());
+        registry.register("barrier_seconds", "A read's wait for its barrier", metrics.barrier_seconds.clone());
+        registry.register("height_wait_seconds", "Waits for a durable height", metrics.height_wait_seconds.clone());
         registry.register("reload_failed", "1 if a credentials file is invalid", metrics.reload_failed.clone());
         registry.register("limit_usage", "Units in use of each named limit", metrics.reserved.clone());
         metrics

@@ -17,7 +17,7 @@ use crate::outbox::Outbox;
 use crate::{Effect, Timer};
 
 /// L5: the budget of first queries, and separately that of repeated ones.
-const QUERIES_PER_SECOND: u64 = 1600;
+const QUERIES_PER_SECOND: u64 = 3200;
 /// Keeps a connection's queries and answers under half of its control message rate.
 const MIN_VALIDATOR_INTERVAL_MS: u64 = 4;
 /// Observers share one control message rate.

@@ -1,7 +1,7 @@
 //! Open-loop account reads beside the transfers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -15,11 +15,9 @@ use tokio::time::{sleep_until, timeout};
 use super::{LatencySummary, ReadReport, Run};
 use crate::traffic::ScatteredZipf;
 
-/// Enough readers for each read to take 20 ms. A read that finds none free is late, which its latency includes.
-const READS_PER_SECOND_PER_READER: u64 = 50;
-const MAX_READER_COUNT: u64 = 512;
-/// A linearizable read waits for up to two round trips between regions, so it needs this many times the readers.
-const LINEARIZABLE_READER_FACTOR: u64 = 12;
+/// Leaves a quarter of an HTTP/2 connection's streams to the transfers.
+/// A further read starts late, which its latency includes.
+const MAX_OPEN_READS_PER_NODE: usize = 768;
 /// A read fails after this many stall timeouts.
 const READ_TIMEOUT_FACTOR: u32 = 3;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,45 +29,32 @@ pub async fn run_reads(run: Arc<Run>) -> Result<Option<ReadReport>> {
     }
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(u64::from_le_bytes(run.id));
     let accounts = ScatteredZipf::for_accounts(run.target.genesis.account_count.try_into()?, &mut rng)?;
-    let next_index = Arc::new(AtomicU64::new(0));
-    let mut readers = JoinSet::new();
-    let reader_count = run.options.read_rate.div_ceil(READS_PER_SECOND_PER_READER).min(MAX_READER_COUNT);
-    let reader_factor = if run.options.has_linearizable_reads { LINEARIZABLE_READER_FACTOR } else { 1 };
-    for _ in 0..reader_count * reader_factor {
-        let reader_rng = Xoshiro256PlusPlus::from_rng(&mut rng);
-        readers.spawn(run_reader(run.clone(), accounts.clone(), next_index.clone(), reader_rng));
+    let (read_rate, node_count) = (run.options.read_rate, run.get_nodes().count_nodes());
+    let (mut reads, mut latencies, mut started_count) = (JoinSet::new(), Vec::new(), 0);
+    while !run.is_stopped.load(Ordering::Relaxed) {
+        while let Some(latency) = reads.try_join_next() {
+            latencies.push(latency?);
+        }
+        let scheduled = run.start + Duration::from_micros(started_count * 1_000_000 / read_rate);
+        if Instant::now() < scheduled {
+            sleep_until(scheduled.min(Instant::now() + STOP_POLL_INTERVAL).into()).await;
+        } else if reads.len() >= MAX_OPEN_READS_PER_NODE * node_count {
+            latencies.extend(reads.join_next().await.transpose()?);
+        } else {
+            let (run, account, first_index) =
+                (run.clone(), accounts.sample_index(0, &mut rng), rng.random_range(0..node_count));
+            reads.spawn(async move {
+                let is_answered = read_account(&run, account, first_index).await;
+                if is_answered { scheduled.elapsed().as_secs_f32() * 1000.0 } else { f32::INFINITY }
+            });
+            started_count += 1;
+        }
     }
-    let (latencies, stop_times): (Vec<_>, Vec<_>) = readers.join_all().await.into_iter().unzip();
-    let mut latencies = latencies.concat();
-    // Reads that were due, but that no reader got to, count as failed.
-    let due_count = stop_times.into_iter().min().unwrap_or(0) * run.options.read_rate / 1_000_000;
-    let backlog_count = due_count.saturating_sub(latencies.len() as u64 + run.options.read_rate);
-    latencies.extend((0..backlog_count).map(|_| f32::INFINITY));
+    // Reads that were due for over a second, but never started, count as failed.
+    let backlog_count = (run.get_elapsed_us() * read_rate / 1_000_000).saturating_sub(started_count + read_rate);
+    latencies.extend((0..backlog_count).map(|_| f32::INFINITY).chain(reads.join_all().await));
     let failed = latencies.iter().filter(|latency| latency.is_infinite()).count() as u64;
     Ok(Some(ReadReport { sent: latencies.len() as u64, failed, latency: LatencySummary::new(&mut latencies) }))
-}
-
-/// Returns the latencies in milliseconds, and the time at which the reader saw the end of the run.
-async fn run_reader(
-    run: Arc<Run>,
-    accounts: ScatteredZipf,
-    next_index: Arc<AtomicU64>,
-    mut rng: Xoshiro256PlusPlus,
-) -> (Vec<f32>, u64) {
-    let mut latencies = Vec::new();
-    loop {
-        let offset_us = next_index.fetch_add(1, Ordering::Relaxed) * 1_000_000 / run.options.read_rate;
-        let scheduled = run.start + Duration::from_micros(offset_us);
-        while !run.is_stopped.load(Ordering::Relaxed) && Instant::now() < scheduled {
-            sleep_until(scheduled.min(Instant::now() + STOP_POLL_INTERVAL).into()).await;
-        }
-        if run.is_stopped.load(Ordering::Relaxed) {
-            return (latencies, run.get_elapsed_us());
-        }
-        let first_index = rng.random_range(0..run.get_nodes().count_nodes());
-        let is_answered = read_account(&run, accounts.sample_index(0, &mut rng), first_index).await;
-        latencies.push(if is_answered { scheduled.elapsed().as_secs_f32() * 1000.0 } else { f32::INFINITY });
-    }
 }
 
 async fn read_account(run: &Run, account: AccountId, first_index: usize) -> bool {

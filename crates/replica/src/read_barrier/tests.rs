@@ -205,7 +205,7 @@ fn continuous_reads_among_320_validators_stay_within_the_query_budget() {
     }
     // The earliest read of a barrier arrived just after the start of the previous one.
     let latencies_ms = fixture.start_times_ms.iter().zip(&fixture.results[1..]).map(|(start, (end, _))| end - start);
-    assert_eq!(latencies_ms.skip(2).max(), Some(139 + 60), "the barrier interval plus the third region's round trip");
+    assert_eq!(latencies_ms.skip(2).max(), Some(70 + 60), "the barrier interval plus the third region's round trip");
     assert!(fixture.results.iter().all(|(_, result)| *result == Ok(0)));
     assert!(fixture.query_counts.iter().sum::<u64>() <= 10 * QUERIES_PER_SECOND + 320);
     let far_query_count: u64 = fixture.query_counts[80..160].iter().sum();
