@@ -16,13 +16,13 @@ use self::congestion::{Congestion, DecayingSum, RATE_PERIOD};
 
 /// Transactions per second that are never an overload: twice the load for which a network is sized.
 const ORDINARY_RATE: f64 = 30_000.0;
-/// F2: the latency limit is this plus two block intervals.
+/// D2: the latency limit is this plus two block intervals.
 const BASE_LATENCY_LIMIT: Duration = Duration::from_millis(1500);
 /// A transaction that was lost or skipped gets no receipt, so it leaves its window after this many latency limits.
 const IN_FLIGHT_LIFETIME_FACTOR: u32 = 4;
-/// F3: how long after a light submission heavy flows are paced.
+/// D3: how long after a light submission heavy flows are paced.
 const PROTECTION_DURATION: Duration = Duration::from_secs(5);
-/// F3: a paced request that would start later is refused.
+/// D3: a paced request that would start later is refused.
 const MAX_PACING_DELAY: Duration = Duration::from_millis(500);
 /// A client that retries after this time finds its flow's queue half empty.
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -133,7 +133,7 @@ impl FairShare {
         self.last_block_time.map_or(Duration::MAX, |time| now - time)
     }
 
-    /// F5. An overload's large blocks are slow too, and must not lift the windows.
+    /// D5. An overload's large blocks are slow too, and must not lift the windows.
     fn is_block_overdue(&self, now: Instant) -> bool {
         self.get_block_age(now) > self.get_latency_limit() / 2 + 2 * self.last_block_gap
     }
@@ -155,12 +155,12 @@ impl FairShare {
             member.last_small_request_time = Some(now);
         }
         let is_light = class == RequestClass::Small && member.get_light_rate(now).is_some();
-        // F5.
+        // D5.
         let (is_overdue, is_halted) =
             (self.is_block_overdue(now), self.get_block_age(now) > 2 * self.get_latency_limit());
         let pacing_rate = if is_light || is_halted { None } else { self.select_pacing_rate(member_name, class, now) };
 
-        // F2.
+        // D2.
         let (latency_limit, member_count) = (self.get_latency_limit(), self.members.len());
         let flow = &mut self.members.get_mut(member_name)?.flows[class as usize];
         let min_window = ORDINARY_RATE * latency_limit.as_secs_f64() / if is_light { 1.0 } else { member_count as f64 };
@@ -185,7 +185,7 @@ impl FairShare {
         Some(grant)
     }
 
-    /// F3: the rate of a heavy flow, or `None` if it has nobody to yield to.
+    /// D3: the rate of a heavy flow, or `None` if it has nobody to yield to.
     fn select_pacing_rate(&self, member_name: &str, class: RequestClass, now: Instant) -> Option<f64> {
         let is_bulk = class == RequestClass::Bulk;
         let others = self.members.iter().filter(|(name, _)| is_bulk || name.as_ref() != member_name);
@@ -219,7 +219,7 @@ impl FairShare {
 
     /// Call it after the block's receipts are recorded.
     pub fn finish_block(&mut self, block: &BlockSample, now: Instant) {
-        // F5: the backlog of a halt counts against no window.
+        // D5: the backlog of a halt counts against no window.
         let lifetime = if self.is_block_overdue(now) {
             Duration::ZERO
         } else {
