@@ -20,6 +20,7 @@ mod monitor;
 mod record_file;
 mod settings;
 mod signer_file;
+mod varint;
 
 pub use archive::Archive;
 pub use block_log::BlockSummary;

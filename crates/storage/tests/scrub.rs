@@ -44,7 +44,7 @@ fn the_scrub_restores_index_runs_heads_and_evidence() {
     let (chain, node, ledger) = start_scrubbed_ledger();
     let find_run =
         || node.list_files("index").into_iter().find(|path| path.to_string_lossy().contains("/000000000001-16-"));
-    wait_until("the first runs are merged", || node.list_files("index").len() == 4 + 6);
+    node.wait_for_runs(&[16; 4]);
     for path in [find_run().unwrap(), node.build_path("checkpoints/000000000064.head")] {
         let original = fs::read(&path).unwrap();
         flip_bit(&path, 100);

@@ -10,7 +10,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use support::{Chain, Node, wait_until};
+use support::{Chain, Node};
 
 const MAX_QUEUED_BYTES: u64 = 3 << 20;
 
@@ -30,16 +30,22 @@ extern "C" fn sync_file_range(descriptor: c_int, _offset: i64, _length: i64, fla
 #[test]
 fn a_merge_waits_for_its_writeback_every_few_megabytes() {
     let (mut chain, node) = (Chain::new(0), Node::new());
-    (0..16).for_each(|_| chain.append_block(20_000, 0, Vec::new()));
+    (0..16).for_each(|_| chain.append_block(70_000, 0, Vec::new()));
     let ledger = node.open_ledger(&chain);
     node.commit_blocks(&ledger, &chain, 1..=16);
-    wait_until("the runs are merged", || node.list_files("index").len() == 1);
+    node.wait_for_runs(&[16]);
 
     let run_path = node.list_files("index")[0].canonicalize().unwrap();
     let run_length = run_path.metadata().unwrap().len();
     assert!(run_length > 4 * MAX_QUEUED_BYTES);
     let mut lengths = vec![0];
-    lengths.extend(THROTTLED_WRITEBACKS.lock().iter().filter(|(path, _)| *path == run_path).map(|(_, length)| length));
+    lengths.extend(
+        THROTTLED_WRITEBACKS
+            .lock()
+            .iter()
+            .filter(|(path, _)| path.parent() == run_path.parent())
+            .map(|(_, length)| length),
+    );
     lengths.push(run_length);
     assert!(lengths.windows(2).all(|pair| pair[1] - pair[0] <= MAX_QUEUED_BYTES), "writebacks at {lengths:?}");
 }

@@ -3,6 +3,8 @@
 //! Each block gets a sorted run, and aligned groups of runs merge into larger ones. A search reads the receipts of
 //! any height that no run covers, so a lagging or damaged index costs time but never changes an answer.
 
+mod paced_file;
+mod page;
 mod payment_filter;
 pub mod posting;
 mod run;
@@ -26,9 +28,10 @@ use crate::error::{Result, StorageError};
 use crate::files::{list_paths, remove_file};
 use crate::monitor::Monitor;
 
-/// The heights per run after each merge. The first two are quick enough to run between blocks.
-pub const SMALL_MERGE_SPANS: [u64; 2] = [16, 256];
-pub const LARGE_MERGE_SPANS: [u64; 2] = [4096, 65_536];
+/// The number of runs that a merge reads, and so the heights per run after the first merge, which runs between blocks.
+pub const MERGE_FACTOR: u64 = 16;
+/// The heights per run after each later merge. Each has its own thread.
+pub const LARGE_MERGE_SPANS: [u64; 3] = [256, 4096, 65_536];
 const SCRUB_STEP_PAGES: usize = 2048;
 
 pub struct Query {
@@ -94,7 +97,7 @@ impl Index {
     }
 
     pub fn index_block(&self, height: Height, receipts: &[Receipt]) -> Result<()> {
-        let run = Run::write_block(&self.directory, height, build_postings(height, receipts), &self.monitor)?;
+        let run = Run::from_block(&self.directory, height, build_postings(height, receipts), &self.monitor)?;
         self.insert_run(run)
     }
 
@@ -136,9 +139,9 @@ impl Index {
     /// Merges every complete, aligned group of runs that spans `span` heights.
     pub fn merge_runs(&self, span: u64) -> Result<()> {
         let mut runs = self.list_runs();
-        runs.retain(|run| run.count_heights() == span / SMALL_MERGE_SPANS[0]);
+        runs.retain(|run| run.count_heights() == span / MERGE_FACTOR);
         for inputs in runs.chunk_by(|left, right| (left.heights.start - 1) / span == (right.heights.start - 1) / span) {
-            if inputs.len() as u64 == SMALL_MERGE_SPANS[0] {
+            if inputs.len() as u64 == MERGE_FACTOR {
                 let heights = inputs[0].heights.start..inputs[0].heights.start + span;
                 let merged = self.drop_damaged_run(Run::merge_runs(&self.directory, heights, inputs, &self.monitor))?;
                 merged.into_iter().try_for_each(|run| self.insert_run(run))?;

@@ -27,6 +27,33 @@ pub struct Position {
     pub index: u32,
 }
 
+/// For a statement entry, `high_key` is the account and `low_key` the entry count.
+#[derive(Clone, Copy, Default)]
+pub struct PostingFields {
+    pub high_key: u64,
+    pub low_key: u64,
+    pub height: u64,
+    pub index: u64,
+}
+
+impl From<Posting> for PostingFields {
+    fn from(posting: Posting) -> Self {
+        Self {
+            high_key: (posting >> (KEY_SHIFT + ENTRY_COUNT_BITS)) as u64,
+            low_key: truncate_bits((posting >> KEY_SHIFT) as u64, ENTRY_COUNT_BITS),
+            height: truncate_bits((posting >> INDEX_BITS) as u64, HEIGHT_BITS),
+            index: truncate_bits(posting as u64, INDEX_BITS),
+        }
+    }
+}
+
+impl From<PostingFields> for Posting {
+    fn from(PostingFields { high_key, low_key, height, index }: PostingFields) -> Self {
+        (Self::from(high_key) << ENTRY_COUNT_BITS | Self::from(low_key)) << KEY_SHIFT
+            | Self::from(height << INDEX_BITS | index)
+    }
+}
+
 pub fn truncate_bits(value: u64, bit_count: u32) -> u64 {
     value & ((1 << bit_count) - 1)
 }
@@ -91,7 +118,7 @@ pub fn get_filter_key(posting: Posting) -> Option<u64> {
 
 /// Unsorted.
 pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
-    let mut postings = Vec::with_capacity(3 * receipts.len());
+    let mut postings = Vec::with_capacity(4 * receipts.len());
     for (index, receipt) in receipts.iter().enumerate() {
         let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | index as u64);
         postings.push(encode_id_key(receipt.id.get_expiry_height(), get_hash_prefix(&receipt.id)) | position);

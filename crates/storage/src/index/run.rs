@@ -1,40 +1,42 @@
-//! A run: an immutable file of the sorted postings of a range of heights.
+//! A run: the immutable, sorted postings of a range of heights.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
+use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap};
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use qledger_files::{evict_pages, throttle_writeback};
+use qledger_files::evict_pages;
 use qledger_types::Height;
+use zerocopy::{FromBytes, IntoBytes};
 
+use super::paced_file::PacedFile;
+use super::page::{MAX_PAGE_POSTINGS, PAGE_BYTES, Page};
 use super::payment_filter::{FilterWriter, PaymentFilter};
 use super::posting::{Posting, build_payments_range, get_filter_key};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, read_replaceable_bytes, remove_file};
+use crate::files::{allow_missing, read_replaceable_bytes, remove_file};
 use crate::monitor::Monitor;
 
-/// Runs without the version lack the references of version 1 transactions, so they are deleted and rebuilt.
-const NAME_SUFFIX: &str = ".v2.run";
+/// Runs of another version are deleted and rebuilt.
+const NAME_SUFFIX: &str = ".v3.run";
 pub const FILTER_EXTENSION: &str = "filter1";
-const PAGE_POSTINGS: u64 = 256;
-const POSTING_BYTES: usize = size_of::<Posting>();
-const PAGE_BYTES: u64 = 4 + PAGE_POSTINGS * POSTING_BYTES as u64;
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// A run of one height with at most this many postings (4 MiB) has no file.
+const MAX_MEMORY_POSTINGS: usize = 1 << 18;
 /// Smaller runs are not synced: a lost one is quickly rebuilt.
-const MIN_DURABLE_HEIGHTS: u64 = 256;
-/// A merge writes back every 2 MiB. Left to the kernel, a whole run would queue ahead of the logs' syncs. A run of one
-/// height is exempt, because it is usually merged and deleted before the kernel writes it.
-const WRITEBACK_PAGES: u64 = 512;
+pub const MIN_DURABLE_HEIGHTS: u64 = 256;
 
 pub struct Run {
     pub heights: Range<Height>,
-    posting_count: u64,
+    page_count: u64,
+    /// Set if the run has no file.
+    memory_postings: Option<Vec<Posting>>,
     path: PathBuf,
     is_obsolete: AtomicBool,
     /// Until it is set, every payment lookup searches the run.
@@ -45,6 +47,7 @@ impl Drop for Run {
     /// Deleting here lets readers finish with a run that was merged or pruned meanwhile.
     fn drop(&mut self) {
         if *self.is_obsolete.get_mut()
+            && self.memory_postings.is_none()
             && let Err(error) = remove_file(&self.build_filter_path()).and_then(|()| remove_file(&self.path))
         {
             tracing::warn!(%error, "cannot delete an obsolete index run");
@@ -53,22 +56,26 @@ impl Drop for Run {
 }
 
 impl Run {
-    fn new(directory: &Path, heights: Range<Height>, posting_count: u64) -> Self {
-        let path = directory.join(format!(
-            "{:012}-{}-{posting_count}{NAME_SUFFIX}",
-            heights.start,
-            heights.end - heights.start
-        ));
-        Self { heights, posting_count, path, is_obsolete: false.into(), payment_filter: OnceLock::new() }
+    fn new(directory: &Path, heights: Range<Height>, page_count: u64) -> Self {
+        let path =
+            directory.join(format!("{:012}-{}-{page_count}{NAME_SUFFIX}", heights.start, heights.end - heights.start));
+        Self {
+            heights,
+            page_count,
+            memory_postings: None,
+            path,
+            is_obsolete: false.into(),
+            payment_filter: OnceLock::new(),
+        }
     }
 
     /// Returns `None` unless the file has a run's name and the length that the name implies.
     pub fn open(path: &Path) -> Option<Self> {
         let name = path.file_name()?.to_str()?.strip_suffix(NAME_SUFFIX)?;
         let fields: Vec<u64> = name.split('-').map(|field| field.parse().ok()).collect::<Option<_>>()?;
-        let [first_height, height_count @ (1..), posting_count] = fields[..] else { return None };
-        let run = Self::new(path.parent()?, first_height..first_height.checked_add(height_count)?, posting_count);
-        let length = posting_count.checked_mul(POSTING_BYTES as u64)?.checked_add(4 * run.count_pages())?;
+        let [first_height, height_count @ (1..), page_count] = fields[..] else { return None };
+        let run = Self::new(path.parent()?, first_height..first_height.checked_add(height_count)?, page_count);
+        let length = page_count.checked_mul(PAGE_BYTES)?;
         (run.path == path && path.metadata().ok()?.len() == length).then_some(run)
     }
 
@@ -77,17 +84,31 @@ impl Run {
     }
 
     pub fn count_pages(&self) -> u64 {
-        self.posting_count.div_ceil(PAGE_POSTINGS)
+        self.page_count
     }
 
     /// Reads `pages` from the disk and verifies them. Returns their size.
     pub fn scrub_pages(&self, mut pages: Range<u64>) -> Result<u64> {
-        let (mut cursor, offset, length) =
-            (Cursor::open(self)?, pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
-        evict_pages(&cursor.file, offset, length);
-        pages.try_for_each(|page_index| cursor.load_page(page_index))?;
-        evict_pages(&cursor.file, offset, length);
+        let (file, offset, length) =
+            (self.open_file()?, pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
+        evict_pages(&file, offset, length);
+        pages.try_for_each(|page_index| self.read_page(&file, page_index, |_| Some(())))?;
+        evict_pages(&file, offset, length);
         Ok(length)
+    }
+
+    fn open_file(&self) -> Result<File> {
+        let file = allow_missing(File::open(&self.path)).map_read_error(&self.path)?;
+        file.ok_or_else(|| StorageError::Damaged { path: self.path.clone(), offset: 0 })
+    }
+
+    fn read_page<T>(&self, file: &File, page_index: u64, decode_page: impl FnOnce(&Page) -> Option<T>) -> Result<T> {
+        let offset = page_index * PAGE_BYTES;
+        let bytes = read_replaceable_bytes(file, &self.path, offset, PAGE_BYTES as usize)?;
+        (Page::ref_from_bytes(&bytes).ok())
+            .filter(|page| page.checksum == page.compute_checksum(self.heights.start, page_index))
+            .and_then(decode_page)
+            .ok_or_else(|| StorageError::Damaged { path: self.path.clone(), offset })
     }
 
     pub fn get_path(&self) -> &Path {
@@ -129,7 +150,7 @@ impl Run {
             Some(filter)
         } else {
             let file = File::create(&path).map_write_error(&path)?;
-            write_filter(&mut BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file))?;
+            write_filter(&mut PacedFile::build_writer(&file, self.count_heights()))?;
             file.sync_data().map_write_error(&path)?;
             map_filter()
         };
@@ -141,50 +162,56 @@ impl Run {
         self.is_obsolete.store(true, Ordering::Relaxed);
     }
 
-    fn compute_page_checksum(&self, page_index: u64, postings: &[u8]) -> [u8; 4] {
-        compute_checksum(&[&self.heights.start.to_le_bytes(), &page_index.to_le_bytes(), postings])
-    }
-
-    /// `next_posting` is called `posting_count` times. The file is deleted on an error.
-    fn write_file(mut self, monitor: &Monitor, mut next_posting: impl FnMut() -> Result<Posting>) -> Result<Self> {
-        // A reader may still have a damaged run of the same name open.
-        remove_file(&self.path)?;
-        self.mark_obsolete();
-        let file = File::create(&self.path).map_write_error(&self.path)?;
-        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file);
-        let mut page = Vec::new();
-        for page_index in 0..self.count_pages() {
+    /// Writes the postings that `next_posting` yields before its first `None`. The file is deleted on an error.
+    fn write_file(
+        directory: &Path,
+        heights: Range<Height>,
+        monitor: &Monitor,
+        mut next_posting: impl FnMut() -> Result<Option<Posting>>,
+    ) -> Result<Self> {
+        let mut partial = Self::new(directory, heights.clone(), 0);
+        partial.path.set_extension("partial.tmp");
+        partial.mark_obsolete();
+        let file = File::create(&partial.path).map_write_error(&partial.path)?;
+        let mut writer = PacedFile::build_writer(&file, partial.count_heights());
+        let (mut pending, mut page_count, mut posting_count) = (Vec::new(), 0, 0);
+        loop {
             if monitor.is_stopping() {
                 return Err(monitor.build_stop_error());
             }
-            page.clear();
-            for _ in 0..PAGE_POSTINGS.min(self.posting_count - page_index * PAGE_POSTINGS) {
-                page.extend_from_slice(&next_posting()?.to_le_bytes());
+            while pending.len() < MAX_PAGE_POSTINGS
+                && let Some(posting) = next_posting()?
+            {
+                pending.push(posting);
             }
-            page.extend(self.compute_page_checksum(page_index, &page));
-            writer.write_all(&page).map_write_error(&self.path)?;
-            if self.count_heights() > 1 && (page_index + 1) % WRITEBACK_PAGES == 0 {
-                throttle_writeback(&file).map_write_error(&self.path)?;
+            if pending.is_empty() {
+                break;
             }
+            let mut page = Page::from_postings(&pending, posting_count);
+            page.checksum = page.compute_checksum(heights.start, page_count);
+            writer.write_all(page.as_bytes()).map_write_error(&partial.path)?;
+            pending.drain(..page.count_postings());
+            (page_count, posting_count) = (page_count + 1, posting_count + page.count_postings() as u64);
         }
-        writer.flush().map_write_error(&self.path)?;
-        if self.count_heights() >= MIN_DURABLE_HEIGHTS {
-            file.sync_data().map_write_error(&self.path)?;
+        writer.flush().map_write_error(&partial.path)?;
+        if partial.count_heights() >= MIN_DURABLE_HEIGHTS {
+            file.sync_data().map_write_error(&partial.path)?;
         }
-        *self.is_obsolete.get_mut() = false;
-        Ok(self)
+        let run = Self::new(directory, heights, page_count);
+        std::fs::rename(&partial.path, &run.path).map_write_error(&run.path)?;
+        *partial.is_obsolete.get_mut() = false;
+        Ok(run)
     }
 
-    pub fn write_block(
-        directory: &Path,
-        height: Height,
-        mut postings: Vec<Posting>,
-        monitor: &Monitor,
-    ) -> Result<Self> {
+    pub fn from_block(directory: &Path, height: Height, mut postings: Vec<Posting>, monitor: &Monitor) -> Result<Self> {
         postings.sort_unstable();
-        let run = Self::new(directory, height..height + 1, postings.len() as u64);
-        let mut postings = postings.into_iter();
-        run.write_file(monitor, || Ok(postings.next().expect("posting_count is the list's length")))
+        if postings.len() > MAX_MEMORY_POSTINGS {
+            let mut postings = postings.into_iter();
+            return Self::write_file(directory, height..height + 1, monitor, || Ok(postings.next()));
+        }
+        let mut run = Self::new(directory, height..height + 1, 0);
+        run.memory_postings = Some(postings);
+        Ok(run)
     }
 
     /// `inputs` together cover `heights`.
@@ -199,22 +226,25 @@ impl Run {
         for (index, cursor) in cursors.iter_mut().enumerate() {
             heap.extend(cursor.read_next()?.map(|posting| Reverse((posting, index))));
         }
-        Self::new(directory, heights, inputs.iter().map(|run| run.posting_count).sum()).write_file(monitor, || {
-            let mut smallest = heap.peek_mut().expect("posting_count is the sum over the inputs");
+        Self::write_file(directory, heights, monitor, || {
+            let Some(mut smallest) = heap.peek_mut() else { return Ok(None) };
             let Reverse((posting, index)) = *smallest;
             match cursors[index].read_next()? {
                 Some(next) => *smallest = Reverse((next, index)),
                 None => _ = PeekMut::pop(smallest),
             }
-            Ok(posting)
+            Ok(Some(posting))
         })
     }
 }
 
 pub struct Cursor<'a> {
     run: &'a Run,
-    file: File,
-    page: Vec<Posting>,
+    /// `None` for a run in memory, all of whose postings are in `page`.
+    file: Option<File>,
+    page: Cow<'a, [Posting]>,
+    /// The number of postings before `page`.
+    preceding_count: u64,
     next_page_index: u64,
     index_in_page: usize,
     /// The last posting of each page that a seek has read, which makes a bulk lookup about one read per key.
@@ -223,22 +253,23 @@ pub struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn open(run: &'a Run) -> Result<Self> {
-        let file = allow_missing(File::open(&run.path)).map_read_error(&run.path)?;
-        let file = file.ok_or_else(|| StorageError::Damaged { path: run.path.clone(), offset: 0 })?;
-        Ok(Self { run, file, page: Vec::new(), next_page_index: 0, index_in_page: 0, last_postings: HashMap::new() })
+        let file = run.memory_postings.is_none().then(|| run.open_file()).transpose()?;
+        let page = run.memory_postings.as_deref().unwrap_or_default().into();
+        Ok(Self {
+            run,
+            file,
+            page,
+            preceding_count: 0,
+            next_page_index: 0,
+            index_in_page: 0,
+            last_postings: HashMap::new(),
+        })
     }
 
     fn load_page(&mut self, page_index: u64) -> Result<()> {
-        if self.next_page_index != page_index + 1 {
-            let (run, offset) = (self.run, page_index * PAGE_BYTES);
-            let length = PAGE_POSTINGS.min(run.posting_count - page_index * PAGE_POSTINGS) as usize * POSTING_BYTES;
-            let bytes = read_replaceable_bytes(&self.file, &run.path, offset, length + 4)?;
-            let (postings, checksum) = bytes.split_at(length);
-            if run.compute_page_checksum(page_index, postings) != checksum {
-                return Err(StorageError::Damaged { path: run.path.clone(), offset });
-            }
-            self.page.clear();
-            self.page.extend(postings.as_chunks().0.iter().map(|bytes| Posting::from_le_bytes(*bytes)));
+        if let Some(file) = self.file.as_ref().filter(|_| self.next_page_index != page_index + 1) {
+            let decode_page = |page: &Page| Some((page.decode_postings()?.into(), page.preceding_count.get()));
+            (self.page, self.preceding_count) = self.run.read_page(file, page_index, decode_page)?;
         }
         (self.next_page_index, self.index_in_page) = (page_index + 1, 0);
         Ok(())
@@ -247,26 +278,28 @@ impl<'a> Cursor<'a> {
     /// Positions the cursor before the first posting that is at least `target`, and returns that posting's index.
     pub fn seek_posting(&mut self, target: Posting) -> Result<u64> {
         let is_in_page = self.page.first().is_some_and(|first| *first < target) && self.page.last() >= Some(&target);
-        if !is_in_page && self.run.posting_count > 0 {
-            let (mut low, mut high) = (0, self.run.count_pages() - 1);
+        if let Some(file) = self.file.as_ref().filter(|_| !is_in_page && self.run.page_count > 0) {
+            let (mut low, mut high) = (0, self.run.page_count - 1);
             while low < high {
                 let middle = low.midpoint(high);
-                if !self.last_postings.contains_key(&middle) {
-                    self.load_page(middle)?;
-                    self.last_postings.insert(middle, self.page[self.page.len() - 1]);
-                }
-                (low, high) = if self.last_postings[&middle] < target { (middle + 1, high) } else { (low, middle) };
+                let last_posting = match self.last_postings.entry(middle) {
+                    Entry::Occupied(entry) => *entry.get(),
+                    Entry::Vacant(entry) => {
+                        *entry.insert(self.run.read_page(file, middle, |page| Some(page.last_posting.get()))?)
+                    }
+                };
+                (low, high) = if last_posting < target { (middle + 1, high) } else { (low, middle) };
             }
             self.load_page(low)?;
         }
         self.index_in_page = self.page.partition_point(|posting| *posting < target);
-        Ok(self.next_page_index.saturating_sub(1) * PAGE_POSTINGS + self.index_in_page as u64)
+        Ok(self.preceding_count + self.index_in_page as u64)
     }
 
     #[inline]
     pub fn read_next(&mut self) -> Result<Option<Posting>> {
-        if self.index_in_page == self.page.len() {
-            if self.next_page_index == self.run.count_pages() {
+        while self.index_in_page == self.page.len() {
+            if self.next_page_index == self.run.page_count {
                 return Ok(None);
             }
             self.load_page(self.next_page_index)?;

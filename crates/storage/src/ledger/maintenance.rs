@@ -8,7 +8,7 @@ use qledger_types::Height;
 use super::{Shared, Stores};
 use crate::block_log::compute_segment_start;
 use crate::error::{Result, StorageError};
-use crate::index::{LARGE_MERGE_SPANS, SMALL_MERGE_SPANS};
+use crate::index::{LARGE_MERGE_SPANS, MERGE_FACTOR};
 
 /// A run is deleted only as a whole, so none may span more than this fraction of `retain_heights`.
 const RETAINED_RUN_COUNT: u64 = 4;
@@ -21,11 +21,11 @@ impl Stores {
         })
     }
 
-    fn merge_runs(&self, spans: [u64; 2]) -> Result<()> {
+    fn merge_runs(&self, span: u64) -> Result<()> {
         let retain_heights = self.options.settings.retain_heights.unwrap_or(u64::MAX);
-        let max_span = (retain_heights / RETAINED_RUN_COUNT).max(SMALL_MERGE_SPANS[0]);
-        self.index.load_filters(if spans == SMALL_MERGE_SPANS { 1..=spans[1] } else { spans[0]..=spans[1] })?;
-        spans.into_iter().filter(|span| *span <= max_span).try_for_each(|span| self.index.merge_runs(span))
+        let max_span = (retain_heights / RETAINED_RUN_COUNT).max(MERGE_FACTOR);
+        self.index.load_filters(if span == MERGE_FACTOR { 1..=span } else { span..=span })?;
+        if span <= max_span { self.index.merge_runs(span) } else { Ok(()) }
     }
 }
 
@@ -42,7 +42,7 @@ impl Shared {
         Ok(())
     }
 
-    pub(super) fn run_maintenance(&self, triggers: Receiver<()>, merge_trigger: Sender<()>) -> Result<()> {
+    pub(super) fn run_maintenance(&self, triggers: Receiver<()>, merge_triggers: Vec<Sender<()>>) -> Result<()> {
         let mut pruned_floor = 1;
         self.run_steps(triggers, || {
             self.stores.checkpoints.remove_unused_files(self.stores.options.settings.retain_heights.is_none())?;
@@ -51,22 +51,23 @@ impl Shared {
                 self.prune_history(floor)?;
                 pruned_floor = floor;
             }
-            self.index_blocks()?;
-            _ = merge_trigger.try_send(());
+            self.index_newest_blocks()?;
+            self.stores.merge_runs(MERGE_FACTOR)?;
+            merge_triggers.iter().for_each(|trigger| _ = trigger.try_send(()));
             Ok(())
         })
     }
 
-    pub(super) fn run_large_merges(&self, triggers: Receiver<()>) -> Result<()> {
-        self.run_steps(triggers, || self.stores.merge_runs(LARGE_MERGE_SPANS))
+    pub(super) fn run_large_merges(&self, span: u64, triggers: Receiver<()>) -> Result<()> {
+        self.run_steps(triggers, || self.stores.merge_runs(span))
     }
 
     /// Indexes the newest unindexed heights, a few at a time, so that a rebuild delays neither new blocks nor pruning.
-    fn index_blocks(&self) -> Result<()> {
+    pub(super) fn index_newest_blocks(&self) -> Result<()> {
         let Stores { index, blocks, monitor, .. } = &self.stores;
         let unindexed = index.subtract_indexed(self.list_readable_heights(self.get_height()));
         let mut heights = unindexed.iter().rev().flat_map(|heights| heights.clone().rev());
-        for height in heights.by_ref().take(SMALL_MERGE_SPANS[0] as usize).take_while(|_| !monitor.is_stopping()) {
+        for height in heights.by_ref().take(MERGE_FACTOR as usize).take_while(|_| !monitor.is_stopping()) {
             let cached = self.cache.lock().get(&height);
             if let Some(cached) = cached {
                 index.index_block(height, cached.finalized.outputs.get_receipts())?;
@@ -77,7 +78,7 @@ impl Shared {
         if heights.next().is_some() {
             self.trigger_maintenance();
         }
-        self.stores.merge_runs(SMALL_MERGE_SPANS)
+        Ok(())
     }
 
     fn prune_history(&self, floor: Height) -> Result<()> {

@@ -19,7 +19,7 @@ use crate::checkpoints::{CheckpointStore, Head, Schedule};
 use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
 use crate::error::{Result, StorageError};
 use crate::index::posting::{build_expiry_range, decode_id_key};
-use crate::index::{Index, Query, UnexpiredIds};
+use crate::index::{Index, LARGE_MERGE_SPANS, Query, UnexpiredIds};
 use crate::manifest::{Manifest, list_lane_sequences};
 use crate::membership_log::MembershipLog;
 use crate::monitor::{Monitor, join_scoped};
@@ -238,7 +238,8 @@ impl Ledger {
         let (directory, first_segment) =
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);
         let (maintenance_trigger, maintenance_triggers) = crossbeam_channel::bounded(1);
-        let (merge_trigger, merge_triggers) = crossbeam_channel::bounded(1);
+        let (merge_senders, merge_receivers): (_, Vec<_>) =
+            LARGE_MERGE_SPANS.iter().map(|_| crossbeam_channel::bounded(1)).unzip();
         let (scrub_stop, scrub_stop_requests) = crossbeam_channel::bounded(1);
         let (tasks, queued_tasks) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
         let shared = Arc::new(Shared {
@@ -256,6 +257,8 @@ impl Ledger {
             unexpired_ids,
             stores,
         });
+        // The newest runs were in memory, and admission searches only indexed heights.
+        shared.index_newest_blocks()?;
         shared.trigger_maintenance();
         let committer = Committer::new(Arc::clone(&shared), schedule, is_checkpoint_overdue)?;
         let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default() };
@@ -265,8 +268,10 @@ impl Ledger {
         };
         spawn_thread("ledger-commit", Box::new(|_| committer.run_tasks(queued_tasks)))?;
         spawn_thread("ledger-batches", Box::new(|shared| shared.batches.run_writer()))?;
-        spawn_thread("ledger-index", Box::new(|shared| shared.run_maintenance(maintenance_triggers, merge_trigger)))?;
-        spawn_thread("ledger-merge", Box::new(|shared| shared.run_large_merges(merge_triggers)))?;
+        spawn_thread("ledger-index", Box::new(|shared| shared.run_maintenance(maintenance_triggers, merge_senders)))?;
+        for (span, triggers) in LARGE_MERGE_SPANS.into_iter().zip(merge_receivers) {
+            spawn_thread("ledger-merge", Box::new(move |shared| shared.run_large_merges(span, triggers)))?;
+        }
         spawn_thread("ledger-scrub", Box::new(|shared| shared.run_scrub(scrub_stop_requests)))?;
         Ok(Arc::new(ledger))
     }

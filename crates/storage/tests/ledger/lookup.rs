@@ -1,6 +1,7 @@
 //! Outcomes and statements, against a scan of the chain.
 
 use std::fs;
+use std::path::Path;
 
 use qledger_storage::{Ledger, LocatedReceipt, Outcome, StatementEntry, StorageError};
 use qledger_types::AccountId;
@@ -68,7 +69,7 @@ fn answers_are_the_same_across_merges_restarts_and_a_rebuild() {
     node.commit_blocks(&ledger, &chain, 1..=281);
     check_lookups(&ledger, &chain).unwrap();
     // The run of 256 heights has a filter file.
-    wait_until("the runs are merged", || node.list_files("index").len() == 2 + 1 + 9);
+    node.wait_for_runs(&[256, 256, 16]);
     wait_until("the checkpoint is written", || ledger.get_statistics().checkpoint_height == 272);
     check_lookups(&ledger, &chain).unwrap();
     drop(ledger);
@@ -81,18 +82,31 @@ fn answers_are_the_same_across_merges_restarts_and_a_rebuild() {
 
 #[test]
 fn a_damaged_or_lagging_index_changes_no_answer() {
-    let (chain, node) = (Chain::new(30), Node::new());
+    let damages: [fn(&Path); 3] =
+        [|path| flip_bit(path, 50), |path| truncate_file(path, 1), |path| fs::remove_file(path).unwrap()];
+    for damage_file in damages {
+        let (chain, node) = (Chain::new(46), Node::new());
+        let ledger = node.open_ledger(&chain);
+        node.commit_blocks(&ledger, &chain, 1..=46);
+        node.wait_for_runs(&[16, 16]);
+        // Stops the indexer, so that the damaged run stays unindexed.
+        ledger.flush_and_stop();
+        damage_file(&node.list_files("index")[0]);
+        check_lookups(&ledger, &chain).unwrap();
+        assert_eq!(ledger.get_statistics().unindexed_height_count, 16);
+    }
+}
+
+#[test]
+fn a_restart_indexes_the_newest_heights_before_admission() {
+    let (mut chain, node) = (Chain::new(16), Node::new());
+    (0..15).for_each(|_| chain.append_block(5000, 10, Vec::new()));
+    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=16);
     let ledger = node.open_ledger(&chain);
-    node.commit_blocks(&ledger, &chain, 1..=30);
-    wait_until("the runs are merged", || node.list_files("index").len() == 1 + 14);
-    // Stops the indexer, so that the damaged runs stay unindexed.
-    ledger.flush_and_stop();
-    let paths = node.list_files("index");
-    flip_bit(&paths[0], 50);
-    truncate_file(&paths[1], 1);
-    fs::remove_file(&paths[2]).unwrap();
-    check_lookups(&ledger, &chain).unwrap();
-    assert_eq!(ledger.get_statistics().unindexed_height_count, 18);
+    node.wait_for_runs(&[16]);
+    node.commit_blocks(&ledger, &chain, 17..=31);
+    drop(ledger);
+    assert_eq!(node.open_ledger(&chain).find_indexed_payments(&[]).unwrap().known_from, 1);
 }
 
 #[test]

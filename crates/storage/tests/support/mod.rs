@@ -222,6 +222,17 @@ impl Node {
         }
     }
 
+    /// Waits until the index files, in name order, span `expected_spans` heights.
+    pub fn wait_for_runs(&self, expected_spans: &[u64]) {
+        let parse_span = |path: &PathBuf| {
+            let name = path.file_name()?.to_str().filter(|name| !name.ends_with(".tmp"))?;
+            name.split('-').nth(1)?.parse().ok()
+        };
+        wait_until("the runs are merged", || {
+            self.list_files("index").iter().map(parse_span).eq(expected_spans.iter().copied().map(Some))
+        });
+    }
+
     pub fn list_files(&self, relative_path: &str) -> Vec<PathBuf> {
         let mut paths: Vec<_> =
             fs::read_dir(self.build_path(relative_path)).unwrap().map(|entry| entry.unwrap().path()).collect();
