@@ -42,8 +42,8 @@ fn measure_history(node: &Node, chain: &Chain, receipt_count: u64) {
     }
     latencies.sort();
     println!("commit: median {:?}, maximum {:?}", latencies[latencies.len() / 2], latencies[latencies.len() - 1]);
-    let run_count = height / 256 + height % 256 / 16 + height % 16;
-    wait_until("the runs are merged", || node.list_files("index").len() as u64 == run_count);
+    let file_count = height / 256 * 2 + height % 256 / 16;
+    wait_until("the runs are merged", || node.list_files("index").len() as u64 == file_count);
     println!(
         "index thread: {:.0} ns of CPU per transfer",
         sum_thread_time("ledger-index") / (receipt_count * height) as f64

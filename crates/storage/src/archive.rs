@@ -8,7 +8,7 @@ use qledger_types::{Batch, FinalizedBlock, Hash, Height};
 
 use crate::batch_log::segment::read_batch;
 use crate::block_log::BlockLog;
-use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY, check_identity};
+use crate::directory::{BATCH_DIRECTORY, check_identity};
 use crate::error::Result;
 use crate::monitor::Monitor;
 
@@ -21,7 +21,7 @@ pub struct Archive {
 impl Archive {
     pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
         check_identity(path, &chain_id)?;
-        let blocks = BlockLog::open(path.join(BLOCK_DIRECTORY), false, Monitor::new(Arc::new(drop), Arc::default()))?;
+        let blocks = BlockLog::open(path, chain_id, false, Monitor::new(Arc::new(drop), Arc::default()))?;
         Ok(Self { blocks, batch_directory: path.join(BATCH_DIRECTORY) })
     }
 

@@ -4,19 +4,18 @@
 //! blocks and complete manifests is renamed from `.open` to `.log`, so a start scans only the few open ones.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLockReadGuard};
 use qledger_files::rename_durably;
-use qledger_types::{
-    Block, Certificate, FinalizedBlock, Height, Outputs, Proposal, Receipt, Records, Salt, Signed, encode,
-};
+use qledger_types::{FinalizedBlock, Hash, Height, Receipt, Records, Salt, encode};
 use rangemap::RangeSet;
-use zerocopy::IntoBytes;
 
+use crate::block_record::{self, BlockReader, BlockSummary, Layout};
+use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY};
 use crate::error::{IoContext, Result};
 use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
@@ -30,51 +29,30 @@ const MAX_APPENDED_RECORDS: usize = 2;
 const OPEN_EXTENSION: &str = "open";
 const SEALED_EXTENSION: &str = "log";
 
-/// A finalized block without its outputs.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct BlockSummary {
-    pub block: Arc<Block>,
-    pub certificate: Certificate,
-    pub proposal: Option<Signed<Proposal>>,
-    pub receipt_count: u32,
-    pub change_count: u32,
-}
-
-impl From<&FinalizedBlock> for BlockSummary {
-    fn from(finalized: &FinalizedBlock) -> Self {
-        Self {
-            block: Arc::clone(&finalized.block),
-            certificate: finalized.certificate.clone(),
-            proposal: finalized.proposal.clone(),
-            receipt_count: finalized.outputs.get_receipts().len() as u32,
-            change_count: finalized.outputs.get_changes().len() as u32,
-        }
-    }
-}
-
-/// Locates the parts of a block's payload, which is the Borsh encoding of the `FinalizedBlock`.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Layout {
-    receipts_offset: u32,
-    receipt_count: u32,
-    change_count: u32,
-}
-
+/// Only format version 1 wrote the plain variants.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Key {
+    PlainBlock { height: Height, layout: Layout },
+    PlainManifest { height: Height, is_complete: bool },
     Block { height: Height, layout: Layout },
     Manifest { height: Height, is_complete: bool },
+}
+
+#[derive(Clone, Copy)]
+struct ManifestFlags {
+    is_complete: bool,
+    is_plain: bool,
 }
 
 #[derive(Default, Clone, Copy)]
 struct Slot {
     block: Option<(Extent, Layout)>,
-    manifest: Option<(Extent, bool)>,
+    manifest: Option<(Extent, ManifestFlags)>,
 }
 
 impl Slot {
     fn is_complete(&self) -> bool {
-        self.block.is_some() && matches!(self.manifest, Some((_, true)))
+        self.block.is_some() && self.manifest.is_some_and(|(_, flags)| flags.is_complete)
     }
 }
 
@@ -100,12 +78,20 @@ impl Segment {
     }
 
     fn insert_record(&self, slots: &mut [Slot], key: Key, extent: Extent) {
-        let (Key::Block { height, .. } | Key::Manifest { height, .. }) = key;
+        let (Key::PlainBlock { height, .. }
+        | Key::PlainManifest { height, .. }
+        | Key::Block { height, .. }
+        | Key::Manifest { height, .. }) = key;
         if self.heights.contains(&height) {
             let slot = &mut slots[self.get_slot_index(height)];
+            let is_plain = matches!(key, Key::PlainBlock { .. } | Key::PlainManifest { .. });
             match key {
-                Key::Block { layout, .. } => slot.block = Some((extent, layout)),
-                Key::Manifest { is_complete, .. } => slot.manifest = Some((extent, is_complete)),
+                Key::PlainBlock { layout, .. } | Key::Block { layout, .. } => {
+                    slot.block = Some((extent, Layout { is_plain, ..layout }))
+                }
+                Key::PlainManifest { is_complete, .. } | Key::Manifest { is_complete, .. } => {
+                    slot.manifest = Some((extent, ManifestFlags { is_complete, is_plain }))
+                }
             }
         }
     }
@@ -123,6 +109,7 @@ pub struct Coverage {
 
 pub struct BlockLog {
     directory: PathBuf,
+    reader: BlockReader,
     is_writable: bool,
     monitor: Arc<Monitor>,
     coverage: Mutex<Coverage>,
@@ -137,7 +124,8 @@ pub fn compute_segment_start(height: Height) -> Height {
 }
 
 impl BlockLog {
-    pub fn open(directory: PathBuf, is_writable: bool, monitor: Arc<Monitor>) -> Result<Self> {
+    pub fn open(data_directory: &Path, chain_id: Hash, is_writable: bool, monitor: Arc<Monitor>) -> Result<Self> {
+        let directory = data_directory.join(BLOCK_DIRECTORY);
         // Listed first: under a read-only open, the node may seal a segment between the two listings.
         let open_starts = list_numbers(&directory, OPEN_EXTENSION)?;
         let sealed_starts = list_numbers(&directory, SEALED_EXTENSION)?;
@@ -147,6 +135,7 @@ impl BlockLog {
             Mutex::new(Coverage { first_height, with_manifest: stored.clone(), with_batches: stored.clone(), stored });
         let log = Self {
             directory,
+            reader: BlockReader { chain_id, batch_directory: data_directory.join(BATCH_DIRECTORY) },
             is_writable,
             monitor,
             coverage,
@@ -240,7 +229,7 @@ impl BlockLog {
             if slot.manifest.is_some() {
                 coverage.with_manifest.insert(height..height + 1);
             }
-            if matches!(slot.manifest, Some((_, true))) {
+            if slot.is_complete() {
                 coverage.with_batches.insert(height..height + 1);
             }
         }
@@ -259,11 +248,12 @@ impl BlockLog {
         Ok(())
     }
 
-    /// Appends the records of one height and syncs them. They replace earlier ones.
+    /// Appends the records of one height and syncs them. They replace earlier ones. A block comes with its encoded
+    /// outputs.
     pub fn append_records(
         &self,
         height: Height,
-        finalized: Option<&FinalizedBlock>,
+        finalized: Option<(&FinalizedBlock, &[u8])>,
         manifest: Option<&Manifest>,
     ) -> Result<()> {
         let segment = self.load_segment(height)?;
@@ -278,7 +268,7 @@ impl BlockLog {
         segment: &Segment,
         tail: &mut Tail,
         height: Height,
-        finalized: Option<&FinalizedBlock>,
+        finalized: Option<(&FinalizedBlock, &[u8])>,
         manifest: Option<&Manifest>,
     ) -> Result<()> {
         let file = match segment.file.get() {
@@ -296,19 +286,14 @@ impl BlockLog {
             Result::Ok(())
         };
         if let Some(manifest) = manifest {
-            append_record(Key::Manifest { height, is_complete: manifest.is_complete() }, &[&encode(manifest)])?;
+            append_record(
+                Key::Manifest { height, is_complete: manifest.is_complete() },
+                &[&manifest.encode_compact()],
+            )?;
         }
-        if let Some(FinalizedBlock { block, certificate, proposal, outputs }) = finalized {
-            let (receipts, changes) = (outputs.get_receipts(), outputs.get_changes());
-            let prefix = encode(&(block, certificate, proposal, size_of_val(receipts) as u32));
-            let infix = outputs.encode_infix();
-            let layout = Layout {
-                receipts_offset: prefix.len() as u32,
-                receipt_count: receipts.len() as u32,
-                change_count: changes.len() as u32,
-            };
-            let parts = [&prefix, receipts.as_bytes(), &infix, changes.as_bytes()];
-            append_record(Key::Block { height, layout }, &parts)?;
+        if let Some((finalized, encoded_outputs)) = finalized {
+            let (layout, prefix) = block_record::encode_prefix(finalized);
+            append_record(Key::Block { height, layout }, &[&prefix, encoded_outputs])?;
         }
         file.sync_data()?;
         self.update_slots(segment, |slots| {
@@ -359,50 +344,43 @@ impl BlockLog {
     }
 
     pub fn read_manifest(&self, height: Height) -> Result<Option<Manifest>> {
-        self.read_record(height, |slot| &mut slot.manifest, |file, extent, _| file.read_value(extent))
+        let read_manifest = |file: &LogFile, extent: Extent, flags: ManifestFlags| {
+            if flags.is_plain {
+                return file.read_value(extent);
+            }
+            Manifest::decode_compact(&file.read_payload(extent)?).ok_or_else(|| file.build_damage_error(extent.offset))
+        };
+        self.read_record(height, |slot| &mut slot.manifest, read_manifest)
     }
 
     pub fn read_encoded_block(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        self.read_record(height, |slot| &mut slot.block, |file, extent, _| file.read_payload(extent))
+        Ok(self.read_block(height)?.as_ref().map(encode))
     }
 
+    /// Damage to a transaction from which a receipt is derived counts as damage to the block.
     pub fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
-        let read_block = |file: &LogFile, extent, _| {
-            let finalized: FinalizedBlock = file.read_value(extent)?;
-            let is_certified = finalized.outputs.matches_result(&finalized.certificate.value.result);
-            is_certified.then_some(finalized).ok_or_else(|| file.build_damage_error(extent.offset))
-        };
-        self.read_record(height, |slot| &mut slot.block, read_block)
+        self.read_record(
+            height,
+            |slot| &mut slot.block,
+            |file, extent, layout| self.reader.read_block(file, extent, layout),
+        )
     }
 
     pub fn read_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
-        let read_summary = |file: &LogFile, extent, Layout { receipts_offset, receipt_count, change_count }| {
-            let bytes = file.read_range(extent, 0..receipts_offset as usize)?;
-            let (block, certificate, proposal, _receipts_length): (_, _, _, u32) =
-                borsh::from_slice(&bytes).map_err(|_| file.build_damage_error(extent.offset))?;
-            Ok(BlockSummary { block, certificate, proposal, receipt_count, change_count })
-        };
-        self.read_record(height, |slot| &mut slot.block, read_summary)
+        Ok(self.read_record(height, |slot| &mut slot.block, block_record::read_prefix)?.map(|(summary, _)| summary))
     }
 
     /// `indexes` is clamped to the block's receipt count.
     pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Records<Receipt>>> {
         let read_receipts = |file: &LogFile, extent, layout: Layout| {
-            let indexes = clamp_indexes(indexes, layout.receipt_count as usize);
-            let compute_offset = |index| layout.receipts_offset as usize + index * size_of::<Receipt>();
-            let bytes = file.read_range(extent, compute_offset(indexes.start)..compute_offset(indexes.end))?;
-            Records::from_bytes(bytes).map_err(|_| file.build_damage_error(extent.offset))
+            self.reader.read_receipts(file, extent, layout, clamp_indexes(indexes, layout.receipt_count as usize))
         };
         self.read_record(height, |slot| &mut slot.block, read_receipts)
     }
 
     /// The inner value is `None` under rule version 1.
     pub fn read_salt(&self, height: Height) -> Result<Option<Option<Salt>>> {
-        let read_salt = |file: &LogFile, extent, layout: Layout| {
-            let start = layout.receipts_offset as usize + layout.receipt_count as usize * size_of::<Receipt>();
-            Outputs::read_salt(|length| file.read_range(extent, start..start + length))
-        };
-        self.read_record(height, |slot| &mut slot.block, read_salt)
+        self.read_record(height, |slot| &mut slot.block, block_record::read_salt)
     }
 
     /// Deletes the segments below `first_kept_height`, which must start a segment.

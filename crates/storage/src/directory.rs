@@ -12,8 +12,8 @@ use crate::files::{allow_missing, compute_checksum};
 use crate::monitor::Counters;
 use crate::record_file::RecordFile;
 
-/// The version of every format in `spec/storage.md`.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of every format in `spec/storage.md`. The records of version 1 stay readable in place.
+pub const FORMAT_VERSION: u32 = 2;
 
 pub const BATCH_DIRECTORY: &str = "batches";
 pub const BLOCK_DIRECTORY: &str = "blocks";
@@ -33,14 +33,14 @@ pub struct DataDirectory {
     _lock: File,
 }
 
-fn encode_identity(chain_id: &Hash) -> Vec<u8> {
-    let fields = [FORMAT_MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &chain_id.0].concat();
+fn encode_identity(version: u32, chain_id: &Hash) -> Vec<u8> {
+    let fields = [FORMAT_MAGIC.as_slice(), &version.to_le_bytes(), &chain_id.0].concat();
     // Two copies, so that one damaged byte does not cost the whole directory.
     [fields.as_slice(), &compute_checksum(&[&fields])].concat().repeat(2)
 }
 
-/// Checks the format version and the chain id. Returns whether both copies are intact.
-pub fn check_identity(path: &Path, chain_id: &Hash) -> Result<bool> {
+/// Checks the format version and the chain id. Returns the version, or `None` if one copy is damaged.
+pub fn check_identity(path: &Path, chain_id: &Hash) -> Result<Option<u32>> {
     let build_error = |reason| Err(StorageError::Format { path: path.into(), reason });
     let format_path = path.join(FORMAT_FILE);
     let bytes = allow_missing(fs::read(&format_path)).map_read_error(&format_path)?.unwrap_or_default();
@@ -51,13 +51,13 @@ pub fn check_identity(path: &Path, chain_id: &Hash) -> Result<bool> {
         None => {
             build_error(format!("the file `{FORMAT_FILE}` is missing or damaged; use a backup or an empty directory"))
         }
-        Some((_, version, _)) if version != FORMAT_VERSION => {
-            build_error(format!("its format version is {version}, expected {FORMAT_VERSION}"))
+        Some((_, version, _)) if !(1..=FORMAT_VERSION).contains(&version) => {
+            build_error(format!("its format version is {version}, expected 1 to {FORMAT_VERSION}"))
         }
         Some((_, _, stored_chain_id)) if stored_chain_id != *chain_id => {
             build_error(format!("its chain id is {stored_chain_id}, expected {chain_id}"))
         }
-        Some(_) => Ok(bytes == encode_identity(chain_id)),
+        Some((_, version, _)) => Ok((bytes == encode_identity(version, chain_id)).then_some(version)),
     }
 }
 
@@ -74,12 +74,15 @@ impl DataDirectory {
         }
         let is_new = !Self::is_initialized(path);
         let counters = Arc::<Counters>::default();
-        if is_new || !check_identity(path, &chain_id)? {
+        let version = if is_new { None } else { check_identity(path, &chain_id)? };
+        // Raised before any newer record is written, which an older program would discard as damaged.
+        if version != Some(FORMAT_VERSION) {
             let format_path = path.join(FORMAT_FILE);
-            if !is_new {
+            if !is_new && version.is_none() {
                 counters.report_damage(&StorageError::Damaged { path: format_path.clone(), offset: 0 });
             }
-            write_atomically(&format_path, &encode_identity(&chain_id)).map_write_error(&format_path)?;
+            write_atomically(&format_path, &encode_identity(FORMAT_VERSION, &chain_id))
+                .map_write_error(&format_path)?;
         }
         // A killed process may have left directory entries that are not durable yet.
         for name in [BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, DOWNLOAD_DIRECTORY] {

@@ -6,8 +6,10 @@
 mod archive;
 mod batch_log;
 mod block_log;
+mod block_record;
 mod cache;
 mod checkpoints;
+mod codec;
 mod directory;
 mod error;
 mod files;
@@ -23,8 +25,9 @@ mod signer_file;
 mod varint;
 
 pub use archive::Archive;
-pub use block_log::BlockSummary;
+pub use block_record::BlockSummary;
 pub use checkpoints::{Head, ServedCheckpoint};
+pub use codec::{pack_block, unpack_block};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use error::{Result, StorageError};
 pub use ledger::{

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_files::{evict_pages, rewrite_durably, start_writeback, sync_parent};
 
+use crate::codec::{DecodeError, DecodeResult};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum, read_bytes, read_replaceable_bytes};
 use crate::monitor::Monitor;
@@ -83,6 +84,21 @@ fn append_page_checksums(parts: &[&[u8]], table: &mut Vec<u8>) {
     }
 }
 
+/// Appends to `bytes` all that precedes the payload `parts` in a record at `offset`.
+pub fn append_record_header(bytes: &mut Vec<u8>, offset: u64, key: &impl BorshSerialize, parts: &[&[u8]]) -> Extent {
+    let key = qledger_types::encode(key);
+    let extent = Extent::new(offset, key.len(), parts.iter().map(|part| part.len()).sum());
+    bytes.extend(qledger_types::encode(&(
+        LIVE_MARKER,
+        extent.key_length,
+        extent.payload_length,
+        extent.compute_checksum(&key),
+    )));
+    bytes.extend(key);
+    append_page_checksums(parts, bytes);
+    extent
+}
+
 impl LogFile {
     /// Returns `None` if the file does not exist.
     pub fn open(path: &Path, is_writable: bool) -> Result<Option<Self>> {
@@ -104,6 +120,14 @@ impl LogFile {
 
     pub fn build_damage_error(&self, offset: u64) -> StorageError {
         StorageError::Damaged { path: self.path.clone(), offset }
+    }
+
+    /// A record that does not decode is damaged.
+    pub fn map_decode_error<T>(&self, extent: Extent, result: DecodeResult<T>) -> Result<T> {
+        result.map_err(|error| match error {
+            DecodeError::Malformed => self.build_damage_error(extent.offset),
+            DecodeError::Storage(error) => error,
+        })
     }
 
     /// Lists the records without reading their payloads. A damaged header costs only its own record.
@@ -182,14 +206,9 @@ impl LogFile {
 
     /// The payload is the concatenation of `parts`.
     pub fn write_record(&self, offset: u64, key: &impl BorshSerialize, parts: &[&[u8]]) -> Result<Extent> {
-        let key = qledger_types::encode(key);
-        let payload_length = parts.iter().map(|part| part.len()).sum();
-        let extent = Extent::new(offset, key.len(), payload_length);
-        let header = (LIVE_MARKER, extent.key_length, extent.payload_length, extent.compute_checksum(&key));
-        let mut prefix = qledger_types::encode(&header);
-        prefix.extend(key);
-        append_page_checksums(parts, &mut prefix);
-        if payload_length <= COPY_LIMIT_BYTES {
+        let mut prefix = Vec::new();
+        let extent = append_record_header(&mut prefix, offset, key, parts);
+        if extent.payload_length as usize <= COPY_LIMIT_BYTES {
             parts.iter().for_each(|part| prefix.extend_from_slice(part));
             return self.write_bytes(&prefix, offset).map(|()| extent);
         }
@@ -205,13 +224,20 @@ impl LogFile {
         Ok(extent)
     }
 
-    fn write_bytes(&self, bytes: &[u8], offset: u64) -> Result<()> {
+    pub fn write_bytes(&self, bytes: &[u8], offset: u64) -> Result<()> {
         self.file.write_all_at(bytes, offset).map_write_error(&self.path)
     }
 
     /// Hides the record from later scans. Not synced: a record that reappears is deleted again.
     pub fn delete_record(&self, extent: Extent) -> Result<()> {
         self.write_bytes(DELETED_MARKER, extent.offset)
+    }
+
+    /// The caller verifies the key.
+    pub fn read_key<K: BorshDeserialize>(&self, extent: Extent) -> Result<K> {
+        let length = MAX_KEY_BYTES.min(extent.key_length as usize);
+        let bytes = read_replaceable_bytes(&self.file, &self.path, extent.offset + HEADER_BYTES as u64, length)?;
+        borsh::from_slice(&bytes).map_err(|_| self.build_damage_error(extent.offset))
     }
 
     pub fn read_payload(&self, extent: Extent) -> Result<Vec<u8>> {
@@ -224,6 +250,9 @@ impl LogFile {
 
     /// Reads and verifies only the pages that hold `range` of the payload.
     pub fn read_range(&self, extent: Extent, range: Range<usize>) -> Result<Vec<u8>> {
+        if range.start > range.end || range.end > extent.payload_length as usize {
+            return Err(self.build_damage_error(extent.offset));
+        }
         let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
         let start = pages.start * PAGE_BYTES;
         let end = (pages.end * PAGE_BYTES).min(extent.payload_length as usize);

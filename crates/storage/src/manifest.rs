@@ -1,9 +1,11 @@
 //! A block's manifest: where its batches are in the batch log, and which are missing.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use qledger_types::{Body, ChainTip, Hash, Height, LaneTip, ValidatorId};
 
 use crate::batch_log::BatchLocation;
+use crate::log_file::Extent;
+use crate::varint::{Decoder, Encoder};
 
 /// A hash chain of finalized batches that this node lacks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -17,7 +19,7 @@ pub struct MissingBatches {
 }
 
 /// One lane's batches in one block.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
 struct Chain {
     lane: ValidatorId,
     /// The lane's finalized sequence number before the block.
@@ -34,7 +36,8 @@ impl Chain {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Format version 1 stored its Borsh encoding.
+#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
 pub struct Manifest {
     /// No earlier batch segment holds a batch of this or a later block. `None` for a backfilled block.
     pub first_segment: Option<u64>,
@@ -58,6 +61,48 @@ impl Manifest {
             chains.push(Chain { lane: cut.lane, parent_sequence, located: Vec::new(), next: cut.tip });
         }
         Self { first_segment, lane_sequences, chains }
+    }
+
+    pub fn encode_compact(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        bytes.write_varint(self.first_segment.map_or(0, |segment| segment + 1));
+        bytes.write_varint(self.lane_sequences.len());
+        self.lane_sequences.iter().for_each(|sequence| bytes.write_varint(*sequence));
+        for chain in &self.chains {
+            let counts = [chain.lane.into(), chain.parent_sequence, chain.count_missing(), chain.located.len() as u64];
+            counts.into_iter().for_each(|count| bytes.write_varint(count));
+            if chain.count_missing() > 0 {
+                bytes.extend(chain.next.hash.0);
+            }
+            for (hash, BatchLocation { segment, extent }) in &chain.located {
+                bytes.extend(hash.0);
+                bytes.write_delta(*segment, self.first_segment.unwrap_or(0));
+                let fields = [extent.offset, extent.key_length.into(), extent.payload_length.into()];
+                fields.into_iter().for_each(|field| bytes.write_varint(field));
+            }
+        }
+        bytes
+    }
+
+    pub fn decode_compact(mut bytes: &[u8]) -> Option<Self> {
+        let first_segment = bytes.read_varint::<u64>()?.checked_sub(1);
+        let lane_sequences = (0..bytes.read_varint::<u16>()?).map(|_| bytes.read_varint()).collect::<Option<_>>()?;
+        let mut chains = Vec::new();
+        while !bytes.is_empty() {
+            let (lane, parent_sequence, missing_count): (_, u64, u64) =
+                (bytes.read_varint()?, bytes.read_varint()?, bytes.read_varint()?);
+            let located_count: u32 = bytes.read_varint()?;
+            let hash = if missing_count > 0 { Hash(bytes.read_fixed()?) } else { Hash::ZERO };
+            let read_located = |_| {
+                let (hash, segment) = (Hash(bytes.read_fixed()?), bytes.read_delta(first_segment.unwrap_or(0))?);
+                let extent = Extent::new(bytes.read_varint()?, bytes.read_varint()?, bytes.read_varint()?);
+                Some((hash, BatchLocation { segment, extent }))
+            };
+            let located = (0..located_count).map(read_located).collect::<Option<_>>()?;
+            let next = LaneTip { sequence: parent_sequence.checked_add(missing_count)?, hash };
+            chains.push(Chain { lane, parent_sequence, located, next });
+        }
+        Some(Self { first_segment, lane_sequences, chains })
     }
 
     /// Walks each chain down for as long as `locate_batch` returns a location and a parent hash.

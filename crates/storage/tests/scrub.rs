@@ -28,11 +28,11 @@ fn start_scrubbed_ledger() -> (Chain, Node, Arc<Ledger>) {
 fn the_scrub_lists_damaged_blocks_and_batches_as_missing() {
     let (chain, node, ledger) = start_scrubbed_ledger();
     let (path, batch) = (node.build_path("batches/000000000000.log"), &chain.get_block(69).batches[1]);
-    damage_pattern(&path, &encode(batch));
+    damage_pattern(&path, &batch.get_header().signature.0);
     wait_until("the batch is missing", || ledger.get_statistics().incomplete_block_count == 1);
     assert_eq!(ledger.list_missing_batches(9).unwrap()[0].tip, get_lane_tip(batch));
 
-    damage_pattern(&node.build_path("blocks/000000000001.log"), &chain.get_receipts(7)[0].id.0);
+    damage_pattern(&node.build_path("blocks/000000000001.log"), chain.get_receipts(7)[0].id.get_hash());
     let open_path = node.build_path("blocks/000000000001.open");
     wait_until("the block is missing", || ledger.list_history_gaps() == [7..=7] && open_path.exists());
     fs::remove_file(open_path).unwrap();

@@ -103,6 +103,19 @@ impl Batch {
         Ok(Self { header: header.try_sign(chain_id, key)?, transactions })
     }
 
+    /// Checks that `header` describes `transactions`.
+    pub fn from_parts(header: Signed<BatchHeader>, transactions: Records<Transaction>) -> io::Result<Self> {
+        let count = transactions.len();
+        if !(1..=MAX_BATCH_TRANSACTIONS).contains(&count) {
+            let message = format!("batch holds {count} transactions, expected 1 to {MAX_BATCH_TRANSACTIONS}");
+            return Err(io::Error::other(message));
+        }
+        if header.transaction_count as usize != count || header.payload_hash != hash_payload(&transactions) {
+            return Err(io::Error::other("batch transactions do not match transaction_count and payload_hash"));
+        }
+        Ok(Self { header, transactions })
+    }
+
     pub fn get_header(&self) -> &Signed<BatchHeader> {
         &self.header
     }
@@ -118,16 +131,6 @@ impl Batch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let header = Signed::<BatchHeader>::deserialize_reader(reader)?;
-        let transactions = read_list(reader)?;
-        let count = transactions.len();
-        if !(1..=MAX_BATCH_TRANSACTIONS).contains(&count) {
-            let message = format!("batch holds {count} transactions, expected 1 to {MAX_BATCH_TRANSACTIONS}");
-            return Err(io::Error::other(message));
-        }
-        if header.transaction_count as usize != count || header.payload_hash != hash_payload(&transactions) {
-            return Err(io::Error::other("batch transactions do not match transaction_count and payload_hash"));
-        }
-        Ok(Self { header, transactions })
+        Self::from_parts(Signed::deserialize_reader(reader)?, read_list(reader)?)
     }
 }

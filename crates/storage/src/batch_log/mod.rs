@@ -14,8 +14,9 @@ use parking_lot::{Condvar, Mutex};
 use qledger_types::{Batch, BatchHeader, ChainTip, Hash, Height, LaneTip, ValidatorId};
 
 pub use self::segment::BatchLocation;
-use self::segment::{SegmentWriter, is_unfinalized};
+use self::segment::{EncodedBatch, SegmentWriter, is_unfinalized};
 use crate::cache::ByteCache;
+use crate::codec::encode_transactions;
 use crate::error::Result;
 use crate::files::{evict_file, list_numbers, remove_file};
 use crate::monitor::{Monitor, StorageEvent, join_scoped};
@@ -23,11 +24,13 @@ use crate::settings::StorageSettings;
 
 /// Beyond this, `store_batch` waits for the disk.
 const MAX_UNWRITTEN_BYTES: u64 = 256 << 20;
+/// Without a sync request, the writer wakes once per this many bytes. Less would rewrite a partial page many times.
+const MAX_BUFFERED_BYTES: u64 = 256 << 10;
 /// A batch stays loadable by hash for at least this many heights after it stops being unfinalized.
 const RECENT_HEIGHTS: u64 = 64;
 
 enum Command {
-    Write(BatchLocation, Arc<Batch>),
+    Write(Vec<EncodedBatch>),
     Delete(BatchLocation),
     SyncAndEmit { ordinal: u64 },
     SyncAndReply(Sender<()>),
@@ -50,6 +53,8 @@ struct Catalog {
     cache: ByteCache<Hash, Arc<Batch>>,
     unwritten: HashMap<BatchLocation, Arc<Batch>>,
     unwritten_bytes: u64,
+    /// The last unwritten batches, which no command holds yet.
+    buffered: Vec<EncodedBatch>,
     segment: u64,
     segment_end: u64,
     /// Locations up to this one are durable.
@@ -129,6 +134,7 @@ impl BatchLog {
             cache: ByteCache::new(settings.batch_cache_bytes),
             unwritten: HashMap::new(),
             unwritten_bytes: 0,
+            buffered: Vec::new(),
             segment: next_segment,
             segment_end: 0,
             last_synced: None,
@@ -158,15 +164,23 @@ impl BatchLog {
     }
 
     /// Sending under the lock keeps the commands in location order.
-    fn send_command(&self, catalog: &Catalog, command: Command) {
+    fn send_command(&self, catalog: &mut Catalog, command: Command) {
+        self.send_buffered(catalog);
         if !catalog.is_stopped {
             self.sender.send(command).expect("the log owns the receiver");
         }
     }
 
+    fn send_buffered(&self, catalog: &mut Catalog) {
+        if !catalog.buffered.is_empty() {
+            let batches = std::mem::take(&mut catalog.buffered);
+            self.send_command(catalog, Command::Write(batches));
+        }
+    }
+
     /// `retired_height` is the current height for a batch that is finalized already.
     pub fn store_batch(&self, batch: Arc<Batch>, retired_height: Option<Height>) {
-        let (hash, mut extent) = (batch.compute_hash(), segment::compute_extent(&batch, 0));
+        let (hash, rows) = (batch.compute_hash(), encode_transactions(batch.get_transactions()));
         let mut catalog = self.catalog.lock();
         self.space_available
             .wait_while(&mut catalog, |catalog| catalog.unwritten_bytes >= MAX_UNWRITTEN_BYTES && !catalog.is_stopped);
@@ -177,9 +191,10 @@ impl BatchLog {
             return;
         }
         if catalog.segment_end >= self.segment_bytes {
+            self.send_buffered(&mut catalog);
             (catalog.segment, catalog.segment_end) = (catalog.segment + 1, 0);
         }
-        extent.offset = catalog.segment_end;
+        let extent = segment::compute_extent(catalog.segment_end, &rows);
         catalog.segment_end = extent.get_end();
         let (location, byte_count) = (BatchLocation { segment: catalog.segment, extent }, count_memory_bytes(&batch));
         catalog.insert_entry(hash, batch.get_header(), location, retired_height);
@@ -188,23 +203,26 @@ impl BatchLog {
         }
         catalog.unwritten.insert(location, Arc::clone(&batch));
         catalog.unwritten_bytes += byte_count;
-        self.send_command(&catalog, Command::Write(location, batch));
+        catalog.buffered.push(EncodedBatch { location, batch, rows });
+        if catalog.segment_end - catalog.buffered[0].location.extent.offset >= MAX_BUFFERED_BYTES {
+            self.send_buffered(&mut catalog);
+        }
     }
 
     /// Emits `BatchesSynced` once every batch stored so far is durable.
     pub fn request_sync(&self, ordinal: u64) {
-        self.send_command(&self.catalog.lock(), Command::SyncAndEmit { ordinal });
+        self.send_command(&mut self.catalog.lock(), Command::SyncAndEmit { ordinal });
     }
 
     /// Returns once the batch at `location`, and every earlier one, is durable.
     pub fn sync_through(&self, location: BatchLocation) -> Result<()> {
         let (sender, receiver) = crossbeam_channel::bounded(1);
         {
-            let catalog = self.catalog.lock();
+            let mut catalog = self.catalog.lock();
             if location.segment < catalog.first_unrecovered_segment || Some(location) <= catalog.last_synced {
                 return Ok(());
             }
-            self.send_command(&catalog, Command::SyncAndReply(sender));
+            self.send_command(&mut catalog, Command::SyncAndReply(sender));
         }
         receiver.recv().map_err(|_| self.monitor.build_stop_error())
     }
@@ -214,7 +232,7 @@ impl BatchLog {
         for hash in hashes {
             if let Some(location) = catalog.entries.get(hash).map(|entry| entry.location) {
                 catalog.remove_entry(hash);
-                self.send_command(&catalog, Command::Delete(location));
+                self.send_command(&mut catalog, Command::Delete(location));
             }
         }
     }
@@ -285,7 +303,7 @@ impl BatchLog {
 
     /// Makes `run_writer` return after a last sync.
     pub fn stop_writer(&self) {
-        self.send_command(&self.catalog.lock(), Command::Stop);
+        self.send_command(&mut self.catalog.lock(), Command::Stop);
     }
 
     pub fn run_writer(&self) -> Result<()> {
@@ -306,12 +324,14 @@ impl BatchLog {
             // One sync answers every request that is queued now.
             for command in std::iter::once(first).chain(self.receiver.try_iter().take(self.receiver.len())) {
                 match command {
-                    Command::Write(location, batch) => {
-                        writer.write_batch(&self.directory, location, &batch)?;
-                        last_written = Some(location);
+                    Command::Write(batches) => {
+                        writer.write_batches(&self.directory, &batches)?;
                         let mut catalog = self.catalog.lock();
-                        catalog.unwritten.remove(&location);
-                        catalog.unwritten_bytes -= count_memory_bytes(&batch);
+                        for EncodedBatch { location, batch, .. } in &batches {
+                            last_written = Some(*location);
+                            catalog.unwritten.remove(location);
+                            catalog.unwritten_bytes -= count_memory_bytes(batch);
+                        }
                         self.space_available.notify_all();
                     }
                     Command::Delete(location) => segment::delete_batch(&self.directory, location)?,
@@ -323,6 +343,8 @@ impl BatchLog {
             if is_stopping || !ordinals.is_empty() || !replies.is_empty() {
                 writer.sync_data()?;
                 self.catalog.lock().last_synced = last_written;
+            } else {
+                writer.start_writeback();
             }
             ordinals.into_iter().for_each(|ordinal| self.monitor.emit_event(StorageEvent::BatchesSynced { ordinal }));
             replies.drain(..).for_each(|reply| _ = reply.send(()));

@@ -1,25 +1,48 @@
 //! The batch log's files: reading, recovering and writing them.
 
-use std::borrow::Cow;
+use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_types::{Batch, BatchHeader, Hash, LaneTip};
+use qledger_types::{Batch, BatchHeader, Hash, LaneTip, Signature, Signed, Transaction};
 
+use crate::codec::{self, BatchAddress, DecodeError, DecodeResult, GROUP_ROWS, TransactionSource};
 use crate::error::{Result, StorageError};
 use crate::files::build_numbered_path;
-use crate::log_file::{Extent, LogFile};
+use crate::log_file::{Extent, LogFile, append_record_header};
 use crate::monitor::Monitor;
 
 pub const EXTENSION: &str = "log";
-/// Unsynced bytes after which writeback starts. Less would rewrite the same partial page many times.
-const WRITEBACK_BYTES: u64 = 256 << 10;
+/// Follows the header in a record's key. Format version 1 had none, and its payload is the Borsh encoding of the batch.
+const RECORD_VERSION: u8 = 2;
+const KEY_BYTES: usize = 111;
+
+/// The key of a record of either version.
+struct RecordKey(BatchHeader);
+
+impl BorshDeserialize for RecordKey {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, mut version) = (BatchHeader::deserialize_reader(reader)?, Vec::new());
+        reader.read_to_end(&mut version)?;
+        matches!(version[..], [] | [RECORD_VERSION]).then_some(Self(header)).ok_or(io::ErrorKind::InvalidData.into())
+    }
+}
 
 /// Ordered as the batches were stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BatchLocation {
     pub segment: u64,
     pub extent: Extent,
+}
+
+impl BatchLocation {
+    /// `None` for a record of format version 1, whose rows cannot be read singly.
+    pub fn get_address(&self) -> Option<BatchAddress> {
+        let Extent { offset, key_length, payload_length } = self.extent;
+        (key_length as usize == KEY_BYTES).then_some([self.segment, offset, payload_length.into()])
+    }
 }
 
 pub fn build_path(directory: &Path, segment: u64) -> PathBuf {
@@ -30,24 +53,83 @@ pub fn is_unfinalized(lane_tips: &[LaneTip], lane: u16, sequence: u64) -> bool {
     lane_tips.get(usize::from(lane)).is_none_or(|tip| sequence > tip.sequence)
 }
 
-/// The Borsh encoding of `batch` in two parts, so that plain transactions are written without a copy.
-fn encode_batch(batch: &Batch) -> (Vec<u8>, Cow<'_, [u8]>) {
-    let (length, rows) = qledger_types::transaction_list::encode_parts(batch.get_transactions());
-    (qledger_types::encode(&(batch.get_header(), length)), rows)
+pub struct EncodedBatch {
+    pub location: BatchLocation,
+    pub batch: Arc<Batch>,
+    /// The result of `encode_transactions`. In the payload, it follows the header's signature.
+    pub rows: Vec<u8>,
 }
 
-pub fn compute_extent(batch: &Batch, offset: u64) -> Extent {
-    let key_length = qledger_types::encode(&batch.get_header().content).len();
-    let (prefix, rows) = encode_batch(batch);
-    Extent::new(offset, key_length, prefix.len() + rows.len())
+pub fn compute_extent(offset: u64, rows: &[u8]) -> Extent {
+    Extent::new(offset, KEY_BYTES, size_of::<Signature>() + rows.len())
+}
+
+fn open_segment(directory: &Path, location: BatchLocation) -> Result<LogFile> {
+    let path = build_path(directory, location.segment);
+    LogFile::open(&path, false)?.ok_or(StorageError::Damaged { path, offset: location.extent.offset })
+}
+
+fn decode_batch(RecordKey(content): RecordKey, payload: &[u8]) -> Option<Batch> {
+    let (signature, rows) = payload.split_first_chunk()?;
+    let transactions = codec::decode_transactions(rows, content.transaction_count as usize).ok()?;
+    Batch::from_parts(Signed { content, signature: Signature(*signature) }, transactions).ok()
 }
 
 pub fn read_batch(directory: &Path, location: BatchLocation, hash: &Hash) -> Result<Batch> {
-    let path = build_path(directory, location.segment);
-    let batch = LogFile::open(&path, false)?.map(|file| file.read_value::<Batch>(location.extent)).transpose()?;
-    batch
-        .filter(|batch| batch.compute_hash() == *hash)
-        .ok_or(StorageError::Damaged { path, offset: location.extent.offset })
+    let (file, extent) = (open_segment(directory, location)?, location.extent);
+    let batch = match location.get_address() {
+        Some(_) => decode_batch(file.read_key(extent)?, &file.read_payload(extent)?),
+        None => Some(file.read_value(extent)?),
+    };
+    batch.filter(|batch| batch.compute_hash() == *hash).ok_or_else(|| file.build_damage_error(extent.offset))
+}
+
+/// Reads single groups of transactions, and keeps the last file and group.
+pub struct RowReader<'a> {
+    directory: &'a Path,
+    file: Option<(u64, LogFile)>,
+    /// The address of the batch, and the index in it, of `group`.
+    group_key: Option<(BatchAddress, usize)>,
+    group: Vec<Transaction>,
+}
+
+impl<'a> RowReader<'a> {
+    pub fn new(directory: &'a Path) -> Self {
+        Self { directory, file: None, group_key: None, group: Vec::new() }
+    }
+
+    fn read_group(
+        &mut self,
+        [segment, offset, payload_length]: BatchAddress,
+        row_index: usize,
+    ) -> Result<Vec<Transaction>> {
+        let extent = Extent::new(offset, KEY_BYTES, payload_length as usize);
+        let file = match &self.file {
+            Some((open_segment, file)) if *open_segment == segment => file,
+            _ => &self.file.insert((segment, open_segment(self.directory, BatchLocation { segment, extent })?)).1,
+        };
+        let start = size_of::<Signature>();
+        let read_range = |range: Range<usize>| Ok(file.read_range(extent, start + range.start..start + range.end)?);
+        file.map_decode_error(extent, codec::read_transaction_group(read_range, row_index))
+    }
+}
+
+impl TransactionSource for RowReader<'_> {
+    fn read_rows(
+        &mut self,
+        address: BatchAddress,
+        rows: Range<usize>,
+        output: &mut Vec<Transaction>,
+    ) -> DecodeResult<()> {
+        for row_index in rows {
+            let group_key = Some((address, row_index / GROUP_ROWS));
+            if self.group_key != group_key {
+                (self.group, self.group_key) = (self.read_group(address, row_index)?, group_key);
+            }
+            output.push(*self.group.get(row_index % GROUP_ROWS).ok_or(DecodeError::Malformed)?);
+        }
+        Ok(())
+    }
 }
 
 pub fn delete_batch(directory: &Path, location: BatchLocation) -> Result<()> {
@@ -67,13 +149,13 @@ pub fn recover_segment(
 ) -> Result<Vec<(BatchHeader, BatchLocation)>> {
     let Some(file) = LogFile::open(&build_path(directory, segment), true)? else { return Ok(Vec::new()) };
     let mut batches = Vec::new();
-    let scan = file.scan_records::<BatchHeader>(monitor)?;
+    let scan = file.scan_records::<RecordKey>(monitor)?;
     if is_last {
         file.recover_tail(0, scan.end)?;
     } else {
         file.sync_data()?;
     }
-    for (header, extent) in scan.records {
+    for (RecordKey(header), extent) in scan.records {
         if (is_last || is_unfinalized(lane_tips, header.lane, header.sequence))
             && monitor.filter_damage(file.read_payload(extent))?.is_none()
         {
@@ -90,11 +172,14 @@ pub fn recover_segment(
 pub struct SegmentWriter {
     current: Option<(u64, LogFile)>,
     is_dirty: bool,
-    bytes_since_writeback: u64,
 }
 
 impl SegmentWriter {
-    pub fn write_batch(&mut self, directory: &Path, location: BatchLocation, batch: &Batch) -> Result<()> {
+    /// Writes adjacent records of one segment with one system call.
+    pub fn write_batches(&mut self, directory: &Path, batches: &[EncodedBatch]) -> Result<()> {
+        let (Some(EncodedBatch { location, .. }), Some(last)) = (batches.first(), batches.last()) else {
+            return Ok(());
+        };
         let file = match &self.current {
             Some((segment, file)) if *segment == location.segment => file,
             _ => {
@@ -103,22 +188,28 @@ impl SegmentWriter {
                 &self.current.insert((location.segment, file)).1
             }
         };
-        let (prefix, rows) = encode_batch(batch);
-        file.write_record(location.extent.offset, &batch.get_header().content, &[&prefix, &rows])?;
-        self.is_dirty = true;
-        self.bytes_since_writeback += u64::from(location.extent.payload_length);
-        if self.bytes_since_writeback >= WRITEBACK_BYTES {
-            self.bytes_since_writeback = 0;
-            file.start_writeback();
+        let mut bytes = Vec::with_capacity((last.location.extent.get_end() - location.extent.offset) as usize);
+        for EncodedBatch { location, batch, rows } in batches {
+            let Signed { content, signature } = batch.get_header();
+            let parts = [signature.0.as_slice(), rows];
+            let extent = append_record_header(&mut bytes, location.extent.offset, &(content, RECORD_VERSION), &parts);
+            assert_eq!(extent, location.extent);
+            parts.into_iter().for_each(|part| bytes.extend_from_slice(part));
         }
-        Ok(())
+        self.is_dirty = true;
+        file.write_bytes(&bytes, location.extent.offset)
+    }
+
+    /// Leaves less for the next sync.
+    pub fn start_writeback(&self) {
+        self.current.iter().filter(|_| self.is_dirty).for_each(|(_, file)| file.start_writeback());
     }
 
     pub fn sync_data(&mut self) -> Result<()> {
         if let Some((_, file)) = self.current.as_ref().filter(|_| self.is_dirty) {
             file.sync_data()?;
         }
-        (self.is_dirty, self.bytes_since_writeback) = (false, 0);
+        self.is_dirty = false;
         Ok(())
     }
 }

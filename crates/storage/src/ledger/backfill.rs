@@ -9,6 +9,7 @@ use rangemap::RangeSet;
 
 use super::{Ledger, Shared};
 use crate::batch_log::BatchLocation;
+use crate::codec::encode_outputs;
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, MissingBatches};
 
@@ -88,9 +89,10 @@ impl Ledger {
         }
         if !stores.blocks.has_block(height) {
             self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
+            let encoded_outputs = encode_outputs(&self.get_chain_id(), outputs, &[]);
             let result = stores.memberships.append_evidence(block);
             stores.monitor.escalate_write_error(
-                result.and_then(|()| stores.blocks.append_records(height, Some(finalized), None)),
+                result.and_then(|()| stores.blocks.append_records(height, Some((finalized, &encoded_outputs)), None)),
             )?;
             self.shared.trigger_maintenance();
         }

@@ -10,6 +10,7 @@ use qledger_state::{BlockInput, StateError};
 use qledger_types::{Batch, BlockSettings, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Height, Outputs};
 
 use super::{Ledger, Shared};
+use crate::block_record::OutputEncoder;
 use crate::checkpoints::{Head, Schedule};
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, list_lane_sequences};
@@ -67,7 +68,7 @@ impl Shared {
     pub(super) fn append_manifest(
         &self,
         height: u64,
-        block: Option<&FinalizedBlock>,
+        block: Option<(&FinalizedBlock, &[u8])>,
         manifest: &Manifest,
     ) -> Result<()> {
         if let Some(last_location) = manifest.list_located().map(|(_, location)| *location).max() {
@@ -76,13 +77,30 @@ impl Shared {
         self.stores.blocks.append_records(height, block, Some(manifest))
     }
 
-    fn store_block(&self, finalized: &FinalizedBlock, parent: &ChainTip, head: &Head) -> Result<Manifest> {
+    fn store_block(
+        &self,
+        finalized: &FinalizedBlock,
+        parent: &ChainTip,
+        head: &Head,
+        encoder: &mut OutputEncoder,
+    ) -> Result<Manifest> {
         self.stores.record_operations(finalized, head)?;
         let first_segment = Some(self.batches.get_first_unfinalized_segment());
         let mut manifest = Manifest::new(&finalized.block.body, list_lane_sequences(parent), first_segment);
         manifest.extend_chains(|hash| self.batches.locate_batch(hash));
-        self.append_manifest(head.tip.height, Some(finalized), &manifest)?;
+        let (chain_id, located) = (self.stores.options.directory.get_chain_id(), manifest.list_located().copied());
+        let encoded_outputs =
+            encoder.encode_outputs(&chain_id, &finalized.outputs, located.collect(), &self.batches)?;
+        self.append_manifest(head.tip.height, Some((finalized, encoded_outputs)), &manifest)?;
         Ok(manifest)
+    }
+
+    /// Encodes the outputs while the block is voted on. After an error, the commit tries again.
+    fn encode_candidate(&self, candidate: &CandidateBlock, encoder: &mut OutputEncoder) {
+        let hashes = candidate.batches.iter().map(|batch| batch.compute_hash());
+        let located = hashes.filter_map(|hash| Some((hash, self.batches.locate_batch(&hash)?.0))).collect();
+        let chain_id = self.stores.options.directory.get_chain_id();
+        _ = encoder.encode_outputs(&chain_id, &candidate.outputs, located, &self.batches);
     }
 
     /// Returns any other `error`, which is fatal.
@@ -136,12 +154,21 @@ impl Committer {
     }
 
     fn process_tasks(&mut self, tasks: &Receiver<Task>) -> Result<()> {
+        let mut encoder = OutputEncoder::default();
         loop {
             match tasks.recv() {
-                Ok(Task::Prepare(candidate, reply)) => _ = reply.send(self.prepare_block(&candidate)),
+                Ok(Task::Prepare(candidate, reply)) => {
+                    let verdict = self.prepare_block(&candidate);
+                    let is_valid = verdict == Ok(Some(Ok(())));
+                    _ = reply.send(verdict);
+                    if is_valid {
+                        self.shared.encode_candidate(&candidate, &mut encoder);
+                    }
+                }
                 Ok(Task::Commit(..)) if self.shared.is_state_damaged.load(Ordering::Relaxed) => {}
                 Ok(Task::Commit(finalized, tip)) => {
-                    self.commit_block(finalized, tip).or_else(|error| self.shared.record_state_damage(error))?;
+                    self.commit_block(finalized, tip, &mut encoder)
+                        .or_else(|error| self.shared.record_state_damage(error))?;
                 }
                 Ok(Task::Stop) | Err(_) => return Ok(()),
             }
@@ -168,7 +195,12 @@ impl Committer {
         }
     }
 
-    fn commit_block(&mut self, finalized: Arc<FinalizedBlock>, tip: Arc<ChainTip>) -> Result<()> {
+    fn commit_block(
+        &mut self,
+        finalized: Arc<FinalizedBlock>,
+        tip: Arc<ChainTip>,
+        encoder: &mut OutputEncoder,
+    ) -> Result<()> {
         let (shared, header, height) = (&*self.shared, finalized.block.header.clone(), tip.height);
         let (parent, state) = (shared.get_head(), &shared.state);
         if header.height != height || header.parent_hash != parent.tip.block_hash {
@@ -181,7 +213,7 @@ impl Committer {
         let manifest = self.helpers.in_place_scope(|scope| {
             scope.spawn(|_| shared.unexpired_ids.insert_block(height, receipts, height));
             scope.spawn(|_| applied = state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root));
-            shared.store_block(&finalized, &parent.tip, &head)
+            shared.store_block(&finalized, &parent.tip, &head, encoder)
         })?;
         applied?;
         shared.stores.monitor.check_failure()?;

@@ -8,7 +8,7 @@ use qledger_types::Height;
 use super::{Shared, Stores};
 use crate::block_log::compute_segment_start;
 use crate::error::{Result, StorageError};
-use crate::index::{LARGE_MERGE_SPANS, MERGE_FACTOR};
+use crate::index::MERGE_FACTOR;
 
 /// A run is deleted only as a whole, so none may span more than this fraction of `retain_heights`.
 const RETAINED_RUN_COUNT: u64 = 4;

@@ -30,7 +30,8 @@ pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEnt
 use self::payments::PaymentTable;
 pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
 use crate::batch_log::BatchLog;
-use crate::block_log::{BlockLog, BlockSummary, clamp_indexes};
+use crate::block_log::{BlockLog, clamp_indexes};
+use crate::block_record::BlockSummary;
 use crate::cache::ByteCache;
 use crate::checkpoints::{CheckpointStore, Head, ServedCheckpoint};
 use crate::directory::DataDirectory;

@@ -16,7 +16,7 @@ use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
 use crate::cache::ByteCache;
 use crate::checkpoints::{CheckpointStore, Head, Schedule};
-use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
+use crate::directory::{BATCH_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
 use crate::error::{Result, StorageError};
 use crate::index::posting::{build_expiry_range, decode_id_key};
 use crate::index::{Index, LARGE_MERGE_SPANS, Query, UnexpiredIds};
@@ -48,7 +48,7 @@ impl Stores {
         }
         let monitor = Monitor::new(Arc::clone(&options.on_event), Arc::clone(&options.directory.counters));
         Ok(Self {
-            blocks: BlockLog::open(path.join(BLOCK_DIRECTORY), true, Arc::clone(&monitor))?,
+            blocks: BlockLog::open(path, chain_id, true, Arc::clone(&monitor))?,
             memberships: MembershipLog::open(path, &options.genesis, Arc::clone(&monitor))?,
             checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY))?,
             index: Index::open(path.join(INDEX_DIRECTORY), Arc::clone(&monitor))?,

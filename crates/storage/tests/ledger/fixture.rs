@@ -1,4 +1,4 @@
-//! The committed data directory of format version 1, which every later version must open or migrate.
+//! The committed data directory of each format version, which every later version must open or migrate.
 //!
 //! To add the fixture of a new format version, run this test with `QLEDGER_WRITE_FIXTURE` set to a new directory.
 
@@ -6,21 +6,27 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use qledger_storage::{Ledger, LedgerOptions, Outcome, RecordedEvidence, StorageEvent};
+use qledger_storage::{FORMAT_VERSION, Ledger, LedgerOptions, Outcome, RecordedEvidence, StorageEvent};
 use qledger_types::{Batch, Height, Operation, SigningRecord};
 
 use crate::support::*;
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const EVIDENCE_HEIGHT: Height = 6;
 const CHECKPOINT_HEIGHT: Height = 16;
 const LAST_HEIGHT: Height = 18;
 
 /// One block longer than the fixture.
-fn build_chain() -> Chain {
+fn build_chain(version: u32) -> Chain {
     let mut chain = Chain::new(EVIDENCE_HEIGHT - 1);
     chain.append_block(3, 10, vec![Operation::Evidence(chain.build_evidence(1))]);
-    (EVIDENCE_HEIGHT..=LAST_HEIGHT).for_each(|_| chain.append_block(3, 10, Vec::new()));
+    for height in EVIDENCE_HEIGHT + 1..=LAST_HEIGHT + 1 {
+        match (version, height) {
+            (2.., 10 | LAST_HEIGHT) => chain.append_payment_block(210, Vec::new()),
+            _ if height > LAST_HEIGHT => chain.append_payment_block(9, Vec::new()),
+            _ => chain.append_block(3, 10, Vec::new()),
+        }
+    }
     chain
 }
 
@@ -66,12 +72,16 @@ fn write_fixture(chain: &Chain, destination: &Path) {
 }
 
 #[test]
-fn the_version_1_fixture_opens_whole_and_accepts_the_next_block() {
-    let (chain, node) = (build_chain(), Node::new());
+fn each_fixture_opens_whole_and_accepts_the_next_block() {
     if let Some(destination) = std::env::var_os("QLEDGER_WRITE_FIXTURE") {
-        write_fixture(&chain, destination.as_ref());
+        write_fixture(&build_chain(FORMAT_VERSION), destination.as_ref());
     }
-    copy_directory(FIXTURE_PATH.as_ref(), &node.build_path(""));
+    (1..=FORMAT_VERSION).for_each(check_fixture);
+}
+
+fn check_fixture(version: u32) {
+    let (chain, node) = (build_chain(version), Node::new());
+    copy_directory(format!("{FIXTURE_DIRECTORY}/version-{version}").as_ref(), &node.build_path(""));
     let index_files = node.list_files("index");
     let options = LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) };
     assert_eq!(options.directory.open_signing_record().unwrap().1, Some(build_signing_record()));
@@ -95,7 +105,11 @@ fn the_version_1_fixture_opens_whole_and_accepts_the_next_block() {
     }
     let statistics = ledger.get_statistics();
     assert_eq!((statistics.checkpoint_height, statistics.damaged_record_count), (CHECKPOINT_HEIGHT, 0));
-    assert!(!index_files.is_empty() && !index_files.iter().any(|path| path.exists()), "the runs were not rebuilt");
+    assert!(
+        !index_files.is_empty() && index_files.iter().all(|path| path.exists() == (version == FORMAT_VERSION)),
+        "only outdated runs are rebuilt"
+    );
+    assert_eq!(fs::read(node.build_path("format")).unwrap()[8..12], FORMAT_VERSION.to_le_bytes());
     node.commit_blocks(&ledger, &chain, LAST_HEIGHT + 1..=LAST_HEIGHT + 1);
     assert_eq!(ledger.get_state().get_summary().state_root, chain.tip.result.state_root);
 }

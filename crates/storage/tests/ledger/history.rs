@@ -74,7 +74,7 @@ fn an_archive_does_not_repair_what_it_reads() {
     let (chain, node) = (Chain::new(3), Node::new());
     node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=3);
     let path = node.build_path("blocks/000000000001.open");
-    damage_pattern(&path, &chain.get_receipts(2)[0].id.0);
+    damage_pattern(&path, chain.get_receipts(2)[0].id.get_hash());
     truncate_file(&path, 1);
     let bytes = std::fs::read(&path).unwrap();
     let archive = Archive::open(&node.build_path(""), chain.genesis.compute_chain_id()).unwrap();

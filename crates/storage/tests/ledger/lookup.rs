@@ -115,7 +115,7 @@ fn a_damaged_block_makes_its_lifetime_unknown_until_it_is_inserted_again() {
     let ledger = node.open_ledger(&chain);
     node.commit_blocks(&ledger, &chain, 1..=70);
     let id = chain.get_receipts(7)[1].id;
-    damage_pattern(&node.build_path("blocks/000000000001.log"), &id.0);
+    damage_pattern(&node.build_path("blocks/000000000001.log"), id.get_hash());
     let outcomes = ledger.find_outcomes(&[id, build_id(7, 1), build_id(6, 1)]).unwrap().1;
     assert_eq!(outcomes, [Outcome::Unknown, Outcome::Unknown, Outcome::Expired]);
     assert_eq!((ledger.get_block(7).unwrap(), ledger.list_history_gaps()), (None, vec![7..=7]));
@@ -132,7 +132,7 @@ fn an_unexpired_id_of_a_damaged_block_is_unknown() {
     node.commit_blocks(&ledger, &chain, 1..=70);
     let mut ids = (1..=64).flat_map(|height| chain.get_receipts(height)).map(|receipt| receipt.id);
     let id = ids.find(|id| id.get_expiry_height() > 70).unwrap();
-    damage_pattern(&node.build_path("blocks/000000000001.log"), &id.0);
+    damage_pattern(&node.build_path("blocks/000000000001.log"), id.get_hash());
     let outcomes = ledger.find_outcomes(&[id, build_id(id.get_expiry_height(), 1)]).unwrap().1;
     assert_eq!(outcomes, [Outcome::Unknown, Outcome::Unexpired]);
 }

@@ -1,6 +1,7 @@
 //! Tests through the public interface. None starts a process, because a fork would briefly inherit the others' locks.
 
 mod batches;
+mod compact;
 mod fixture;
 mod history;
 mod lookup;

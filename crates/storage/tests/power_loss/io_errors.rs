@@ -72,7 +72,7 @@ fn a_block_on_a_bad_sector_is_listed_as_missing() {
     let ledger = scenario.node.open_ledger(&chain);
     scenario.node.commit_blocks(&ledger, &chain, 1..=3);
     let path = scenario.node.build_path("blocks/000000000001.open");
-    let offset = memchr::memmem::find(&fs::read(&path).unwrap(), &chain.get_receipts(2)[100].id.0).unwrap();
+    let offset = memchr::memmem::find(&fs::read(&path).unwrap(), chain.get_receipts(2)[100].id.get_hash()).unwrap();
     scenario.disk.fail_reads(&path, offset);
     assert_eq!(ledger.get_block(2), Ok(None));
     assert_eq!(ledger.list_history_gaps(), [2..=2]);

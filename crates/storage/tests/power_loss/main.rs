@@ -39,7 +39,11 @@ fn build_chain(last_height: Height) -> Chain {
     for height in 1..=last_height {
         let offender = EVIDENCE_HEIGHTS.iter().position(|other| *other == height);
         let operations = offender.map(|offender| Operation::Evidence(chain.build_evidence(offender as u16)));
-        chain.append_block(3, 10, Vec::from_iter(operations));
+        if height.is_multiple_of(3) {
+            chain.append_payment_block(9, Vec::from_iter(operations));
+        } else {
+            chain.append_block(3, 10, Vec::from_iter(operations));
+        }
     }
     chain
 }

@@ -1,6 +1,8 @@
 //! A deterministic chain, and a node's storage in a temporary directory.
 #![allow(dead_code, reason = "each test binary uses a part")]
 
+mod payments;
+
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -107,9 +109,13 @@ impl Chain {
             }
             body.cut.push(LaneCut { lane, tip });
         }
+        self.append_outputs(body, batches, self.build_outputs(receipt_count, lifetime));
+    }
+
+    fn append_outputs(&mut self, body: Body, batches: Vec<Arc<Batch>>, outputs: Outputs) {
+        let (height, outputs) = (self.tip.height + 1, Arc::new(outputs));
         let verifier = ChainVerifier(self.genesis.compute_chain_id());
         let (header, registry) = qledger_registry::build_header(&self.tip, &verifier, 0, height, &body).unwrap();
-        let outputs = Arc::new(self.build_outputs(receipt_count, lifetime));
         let value = Value {
             block_hash: header.compute_hash(),
             result: outputs.build_result(self.state.apply_outputs(&outputs)),

@@ -1,0 +1,126 @@
+//! The compact formats: exact reads, their size, and receipts that depend on batches.
+
+use std::fs;
+use std::sync::Arc;
+
+use qledger_storage::{Ledger, Outcome, StorageEvent, pack_block, unpack_block};
+use qledger_types::testing::derive_validator_key;
+use qledger_types::*;
+use zerocopy::FromBytes;
+
+use crate::support::*;
+
+fn build_chain(receipt_counts: &[u64]) -> Chain {
+    let mut chain = Chain::new(0);
+    receipt_counts.iter().for_each(|count| chain.append_payment_block(*count, Vec::new()));
+    chain
+}
+
+fn check_block(ledger: &Ledger, chain: &Chain, height: Height) {
+    assert_eq!(ledger.get_block(height).unwrap().as_ref(), Some(&chain.get_block(height).finalized));
+    let receipts = chain.get_receipts(height);
+    for (start, length) in (0..=receipts.len()).flat_map(|start| [(start, 1), (start, 70)]) {
+        let stored = ledger.read_receipts(height, start as u32..(start + length) as u32).unwrap().unwrap();
+        assert_eq!(stored, receipts[start..receipts.len().min(start + length)]);
+    }
+}
+
+#[test]
+fn a_block_reads_back_exactly_with_all_some_or_none_of_its_batches() {
+    let chain = build_chain(&[1, 64, 65, 400]);
+    for stored_per_pair in 0..=2 {
+        let node = Node::new();
+        let ledger = node.open_ledger(&chain);
+        for block in (1..=4).map(|height| chain.get_block(height)) {
+            let stored = block.batches.rchunks(2).flat_map(|pair| pair.iter().rev().take(stored_per_pair));
+            stored.for_each(|batch| ledger.store_batch(Arc::clone(batch)));
+            ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
+        }
+        drop(ledger);
+        let ledger = node.open_ledger(&chain);
+        (1..=4).for_each(|height| check_block(&ledger, &chain, height));
+    }
+}
+
+#[test]
+fn a_transfer_takes_under_150_bytes_without_its_key() {
+    let (chain, node) = (build_chain(&[2000; 16]), Node::new());
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=16);
+    node.wait_for_runs(&[16]);
+    for (name, max_bytes) in [("batches", 102), ("blocks", 12), ("index", 24)] {
+        let byte_count: u64 = node.list_files(name).iter().map(|path| path.metadata().unwrap().len()).sum();
+        assert!(byte_count <= max_bytes * 32_000, "{name} takes {} bytes per transfer", byte_count / 32_000);
+    }
+}
+
+#[test]
+fn a_block_with_a_damaged_transaction_is_missing_until_it_is_inserted_again() {
+    let (chain, node) = (build_chain(&[300, 300]), Node::new());
+    let (ledger, block, receipt) = (node.open_ledger(&chain), chain.get_block(1), chain.get_receipts(1)[90]);
+    node.commit_blocks(&ledger, &chain, 1..=2);
+    damage_pattern(&node.list_files("batches")[0], &block.batches[2].get_transactions()[82].signature.0);
+    assert_eq!(ledger.find_outcomes(&[receipt.id]).unwrap().1, [Outcome::Unknown]);
+    assert_eq!(ledger.list_history_gaps(), [1..=1]);
+    ledger.insert_block(&block.finalized).unwrap();
+    check_block(&ledger, &chain, 1);
+    assert_eq!(ledger.read_block_batches(1).unwrap(), None);
+    ledger.insert_batches(1, &block.batches).unwrap();
+    assert_eq!(ledger.read_block_batches(1).unwrap().as_ref(), Some(&block.batches));
+}
+
+#[test]
+fn no_receipt_is_derived_from_another_batch_at_the_same_location() {
+    let (chain, node, other_node) = (build_chain(&[1, 1]), Node::new(), Node::new());
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=2);
+    let mut transaction = chain.get_block(1).batches[0].get_transactions()[0];
+    transaction.body.reference.0[0] ^= 1;
+    let batch = Batch::seal(&Hash::ZERO, &derive_validator_key(0), 0, LaneTip::EMPTY, [transaction][..].into());
+    let other_ledger = other_node.open_ledger(&chain);
+    other_ledger.store_batch(Arc::new(batch));
+    other_ledger.sync_batches(1);
+    other_node.wait_for_event(StorageEvent::BatchesSynced { ordinal: 1 });
+    fs::copy(&other_node.list_files("batches")[0], &node.list_files("batches")[0]).unwrap();
+    assert_eq!(ledger.read_receipts(1, 0..1).unwrap(), None);
+}
+
+/// Each 4-byte word is all zeros, all ones or random.
+fn build_arbitrary<T: FromBytes>(seed: u64) -> T {
+    let build_word = |index: usize| {
+        let random = Hash::from_value(HashTag::Leaf, &(seed, index as u64)).0;
+        [[0; 4], [0xFF; 4], *random.last_chunk().unwrap()][usize::from(random[0]) % 3]
+    };
+    T::read_from_bytes(&Vec::from_iter((0..size_of::<T>() / 4).flat_map(build_word))).ok().unwrap()
+}
+
+#[test]
+fn a_packed_block_keeps_arbitrary_records_and_yields_no_damaged_output() {
+    let transactions: Records<Transaction> = (0..130).map(build_arbitrary).collect();
+    let mut receipts: Vec<Receipt> = (200..330).map(build_arbitrary).collect();
+    let mut changes: Vec<AccountChange> = (400..530).map(build_arbitrary).collect();
+    for index in (0..130).step_by(2) {
+        (receipts[index].id, receipts[index].status) = (transactions[index * 7 % 130].body.compute_id(&Hash::ZERO), 0);
+        changes[index].id = receipts[index].from;
+    }
+    let extension = OutputExtension {
+        summary: OutputSummary::from_bytes(&[7; 32]),
+        hold_changes: (600..603).map(build_arbitrary).collect(),
+    };
+    let mut finalized = (*Chain::new(1).get_block(1).finalized).clone();
+    finalized.outputs = Arc::new(Outputs::with_extension(receipts[..].into(), changes[..].into(), Some(extension)));
+    finalized.certificate.value.result = finalized.outputs.build_result(Hash::ZERO);
+    let batches = vec![Arc::new(Batch::seal(&Hash::ZERO, &derive_validator_key(0), 0, LaneTip::EMPTY, transactions))];
+    let bytes = pack_block(&Hash::ZERO, &finalized, &batches);
+    assert_eq!(unpack_block(&Hash::ZERO, &bytes), Some((finalized.clone(), batches.clone())));
+    for offset in (0..bytes.len()).step_by(7) {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1 << (offset % 8);
+        if let Some((decoded, decoded_batches)) = unpack_block(&Hash::ZERO, &damaged) {
+            assert_eq!(
+                (&decoded.outputs, decoded_batches[0].get_transactions()),
+                (&finalized.outputs, batches[0].get_transactions())
+            );
+        }
+    }
+}
