@@ -22,7 +22,12 @@ from typing import Any
 STARTUP_TIMEOUT_SECONDS = 180
 POLL_INTERVAL_SECONDS = 0.2
 SHAPES = "zipf uniform few-senders few-receivers moving-hot-set bursts retries one-entry two-entries".split()
+# A block holds at most 245,760 transfers, and `window_limit` must cover a lifetime of full blocks.
+HIGH_RATE = "unique=1,--max-lifetime-ms=60000,--window-limit=134217728"
 SUITES = {
+    "rate": [f"rate=400000,seconds=300,--block-interval-ms=500,{HIGH_RATE}"],
+    "cpu": [f"rate=300000,seconds=120,--block-interval-ms=500,{HIGH_RATE}"],
+    "bulks": [f"rate=1000000,seconds=120,bulk=1000,custody_keys=64,--block-interval-ms=200,{HIGH_RATE}"],
     "latency": ["rate=15000,seconds=60,reads=45000"],
     "load": [f"rate={rate}" for rate in (15_000, 60_000, 100_000, 140_000, 180_000, 220_000, 300_000, 400_000)],
     "shapes": [f"rate=120000,seconds=10,shape={shape}" for shape in SHAPES],
@@ -48,14 +53,22 @@ class Case:
 def parse_case(text: str) -> Case:
     """Parses `KEY=VALUE,...`. Any key that `Case` lacks is a node setting, or with `--` an option of `devnet`."""
     fields: dict[str, Any] = {}
-    settings = []
+    settings = {}
     for assignment in text.split(","):
         key, _, value = assignment.partition("=")
         if key not in vars(Case()):
-            settings.append(assignment)
+            settings[key] = assignment
         else:
             fields[key] = value if key == "shape" else int(value)
-    return Case(settings=tuple(settings), **fields)
+    return Case(settings=tuple(settings.values()), **fields)
+
+
+def parse_cases(text: str) -> list[Case]:
+    """Parses one case, or `SUITE[,KEY=VALUE,...]`, whose assignments replace those of the suite."""
+    name, separator, overrides = text.partition(",")
+    if name not in SUITES:
+        return [parse_case(text)]
+    return [parse_case(case + separator + overrides) for case in SUITES[name]]
 
 
 def fetch_metrics(node: dict[str, Any]) -> str:
@@ -182,7 +195,7 @@ def print_timings(result: dict[str, Any]) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="+", help=f"a suite ({', '.join(SUITES)}), or KEY=VALUE,... of {Case()}")
+    parser.add_argument("cases", nargs="+", help=f"a suite ({', '.join(SUITES)}) and/or KEY=VALUE,... of {Case()}")
     parser.add_argument("--binary", default="target/release/qledger")
     parser.add_argument("--validator-cores", default="0-15")
     parser.add_argument("--load-cores", default="16-31")
@@ -191,7 +204,7 @@ def main() -> int:
     parser.add_argument("--quiet", action="store_true", help="print only CSV rows, without header or stage timings")
     options = parser.parse_args()
     try:
-        cases = [parse_case(text) for name in options.cases for text in SUITES.get(name, [name])]
+        cases = [case for text in options.cases for case in parse_cases(text)]
     except ValueError as error:
         parser.error(f"invalid case: {error}")
     options.work_directory.mkdir(parents=True, exist_ok=True)
