@@ -3,10 +3,11 @@
 //! The count is exact up to [`MAX_SAMPLE_SIZE`] transactions. Above that it is scaled from a sample that is chosen by
 //! fingerprint, so that all copies of a transaction are sampled or none.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 
+use foldhash::HashMap;
+use foldhash::quality::RandomState;
 use qledger_storage::Ledger;
 use qledger_types::{Batch, BatchHeader, Hash, ValidatorId};
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use qledger_network::{BoxFuture, Channel, Handler, RateLimiter, Role};
 use qledger_replica::Event;
-use qledger_types::{BatchHeader, ChainVerifier, Message, PublicKey};
+use qledger_types::{BatchHeader, Message, PublicKey};
 
 use crate::inbox::Input;
 use crate::ingress_budget::IngressBudgets;
@@ -80,7 +80,7 @@ impl Ingress {
                     let header = relayed.batch.get_header();
                     // Neither a forged header nor a replayed batch may use the owner's budget. The verification pool
                     // penalizes the sender of a forged one.
-                    if header.is_signed_by(&header.signer, &ChainVerifier(node.chain_id)) {
+                    if node.verification.verify_header(&relayed.batch) {
                         node.batch_relay.relay_batch(node, peer, relayed);
                         if node.verification.is_known_batch(&relayed.batch) {
                             return;

@@ -49,6 +49,9 @@ pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()>
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }
+    // The default of one thread per core would mostly spin. An embedding program may have built the pool already.
+    let receipt_pool = rayon::ThreadPoolBuilder::new().num_threads(config.storage.state_thread_count);
+    _ = receipt_pool.thread_name(|_| "receipt-hash".into()).build_global();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.threads.io)
         .max_blocking_threads(config.threads.blocking)

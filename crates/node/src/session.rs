@@ -195,6 +195,9 @@ impl ReplicaSession {
     /// `messages` are events for which [`Event::is_peer_message`] holds.
     pub fn process_messages(&mut self, messages: Vec<Event>) -> Result<()> {
         let start = Instant::now();
+        if messages.iter().any(|event| matches!(event, Event::Message { message: Message::Proposal { .. }, .. })) {
+            self.node.verification.set_resolving(true);
+        }
         let effects = self.node.interceptor.step_messages(&mut self.replica, read_clocks(self.start_time), messages);
         self.finish_step(effects, "replica", start)
     }
@@ -251,6 +254,7 @@ impl ReplicaSession {
             Effect::StartExecutor { executor, name } => self.start_executor(executor, name),
             Effect::StopExecutor(executor) => drop(self.workers.remove(&executor)),
             Effect::Execute { executor, request, with_outputs } => {
+                self.node.verification.set_resolving(false);
                 if let Some(worker) = self.workers.get(&executor) {
                     worker.request_execution(request, with_outputs);
                 }
@@ -336,6 +340,10 @@ impl ReplicaSession {
             .queue_commit(finalized.clone(), tip.clone())
             .with_context(|| format!("cannot store block {height}"))?;
         self.node.verification.cancel_finalized(&tip.registry.progress.lane_tips);
+        // A proposal can follow its parent's commit in the same step, so the height after the next counts too.
+        let own_id = tip.registry.membership.find_by_key(&self.node.key.get_public_key());
+        let is_proposer = |offset| own_id == Some(qledger_registry::select_proposer(&tip.registry, height + offset, 0));
+        self.node.verification.set_proposing(is_proposer(1) || is_proposer(2));
         self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
         self.node.metrics.finalized_transactions.inc_by(receipt_count as u64);
         let lane_tips = &tip.registry.progress.lane_tips;

@@ -4,8 +4,7 @@ use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use qledger_types::{
-    ChainVerifier, Domain, Hash, MAX_VALIDATORS, PublicKey, Signature, SignatureLibrary, SignatureVerifier,
-    SignedPayload,
+    Domain, Hash, MAX_VALIDATORS, PublicKey, Signature, SignatureLibrary, SignatureVerifier, SignedPayload,
 };
 
 /// A vote is retained for at least this many later ones: two certificates of the largest network.
@@ -58,11 +57,10 @@ impl SignatureVerifier for VoteVerifier {
 
     fn verify_batch(&self, items: &[SignedPayload]) -> bool {
         let unverified = self.list_unverified(items);
-        let is_valid = match unverified[..] {
-            [] => return true,
-            [item] => ChainVerifier(self.chain_id).verify(&item.key, item.domain, &item.payload, &item.signature),
-            _ => self.library.verify_payloads(&self.chain_id, &unverified),
-        };
+        if unverified.is_empty() {
+            return true;
+        }
+        let is_valid = self.library.verify_payloads(&self.chain_id, &unverified);
         if is_valid {
             let mut verified = self.verified.lock();
             unverified.into_iter().for_each(|item| verified.insert_item(item));

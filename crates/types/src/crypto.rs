@@ -319,6 +319,10 @@ impl<T: Signable> Signed<T> {
     pub fn is_signed_by(&self, key: &PublicKey, verifier: &dyn SignatureVerifier) -> bool {
         verifier.verify(key, T::DOMAIN, &crate::encode(&self.content), &self.signature)
     }
+
+    pub fn build_payload(&self, key: PublicKey) -> SignedPayload {
+        SignedPayload { key, domain: T::DOMAIN, payload: crate::encode(&self.content), signature: self.signature }
+    }
 }
 
 impl<T> std::ops::Deref for Signed<T> {

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::unit::compute_bulk_digest;
-use crate::{Domain, Hash, PublicKey, Signature, SignedPayload, Transaction};
+use crate::{ChainVerifier, Domain, Hash, PublicKey, Signature, SignatureVerifier, SignedPayload, Transaction};
+
+/// A batch has a fixed cost of about four single verifications.
+const MIN_COMMONWARE_BATCH_SIZE: usize = 4;
 
 /// The library that verifies the signatures of transactions and votes. Both accept exactly the same signatures.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,23 +33,28 @@ impl SignatureLibrary {
         chain_id: &Hash,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> bool {
-        let Some(items) = list_signed_items(transactions) else { return false };
-        self.verify_items(chain_id, items.iter().map(SignedItem::build_batch_item))
+        self.verify_together(chain_id, transactions, [])
     }
 
     /// Returns whether every signature is valid.
     pub fn verify_payloads(self, chain_id: &Hash, items: &[&SignedPayload]) -> bool {
-        self.verify_items(
-            chain_id,
-            items.iter().map(|item| (&item.key, &item.signature, item.domain, &item.payload[..])),
-        )
+        self.verify_together(chain_id, [], items.iter().copied())
     }
 
-    fn verify_items<'a>(self, chain_id: &Hash, items: impl Iterator<Item = BatchItem<'a>>) -> bool {
+    /// [`Self::verify_transactions`] and [`Self::verify_payloads`] in one batch.
+    pub fn verify_together<'a>(
+        self,
+        chain_id: &Hash,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+        payloads: impl IntoIterator<Item = &'a SignedPayload>,
+    ) -> bool {
+        let Some(signed_items) = list_signed_items(transactions) else { return false };
+        let mut items: Vec<_> = signed_items.iter().map(SignedItem::build_batch_item).collect();
+        items.extend(payloads.into_iter().map(|item| (&item.key, &item.signature, item.domain, &item.payload[..])));
         match self {
-            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, items),
-            Self::Commonware => verify_with_commonware(chain_id, items),
-            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, items),
+            Self::Auto if has_avx512_ifma() => verify_with_commonware(chain_id, &items),
+            Self::Commonware => verify_with_commonware(chain_id, &items),
+            Self::Auto | Self::Zebra => verify_with_zebra(chain_id, &items),
         }
     }
 }
@@ -93,7 +101,7 @@ fn list_signed_items<'a>(transactions: impl IntoIterator<Item = &'a Transaction>
     continued.is_empty().then_some(items)
 }
 
-fn verify_with_commonware<'a>(chain_id: &Hash, items: impl Iterator<Item = BatchItem<'a>>) -> bool {
+fn verify_with_commonware<'a>(chain_id: &Hash, items: &[BatchItem<'a>]) -> bool {
     let mut namespaces = Vec::new();
     let decode_item = |(key, signature, domain, payload): BatchItem<'a>| {
         let namespace_index = namespaces.iter().position(|(known, _)| *known == domain).unwrap_or_else(|| {
@@ -103,22 +111,28 @@ fn verify_with_commonware<'a>(chain_id: &Hash, items: impl Iterator<Item = Batch
         let key = signing::VerifyingKey::decode(Copying(&key.0[..])).ok()?;
         Some((key, signing::Signature::decode(Copying(&signature.0[..])).ok()?, namespace_index, payload))
     };
-    let Some(entries) = items.map(decode_item).collect::<Option<Vec<_>>>() else { return false };
-    entries.is_empty()
-        || signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &entries,
-            |_, (public_key, signature, namespace_index, message)| BatchEntry {
-                namespace: &namespaces[*namespace_index].1,
-                message,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
+    let Some(entries) = items.iter().copied().map(decode_item).collect::<Option<Vec<_>>>() else { return false };
+    if entries.len() < MIN_COMMONWARE_BATCH_SIZE {
+        return (entries.iter())
+            .all(|(key, signature, index, message)| key.verify(&namespaces[*index].1, message, signature));
+    }
+    signing::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &entries,
+        |_, (public_key, signature, namespace_index, message)| BatchEntry {
+            namespace: &namespaces[*namespace_index].1,
+            message,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
 }
 
-fn verify_with_zebra<'a>(chain_id: &Hash, items: impl Iterator<Item = BatchItem<'a>>) -> bool {
+fn verify_with_zebra(chain_id: &Hash, items: &[BatchItem]) -> bool {
+    if let [(key, signature, domain, payload)] = *items {
+        return ChainVerifier(*chain_id).verify(key, domain, payload, signature);
+    }
     let mut verifier = ed25519_zebra::batch::Verifier::new();
     for (key, signature, domain, payload) in items {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);

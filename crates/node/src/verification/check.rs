@@ -1,7 +1,8 @@
 //! Verifies one group, and bisects it if it fails.
 
 use qledger_types::{
-    ChainVerifier, Hash, MAX_BATCH_TRANSACTIONS, Message, SignatureLibrary, Transaction, check_unit, split_units,
+    Batch, BatchHeader, Hash, MAX_BATCH_TRANSACTIONS, Message, SignatureLibrary, SignedPayload, Transaction,
+    check_unit, split_units,
 };
 
 use super::{CheckResult, Work};
@@ -20,13 +21,19 @@ impl Checker {
         let mut results = vec![CheckResult::Valid; group.len()];
         let mut well_formed = Vec::with_capacity(group.len());
         for (index, work) in group.iter().enumerate() {
-            match self.check_form(work) {
+            match check_form(work) {
                 Ok(()) => well_formed.push(index),
                 Err(reason) => results[index] = self.assign_blame(work, reason),
             }
         }
+        let headers: Vec<_> = group.iter().map(|work| work.get_batch().map(build_header_payload)).collect();
         let is_valid = |indexes: &[usize]| {
-            self.library.verify_transactions(&self.chain_id, indexes.iter().flat_map(|&i| group[i].get_transactions()))
+            let transactions = indexes.iter().flat_map(|index| group[*index].get_transactions());
+            self.library.verify_together(
+                &self.chain_id,
+                transactions,
+                indexes.iter().flat_map(|index| &headers[*index]),
+            )
         };
         for position in find_invalid(&well_formed, &is_valid) {
             let index = well_formed[position];
@@ -38,15 +45,21 @@ impl Checker {
         results
     }
 
-    /// A relay has checked only the header's signature.
+    pub fn verify_header(&self, batch: &Batch) -> bool {
+        self.library.verify_payloads(&self.chain_id, &[&build_header_payload(batch)])
+    }
+
+    /// `reason` applies unless the header's signature is invalid. A relay has checked only that signature.
     fn assign_blame(&self, work: &Work, reason: String) -> CheckResult {
-        if let Work::Message { message: Message::RelayedBatch(relayed), .. } = work
-            && let header = relayed.batch.get_header()
-            && header.is_signed_by(&header.signer, &ChainVerifier(self.chain_id))
-        {
-            return CheckResult::InvalidPayload(header.signer, reason);
+        let Some(batch) = work.get_batch() else { return CheckResult::InvalidMessage(reason) };
+        let BatchHeader { lane, sequence, signer, .. } = batch.get_header().content;
+        if !self.verify_header(batch) {
+            CheckResult::InvalidMessage(format!("batch {sequence} of lane {lane} has an invalid signature"))
+        } else if matches!(work, Work::Message { message: Message::RelayedBatch(_), .. }) {
+            CheckResult::InvalidPayload(signer, reason)
+        } else {
+            CheckResult::InvalidMessage(reason)
         }
-        CheckResult::InvalidMessage(reason)
     }
 
     pub fn find_invalid_transactions(&self, transactions: &[Transaction]) -> Vec<usize> {
@@ -57,25 +70,25 @@ impl Checker {
         };
         find_invalid(&units, &is_valid).into_iter().flat_map(|index| units[index].clone()).collect()
     }
+}
 
-    /// Everything except the transactions' signatures. The API checks the form of intake itself.
-    fn check_form(&self, work: &Work) -> Result<(), String> {
-        let Work::Message { message, .. } = work else { return Ok(()) };
-        if let Some(batch) = message.get_batch() {
-            let header = batch.get_header();
-            if !header.is_signed_by(&header.signer, &ChainVerifier(self.chain_id)) {
-                return Err(format!("batch {} of lane {} has an invalid signature", header.sequence, header.lane));
-            }
-        }
-        let transactions = work.get_transactions();
-        if transactions.len() > MAX_BATCH_TRANSACTIONS {
-            return Err(format!(
-                "{} transactions in a message, expected at most {MAX_BATCH_TRANSACTIONS}",
-                transactions.len()
-            ));
-        }
-        split_units(transactions).try_for_each(check_unit).map_err(|error| error.to_string())
+fn build_header_payload(batch: &Batch) -> SignedPayload {
+    batch.get_header().build_payload(batch.get_header().signer)
+}
+
+/// Everything except signatures. The API checks the form of intake itself.
+fn check_form(work: &Work) -> Result<(), String> {
+    if matches!(work, Work::Intake { .. }) {
+        return Ok(());
     }
+    let transactions = work.get_transactions();
+    if transactions.len() > MAX_BATCH_TRANSACTIONS {
+        return Err(format!(
+            "{} transactions in a message, expected at most {MAX_BATCH_TRANSACTIONS}",
+            transactions.len()
+        ));
+    }
+    split_units(transactions).try_for_each(check_unit).map_err(|error| error.to_string())
 }
 
 /// Returns the ascending indexes of the invalid items.

@@ -1,5 +1,6 @@
 //! The signature verification pool. It joins lane batches, forwards and API intake into groups, because the cost
-//! per signature falls with the group's size. No job waits for a timer: groups grow only while a thread is busy.
+//! per signature falls with the group's size. Only peers' batches wait for a group to form, and only while no
+//! proposal depends on them.
 
 mod check;
 mod queue;
@@ -11,7 +12,7 @@ mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::VerifiedBulk;
@@ -37,6 +38,11 @@ enum Work {
 }
 
 impl Work {
+    fn get_batch(&self) -> Option<&Batch> {
+        let Self::Message { message, .. } = self else { return None };
+        message.get_batch().map(Arc::as_ref)
+    }
+
     fn get_transactions(&self) -> &[Transaction] {
         match self {
             Self::Message { message: Message::Forward(transactions), .. } => transactions,
@@ -60,6 +66,15 @@ struct Shared {
     wakeup: Condvar,
     checker: Checker,
     metrics: Arc<Metrics>,
+}
+
+impl Shared {
+    /// Wakes a worker to start a group, or to wait for its start time if no other worker does.
+    fn wake_worker(&self, queue: &Queue) {
+        if queue.compute_delay(Instant::now()).is_some_and(|delay| delay.is_zero() || !queue.has_timer) {
+            self.wakeup.notify_one();
+        }
+    }
 }
 
 pub struct VerificationPool {
@@ -145,16 +160,32 @@ impl VerificationPool {
         self.shared.queue.lock().cancel_finalized(lane_tips);
     }
 
+    pub fn verify_header(&self, batch: &Batch) -> bool {
+        self.shared.checker.verify_header(batch)
+    }
+
+    /// Batches are verified at once while this node is about to propose.
+    pub fn set_proposing(&self, is_proposing: bool) {
+        self.update_queue(|queue| queue.is_proposing = is_proposing);
+    }
+
+    /// Batches are verified at once from the receipt of a proposal until its batches are resolved.
+    pub fn set_resolving(&self, is_resolving: bool) {
+        self.update_queue(|queue| queue.is_resolving = is_resolving);
+    }
+
     pub fn count_queued_transactions(&self) -> usize {
         self.shared.queue.lock().waiting_count
     }
 
     fn push_work(&self, source: Option<PublicKey>, work: Work) {
+        self.update_queue(|queue| queue.push_work(source, work));
+    }
+
+    fn update_queue(&self, update: impl FnOnce(&mut Queue)) {
         let mut queue = self.shared.queue.lock();
-        queue.push_work(source, work);
-        if queue.can_start_group() {
-            self.shared.wakeup.notify_one();
-        }
+        update(&mut queue);
+        self.shared.wake_worker(&queue);
     }
 }
 
@@ -169,13 +200,21 @@ fn run_worker(shared: &Shared) {
     qledger_files::lower_thread_priority(NICE_VALUE);
     let mut queue = shared.queue.lock();
     while !queue.is_closed {
-        let Some(group) = queue.take_group() else {
+        let group = match queue.compute_delay(Instant::now()) {
+            Some(Duration::ZERO) => queue.take_group(),
+            Some(delay) if !queue.has_timer => {
+                queue.has_timer = true;
+                shared.wakeup.wait_for(&mut queue, delay);
+                queue.has_timer = false;
+                continue;
+            }
+            _ => None,
+        };
+        let Some(group) = group else {
             shared.wakeup.wait(&mut queue);
             continue;
         };
-        if queue.can_start_group() {
-            shared.wakeup.notify_one();
-        }
+        shared.wake_worker(&queue);
         let results = parking_lot::MutexGuard::unlocked(&mut queue, || {
             let start = Instant::now();
             let results = shared.checker.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());

@@ -12,6 +12,8 @@ use super::{CheckResult, Work};
 pub(super) const GROUP_TRANSACTIONS: usize = 4096;
 /// Only one thread at a time verifies a smaller group, so that small jobs accumulate meanwhile.
 const MIN_PARALLEL_TRANSACTIONS: usize = 1024;
+/// How long a batch that no proposal depends on waits for other jobs. A group's fixed cost equals 15 signatures.
+pub(super) const MAX_BATCH_DELAY: Duration = Duration::from_millis(5);
 /// Each of the two generations of remembered batches.
 const VERIFIED_GENERATION_SIZE: usize = 4096;
 /// After an invalid job, a peer's jobs are dropped for this long, and the API's are kept out of peers' groups.
@@ -58,6 +60,10 @@ pub(super) struct Queue {
     verified_batches: [HashSet<BatchKey>; 2],
     is_small_group_running: bool,
     pub waiting_count: usize,
+    pub is_proposing: bool,
+    pub is_resolving: bool,
+    /// Whether a worker waits for the end of [`Self::compute_delay`].
+    pub has_timer: bool,
     pub is_closed: bool,
 }
 
@@ -67,12 +73,7 @@ impl Queue {
     }
 
     pub fn push_work(&mut self, source: Source, work: Work) {
-        let key = match &work {
-            Work::Message { message, .. } => {
-                message.get_batch().map(|batch| (batch.compute_hash(), batch.get_header().signature.0))
-            }
-            _ => None,
-        };
+        let key = work.get_batch().map(|batch| (batch.compute_hash(), batch.get_header().signature.0));
         if source.is_some() && self.is_penalized(source) {
             return;
         }
@@ -104,8 +105,7 @@ impl Queue {
     /// Cancels the waiting batches at or below the finalized `lane_tips`.
     pub fn cancel_finalized(&mut self, lane_tips: &[LaneTip]) {
         let is_finalized = |job: &Job| {
-            let Work::Message { message, .. } = &job.work else { return false };
-            let Some(header) = message.get_batch().map(|batch| batch.get_header()) else { return false };
+            let Some(header) = job.work.get_batch().map(|batch| batch.get_header()) else { return false };
             lane_tips.get(usize::from(header.lane)).is_some_and(|tip| header.sequence <= tip.sequence)
         };
         let mut cancelled = VecDeque::new();
@@ -124,7 +124,22 @@ impl Queue {
         }
     }
 
-    pub fn can_start_group(&self) -> bool {
+    /// The time until the next group is due, or `None` if no group can start.
+    pub fn compute_delay(&self, now: Instant) -> Option<Duration> {
+        if !self.can_start_group() {
+            return None;
+        }
+        if self.is_proposing || self.is_resolving || self.waiting_count >= GROUP_TRANSACTIONS {
+            return Some(Duration::ZERO);
+        }
+        let compute_job_delay = |job: &Job| match job.key {
+            Some(_) => (job.arrival_time + MAX_BATCH_DELAY).saturating_duration_since(now),
+            None => Duration::ZERO,
+        };
+        self.rotation.iter().flat_map(|source| &self.sources[source].waiting).map(compute_job_delay).min()
+    }
+
+    fn can_start_group(&self) -> bool {
         !self.rotation.is_empty() && (!self.is_small_group_running || self.waiting_count >= MIN_PARALLEL_TRANSACTIONS)
     }
 

@@ -3,6 +3,7 @@ use std::sync::mpsc;
 use qledger_types::testing::derive_validator_key;
 use qledger_types::{Action, Batch, LaneTip, Reference, TransactionBody, encode};
 
+use super::queue::MAX_BATCH_DELAY;
 use super::*;
 
 const CHAIN_ID: Hash = Hash([7; 32]);
@@ -135,4 +136,33 @@ async fn intake_is_split_only_between_bulks() {
     assert!(pool.verify_intake(Arc::new(transactions[..].into())).await);
     transactions[GROUP_TRANSACTIONS].body.amount += 1;
     assert!(!pool.verify_intake(Arc::new(transactions[..].into())).await);
+}
+
+#[test]
+fn only_a_batch_that_no_proposal_depends_on_is_delayed() {
+    let updates: [fn(&mut Fixture); 4] = [
+        |fixture| fixture.queue.is_proposing = true,
+        |fixture| fixture.queue.is_resolving = true,
+        |fixture| fixture.push_message(1, 2, Message::Forward([build_transaction(1)][..].into())),
+        |fixture| fixture.push_message(2, 2, build_batch(2, &vec![build_transaction(1); GROUP_TRANSACTIONS - 1])),
+    ];
+    for update in updates {
+        let (mut fixture, start) = (Fixture::new(), Instant::now());
+        fixture.push_message(1, 1, build_batch(1, &[build_transaction(1)]));
+        assert!(fixture.queue.compute_delay(start) >= Some(MAX_BATCH_DELAY));
+        assert_eq!(fixture.queue.compute_delay(Instant::now() + MAX_BATCH_DELAY), Some(Duration::ZERO));
+        update(&mut fixture);
+        assert_eq!(fixture.queue.compute_delay(start), Some(Duration::ZERO));
+    }
+}
+
+#[test]
+fn delayed_batch_is_delivered_without_further_input() {
+    let pool = VerificationPool::start(CHAIN_ID, CHECKER.library, 2, Metrics::new().into()).unwrap();
+    for sequence in 1..=3 {
+        let (sender, receiver) = mpsc::channel();
+        let message = build_batch(sequence, &[build_transaction(1)]);
+        pool.verify_message(PublicKey::ZERO, message, move |result| sender.send(result.is_ok()).unwrap());
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok(true));
+    }
 }
