@@ -50,13 +50,14 @@ pub struct Congestion {
     receipts: DecayingSum,
     recent_delays_ms: VecDeque<f64>,
     /// The block delay under ordinary load.
-    usual_delay_ms: Option<f64>,
+    usual_delay_ms: f64,
+    block_count: u64,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
-        let (receipts, recent_delays_ms, usual_delay_ms) = Default::default();
-        Self { pacing_rate: ORDINARY_RATE, receipts, recent_delays_ms, usual_delay_ms }
+        let (receipts, recent_delays_ms, usual_delay_ms, block_count) = Default::default();
+        Self { pacing_rate: ORDINARY_RATE, receipts, recent_delays_ms, usual_delay_ms, block_count }
     }
 }
 
@@ -71,9 +72,11 @@ impl Congestion {
         let delay_ms = delays_ms[delays_ms.len() / 2];
 
         let is_ordinary = self.receipts.get_sum(now, RATE_PERIOD) <= ORDINARY_RATE;
-        let usual_ms = self.usual_delay_ms.get_or_insert(delay_ms);
-        if is_ordinary || delay_ms < *usual_ms {
-            *usual_ms += USUAL_DELAY_WEIGHT * (delay_ms - *usual_ms);
+        self.block_count += 1;
+        let usual_ms = &mut self.usual_delay_ms;
+        // A delay that remains at the lowest pacing rate has another cause.
+        if is_ordinary || delay_ms < *usual_ms || self.pacing_rate <= MIN_PACING_RATE {
+            *usual_ms += USUAL_DELAY_WEIGHT.max(1.0 / self.block_count as f64) * (delay_ms - *usual_ms);
         }
         let tolerance_ms = TOLERANCE * (block.block_interval.as_secs_f64() * 1000.0 + usual_ms.max(0.0));
         if !is_ordinary && (has_queue || delay_ms.min(block.delay_ms) > *usual_ms + tolerance_ms) {
