@@ -26,7 +26,6 @@ pub struct Assessment {
     pub is_observer: bool,
     /// The stake of the connected validators and of this node.
     pub reachable_stake: u64,
-    /// Distinct unfinalized transactions.
     pub pending_count: u64,
     /// As of now, not of the snapshot.
     pub finality_age_ms: u64,
@@ -79,7 +78,7 @@ pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &C
         voting_error,
         is_observer: status.validator.is_none(),
         reachable_stake,
-        pending_count: status.backlog_count.saturating_sub(status.duplicate_count),
+        pending_count: status.backlog_count,
         is_isolated,
         is_halted,
         finality_age_ms: observed_age_ms.max(block_age_ms),

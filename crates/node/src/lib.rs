@@ -16,7 +16,6 @@ pub mod config;
 mod dependency_check;
 mod dispute_file;
 mod driver;
-mod duplicate_counter;
 mod fork_file;
 mod handover;
 mod inbox;

@@ -23,7 +23,6 @@ use self::proposal_writer::ProposalWriter;
 use crate::batch_sealer::start_sealer;
 use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
-use crate::duplicate_counter::DuplicateCounter;
 use crate::fork_file::{read_fork, write_fork};
 use crate::logging::log_report;
 use crate::node::Node;
@@ -46,7 +45,6 @@ pub struct ReplicaSession {
     proposal_writer: ProposalWriter,
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
-    duplicates: DuplicateCounter,
     seal_requests: Sender<qledger_replica::SealRequest>,
     tip: Arc<ChainTip>,
     sync_commands: SyncCommandSender,
@@ -116,7 +114,6 @@ impl ReplicaSession {
             nonce: rand::random(),
         };
         tracing::info!(height = boot.tip.height, batch_count = boot.batches.len(), "starting the replica");
-        let duplicates = DuplicateCounter::load_stored(&ledger, &boot.batches);
         let start_time = Instant::now();
         let (replica, effects) = Replica::new(boot, read_clocks(start_time));
         let effects = node.interceptor.rewrite_initial_effects(effects);
@@ -126,7 +123,6 @@ impl ReplicaSession {
             batch_sender: BatchSender::new(&node, ledger.clone()),
             node,
             replica,
-            duplicates,
             ledger,
             local_events,
             signer,
@@ -176,7 +172,6 @@ impl ReplicaSession {
         {
             status.state = NodeState::Stalled;
         }
-        status.duplicate_count = self.duplicates.count_duplicates();
         (self.last_status_time, self.status_interval) = (Instant::now(), MAX_STATUS_INTERVAL);
         *self.node.status.write() = Some((Arc::new(status), self.last_status_time));
     }
@@ -239,7 +234,6 @@ impl ReplicaSession {
             }
             Effect::SealBatch(request) => self.seal_requests.send(request).context("the sealer thread has ended")?,
             Effect::StoreBatch { batch, .. } => {
-                self.duplicates.add_batch(&batch);
                 self.ledger.store_batch(batch);
             }
             Effect::SyncBatches { ordinal } => self.ledger.sync_batches(ordinal),
@@ -302,7 +296,6 @@ impl ReplicaSession {
             }
         }
         self.ledger.drop_batches(hashes);
-        self.duplicates.remove_batches(hashes);
         Ok(())
     }
 
@@ -346,10 +339,6 @@ impl ReplicaSession {
         self.node.verification.set_proposing(is_proposer(1) || is_proposer(2));
         self.workers.values().for_each(|worker| worker.follow_commit(finalized.clone()));
         self.node.metrics.finalized_transactions.inc_by(receipt_count as u64);
-        let lane_tips = &tip.registry.progress.lane_tips;
-        self.duplicates.retain_batches(|lane, sequence| {
-            lane_tips.get(usize::from(lane)).is_some_and(|lane_tip| sequence > lane_tip.sequence)
-        });
         (self.tip, self.status_interval) = (tip, Duration::ZERO);
         Ok(())
     }

@@ -121,7 +121,7 @@ fn add_disk_gauges(scrape: &mut Scrape, data_directory: &Path) {
 fn add_assessment_gauges(scrape: &mut Scrape, status: &ReplicaStatus, assessment: &Assessment) {
     let age_seconds = assessment.finality_age_ms as f64 / 1e3;
     scrape.add_gauge("finality_age_seconds", "Time since the last block", age_seconds);
-    scrape.add_gauge("pending_transactions", "Distinct unfinalized transactions", assessment.pending_count as f64);
+    scrape.add_gauge("pending_transactions", "The same as backlog_transactions", assessment.pending_count as f64);
     scrape.add_gauge("isolated", "1 while the node reaches too few validators", assessment.is_isolated.into());
     scrape.add_gauge("voting", "1 while the node votes", assessment.is_voting.into());
     if assessment.can_observe_network() || status.network_height > status.finalized_height {

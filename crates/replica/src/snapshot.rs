@@ -57,7 +57,6 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         diverged_validators: collect_sorted(diverged.chain(own_id)),
         ready_nodes: list_ready_nodes(replica, &silent_validators),
         silent_validators,
-        duplicate_count: 0,
         contradicted_implementations: list_contradicted(replica),
         diagnoses: replica.diagnoses.list_current(context),
         violation: execution.get_violation().map(String::from),

@@ -81,8 +81,6 @@ pub struct ReplicaStatus {
     pub violation: Option<String>,
     /// Unfinalized transactions over all lanes.
     pub backlog_count: u64,
-    /// The extra copies in `backlog_count`. The node sets it, because the replica holds only batch headers.
-    pub duplicate_count: u64,
     /// How many more transactions this node's lane accepts. Refuse submissions beyond it.
     pub intake_capacity: u64,
     /// The height being decided.

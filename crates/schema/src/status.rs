@@ -73,7 +73,7 @@ pub struct Status {
     pub diverged_validators: Vec<ValidatorId>,
     /// Unfinalized transactions over all lanes, with each copy of a resent one.
     pub backlog_count: u64,
-    /// Distinct unfinalized transactions. Above a backlog of 65,536 the copies are estimated from a sample.
+    /// The same as `backlog_count`.
     #[serde(default)]
     pub pending_count: u64,
     /// How many more transactions this node accepts.

@@ -191,7 +191,6 @@ impl TestNode {
             diverged_validators: Vec::new(),
             silent_validators: Vec::new(),
             ready_nodes: Vec::new(),
-            duplicate_count: 0,
             declarations: Vec::new(),
             backlog_count: 0,
             intake_capacity: 100_000_000,
