@@ -31,9 +31,12 @@ fn a_running_node_replaces_a_changed_and_then_a_truncated_checkpoint() {
     devnet.restart_node(3).unwrap();
     devnet.wait_until_ready(TIMEOUT).unwrap();
 
-    File::options().write(true).open(&path).unwrap().write_all_at(b"damage", 4096 + 48 * 90).unwrap();
+    let copy_path = devnet.get_layout().get_data_dir(3).join("checkpoints/000000000000.state");
+    for path in [&path, &copy_path] {
+        File::options().write(true).open(path).unwrap().write_all_at(b"damage", 4096 + 48 * 90).unwrap();
+    }
     send_transfer(&workspace, &devnet, 3, 90);
-    File::create(devnet.get_layout().get_data_dir(3).join("checkpoints/000000000000.state")).unwrap();
+    File::create(copy_path).unwrap();
     send_transfer(&workspace, &devnet, 3, 70);
     assert_eq!(read_log(&devnet, 3).matches("installed the synced state").count(), 2);
     assert_eq!(devnet.reap_exited().unwrap(), []);

@@ -35,6 +35,8 @@ const RETIRED_SETTINGS: &[&str] = &[
     "replica.max_direct_validators",
     "replica.optimistic_tips",
     "replica.seal_interval_ms",
+    "storage.checkpoint_bytes_per_second",
+    "storage.scrub_interval_ms",
 ];
 
 /// Removes each retired setting from `table`, and returns one warning for each.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use qledger_state::testing::{build_account, build_receipt};
-use qledger_state::{CertifiedState, DEFAULT_CHECKPOINT_BYTES_PER_SECOND, GenesisWriter, StateError};
+use qledger_state::{CertifiedState, GenesisWriter, Pacing, StateError};
 use qledger_types::{AccountChange, Hash, Outputs};
 
 struct Workload {
@@ -120,10 +120,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("export {:.1?}", measure_time(|| state.export_write_set()).1);
     let (job, elapsed) = measure_time(|| state.begin_checkpoint());
     println!("freeze {elapsed:.1?}; while the checkpoint is written:");
-    let (job, path, cancel) = (job?, directory.join("next"), AtomicBool::new(false));
+    let (job, path) = (job?, directory.join("next.manifest"));
+    let pacing = Pacing { duration: Duration::from_secs(10), ..Pacing::default() };
     thread::scope(|scope| {
-        let writer =
-            scope.spawn(|| measure_time(|| job.write_checkpoint(&path, DEFAULT_CHECKPOINT_BYTES_PER_SECOND, &cancel)));
+        let writer = scope.spawn(|| measure_time(|| job.write_checkpoint(&path, &pacing)));
         run_phase(&state, &workload, directory, || !writer.is_finished());
         let (result, elapsed) = writer.join().expect("the checkpoint writer does not panic");
         println!("checkpoint {elapsed:.2?}");

@@ -44,10 +44,14 @@ impl<T: Record, const GROUP_SIZE: usize> Accumulator<T, GROUP_SIZE> {
     }
 
     pub fn compute_commitment(&self, tag: HashTag) -> Hash {
+        merkle::seal_root(tag, self.count_records(), &self.compute_root())
+    }
+
+    /// The `merkle_root` of the leaves.
+    pub fn compute_root(&self) -> Hash {
         let tail_leaf = (!self.tail.is_empty()).then(|| self.hash_tail());
         let subtree_roots = self.subtree_roots.iter().copied().chain(tail_leaf);
-        let root = subtree_roots.rev().reduce(|right, left| merkle::hash_pair(&left, &right));
-        merkle::seal_root(tag, self.count_records(), &root.unwrap_or(Hash::ZERO))
+        subtree_roots.rev().reduce(|right, left| merkle::hash_pair(&left, &right)).unwrap_or(Hash::ZERO)
     }
 
     fn hash_tail(&self) -> Hash {

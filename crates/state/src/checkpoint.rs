@@ -1,71 +1,135 @@
-//! A mapped checkpoint file, verified when it is opened and again on every read.
+//! The state of one height in mapped, immutable files: one whole E18 file, or the pieces that a manifest lists.
+//! It is verified against the certified root when it is opened, and by checksums on every read.
 
-use std::collections::BTreeMap;
-use std::fs::File;
+use std::collections::HashSet;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use qledger_types::merkle::{self, GROUP_SIZE};
-use qledger_types::{Account, Hash, Height, Hold, TransactionHash};
+use qledger_types::{Account, Hash, Height, Hold, Record, Records, TransactionHash};
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::layout::{ChunkKind, ChunkRange};
-use crate::mapping::Mapping;
-use crate::shard::SHARD_DEPTH;
-use crate::window::WindowKind;
+use crate::layout::{ACCOUNT_LEAF_BYTES, ChunkKind, ChunkRange};
+use crate::manifest_file::{ManifestFile, is_manifest};
+use crate::piece::{self, MappedFile, Piece, PieceKind, RECORD_BYTES, VALUE_BYTES};
+use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH};
 use crate::workers::Workers;
-use crate::{HoldTable, Layout, Manifest, StateError, StateSummary};
+use crate::{HoldTable, ImportFile, Layout, Manifest, StateError, StateSummary};
+
+/// A shard's accounts as of its last rewrite. The state's overlay holds every later change.
+#[derive(Clone, Default)]
+pub(crate) struct ShardBase {
+    records: Option<Piece>,
+    values: Option<Piece>,
+    /// The CRC-32 of each leaf's bytes, computed from a verified copy.
+    leaf_checksums: Arc<[u32]>,
+}
+
+impl ShardBase {
+    /// `bytes` is the verified base of `pieces`.
+    pub fn new(pieces: &[Piece], bytes: &[u8]) -> Result<Self, String> {
+        let (base, value_bytes) = (piece::split_pieces(pieces).0, bytes.len() / RECORD_BYTES * VALUE_BYTES);
+        let expected = [(PieceKind::Bytes, bytes.len()), (PieceKind::Values, value_bytes)];
+        if !base.iter().map(|piece| (piece.kind, piece.length as usize)).eq(expected.into_iter().take(base.len())) {
+            return Err("a shard's base is not one piece of records and at most one of values".into());
+        }
+        let leaf_checksums = bytes.chunks(ACCOUNT_LEAF_BYTES).map(crc32fast::hash).collect();
+        Ok(Self { records: base.first().cloned(), values: base.get(1).cloned(), leaf_checksums })
+    }
+}
+
+/// The bytes of a leaf in the file of `piece`, which has `record_bytes` for each account of the leaf's shard.
+fn locate_group(piece: &Piece, leaf_index: usize, record_bytes: usize) -> Range<usize> {
+    let locate_record = |index: usize| piece.offset + (piece.length as usize).min(index * record_bytes);
+    let first_index = leaf_index * GROUP_SIZE % SHARD_ACCOUNTS;
+    locate_record(first_index)..locate_record(first_index + GROUP_SIZE)
+}
+
+/// A chunk while its checkpoint is being opened.
+pub(crate) struct OpenedChunk<'a> {
+    pub kind: ChunkKind,
+    pub bytes: &'a [u8],
+    pub leaves: Vec<Hash>,
+    /// The records that changed after the chunk's base, with repetitions.
+    pub changed_indexes: Vec<usize>,
+}
 
 pub struct Checkpoint {
-    pub(crate) path: PathBuf,
-    inode: u64,
-    mapping: Mapping,
+    path: PathBuf,
     manifest: Manifest,
     summary: StateSummary,
-    chunks: Vec<ChunkRange>,
-    /// By key. Those of payment buckets are at most the height, and the others above it.
-    buckets: BTreeMap<Height, Range<usize>>,
-    /// By chunk, the CRC-32 of each leaf's bytes, computed from the copy that matched the certified root.
-    leaf_checksums: Vec<Vec<u32>>,
+    pub(crate) chunks: Vec<ChunkRange>,
+    /// By chunk.
+    pub(crate) pieces: Vec<Vec<Piece>>,
+    pub(crate) shard_bases: Vec<ShardBase>,
+    pub(crate) import_file: Mutex<Weak<ImportFile>>,
     is_damaged: AtomicBool,
 }
 
 impl Checkpoint {
-    /// Maps the file and checks every byte of it against `state_root`.
+    /// Maps an E18 file, or a manifest's files, and checks every byte of the state against `state_root`.
     pub fn open(path: &Path, state_root: &Hash, thread_count: usize) -> Result<Self, StateError> {
-        let workers = Workers::new(thread_count)?;
-        let summarize_chunk = |_: &ChunkRange, leaves: Vec<Hash>| (merkle::compute_root(&leaves), ());
-        Ok(Self::open_with(path, state_root, &workers, summarize_chunk)?.0)
+        let summarize_chunk = |chunk: OpenedChunk| (merkle::compute_root(&chunk.leaves), ());
+        Ok(Self::open_with(path, state_root, &Workers::new(thread_count)?, summarize_chunk)?.0)
     }
 
-    /// `summarize_chunk` turns a chunk's leaves into its root and a value to keep, which is returned by chunk index.
+    /// `summarize_chunk` turns a chunk into its root and a value to keep, which is returned by chunk index.
     pub(crate) fn open_with<T: Send>(
         path: &Path,
         state_root: &Hash,
         workers: &Workers,
-        summarize_chunk: impl Fn(&ChunkRange, Vec<Hash>) -> (Hash, T) + Sync,
+        summarize_chunk: impl Fn(OpenedChunk) -> (Hash, T) + Sync,
     ) -> Result<(Self, Vec<T>), StateError> {
-        let file = File::open(path).map_err(StateError::wrap_io(path))?;
-        let inode = file.metadata().map_err(StateError::wrap_io(path))?.ino();
-        let mapping = Mapping::new(&file).map_err(StateError::wrap_io(path))?;
         let describe_damage = |reason| StateError::InvalidCheckpoint { path: path.to_owned(), reason };
-        let layout = Layout::parse_file(&mapping).map_err(describe_damage)?;
-        let chunks = layout.list_chunks();
-        let buckets = layout.locate_buckets().map(|(bucket, range)| (bucket.expiry, range)).collect();
-        let load_chunk = |chunk: &ChunkRange| {
-            let bytes = mapping.copy_range(chunk.bytes.clone());
-            let checksums: Vec<u32> = bytes.chunks(chunk.leaf_bytes).map(crc32fast::hash).collect();
-            (summarize_chunk(chunk, chunk.hash_leaves(&bytes)), checksums)
+        let (layout, listed_pieces, whole_file) = if is_manifest(path) {
+            let manifest = ManifestFile::read_file(path)?;
+            let pieces = manifest.map_pieces(path)?;
+            (manifest.layout, pieces, None)
+        } else {
+            let file = MappedFile::open(path)?;
+            (Layout::parse_file(&file.mapping).map_err(describe_damage)?, Vec::new(), Some(file))
         };
-        let ((chunk_roots, values), leaf_checksums) = workers.map_items(&chunks, load_chunk).into_iter().unzip();
+        let chunks = layout.list_chunks();
+        let load_chunk = |bytes: &mut Vec<u8>, index: usize| {
+            let chunk = &chunks[index];
+            let pieces = if let Some(file) = whole_file.clone() {
+                file.mapping.append_range(chunk.bytes.clone(), bytes);
+                let (offset, length, checksum) = (chunk.bytes.start, bytes.len() as u32, crc32fast::hash(bytes));
+                vec![Piece { file, kind: PieceKind::Bytes, offset, length, checksum }]
+            } else {
+                piece::read_base(&listed_pieces[index], bytes)?;
+                listed_pieces[index].clone()
+            };
+            let base = (chunk.kind == ChunkKind::Accounts).then(|| ShardBase::new(&pieces, bytes)).transpose()?;
+            let mut changed_indexes = Vec::new();
+            piece::complete_chunk(&pieces, chunk.bytes.len(), bytes, |index| changed_indexes.push(index))?;
+            let opened = OpenedChunk { kind: chunk.kind, bytes, leaves: chunk.hash_leaves(bytes), changed_indexes };
+            Ok((summarize_chunk(opened), (pieces, base)))
+        };
+        let loaded: Result<_, String> = workers.map_with_buffer(chunks.len(), load_chunk).into_iter().collect();
+        let ((chunk_roots, values), (pieces, bases)): ((_, _), (_, Vec<_>)) = loaded.map_err(describe_damage)?;
         let manifest = Manifest { layout, chunk_roots };
-        let summary = manifest.verify_root(state_root).map_err(|error| describe_damage(error.to_string()))?;
-        let (path, is_damaged) = (path.to_owned(), AtomicBool::new(false));
-        Ok((Self { path, inode, mapping, manifest, summary, chunks, buckets, leaf_checksums, is_damaged }, values))
+        Ok((Self::new(path, manifest, state_root, pieces, bases.into_iter().flatten().collect())?, values))
     }
 
+    pub(crate) fn new(
+        path: &Path,
+        manifest: Manifest,
+        state_root: &Hash,
+        pieces: Vec<Vec<Piece>>,
+        shard_bases: Vec<ShardBase>,
+    ) -> Result<Self, StateError> {
+        let (path, chunks) = (path.to_owned(), manifest.layout.list_chunks());
+        let summary = (manifest.verify_root(state_root))
+            .map_err(|error| StateError::InvalidCheckpoint { path: path.clone(), reason: error.to_string() })?;
+        let (import_file, is_damaged) = Default::default();
+        Ok(Self { path, manifest, summary, chunks, pieces, shard_bases, import_file, is_damaged })
+    }
+
+    /// The E18 file or the manifest.
     pub fn get_path(&self) -> &Path {
         &self.path
     }
@@ -86,58 +150,55 @@ impl Checkpoint {
         &self.manifest
     }
 
-    /// Whether any read has found that the file changed after it was opened.
+    fn list_mapped_files(&self) -> impl Iterator<Item = &Arc<MappedFile>> {
+        let mut visited = HashSet::new();
+        self.pieces.iter().flatten().map(|piece| &piece.file).filter(move |file| visited.insert(Arc::as_ptr(file)))
+    }
+
+    /// Every file that the checkpoint needs.
+    pub fn list_files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.list_mapped_files().map(|file| &file.path).chain(is_manifest(&self.path).then_some(&self.path))
+    }
+
+    /// Whether any read has found that a file changed after it was opened.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    fn record_damage(&self, reason: String) -> StateError {
+    pub(crate) fn record_damage(&self, reason: String) -> StateError {
         self.is_damaged.store(true, Ordering::Relaxed);
         StateError::InvalidCheckpoint { path: self.path.clone(), reason }
     }
 
-    /// `leaf_index` counts within the chunk.
-    fn verify_leaf(&self, chunk_index: usize, leaf_index: usize, bytes: &[u8]) -> Result<(), StateError> {
-        if crc32fast::hash(bytes) == self.leaf_checksums[chunk_index][leaf_index] {
-            return Ok(());
-        }
-        Err(self.record_damage(format!("leaf {leaf_index} of chunk {chunk_index} changed after the file was verified")))
-    }
-
-    /// Fills `output` with the whole, adjacent chunks that start at `offset`, and verifies them.
-    fn copy_chunks(&self, offset: usize, output: &mut [u8]) -> Result<(), StateError> {
-        let find_chunk = |offset| self.chunks.partition_point(|chunk| chunk.bytes.start < offset);
-        for chunk_index in find_chunk(offset)..find_chunk(offset + output.len()) {
-            let chunk = &self.chunks[chunk_index];
-            let bytes = &mut output[chunk.bytes.start - offset..chunk.bytes.end - offset];
-            self.mapping.copy_bytes(chunk.bytes.start, bytes);
-            let mut leaves = bytes.chunks(chunk.leaf_bytes).enumerate();
-            leaves.try_for_each(|(leaf_index, leaf)| self.verify_leaf(chunk_index, leaf_index, leaf))?;
-        }
-        Ok(())
+    /// Replaces `output` with the verified chunk at `index`.
+    pub(crate) fn copy_chunk(&self, index: usize, output: &mut Vec<u8>) -> Result<(), StateError> {
+        let (pieces, length) = (&self.pieces[index], self.chunks[index].bytes.len());
+        (piece::read_base(pieces, output).and_then(|()| piece::complete_chunk(pieces, length, output, drop)))
+            .map_err(|reason| self.record_damage(reason))
     }
 
     /// `None` if the manifest has no chunk at `index`.
     pub fn read_chunk(&self, index: usize) -> Result<Option<Vec<u8>>, StateError> {
         let Some(chunk) = self.chunks.get(index) else { return Ok(None) };
-        let mut bytes = vec![0; chunk.bytes.len()];
-        self.copy_chunks(chunk.bytes.start, &mut bytes)?;
+        // Values and changes are staged behind the chunk.
+        let mut bytes = Vec::with_capacity(chunk.bytes.len() * 3 / 2);
+        self.copy_chunk(index, &mut bytes)?;
         Ok(Some(bytes))
     }
 
+    /// The indexes of a list's chunks.
+    pub(crate) fn locate_chunks(&self, kind: ChunkKind) -> Range<usize> {
+        self.chunks.partition_point(|chunk| chunk.kind < kind)..self.chunks.partition_point(|chunk| chunk.kind <= kind)
+    }
+
     /// All accounts in id order, a shard at a time.
-    pub fn read_shards(&self) -> impl Iterator<Item = Result<Vec<Account>, StateError>> {
+    pub fn read_shards(&self) -> impl Iterator<Item = Result<Records<Account>, StateError>> {
         self.read_records(ChunkKind::Accounts)
     }
 
-    fn read_records<T: qledger_types::Record>(
-        &self,
-        kind: ChunkKind,
-    ) -> impl Iterator<Item = Result<Vec<T>, StateError>> {
-        self.chunks.iter().filter(move |chunk| chunk.kind == kind).map(|chunk| {
-            let mut records = vec![T::new_zeroed(); chunk.bytes.len() / size_of::<T>()];
-            self.copy_chunks(chunk.bytes.start, records.as_mut_bytes())?;
-            Ok(records)
+    fn read_records<T: Record>(&self, kind: ChunkKind) -> impl Iterator<Item = Result<Records<T>, StateError>> {
+        self.locate_chunks(kind).map(|index| {
+            Ok(Records::from_bytes(self.read_chunk(index)?.unwrap_or_default()).expect("a chunk holds whole records"))
         })
     }
 
@@ -151,57 +212,74 @@ impl Checkpoint {
 
     /// A bucket of the replay window. Empty if it did not exist at this height.
     pub fn read_bucket(&self, expiry: Height) -> Result<Vec<TransactionHash>, StateError> {
-        self.read_hashes(WindowKind::Replay, expiry)
-    }
-
-    pub(crate) fn read_hashes(&self, kind: WindowKind, key: Height) -> Result<Vec<TransactionHash>, StateError> {
-        let is_of_kind = (key > self.get_height()) == (kind == WindowKind::Replay);
-        let Some(range) = self.buckets.get(&key).filter(|_| is_of_kind) else { return Ok(Vec::new()) };
-        let mut hashes = vec![TransactionHash::new_zeroed(); range.len() / size_of::<TransactionHash>()];
-        self.copy_chunks(range.start, hashes.as_mut_bytes())?;
+        let mut hashes = Vec::new();
+        for chunk in self.read_records::<TransactionHash>(ChunkKind::ReplayBucket(expiry)) {
+            hashes.extend_from_slice(&chunk?);
+        }
         Ok(hashes)
     }
 
-    /// Empty if none of the leaf's accounts existed at this height.
-    fn locate_group(&self, leaf_index: usize) -> Range<usize> {
-        let accounts = self.manifest.layout.locate_accounts();
-        let locate_leaf = |index: usize| accounts.end.min(accounts.start + index * size_of::<[Account; GROUP_SIZE]>());
-        locate_leaf(leaf_index)..locate_leaf(leaf_index + 1)
-    }
-
-    /// The accounts of a leaf. Those that did not exist at this height are zero.
+    /// The accounts of a leaf in its shard's base. Those that the base lacks are zero.
     pub(crate) fn read_group(&self, leaf_index: usize) -> Result<[Account; GROUP_SIZE], StateError> {
-        let group = self.read_unverified_group(leaf_index);
-        let bytes = &group.as_bytes()[..self.locate_group(leaf_index).len()];
-        if !bytes.is_empty() {
-            self.verify_leaf(leaf_index >> SHARD_DEPTH, leaf_index % (1 << SHARD_DEPTH), bytes)?;
+        let (group, length) = self.copy_group(leaf_index);
+        if length > 0 && self.get_group_checksum(leaf_index) != Some(&crc32fast::hash(&group.as_bytes()[..length])) {
+            return Err(self.record_damage(format!("account leaf {leaf_index} changed after it was verified")));
         }
         Ok(group)
     }
 
     /// Like [`Self::read_group`], for a caller that checks the result against a certified root.
     pub(crate) fn read_unverified_group(&self, leaf_index: usize) -> [Account; GROUP_SIZE] {
-        let (mut group, range) = (<[Account; GROUP_SIZE]>::new_zeroed(), self.locate_group(leaf_index));
-        self.mapping.copy_bytes(range.start, &mut group.as_mut_bytes()[..range.len()]);
-        group
+        self.copy_group(leaf_index).0
+    }
+
+    /// Also returns how many of the group's bytes the base holds.
+    #[inline]
+    fn copy_group(&self, leaf_index: usize) -> ([Account; GROUP_SIZE], usize) {
+        let mut group = <[Account; GROUP_SIZE]>::new_zeroed();
+        let Some(ShardBase { records: Some(records), values, .. }) = self.shard_bases.get(leaf_index >> SHARD_DEPTH)
+        else {
+            return (group, 0);
+        };
+        let range = locate_group(records, leaf_index, RECORD_BYTES);
+        records.file.mapping.copy_bytes(range.start, &mut group.as_mut_bytes()[..range.len()]);
+        if let Some(values) = values {
+            let (range, mut bytes) = (locate_group(values, leaf_index, VALUE_BYTES), [0; GROUP_SIZE * VALUE_BYTES]);
+            values.file.mapping.copy_bytes(range.start, &mut bytes[..range.len()]);
+            piece::apply_values(group.as_mut_bytes(), &bytes);
+        }
+        (group, range.len())
     }
 
     pub(crate) fn prefetch_group(&self, leaf_index: usize) {
-        self.mapping.prefetch_range(self.locate_group(leaf_index));
+        let Some(base) = self.shard_bases.get(leaf_index >> SHARD_DEPTH) else { return };
+        for (piece, record_bytes) in [(&base.records, RECORD_BYTES), (&base.values, VALUE_BYTES)] {
+            if let Some(piece) = piece {
+                piece.file.mapping.prefetch_range(locate_group(piece, leaf_index, record_bytes));
+            }
+        }
     }
 
     pub(crate) fn get_group_checksum(&self, leaf_index: usize) -> Option<&u32> {
-        self.leaf_checksums.get(leaf_index >> SHARD_DEPTH)?.get(leaf_index % (1 << SHARD_DEPTH))
+        self.shard_bases.get(leaf_index >> SHARD_DEPTH)?.leaf_checksums.get(leaf_index % (1 << SHARD_DEPTH))
     }
 
-    /// Verifies what no chunk covers: the headers, the length, and that the path still names the mapped file.
+    /// Verifies what no chunk covers: the headers or the manifest, and that each path still names the mapped file.
     pub fn verify_metadata(&self) -> Result<(), StateError> {
-        let identity = self.path.metadata().ok().map(|metadata| (metadata.ino(), metadata.len() as usize));
-        if identity != Some((self.inode, self.mapping.count_bytes())) {
-            return Err(self.record_damage("the file was deleted, replaced or resized after it was verified".into()));
+        if let Some(file) = self.list_mapped_files().find(|file| !file.is_linked()) {
+            let path = file.path.display();
+            return Err(self.record_damage(format!("{path} was deleted, replaced or resized after it was verified")));
         }
-        if Layout::parse_file(&self.mapping).as_ref() != Ok(&self.manifest.layout) {
-            return Err(self.record_damage("a header changed after the file was verified".into()));
+        let is_intact = if is_manifest(&self.path) {
+            match ManifestFile::read_file(&self.path) {
+                Err(error) if !error.is_damage() => return Err(error),
+                result => result.is_ok_and(|stored| stored.layout == self.manifest.layout),
+            }
+        } else {
+            Layout::parse_file(&self.pieces[0][0].file.mapping).as_ref() == Ok(&self.manifest.layout)
+        };
+        if !is_intact {
+            return Err(self.record_damage("a header or the manifest changed after it was verified".into()));
         }
         Ok(())
     }

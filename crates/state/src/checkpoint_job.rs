@@ -1,34 +1,41 @@
-//! Writes a frozen height as a new checkpoint while later blocks are applied.
+//! Writes a frozen height as a checkpoint while later blocks are applied. The new checkpoint shares the previous one's
+//! pieces, and adds the new window entries, the changed records, and a few rewritten shards.
 
-use std::io::{BufWriter, Write};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
 
-use qledger_types::{Account, Height};
-use zerocopy::{FromZeros, IntoBytes};
+use qledger_types::{Hash, Height, merkle};
+use zerocopy::{IntoBytes, transmute_ref};
 
-use crate::file::TemporaryFile;
-use crate::shard::{Overlay, SHARD_ACCOUNTS};
+use crate::block_changes::{BlockChanges, merge_changes};
+use crate::checkpoint::ShardBase;
+use crate::delta::get_id;
+use crate::holds::get_slot_index;
+use crate::layout::{ChunkKind, ChunkRange};
+use crate::manifest_file::{ManifestFile, STORED_PIECE_BYTES};
+use crate::part_writer::PartWriter;
+use crate::piece::{self, KEY_BYTES, Piece, PieceKind, RECORD_BYTES, VALUE_BYTES};
+use crate::shard::SHARD_ACCOUNTS;
 use crate::state::Shared;
-use crate::window::{FrozenBucket, WindowKind};
-use crate::{Checkpoint, HoldTable, Layout, LayoutExtension, MAX_CHUNK_BYTES, StateError, StateSummary};
+use crate::window::FrozenBucket;
+use crate::{Checkpoint, HoldTable, Layout, LayoutExtension, Manifest, Pacing, StateError, StateSummary};
 
-/// Leaves a third of a small virtual machine's disk bandwidth to the logs.
-pub const DEFAULT_CHECKPOINT_BYTES_PER_SECOND: u64 = 200_000_000;
-/// The most unsynced checkpoint data that another file's sync can have to wait for.
-const SYNC_INTERVAL_BYTES: usize = 4 << 20;
-/// Leaves the job a tenth of a busy core, so that it still finishes on a saturated machine.
-const NICE_INCREMENT: i32 = 10;
+/// Bytes of shards that are rewritten for each byte of changes. A higher ratio writes more, and leaves fewer changes in
+/// memory and for a restart to merge (`journal/incremental-checkpoints.md`).
+const REWRITE_RATIO: usize = 2;
+
+/// The content of new pieces of changes, by chunk index.
+type EncodedChanges = BTreeMap<usize, Vec<u8>>;
 
 /// Dropping a job cancels it. The next job then includes its changes.
 pub struct CheckpointJob {
     shared: Arc<Shared>,
     summary: StateSummary,
-    base: Arc<Checkpoint>,
-    overlays: Vec<Arc<Overlay>>,
+    previous: Arc<Checkpoint>,
+    blocks: Vec<Arc<BlockChanges>>,
+    shard_roots: Vec<Hash>,
     buckets: Vec<FrozenBucket>,
     payment_buckets: Vec<FrozenBucket>,
     holds: HoldTable,
@@ -44,8 +51,9 @@ impl CheckpointJob {
         Ok(Self {
             shared: Arc::clone(shared),
             summary: head.summary,
-            base: Arc::clone(&head.checkpoint),
-            overlays: head.shards.iter().map(|shard| shard.write().freeze_overlay()).collect(),
+            previous: Arc::clone(&head.checkpoint),
+            blocks: shared.list_block_changes(),
+            shard_roots: head.top_levels[0].clone(),
             buckets: windows.replay.freeze_buckets(),
             payment_buckets: windows.payments.freeze_buckets(),
             holds: head.holds.clone(),
@@ -56,60 +64,28 @@ impl CheckpointJob {
         self.summary.height
     }
 
-    /// Writes, verifies and publishes the checkpoint, then makes it the state's base. Blocks until that is done, or
-    /// until `cancel` is set. A `bytes_per_second` of 0 means no limit.
-    pub fn write_checkpoint(
-        self,
-        path: &Path,
-        bytes_per_second: u64,
-        cancel: &AtomicBool,
-    ) -> Result<Arc<Checkpoint>, StateError> {
-        // A thread cannot raise its priority again, and one of low priority must not hold the state's locks.
-        let checkpoint = thread::scope(|scope| {
-            let worker = thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
-                qledger_files::lower_thread_priority(NICE_INCREMENT);
-                self.publish_checkpoint(path, bytes_per_second, cancel)
-            });
-            let worker = worker.map_err(|error| StateError::Thread(error.to_string()))?;
-            worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })?;
+    /// Writes the checkpoint, and makes it the state's base. Blocks until that is done or cancelled. `manifest_path`
+    /// must have the extension [`crate::MANIFEST_EXTENSION`], and be in the directory of the previous checkpoint.
+    pub fn write_checkpoint(self, manifest_path: &Path, pacing: &Pacing) -> Result<Arc<Checkpoint>, StateError> {
+        assert_eq!(manifest_path.parent(), self.previous.get_path().parent(), "checkpoints share one directory");
+        let (checkpoint, rewritten_indexes) = self.write_files(manifest_path, pacing)?;
         let checkpoint = Arc::new(checkpoint);
+        // The overlay covers every change after either base, so readers see the same values before and after each
+        // step. The job holds the last references, so nothing large is freed under a lock.
         let mut windows = self.shared.windows.lock();
-        // The frozen changes equal the new base, so readers see the same values before and after each step. The job
-        // holds the last references, so nothing is freed under a lock.
         self.shared.head.write().checkpoint = Arc::clone(&checkpoint);
-        let empty = Arc::<Overlay>::default();
-        self.shared.head.read().shards.iter().for_each(|shard| shard.write().frozen = Arc::clone(&empty));
         windows.replay.release_segments(&self.buckets);
         windows.payments.release_segments(&self.payment_buckets);
+        self.shared.block_changes.lock().iter_mut().for_each(|blocks| drop(blocks.drain(..self.blocks.len())));
+        drop(windows);
+        let shards = Arc::clone(&self.shared.head.read().shards);
+        for index in rewritten_indexes.range(..self.shard_roots.len()) {
+            shards[*index].write().trim_overlay(*index, &checkpoint)?;
+        }
         Ok(checkpoint)
     }
 
-    fn publish_checkpoint(
-        &self,
-        path: &Path,
-        bytes_per_second: u64,
-        cancel: &AtomicBool,
-    ) -> Result<Checkpoint, StateError> {
-        let output = TemporaryFile::create(path)?;
-        let mut writer = PacedWriter {
-            output: &output,
-            buffer: BufWriter::with_capacity(MAX_CHUNK_BYTES / 8, &output.file),
-            bytes_per_second,
-            cancel,
-            unsynced_bytes: 0,
-            interval_start: Instant::now(),
-        };
-        self.write_content(&mut writer)?;
-        writer.buffer.flush().map_err(StateError::wrap_io(&output.path))?;
-        drop(writer);
-        let mut checkpoint = Checkpoint::open(&output.path, &self.summary.state_root, 1)?;
-        output.publish_file()?;
-        checkpoint.path = path.to_owned();
-        Ok(checkpoint)
-    }
-
-    fn write_content(&self, writer: &mut PacedWriter) -> Result<(), StateError> {
+    fn build_manifest(&self) -> Manifest {
         let StateSummary { height, account_count, .. } = self.summary;
         let [buckets, payment_buckets] =
             [&self.buckets, &self.payment_buckets].map(|buckets| buckets.iter().map(|bucket| bucket.size).collect());
@@ -119,23 +95,164 @@ impl CheckpointJob {
             payment_buckets,
             slot_count: self.holds.get_slot_count(),
         });
-        writer.write_bytes(&Layout { height, account_count, buckets, extension }.encode_header())?;
-        let mut base_shards = self.base.read_shards();
-        for (index, overlay) in self.overlays.iter().enumerate() {
-            let ids = index * SHARD_ACCOUNTS..(account_count as usize).min((index + 1) * SHARD_ACCOUNTS);
-            let mut accounts = base_shards.next().transpose()?.unwrap_or_default();
-            accounts.resize(ids.len(), Account::new_zeroed());
-            overlay.list_accounts().for_each(|(offset, account)| accounts[offset] = *account);
-            writer.write_bytes(accounts.as_bytes())?;
+        let mut chunk_roots = self.shard_roots.clone();
+        chunk_roots.extend(self.list_buckets().flat_map(FrozenBucket::list_chunk_roots));
+        chunk_roots.extend(self.holds.list_chunk_roots());
+        Manifest { layout: Layout { height, account_count, buckets, extension }, chunk_roots }
+    }
+
+    fn list_buckets(&self) -> impl Iterator<Item = &FrozenBucket> {
+        self.buckets.iter().chain(&self.payment_buckets)
+    }
+
+    /// Also returns the indexes of the rewritten chunks.
+    fn write_files(&self, path: &Path, pacing: &Pacing) -> Result<(Checkpoint, BTreeSet<usize>), StateError> {
+        let manifest = self.build_manifest();
+        let chunks = manifest.layout.list_chunks();
+        let mut pieces = self.inherit_pieces(&chunks);
+        let mut shard_bases = self.previous.shard_bases.clone();
+        shard_bases.resize_with(self.shard_roots.len(), ShardBase::default);
+
+        let mut changes = self.encode_changes(chunks.partition_point(|chunk| chunk.kind < ChunkKind::Holds));
+        let change_bytes: usize = changes.values().map(Vec::len).sum();
+        // Each manifest lists the old pieces again. Counting that keeps them few on a nearly idle ledger.
+        let piece_count: usize = pieces.iter().map(|pieces| piece::split_pieces(pieces).1.len()).sum();
+        let mut rewrite_budget = REWRITE_RATIO * (change_bytes + piece_count * STORED_PIECE_BYTES);
+        let window_bytes: usize = self.list_new_hashes().map(<[u8]>::len).sum();
+        let mut writer = PartWriter::new(path, pacing, window_bytes + change_bytes + rewrite_budget);
+
+        self.write_hashes(&mut writer, &chunks, &mut pieces)?;
+        let mut rewritten_indexes = BTreeSet::new();
+        for index in order_by_oldest_change(&pieces) {
+            if rewrite_budget == 0 {
+                break;
+            }
+            let (chunk, pieces) = (&chunks[index], &mut pieces[index]);
+            let new_changes = changes.remove(&index).unwrap_or_default();
+            let bytes = self.rewrite_chunk(&mut writer, chunk, &manifest.chunk_roots[index], pieces, &new_changes)?;
+            if let Some(base) = shard_bases.get_mut(index) {
+                *base = ShardBase::new(pieces, &bytes).map_err(|reason| self.previous.record_damage(reason))?;
+            }
+            rewrite_budget = rewrite_budget.saturating_sub(pieces[pieces.len() - 1].length as usize);
+            rewritten_indexes.insert(index);
         }
-        for (kind, buckets) in [(WindowKind::Replay, &self.buckets), (WindowKind::Payments, &self.payment_buckets)] {
-            for bucket in buckets {
-                writer.write_bytes(&bucket.size.encode_header())?;
-                writer.write_bytes(self.base.read_hashes(kind, bucket.size.expiry)?.as_bytes())?;
-                bucket.segments.iter().try_for_each(|segment| writer.write_bytes(segment.as_bytes()))?;
+        let contents: Vec<_> = changes.values().map(|bytes| vec![bytes.as_slice()]).collect();
+        for (index, piece) in changes.keys().zip(writer.write_part(PieceKind::Changes, &contents)?) {
+            pieces[*index].push(piece);
+        }
+
+        let manifest_bytes = ManifestFile::new(&manifest.layout, &pieces).encode_file();
+        let checkpoint = Checkpoint::new(path, manifest, &self.summary.state_root, pieces, shard_bases)?;
+        writer.publish_manifest(&manifest_bytes).map_err(StateError::wrap_io(path))?;
+        Ok((checkpoint, rewritten_indexes))
+    }
+
+    /// The previous checkpoint's pieces of each of `chunks`.
+    fn inherit_pieces(&self, chunks: &[ChunkRange]) -> Vec<Vec<Piece>> {
+        let inherit_list = |list: &[ChunkRange]| {
+            let previous = &self.previous.pieces[self.previous.locate_chunks(list[0].kind)];
+            (0..list.len()).map(|index| previous.get(index).cloned().unwrap_or_default())
+        };
+        chunks.chunk_by(|left, right| left.kind == right.kind).flat_map(inherit_list).collect()
+    }
+
+    fn encode_changes(&self, first_hold_chunk: usize) -> EncodedChanges {
+        let mut encoded = EncodedChanges::new();
+        let mut append_change = |first_chunk: usize, index: usize, record: &piece::RecordBytes, is_whole: bool| {
+            let output = encoded.entry(first_chunk + index / SHARD_ACCOUNTS).or_default();
+            piece::append_change(output, index % SHARD_ACCOUNTS, record, is_whole);
+        };
+        let rekeyed_ids: BTreeSet<_> = self.blocks.iter().flat_map(|block| block.rekeyed_ids.iter().copied()).collect();
+        merge_changes(
+            &self.blocks,
+            |block| &block.accounts,
+            get_id,
+            |id, change| {
+                append_change(0, id, transmute_ref!(&change.account), rekeyed_ids.contains(&(id as u32)));
+            },
+        );
+        merge_changes(
+            &self.blocks,
+            |block| &block.holds,
+            get_slot_index,
+            |index, change| {
+                append_change(first_hold_chunk, index, transmute_ref!(&change.hold), true);
+            },
+        );
+        encoded
+    }
+
+    /// The window entries that the previous checkpoint lacks, in the order of the chunks.
+    fn list_new_hashes(&self) -> impl Iterator<Item = &[u8]> {
+        self.list_buckets().flat_map(|bucket| &bucket.segments).map(|segment| segment.as_bytes())
+    }
+
+    /// Completes each bucket's chunks with one piece.
+    fn write_hashes(
+        &self,
+        writer: &mut PartWriter,
+        chunks: &[ChunkRange],
+        pieces: &mut [Vec<Piece>],
+    ) -> Result<(), StateError> {
+        let (mut segments, mut segment) = (self.list_new_hashes(), &[][..]);
+        let (mut indexes, mut contents) = (Vec::new(), Vec::new());
+        for (index, chunk) in chunks.iter().enumerate().filter(|(_, chunk)| chunk.kind.is_bucket()) {
+            let stored_bytes: usize = pieces[index].iter().map(|piece| piece.length as usize).sum();
+            let (mut missing_bytes, mut slices) = (chunk.bytes.len() - stored_bytes, Vec::new());
+            while missing_bytes > 0 {
+                if segment.is_empty() {
+                    segment = segments.next().expect("the segments hold what the previous checkpoint lacks");
+                }
+                let slice;
+                (slice, segment) = segment.split_at(missing_bytes.min(segment.len()));
+                missing_bytes -= slice.len();
+                slices.push(slice);
+            }
+            if !slices.is_empty() {
+                indexes.push(index);
+                contents.push(slices);
             }
         }
-        self.holds.list_slots().try_for_each(|hold| writer.write_bytes(hold.as_bytes()))
+        for (index, piece) in indexes.into_iter().zip(writer.write_part(PieceKind::Bytes, &contents)?) {
+            pieces[index].push(piece);
+        }
+        Ok(())
+    }
+
+    /// Merges `pieces` and `new_changes` into a new base, of which it writes only the values if no key changed.
+    /// Returns the chunk, read back from the new `pieces`.
+    fn rewrite_chunk(
+        &self,
+        writer: &mut PartWriter,
+        chunk: &ChunkRange,
+        root: &Hash,
+        pieces: &mut Vec<Piece>,
+        new_changes: &[u8],
+    ) -> Result<Vec<u8>, StateError> {
+        let record_damage = |reason| self.previous.record_damage(reason);
+        let mut bytes = Vec::with_capacity(2 * chunk.bytes.len());
+        piece::read_base(pieces, &mut bytes).map_err(record_damage)?;
+        let base = bytes.clone();
+        piece::complete_chunk(pieces, chunk.bytes.len(), &mut bytes, drop).map_err(record_damage)?;
+        piece::apply_changes(&mut bytes, new_changes, drop).expect("the job encoded new_changes");
+        let actual = merkle::compute_root(&chunk.hash_leaves(&bytes));
+        if actual != *root {
+            return Err(record_damage(format!("a merged chunk has the root {actual}, expected {root}")));
+        }
+        let [records, base_records] = [&bytes, &base].map(|bytes| bytes.as_chunks::<RECORD_BYTES>().0);
+        let has_same_keys = records.len() == base_records.len()
+            && records.iter().zip(base_records).all(|(new, old)| new[..KEY_BYTES] == old[..KEY_BYTES]);
+        if has_same_keys {
+            let mut values = Vec::with_capacity(records.len() * VALUE_BYTES);
+            records.iter().for_each(|record| values.extend_from_slice(&record[KEY_BYTES..]));
+            pieces.truncate(1);
+            pieces.extend(writer.write_part(PieceKind::Values, &[vec![&values]])?);
+        } else {
+            *pieces = writer.write_part(PieceKind::Bytes, &[vec![&bytes]])?;
+        }
+        // Also maps the new pages, so that no commit has to.
+        piece::read_base(pieces, &mut bytes).map_err(record_damage)?;
+        Ok(bytes)
     }
 }
 
@@ -145,33 +262,9 @@ impl Drop for CheckpointJob {
     }
 }
 
-struct PacedWriter<'a> {
-    output: &'a TemporaryFile,
-    buffer: BufWriter<&'a std::fs::File>,
-    bytes_per_second: u64,
-    cancel: &'a AtomicBool,
-    unsynced_bytes: usize,
-    interval_start: Instant,
-}
-
-impl PacedWriter<'_> {
-    fn write_bytes(&mut self, bytes: &[u8]) -> Result<(), StateError> {
-        for slice in bytes.chunks(MAX_CHUNK_BYTES) {
-            if self.cancel.load(Ordering::Relaxed) {
-                return Err(StateError::Cancelled);
-            }
-            self.buffer.write_all(slice).map_err(StateError::wrap_io(&self.output.path))?;
-            self.unsynced_bytes += slice.len();
-            if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
-                let result = self.buffer.flush().and_then(|()| self.output.file.sync_data());
-                result.map_err(StateError::wrap_io(&self.output.path))?;
-                if self.bytes_per_second > 0 {
-                    let interval = Duration::from_secs_f64(self.unsynced_bytes as f64 / self.bytes_per_second as f64);
-                    thread::sleep(interval.saturating_sub(self.interval_start.elapsed()));
-                }
-                (self.unsynced_bytes, self.interval_start) = (0, Instant::now());
-            }
-        }
-        Ok(())
-    }
+/// The indexes of the chunks that have changes. Rewriting them in this order frees the files of changes in turn.
+fn order_by_oldest_change(pieces: &[Vec<Piece>]) -> Vec<usize> {
+    // A part's name starts with its padded height.
+    let get_oldest = |index: usize| Some((piece::split_pieces(&pieces[index]).1.first()?.file.path.as_os_str(), index));
+    BTreeSet::from_iter((0..pieces.len()).filter_map(get_oldest)).into_iter().map(|(_, index)| index).collect()
 }

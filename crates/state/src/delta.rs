@@ -32,6 +32,8 @@ pub(crate) struct Delta {
     levels: Vec<Level>,
     /// The new balances less the replaced ones.
     pub balance_change: i128,
+    /// The accounts whose key differs from the replaced one.
+    pub rekeyed_ids: Vec<u32>,
 }
 
 pub(crate) fn get_id(change: &AccountChange) -> usize {
@@ -87,13 +89,13 @@ impl Delta {
         account_count: usize,
     ) -> Self {
         let shards = LockedShards::new(shards, changes);
-        let (leaves, balance_change) = hash_changed_leaves(checkpoint, &shards, changes, account_count);
+        let (leaves, balance_change, rekeyed_ids) = hash_changed_leaves(checkpoint, &shards, changes, account_count);
         let mut levels = vec![leaves];
         for level in 0..SHARD_DEPTH {
             let node_count = account_count.div_ceil(GROUP_SIZE << level);
             levels.push(hash_parents(&shards, level, node_count, &levels[level]));
         }
-        Self { changes: changes.to_vec(), levels, balance_change }
+        Self { changes: changes.to_vec(), levels, balance_change, rekeyed_ids }
     }
 
     /// The only one of the ascending `deltas` that can touch the shard of account `id`.
@@ -123,7 +125,7 @@ impl Delta {
         for changes in self.changes.chunk_by(|left, right| get_shard_index(left) == get_shard_index(right)) {
             let shard_index = get_shard_index(&changes[0]);
             let mut shard = shards[shard_index].write();
-            let overlay = Arc::make_mut(&mut shard.active);
+            let overlay = &mut shard.overlay;
             changes.iter().for_each(|change| overlay.set_account(get_id(change) % SHARD_ACCOUNTS, &change.account));
             for (level, cursor) in cursors.iter_mut().enumerate() {
                 let end = (shard_index + 1) << (SHARD_DEPTH - level);
@@ -135,18 +137,18 @@ impl Delta {
     }
 }
 
-/// Also returns [`Delta::balance_change`].
+/// Also returns [`Delta::balance_change`] and [`Delta::rekeyed_ids`].
 fn hash_changed_leaves(
     checkpoint: &Checkpoint,
     shards: &LockedShards,
     changes: &[AccountChange],
     account_count: usize,
-) -> (Level, i128) {
+) -> (Level, i128, Vec<u32>) {
     let get_leaf_index = |change: &AccountChange| get_id(change) / GROUP_SIZE;
     let mut indexes: Vec<usize> = changes.iter().map(get_leaf_index).collect();
     indexes.dedup();
     let get_batch = |batch_index: usize| indexes.chunks(LEAF_BATCH_SIZE).nth(batch_index).unwrap_or_default();
-    let (mut changes, mut balance_change) = (changes.iter().peekable(), 0);
+    let (mut changes, mut balance_change, mut rekeyed_ids) = (changes.iter().peekable(), 0, Vec::new());
     let (mut digests, mut groups) = (Vec::with_capacity(indexes.len()), Vec::with_capacity(LEAF_BATCH_SIZE));
     for (batch_index, batch) in indexes.chunks(LEAF_BATCH_SIZE).enumerate() {
         // A pipeline of three stages, because the address of a changed account depends on its slot.
@@ -166,6 +168,7 @@ fn hash_changed_leaves(
             while let Some(change) = changes.next_if(|change| get_leaf_index(change) == *leaf_index) {
                 let replaced = std::mem::replace(&mut group[get_id(change) % GROUP_SIZE], change.account);
                 balance_change += i128::from(change.account.balance.get()) - i128::from(replaced.balance.get());
+                rekeyed_ids.extend((replaced.key != change.account.key).then(|| change.id.get()));
             }
             groups.push(group);
         }
@@ -173,7 +176,7 @@ fn hash_changed_leaves(
             .map(|(group, leaf_index)| group[..GROUP_SIZE.min(account_count - leaf_index * GROUP_SIZE)].as_bytes());
         merkle::hash_many(HashTag::Leaf, inputs, &mut digests);
     }
-    (Level { indexes, digests }, balance_change)
+    (Level { indexes, digests }, balance_change, rekeyed_ids)
 }
 
 /// `node_count` is the length of the children's level in the whole tree.

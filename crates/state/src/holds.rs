@@ -12,7 +12,10 @@ const PAGE_SLOTS: usize = 64;
 const BRANCH_WIDTH: usize = 8;
 /// Levels of branches above the pages.
 const DEPTH: u32 = 6;
+/// The level of the nodes that each cover one chunk of a checkpoint.
+const CHUNK_LEVEL: u32 = 3;
 
+const _: () = assert!(count_slots(CHUNK_LEVEL) * size_of::<Hold>() == crate::MAX_CHUNK_BYTES);
 const _: () = assert!(count_slots(DEPTH) as u64 == qledger_types::MAX_HOLDS);
 
 /// The capacity of a node at `level`. Pages are at level 0.
@@ -28,7 +31,7 @@ struct Node {
     children: Vec<Arc<Node>>,
 }
 
-fn get_slot_index(change: &HoldChange) -> usize {
+pub(crate) fn get_slot_index(change: &HoldChange) -> usize {
     change.slot_index.get() as usize
 }
 
@@ -101,6 +104,11 @@ impl HoldTable {
             *node = &branch.children[index];
             Some((branch, index))
         })
+    }
+
+    pub(crate) fn list_chunk_roots(&self) -> impl Iterator<Item = Hash> {
+        let first_slots = (0..self.slot_count).step_by(count_slots(CHUNK_LEVEL));
+        first_slots.filter_map(|slot| Some(self.list_path(slot).nth((DEPTH - CHUNK_LEVEL) as usize)?.0.root))
     }
 
     fn get_page(&self, slot_index: usize) -> &[Hold] {

@@ -1,6 +1,8 @@
 //! The checkpoint file format (E18, V24), and its division into chunks.
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::merkle::{self, BUCKET_GROUP_SIZE, GROUP_SIZE};
@@ -15,7 +17,7 @@ pub(crate) const HEADER_BYTES: usize = 4096;
 pub(crate) const MAX_ACCOUNTS: u64 = u32::MAX as u64;
 /// One shard of accounts, or 65,536 hashes of a bucket. Both are complete subtrees.
 pub const MAX_CHUNK_BYTES: usize = SHARD_ACCOUNTS * size_of::<Account>();
-const ACCOUNT_LEAF_BYTES: usize = GROUP_SIZE * size_of::<Account>();
+pub(crate) const ACCOUNT_LEAF_BYTES: usize = GROUP_SIZE * size_of::<Account>();
 const BUCKET_HEADER_BYTES: usize = 16;
 /// Above anything that `LIFETIME_LIMIT` full blocks can add, and small enough that no offset overflows.
 const MAX_BUCKET_HASHES: u64 = 1 << 40;
@@ -96,11 +98,19 @@ pub struct LayoutExtension {
     pub slot_count: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// The list that a chunk belongs to, in the order of the file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ChunkKind {
     Accounts,
-    Hashes,
+    ReplayBucket(Height),
+    PaymentBucket(Height),
     Holds,
+}
+
+impl ChunkKind {
+    pub fn is_bucket(self) -> bool {
+        matches!(self, Self::ReplayBucket(_) | Self::PaymentBucket(_))
+    }
 }
 
 pub(crate) struct ChunkRange {
@@ -251,11 +261,29 @@ impl Layout {
         (self.account_count as usize).div_ceil(SHARD_ACCOUNTS)
     }
 
+    pub(crate) fn count_chunks(&self) -> usize {
+        let bucket_chunk_count: usize = self.locate_buckets().map(|(bucket, _)| bucket.count_chunks()).sum();
+        self.count_shards() + bucket_chunk_count + self.locate_holds().len().div_ceil(MAX_CHUNK_BYTES)
+    }
+
+    /// The bytes that no chunk covers, each with its offset: the file's header, then each bucket's.
+    pub(crate) fn list_headers(&self) -> impl Iterator<Item = (usize, Vec<u8>)> {
+        let buckets =
+            self.locate_buckets().map(|(bucket, hashes)| (hashes.start - BUCKET_HEADER_BYTES, bucket.encode_header()));
+        [(0, self.encode_header())].into_iter().chain(buckets)
+    }
+
+    pub(crate) fn write_headers(&self, file: &File) -> std::io::Result<()> {
+        self.list_headers().try_for_each(|(offset, bytes)| file.write_all_at(&bytes, offset as u64))
+    }
+
     /// The account chunks, then each bucket's, then the hold table's.
     pub(crate) fn list_chunks(&self) -> Vec<ChunkRange> {
         let accounts = (ChunkKind::Accounts, self.locate_accounts(), ACCOUNT_LEAF_BYTES);
-        let buckets = (self.locate_buckets())
-            .map(|(_, range)| (ChunkKind::Hashes, range, BUCKET_GROUP_SIZE * size_of::<TransactionHash>()));
+        let buckets = self.locate_buckets().map(|(&BucketSize { expiry: key, .. }, range)| {
+            let kind = if key > self.height { ChunkKind::ReplayBucket(key) } else { ChunkKind::PaymentBucket(key) };
+            (kind, range, BUCKET_GROUP_SIZE * size_of::<TransactionHash>())
+        });
         let holds = (ChunkKind::Holds, self.locate_holds(), GROUP_SIZE * size_of::<Hold>());
         let split_list = |(kind, list, leaf_bytes): (ChunkKind, Range<usize>, usize)| {
             let end = list.end;

@@ -52,8 +52,7 @@ impl Manifest {
         let layout = &self.layout;
         layout.check_limits().map_err(StateError::InvalidManifest)?;
         let hold_chunk_count = layout.locate_holds().len().div_ceil(MAX_CHUNK_BYTES);
-        let bucket_chunk_count: usize = layout.locate_buckets().map(|(bucket, _)| bucket.count_chunks()).sum();
-        let chunk_count = layout.count_shards() + bucket_chunk_count + hold_chunk_count;
+        let chunk_count = layout.count_chunks();
         if self.chunk_roots.len() != chunk_count {
             let reason = format!("it has {} chunk roots, expected {chunk_count}", self.chunk_roots.len());
             return Err(StateError::InvalidManifest(reason));

@@ -75,19 +75,38 @@ impl Mapping {
     /// Fills `output` from `offset` on. The bytes are unverified: the file can change at any time.
     #[inline]
     pub fn copy_bytes(&self, offset: usize, output: &mut [u8]) {
+        // SAFETY: `output` is valid for writes of its length.
+        unsafe { self.copy_to_pointer(offset, output.as_mut_ptr(), output.len()) };
+    }
+
+    /// Like [`Self::copy_bytes`], onto the end of `output`.
+    pub fn append_range(&self, range: Range<usize>, output: &mut Vec<u8>) {
+        output.reserve(range.len());
+        // SAFETY: the spare capacity holds the range, and the copy initializes it.
+        unsafe {
+            self.copy_to_pointer(range.start, output.spare_capacity_mut().as_mut_ptr().cast(), range.len());
+            output.set_len(output.len() + range.len());
+        }
+    }
+
+    /// # Safety
+    ///
+    /// `output` must be valid for writes of `byte_count` bytes.
+    #[inline]
+    unsafe fn copy_to_pointer(&self, offset: usize, output: *mut u8, byte_count: usize) {
         let (start, length) = (self.0.as_ptr(), self.0.len());
-        assert!(offset <= length && output.len() <= length - offset, "offset {offset} is outside the mapping");
+        assert!(offset <= length && byte_count <= length - offset, "offset {offset} is outside the mapping");
         GUARDED_ADDRESSES.set((start.addr(), start.addr() + length));
         compiler_fence(Ordering::SeqCst);
         // SAFETY: the range is inside the mapping, and any byte values are valid.
-        unsafe { ptr::copy_nonoverlapping(start.add(offset), output.as_mut_ptr(), output.len()) };
+        unsafe { ptr::copy_nonoverlapping(start.add(offset), output, byte_count) };
         compiler_fence(Ordering::SeqCst);
         GUARDED_ADDRESSES.set((0, 0));
     }
 
     pub fn copy_range(&self, range: Range<usize>) -> Vec<u8> {
-        let mut bytes = vec![0; range.len()];
-        self.copy_bytes(range.start, &mut bytes);
+        let mut bytes = Vec::new();
+        self.append_range(range, &mut bytes);
         bytes
     }
 

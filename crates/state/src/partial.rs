@@ -30,11 +30,7 @@ impl PartialCheckpoint {
             let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
             let previous_length = file.metadata()?.len();
             file.set_len(layout.count_file_bytes() as u64)?;
-            file.write_all_at(&layout.encode_header(), 0)?;
-            for (bucket, hashes) in layout.locate_buckets() {
-                let header = bucket.encode_header();
-                file.write_all_at(&header, (hashes.start - header.len()) as u64)?;
-            }
+            layout.write_headers(&file)?;
             Ok((file, previous_length))
         };
         let (file, previous_length) = prepare_file().map_err(StateError::wrap_io(path))?;

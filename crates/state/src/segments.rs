@@ -59,7 +59,7 @@ impl CertifiedState {
 }
 
 impl Head {
-    /// `records` holds the checkpoint's version of the shard.
+    /// `records` holds the shard's base.
     fn prove_accounts(&self, shard_index: usize, member: Option<MemberId>, mut records: Vec<u8>) -> SegmentRead {
         let (summary, record_count) = (self.summary, self.summary.account_count);
         let (mut leaf_indexes, mut siblings) = (Vec::new(), Vec::new());

@@ -1,9 +1,9 @@
-//! A range of accounts: its subtree, and its changes since the checkpoint. The unit of locking.
-
-use std::sync::Arc;
+//! A range of accounts: its subtree, and its changes since its base was written. The unit of locking.
 
 use qledger_types::merkle::{self, GROUP_SIZE};
 use qledger_types::{Account, Hash};
+
+use crate::{Checkpoint, StateError};
 
 /// The level of a shard's root. Leaves are at level 0.
 pub(crate) const SHARD_DEPTH: usize = 12;
@@ -15,7 +15,7 @@ const BLOCK_NODES: usize = 2 << BLOCK_DEPTH;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Changed accounts by their offset in the shard. An empty overlay allocates nothing.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Overlay {
     /// One plus the index into `accounts`, or 0 for an unchanged account. Offsets past the end are unchanged.
     slots: Vec<u16>,
@@ -34,28 +34,17 @@ impl Overlay {
         match usize::from(self.slots[offset]).checked_sub(1) {
             Some(index) => self.accounts[index] = *account,
             None => {
+                // Doubling would leave a third of the node's largest allocation unused.
+                if self.accounts.len() == self.accounts.capacity() {
+                    self.accounts.reserve_exact(self.accounts.len() / 4 + GROUP_SIZE);
+                }
                 self.accounts.push(*account);
                 self.slots[offset] = self.accounts.len() as u16;
             }
         }
     }
 
-    /// In ascending order of offset.
-    pub fn list_accounts(&self) -> impl Iterator<Item = (usize, &Account)> {
-        (0..self.slots.len()).filter_map(|offset| Some((offset, self.get_account(offset)?)))
-    }
-
-    /// Like [`Self::list_accounts`], with the accounts that only `older` holds too.
-    pub fn list_accounts_over<'a>(&'a self, older: &'a Self) -> impl Iterator<Item = (usize, &'a Account)> {
-        (0..self.slots.len().max(older.slots.len()))
-            .filter_map(|offset| Some((offset, self.get_account(offset).or_else(|| older.get_account(offset))?)))
-    }
-
-    pub fn merge_from(&mut self, newer: &Self) {
-        newer.list_accounts().for_each(|(offset, account)| self.set_account(offset, account));
-    }
-
-    fn count_bytes(&self) -> usize {
+    pub fn count_bytes(&self) -> usize {
         self.slots.capacity() * size_of::<u16>() + self.accounts.capacity() * size_of::<Account>()
     }
 }
@@ -64,10 +53,7 @@ impl Overlay {
 pub(crate) struct Shard {
     /// The nodes below the shard's root, in the order of [`locate_node`]. The top tree holds the root.
     nodes: Vec<Hash>,
-    /// The changes that a checkpoint job is writing, or that a failed one left.
-    pub frozen: Arc<Overlay>,
-    /// The changes after those. Shared only during an export.
-    pub active: Arc<Overlay>,
+    pub overlay: Overlay,
 }
 
 /// Stores each subtree of [`BLOCK_DEPTH`] levels in one block, so that a leaf's path touches few memory pages. Block 0
@@ -103,11 +89,10 @@ impl Shard {
     }
 
     pub fn get_changed_account(&self, id: usize) -> Option<&Account> {
-        let offset = id % SHARD_ACCOUNTS;
-        self.active.get_account(offset).or_else(|| self.frozen.get_account(offset))
+        self.overlay.get_account(id % SHARD_ACCOUNTS)
     }
 
-    /// Overwrites the accounts in `group`, the checkpoint's version of a leaf, that have changed since.
+    /// Overwrites the accounts in `group`, the base's version of a leaf, that have changed since.
     pub fn update_group(&self, leaf_index: usize, group: &mut [Account; GROUP_SIZE]) {
         for (id, account) in (leaf_index * GROUP_SIZE..).zip(group) {
             if let Some(changed) = self.get_changed_account(id) {
@@ -117,9 +102,7 @@ impl Shard {
     }
 
     pub fn prefetch_slots(&self, id: usize) {
-        for overlay in [&self.active, &self.frozen] {
-            overlay.slots.get(id % SHARD_ACCOUNTS).into_iter().for_each(prefetch_value);
-        }
+        self.overlay.slots.get(id % SHARD_ACCOUNTS).into_iter().for_each(prefetch_value);
     }
 
     /// Reads the slots, so call it some time after [`Self::prefetch_slots`].
@@ -127,19 +110,20 @@ impl Shard {
         self.get_changed_account(id).into_iter().for_each(prefetch_value);
     }
 
-    /// Moves the active changes into the frozen ones. Costs O(1) unless a failed job left frozen changes.
-    pub fn freeze_overlay(&mut self) -> Arc<Overlay> {
-        let active = std::mem::take(&mut self.active);
-        if self.frozen.accounts.is_empty() {
-            self.frozen = active;
-        } else {
-            Arc::make_mut(&mut self.frozen).merge_from(&active);
+    /// Drops the changes that equal the shard's base in `checkpoint`.
+    pub fn trim_overlay(&mut self, shard_index: usize, checkpoint: &Checkpoint) -> Result<(), StateError> {
+        let mut trimmed = Overlay::default();
+        let leaves = self.overlay.slots.chunks(GROUP_SIZE).enumerate();
+        for (leaf_offset, _) in leaves.filter(|(_, slots)| slots.iter().any(|slot| *slot != 0)) {
+            let group = checkpoint.read_group((shard_index << SHARD_DEPTH) + leaf_offset)?;
+            for (offset, stored) in (leaf_offset * GROUP_SIZE..).zip(&group) {
+                if let Some(changed) = self.overlay.get_account(offset).filter(|changed| *changed != stored) {
+                    trimmed.set_account(offset, changed);
+                }
+            }
         }
-        Arc::clone(&self.frozen)
-    }
-
-    pub fn count_overlay_bytes(&self) -> usize {
-        self.active.count_bytes() + self.frozen.count_bytes()
+        self.overlay = trimmed;
+        Ok(())
     }
 }
 

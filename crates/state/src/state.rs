@@ -8,14 +8,17 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
-use qledger_types::{Account, AccountChange, AccountId, Hash, Height, WriteSet};
+use qledger_types::{Account, AccountId, Hash, Height, WriteSet};
 
-use crate::delta::{Delta, SharedShard};
+use crate::block_changes::{BlockChanges, merge_changes};
+use crate::checkpoint::OpenedChunk;
+use crate::delta::{Delta, SharedShard, get_id};
 use crate::holds::HeldAmounts;
-use crate::layout::{ChunkKind, ChunkRange};
+use crate::layout::ChunkKind;
+use crate::piece::RECORD_BYTES;
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard, prefetch_value};
 use crate::update::Update;
-use crate::window::{FrozenBucket, Window, WindowKind, Windows};
+use crate::window::{ChunkAccumulator, FrozenBucket, Window, WindowKind, Windows};
 use crate::workers::Workers;
 use crate::{Checkpoint, CheckpointJob, HoldTable, StateError, StateSummary};
 
@@ -59,6 +62,14 @@ pub(crate) struct Shared {
     pub windows: Mutex<Windows>,
     pub head: RwLock<Head>,
     pub has_checkpoint_job: AtomicBool,
+    /// One for each block after the checkpoint, or `None` once checkpoints are disabled. Locked last.
+    pub block_changes: Mutex<Option<Vec<Arc<BlockChanges>>>>,
+}
+
+impl Shared {
+    pub fn list_block_changes(&self) -> Vec<Arc<BlockChanges>> {
+        self.block_changes.lock().clone().expect("checkpoints are not disabled")
+    }
 }
 
 pub struct CertifiedState {
@@ -73,17 +84,18 @@ impl CertifiedState {
     pub fn open(path: &Path, state_root: &Hash, thread_count: usize) -> Result<Self, StateError> {
         let workers = Workers::new(thread_count)?;
         let (checkpoint, chunks) = Checkpoint::open_with(path, state_root, &workers, load_chunk)?;
-        let (mut shards, mut bucket_leaves) = (Vec::new(), Vec::new());
-        for chunk in chunks {
+        let (mut shards, mut bucket_chunks) = (Vec::new(), Vec::new());
+        for (chunk, root) in chunks.into_iter().zip(&checkpoint.get_manifest().chunk_roots) {
             match chunk {
                 LoadedChunk::Accounts(shard) => shards.push(shard),
-                LoadedChunk::BucketLeaves(leaves) => bucket_leaves.push(leaves),
+                LoadedChunk::Hashes(accumulator) => bucket_chunks.push((*root, accumulator)),
+                LoadedChunk::Holds => {}
             }
         }
-        let bucket_leaves = &mut bucket_leaves.into_iter();
+        let (layout, bucket_chunks) = (&checkpoint.get_manifest().layout, &mut bucket_chunks.into_iter());
         let windows = Mutex::new(Windows {
-            replay: Window::new(&checkpoint, WindowKind::Replay, bucket_leaves)?,
-            payments: Window::new(&checkpoint, WindowKind::Payments, bucket_leaves)?,
+            replay: Window::new(WindowKind::Replay, &layout.buckets, bucket_chunks),
+            payments: Window::new(WindowKind::Payments, layout.get_payment_buckets(), bucket_chunks),
         });
         let holds = checkpoint.read_holds()?;
         let head = RwLock::new(Head {
@@ -95,11 +107,18 @@ impl CertifiedState {
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
         });
+        let block_changes = Mutex::new(Some(Vec::new()));
         Ok(Self {
-            shared: Arc::new(Shared { windows, head, has_checkpoint_job: AtomicBool::new(false) }),
+            shared: Arc::new(Shared { windows, head, has_checkpoint_job: false.into(), block_changes }),
             workers,
             prepared: Mutex::default(),
         })
+    }
+
+    /// Stops collecting each block's changes, which only a checkpoint frees. [`Self::begin_checkpoint`] and
+    /// [`Self::export_write_set`] must not be called afterwards.
+    pub fn disable_checkpoints(&self) {
+        *self.shared.block_changes.lock() = None;
     }
 
     pub fn get_summary(&self) -> StateSummary {
@@ -182,11 +201,11 @@ impl CertifiedState {
         Ok((head.summary.height, accounts))
     }
 
-    /// The heap bytes that a checkpoint would free. Waits for a running apply.
+    /// The heap bytes of the changed accounts and of the window entries that no file holds. Waits for a running apply.
     pub fn get_overlay_bytes(&self) -> u64 {
         let windows = self.shared.windows.lock();
         let account_bytes: usize =
-            self.shared.head.read().shards.iter().map(|shard| shard.read().count_overlay_bytes()).sum();
+            self.shared.head.read().shards.iter().map(|shard| shard.read().overlay.count_bytes()).sum();
         (account_bytes + windows.replay.count_segment_bytes() + windows.payments.count_segment_bytes()) as u64
     }
 
@@ -195,25 +214,16 @@ impl CertifiedState {
         CheckpointJob::new(&self.shared)
     }
 
-    /// Holds no lock while it copies. An apply that runs meanwhile first copies the shards that are still unread.
+    /// Holds no lock while it copies.
     pub fn export_write_set(&self) -> MergedWriteSet {
         let windows = self.shared.windows.lock();
         let head = self.shared.head.read();
-        let share_overlays = |shard: &SharedShard| {
-            let shard = shard.read();
-            (Arc::clone(&shard.frozen), Arc::clone(&shard.active))
-        };
-        let overlays: Vec<_> = head.shards.iter().map(share_overlays).collect();
+        let blocks = self.shared.list_block_changes();
         let (summary, checkpoint, holds) = (head.summary, Arc::clone(&head.checkpoint), head.holds.clone());
         let buckets = [&windows.replay, &windows.payments].map(Window::freeze_buckets);
         drop((head, windows));
         let mut changes = Vec::new();
-        for (index, (frozen, active)) in overlays.into_iter().enumerate() {
-            changes.extend(active.list_accounts_over(&frozen).map(|(offset, account)| AccountChange {
-                id: ((index * SHARD_ACCOUNTS + offset) as u32).into(),
-                account: *account,
-            }));
-        }
+        merge_changes(&blocks, |block| &block.accounts, get_id, |_, change| changes.push(*change));
         let [transaction_ids, payments] =
             buckets.map(|buckets| buckets.iter().flat_map(FrozenBucket::list_added_ids).collect());
         let write_set = WriteSet {
@@ -230,16 +240,25 @@ impl CertifiedState {
 
 enum LoadedChunk {
     Accounts(Shard),
-    /// Those of the hold table come last, and are not used.
-    BucketLeaves(Vec<Hash>),
+    Hashes(ChunkAccumulator),
+    Holds,
 }
 
-fn load_chunk(chunk: &ChunkRange, leaves: Vec<Hash>) -> (Hash, LoadedChunk) {
-    if chunk.kind != ChunkKind::Accounts {
-        return (merkle::compute_root(&leaves), LoadedChunk::BucketLeaves(leaves));
+fn load_chunk(OpenedChunk { kind, bytes, leaves, changed_indexes }: OpenedChunk) -> (Hash, LoadedChunk) {
+    match kind {
+        ChunkKind::Accounts => {
+            let ((root, mut shard), records) = (Shard::from_leaves(leaves), bytes.as_chunks::<RECORD_BYTES>().0);
+            for index in changed_indexes {
+                shard.overlay.set_account(index, zerocopy::transmute_ref!(&records[index]));
+            }
+            (root, LoadedChunk::Accounts(shard))
+        }
+        ChunkKind::ReplayBucket(_) | ChunkKind::PaymentBucket(_) => {
+            let root = merkle::compute_root(&leaves);
+            (root, LoadedChunk::Hashes(ChunkAccumulator::from_leaves(bytes.as_chunks().0, leaves.into_iter())))
+        }
+        ChunkKind::Holds => (merkle::compute_root(&leaves), LoadedChunk::Holds),
     }
-    let (root, shard) = Shard::from_leaves(leaves);
-    (root, LoadedChunk::Accounts(shard))
 }
 
 pub(crate) fn build_top_levels(shard_roots: Vec<Hash>) -> Vec<Vec<Hash>> {

@@ -8,6 +8,7 @@ use qledger_types::{
     MAX_HOLDS, MAX_LIFETIME, Outputs,
 };
 
+use crate::block_changes::BlockChanges;
 use crate::delta::{Delta, SharedShard, get_id, split_changes};
 use crate::invariants::{Baseline, check_invariants};
 use crate::layout::MAX_ACCOUNTS;
@@ -76,6 +77,11 @@ impl CertifiedState {
         drop(head);
         self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
         self.shared.head.write().deltas = Arc::default();
+        if let Some(blocks) = &mut *self.shared.block_changes.lock() {
+            let (accounts, holds) = (outputs.get_changes().to_vec(), outputs.get_hold_changes().to_vec());
+            let rekeyed_ids = deltas.iter().flat_map(|delta| &delta.rekeyed_ids).copied().collect();
+            blocks.push(Arc::new(BlockChanges { accounts, rekeyed_ids, holds }));
+        }
         windows.replay.commit_update(window_update);
         windows.payments.commit_update(payments_update);
         Ok(())

@@ -8,7 +8,11 @@ use qledger_types::merkle::{self, BUCKET_GROUP_SIZE};
 use qledger_types::{Hash, HashTag, Height, Receipt, TransactionHash, TransactionId};
 
 use crate::accumulator::Accumulator;
-use crate::{BucketSize, Checkpoint, StateError};
+use crate::{BucketSize, MAX_CHUNK_BYTES};
+
+const CHUNK_HASHES: usize = MAX_CHUNK_BYTES / size_of::<TransactionHash>();
+
+pub(crate) type ChunkAccumulator = Accumulator<TransactionHash, BUCKET_GROUP_SIZE>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WindowKind {
@@ -26,9 +30,14 @@ pub(crate) type Segment = Arc<[TransactionHash]>;
 pub(crate) struct FrozenBucket {
     pub size: BucketSize,
     pub segments: Vec<Segment>,
+    chunk_roots: Arc<[Hash]>,
 }
 
 impl FrozenBucket {
+    pub fn list_chunk_roots(&self) -> impl Iterator<Item = Hash> {
+        self.chunk_roots.iter().copied()
+    }
+
     /// What the checkpoint lacks, each hash with the bucket's key.
     pub fn list_added_ids(&self) -> impl Iterator<Item = TransactionId> {
         self.segments.iter().flat_map(|segment| segment.iter()).map(|hash| TransactionId::new(self.size.expiry, hash))
@@ -50,9 +59,40 @@ pub(crate) fn group_by_expiry(receipts: &[Receipt], height: Height, max_lifetime
 }
 
 struct Bucket {
-    accumulator: Accumulator<TransactionHash, BUCKET_GROUP_SIZE>,
+    hash_count: u64,
+    chunk_roots: Arc<[Hash]>,
+    /// Empty in a payment bucket, which never grows: the incomplete leaf would take 3 KiB on average.
+    last_chunk: ChunkAccumulator,
     root: Hash,
     segments: Vec<Segment>,
+}
+
+impl Bucket {
+    fn new(chunk_roots: Vec<Hash>, last_chunk: ChunkAccumulator, segments: Vec<Segment>, kind: WindowKind) -> Self {
+        let hash_count = ((chunk_roots.len() - 1) * CHUNK_HASHES) as u64 + last_chunk.count_records();
+        let root = merkle::seal_root(HashTag::Bucket, hash_count, &merkle::compute_root(&chunk_roots));
+        let last_chunk = if kind == WindowKind::Replay { last_chunk } else { ChunkAccumulator::default() };
+        Self { hash_count, chunk_roots: chunk_roots.into(), last_chunk, root, segments }
+    }
+
+    /// `previous` followed by `hashes`, which is not empty and becomes the only segment.
+    fn from_addition(previous: Option<&Self>, hashes: Vec<TransactionHash>, kind: WindowKind) -> Self {
+        let (mut chunk_roots, mut last_chunk) =
+            previous.map(|bucket| (bucket.chunk_roots.to_vec(), bucket.last_chunk.clone())).unwrap_or_default();
+        let mut remaining = hashes.as_slice();
+        while !remaining.is_empty() {
+            if last_chunk.count_records() == CHUNK_HASHES as u64 {
+                last_chunk = ChunkAccumulator::default();
+            } else {
+                chunk_roots.pop();
+            }
+            let count = remaining.len().min(CHUNK_HASHES - last_chunk.count_records() as usize);
+            last_chunk.append_records(&remaining[..count]);
+            chunk_roots.push(last_chunk.compute_root());
+            remaining = &remaining[count..];
+        }
+        Self::new(chunk_roots, last_chunk, vec![hashes.into()], kind)
+    }
 }
 
 pub(crate) struct WindowUpdate {
@@ -63,38 +103,27 @@ pub(crate) struct WindowUpdate {
 }
 
 pub(crate) struct Window {
+    kind: WindowKind,
     buckets: BTreeMap<Height, Bucket>,
 }
 
 impl Window {
-    /// `chunk_leaves` holds the leaves of each bucket chunk, in order.
+    /// `chunks` yields the root and the accumulator of each bucket's chunks, in order.
     pub fn new(
-        checkpoint: &Checkpoint,
         kind: WindowKind,
-        chunk_leaves: &mut impl Iterator<Item = Vec<Hash>>,
-    ) -> Result<Self, StateError> {
+        sizes: &[BucketSize],
+        chunks: &mut impl Iterator<Item = (Hash, ChunkAccumulator)>,
+    ) -> Self {
         let load_bucket = |size: &BucketSize| {
-            let leaves: Vec<_> = chunk_leaves.by_ref().take(size.count_chunks()).collect();
-            let accumulator =
-                Accumulator::from_leaves(&checkpoint.read_hashes(kind, size.expiry)?, leaves.into_iter().flatten());
-            let root = accumulator.compute_commitment(HashTag::Bucket);
-            Ok((size.expiry, Bucket { accumulator, root, segments: Vec::new() }))
+            let (chunk_roots, mut accumulators): (_, Vec<_>) = chunks.by_ref().take(size.count_chunks()).unzip();
+            (size.expiry, Bucket::new(chunk_roots, accumulators.pop().unwrap_or_default(), Vec::new(), kind))
         };
-        let layout = &checkpoint.get_manifest().layout;
-        let sizes = if kind == WindowKind::Replay { &layout.buckets } else { layout.get_payment_buckets() };
-        let buckets = sizes.iter().map(load_bucket);
-        Ok(Self { buckets: buckets.collect::<Result<_, StateError>>()? })
+        Self { kind, buckets: sizes.iter().map(load_bucket).collect() }
     }
 
     /// Computes the root after `additions` and the removal of the keys up to `removed_through`, and changes nothing.
     pub fn prepare_update(&self, removed_through: Height, additions: Additions) -> WindowUpdate {
-        let extend_bucket = |(expiry, hashes): (Height, Vec<TransactionHash>)| {
-            let mut accumulator =
-                self.buckets.get(&expiry).map(|bucket| bucket.accumulator.clone()).unwrap_or_default();
-            accumulator.append_records(&hashes);
-            let root = accumulator.compute_commitment(HashTag::Bucket);
-            (expiry, Bucket { accumulator, root, segments: vec![hashes.into()] })
-        };
+        let extend_bucket = |(key, hashes)| (key, Bucket::from_addition(self.buckets.get(&key), hashes, self.kind));
         let is_kept = |(key, hashes): &(Height, Vec<_>)| *key > removed_through && !hashes.is_empty();
         let buckets: BTreeMap<_, _> = additions.into_iter().filter(is_kept).map(extend_bucket).collect();
         let untouched = self.buckets.range(removed_through + 1..).filter(|(key, _)| !buckets.contains_key(key));
@@ -116,7 +145,8 @@ impl Window {
 
     pub fn freeze_buckets(&self) -> Vec<FrozenBucket> {
         let freeze_bucket = |(expiry, bucket): (&Height, &Bucket)| FrozenBucket {
-            size: BucketSize { expiry: *expiry, hash_count: bucket.accumulator.count_records() },
+            size: BucketSize { expiry: *expiry, hash_count: bucket.hash_count },
+            chunk_roots: Arc::clone(&bucket.chunk_roots),
             segments: bucket.segments.clone(),
         };
         self.buckets.iter().map(freeze_bucket).collect()
@@ -124,7 +154,7 @@ impl Window {
 
     /// Drops the segments that the new checkpoint, written from `frozen_buckets`, holds.
     pub fn release_segments(&mut self, frozen_buckets: &[FrozenBucket]) {
-        for frozen in frozen_buckets {
+        for frozen in frozen_buckets.iter().filter(|frozen| !frozen.segments.is_empty()) {
             if let Some(bucket) = self.buckets.get_mut(&frozen.size.expiry) {
                 bucket.segments.drain(..frozen.segments.len());
             }

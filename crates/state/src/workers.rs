@@ -18,6 +18,18 @@ impl Workers {
         pool.map(|pool| Self(Some(pool))).map_err(|error| StateError::Thread(error.to_string()))
     }
 
+    /// Maps the indexes below `count`. Each call gets an empty buffer, whose allocation is reused.
+    pub fn map_with_buffer<R: Send>(&self, count: usize, function: impl Fn(&mut Vec<u8>, usize) -> R + Sync) -> Vec<R> {
+        let buffers = parking_lot::Mutex::new(Vec::new());
+        self.map_items(&Vec::from_iter(0..count), |index| {
+            let mut buffer = buffers.lock().pop().unwrap_or_default();
+            let result = function(&mut buffer, *index);
+            buffer.clear();
+            buffers.lock().push(buffer);
+            result
+        })
+    }
+
     pub fn map_items<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
         match &self.0 {
             Some(pool) if items.len() > 1 => pool.install(|| items.par_iter().with_max_len(1).map(&function).collect()),

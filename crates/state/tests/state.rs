@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use qledger_state::testing::{ModelState, build_account, build_receipt};
-use qledger_state::{CertifiedState, Checkpoint, GenesisWriter, PartialCheckpoint, StateError, write_genesis};
+use qledger_state::{CertifiedState, Checkpoint, GenesisWriter, Pacing, PartialCheckpoint, StateError, write_genesis};
 use qledger_types::{AccountChange, Hash, HashTag, Outputs, Records, merkle};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -33,6 +34,32 @@ impl Fixture {
 
     fn build_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
+    }
+
+    fn build_manifest_path(&self) -> PathBuf {
+        self.build_path(&format!("{:04}.manifest", self.model.height))
+    }
+
+    fn write_checkpoint(&self) -> Result<Arc<Checkpoint>, StateError> {
+        self.state.begin_checkpoint()?.write_checkpoint(&self.build_manifest_path(), &Pacing::default())
+    }
+
+    fn count_directory_bytes(&self) -> u64 {
+        fs::read_dir(self.directory.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum()
+    }
+
+    /// Changes the balances of two accounts for each receipt.
+    fn apply_transfers(&mut self, transfer_count: u64) {
+        let (height, account_count) = (self.model.height + 1, self.model.accounts.len() as u32);
+        let ids: BTreeSet<u32> = (0..2 * transfer_count).map(|_| self.rng.random_range(0..account_count)).collect();
+        let changes = ids.into_iter().map(|id| {
+            let mut account = self.model.accounts[id as usize];
+            account.balance = self.rng.random_range(0..3).into();
+            AccountChange { id: id.into(), account }
+        });
+        let receipts = (0..transfer_count).map(|index| build_receipt(height + 3 + index % 5, height << 32 | index));
+        let outputs = Outputs::new(receipts.collect(), changes.collect());
+        self.apply_outputs(&outputs);
     }
 
     fn apply_random_block(&mut self, change_count: usize, opened_count: u32) {
@@ -120,7 +147,7 @@ fn rejected_outputs_leave_the_state_unchanged() {
 #[test]
 fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
     let mut fixture = Fixture::new(SHARD_ACCOUNTS - 3, 2);
-    for name in ["first", "second"] {
+    for name in ["1.manifest", "2.manifest", "3.manifest"] {
         fixture.apply_random_block(3000, 5);
         // The changes of a dropped job must reach the next one.
         drop(fixture.state.begin_checkpoint().unwrap());
@@ -130,8 +157,9 @@ fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
         fixture.apply_random_block(300, 5);
 
         let merged = fixture.state.export_write_set();
-        let mut imported = CertifiedState::open(merged.checkpoint.get_path(), &merged.checkpoint.get_state_root(), 1)
-            .map(|state| read_model(&state, merged.checkpoint.get_path()))
+        let file = merged.checkpoint.prepare_import(2).unwrap();
+        let mut imported = CertifiedState::open(file.get_path(), &merged.checkpoint.get_state_root(), 1)
+            .map(|state| read_model(&state, file.get_path()))
             .unwrap();
         assert_eq!(
             imported.apply_write_set(
@@ -142,18 +170,95 @@ fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
             merged.state_root
         );
 
-        let (path, overlay_bytes) = (fixture.build_path(name), fixture.state.get_overlay_bytes());
-        job.write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap();
-        assert!(fs::read(&path).unwrap() == frozen_model.encode_checkpoint());
-        assert!(fixture.state.get_overlay_bytes() < overlay_bytes / 2);
+        let path = fixture.build_path(name);
+        let checkpoint = job.write_checkpoint(&path, &Pacing::default()).unwrap();
+        assert!(read_whole_file(&checkpoint) == frozen_model.encode_checkpoint());
         assert_eq!(fixture.state.get_checkpoint().get_path(), path);
         fixture.check_reads();
     }
-    let path = fixture.build_path("third");
-    fixture.state.begin_checkpoint().unwrap().write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap();
+    // Each idle checkpoint rewrites at least one of the two shards.
+    for _ in 0..3 {
+        fixture.apply_random_block(0, 0);
+        fixture.write_checkpoint().unwrap();
+    }
     assert_eq!(fixture.state.get_overlay_bytes(), 0);
-    fixture.state = CertifiedState::open(&path, &fixture.model.compute_root(), 1).unwrap();
+    fixture.state = CertifiedState::open(&fixture.build_manifest_path(), &fixture.model.compute_root(), 1).unwrap();
     fixture.apply_random_block(3000, 0);
+}
+
+fn read_whole_file(checkpoint: &Arc<Checkpoint>) -> Vec<u8> {
+    let bytes = checkpoint.stream_bytes().collect::<Result<Vec<_>, _>>().unwrap().concat();
+    assert_eq!(bytes.len() as u64, checkpoint.count_file_bytes());
+    bytes
+}
+
+#[test]
+fn every_checkpoint_of_a_mixed_history_reopens_and_stays_unchanged() {
+    let (mut fixture, mut written) = (Fixture::new(3 * SHARD_ACCOUNTS - 20, 2), Vec::new());
+    for round in 0..24 {
+        fixture.apply_transfers([20_000, 50, 3000, 0][round % 4]);
+        if round % 7 == 3 {
+            fixture.apply_random_block(2, 9);
+        }
+        let (job, path) = (fixture.state.begin_checkpoint().unwrap(), fixture.build_manifest_path());
+        let frozen_model = fixture.model.clone();
+        fixture.apply_transfers(5000);
+        written.push((job.write_checkpoint(&path, &Pacing::default()).unwrap(), frozen_model.encode_checkpoint()));
+        let reopened = CertifiedState::open(&path, &frozen_model.compute_root(), 2).unwrap();
+        if round % 5 == 0 {
+            (fixture.state, fixture.model) = (reopened, frozen_model);
+        }
+        let ids = Vec::from_iter(0..fixture.model.accounts.len() as u32);
+        assert!(fixture.state.read_accounts(&ids).unwrap().1.iter().flatten().eq(&fixture.model.accounts));
+    }
+    assert!(written.iter().all(|(checkpoint, expected)| read_whole_file(checkpoint) == *expected));
+}
+
+#[test]
+fn written_bytes_follow_the_transfers_and_memory_stays_flat() {
+    const TRANSFER_COUNT: u64 = 20_000;
+    let (mut fixture, mut samples) = (Fixture::new(16 * SHARD_ACCOUNTS, 2), Vec::new());
+    for _ in 0..24 {
+        let previous_bytes = fixture.count_directory_bytes();
+        fixture.apply_transfers(TRANSFER_COUNT);
+        let file_count = fixture.write_checkpoint().unwrap().list_files().count();
+        // An id of 24 bytes, two changes of 18, twice that in rewrites, and the rest of the last rewritten shard.
+        let written_bytes = fixture.count_directory_bytes() - previous_bytes;
+        assert!(written_bytes < 133 * TRANSFER_COUNT + 16 * SHARD_ACCOUNTS, "{written_bytes} bytes");
+        samples.push((fixture.state.get_overlay_bytes(), file_count));
+    }
+    assert!(samples[23].0 < samples[11].0 * 5 / 4 && samples[23].1 <= samples[11].1 + 1, "{samples:?}");
+    let mut write_idle_checkpoint = |_| {
+        let previous_bytes = fixture.count_directory_bytes();
+        fixture.apply_transfers(0);
+        fixture.write_checkpoint().unwrap();
+        fixture.count_directory_bytes() - previous_bytes
+    };
+    let idle_bytes = Vec::from_iter((0..17).map(&mut write_idle_checkpoint));
+    assert!(idle_bytes[16] < 2000, "{idle_bytes:?}");
+}
+
+#[test]
+fn damage_to_any_file_of_a_manifest_is_detected() {
+    let mut fixture = Fixture::new(SHARD_ACCOUNTS + 9, 1);
+    for _ in 0..2 {
+        fixture.apply_transfers(4000);
+        fixture.write_checkpoint().unwrap();
+    }
+    let open_checkpoint = || Checkpoint::open(&fixture.build_manifest_path(), &fixture.model.compute_root(), 1);
+    let paths = Vec::from_iter(open_checkpoint().unwrap().list_files().cloned());
+    assert!(paths.len() >= 6, "{paths:?}");
+    for path in paths {
+        let bytes = fs::read(&path).unwrap();
+        let (last, rest) = bytes.split_last().unwrap();
+        for content in [Some([rest, &[!last]].concat()), Some(Vec::new()), None] {
+            let opened = Arc::new(open_checkpoint().unwrap());
+            content.map_or_else(|| fs::remove_file(&path), |content| fs::write(&path, content)).unwrap();
+            assert!(opened.stream_bytes().any(|bytes| bytes.is_err()) || opened.verify_metadata().is_err());
+            assert!(opened.is_damaged() && open_checkpoint().unwrap_err().is_damage(), "{}", path.display());
+            fs::write(&path, &bytes).unwrap();
+        }
+    }
 }
 
 /// Decodes the checkpoint at `path`, on which `state` was just opened.
@@ -176,7 +281,10 @@ fn cancelled_checkpoint_leaves_no_file() {
     fixture.apply_random_block(10, 0);
     let job = fixture.state.begin_checkpoint().unwrap();
     assert!(matches!(
-        job.write_checkpoint(&fixture.build_path("next"), 0, &AtomicBool::new(true)),
+        job.write_checkpoint(
+            &fixture.build_manifest_path(),
+            &Pacing { is_cancelled: true.into(), ..Pacing::default() }
+        ),
         Err(StateError::Cancelled)
     ));
     assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
@@ -185,14 +293,17 @@ fn cancelled_checkpoint_leaves_no_file() {
 
 #[test]
 fn damage_after_opening_reaches_neither_readers_nor_checkpoints() {
-    let fixture = Fixture::new(100, 1);
+    let mut fixture = Fixture::new(100, 1);
+    fixture.apply_transfers(1);
+    fixture.write_checkpoint().unwrap();
+    fixture.apply_transfers(0);
     let path = fixture.build_path("genesis");
     fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0xAA], 4096 + 48 * 50 + 32).unwrap();
     assert!(fixture.state.read_account(50, false).unwrap_err().is_damage());
-    let job = fixture.state.begin_checkpoint().unwrap();
-    assert!(job.write_checkpoint(&fixture.build_path("next"), 0, &AtomicBool::new(false)).unwrap_err().is_damage());
-    assert!(!fixture.build_path("next").exists());
-    assert!(Checkpoint::open(&path, &fixture.model.compute_root(), 1).unwrap_err().is_damage());
+    assert!(fixture.write_checkpoint().unwrap_err().is_damage(), "the shard's rewrite reads the damaged byte");
+    assert!(!fixture.build_manifest_path().exists());
+    let genesis_root = ModelState::new((0..100).map(build_account).collect()).compute_root();
+    assert!(Checkpoint::open(&path, &genesis_root, 1).unwrap_err().is_damage());
 }
 
 #[test]
@@ -232,8 +343,8 @@ fn concurrent_readers_see_one_whole_height() {
         for (height, (state_root, outputs)) in (1..).zip(&blocks).skip(1) {
             state.apply_outputs(height, outputs, state_root).unwrap();
             if height == 4 {
-                let (job, path) = (state.begin_checkpoint().unwrap(), fixture.build_path("next"));
-                scope.spawn(move || job.write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap());
+                let (job, path) = (state.begin_checkpoint().unwrap(), fixture.build_manifest_path());
+                scope.spawn(move || job.write_checkpoint(&path, &Pacing::default()).unwrap());
             }
         }
         is_done.store(true, Ordering::Relaxed);
@@ -257,10 +368,12 @@ fn genesis_root_does_not_depend_on_slice_lengths() {
 #[test]
 fn chunks_rebuild_the_checkpoint_and_wrong_ones_are_refused() {
     let mut fixture = Fixture::new(SHARD_ACCOUNTS + 5, 1);
-    fixture.apply_outputs(&Outputs::new((0..70_000).map(|seed| build_receipt(9, seed)).collect(), Records::default()));
+    fixture.apply_outputs(&Outputs::new((0..300).map(|seed| build_receipt(9, seed)).collect(), Records::default()));
+    fixture.write_checkpoint().unwrap();
+    fixture
+        .apply_outputs(&Outputs::new((300..70_000).map(|seed| build_receipt(9, seed)).collect(), Records::default()));
     fixture.apply_random_block(20, 0);
-    let job = fixture.state.begin_checkpoint().unwrap();
-    let source = job.write_checkpoint(&fixture.build_path("source"), 0, &AtomicBool::new(false)).unwrap();
+    let source = fixture.write_checkpoint().unwrap();
     let (manifest, state_root, path) = (source.get_manifest(), source.get_state_root(), fixture.build_path("copy"));
 
     let mutations: [fn(&mut qledger_state::Manifest); 5] = [

@@ -2,9 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
 
-use qledger_state::{BlockInput, CertifiedState, PartialCheckpoint};
+use qledger_state::{BlockInput, CertifiedState, Pacing, PartialCheckpoint};
 use qledger_types::{
     BlockSettings, ExecutionResult, OutputExtension, OutputSummary, Outputs, ReceiptTree, Record, Records, Signature,
     Transaction, TransactionBody, WriteSet,
@@ -50,7 +49,11 @@ fn check_receipt_proofs(result: &ExecutionResult, outputs: &Outputs) {
 
 /// Writes a checkpoint, and opens a copy that was assembled from its chunks.
 fn copy_state(state: &CertifiedState, path: PathBuf) -> CertifiedState {
-    let checkpoint = state.begin_checkpoint().unwrap().write_checkpoint(&path, 0, &AtomicBool::new(false)).unwrap();
+    let checkpoint = state
+        .begin_checkpoint()
+        .unwrap()
+        .write_checkpoint(&path.with_extension("manifest"), &Pacing::default())
+        .unwrap();
     let (copy_path, root) = (path.with_extension("copy"), state.get_summary().state_root);
     let partial = PartialCheckpoint::open(&copy_path, checkpoint.get_manifest(), &root).unwrap();
     for index in 0..partial.count_chunks() {

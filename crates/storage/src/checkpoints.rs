@@ -1,13 +1,13 @@
 //! The checkpoint files, and the rule that picks their heights.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qledger_files::{rename_durably, sync_path};
-use qledger_state::Checkpoint;
+use qledger_state::{Checkpoint, CheckpointJob, MANIFEST_EXTENSION, PART_EXTENSION, Pacing, list_checkpoint_files};
 use qledger_types::{CertifiedHeader, ChainTip, Height};
 
 use crate::error::{IoContext, Result, StorageError};
@@ -19,9 +19,11 @@ use crate::record_file::RecordFile;
 const KEPT_CHECKPOINT_COUNT: usize = 2;
 /// Every this many intervals, a checkpoint is due whatever the load.
 const MAX_IDLE_INTERVALS: u64 = 16;
-/// Replaying one receipt costs about as much as checkpointing this many accounts.
+/// Replaying one receipt costs about as much as opening this many accounts.
 const ACCOUNTS_PER_RECEIPT: u64 = 64;
 const MIN_RECEIPT_COUNT: u64 = 50_000;
+/// Makes a checkpoint due at any height. Bounds the replay of a restart, and the changes that only memory holds.
+const MAX_RECEIPT_COUNT: u64 = 1 << 19;
 const STATE_EXTENSION: &str = "state";
 const HEAD_EXTENSION: &str = "head";
 
@@ -57,7 +59,7 @@ impl Schedule {
         self.receipt_count += receipt_count as u64;
         let is_worthwhile = self.receipt_count >= (account_count / ACCOUNTS_PER_RECEIPT).max(MIN_RECEIPT_COUNT);
         let period = if is_worthwhile { self.interval } else { self.interval.saturating_mul(MAX_IDLE_INTERVALS) };
-        let is_due = height.is_multiple_of(period);
+        let is_due = height.is_multiple_of(period) || self.receipt_count >= MAX_RECEIPT_COUNT;
         if is_due {
             self.receipt_count = 0;
         }
@@ -65,12 +67,32 @@ impl Schedule {
     }
 }
 
+struct Entry {
+    /// Other checkpoints may need some of them too.
+    files: Vec<PathBuf>,
+    mapping: Weak<Checkpoint>,
+}
+
 #[derive(Default)]
 struct Catalog {
-    /// Every complete file, with its mapping if it is open.
-    files: BTreeMap<Height, Weak<Checkpoint>>,
+    /// Every complete checkpoint.
+    entries: BTreeMap<Height, Entry>,
     /// Newest first.
     served: Vec<ServedCheckpoint>,
+}
+
+impl Catalog {
+    fn insert_closed(&mut self, height: Height, files: Vec<PathBuf>) {
+        self.entries.insert(height, Entry { files, mapping: Weak::new() });
+    }
+
+    /// Those of `paths` that no checkpoint needs.
+    fn select_unused(&self, mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
+        let used: BTreeSet<_> =
+            self.entries.values().flat_map(|entry| &entry.files).map(|path| path.file_name()).collect();
+        paths.retain(|path| !used.contains(&path.file_name()));
+        paths
+    }
 }
 
 pub struct CheckpointStore {
@@ -81,22 +103,40 @@ pub struct CheckpointStore {
 impl CheckpointStore {
     /// Deletes what interrupted writes left behind.
     pub fn open(directory: PathBuf) -> Result<Self> {
-        for path in list_paths(&directory)? {
-            let is_orphan = || !path.with_extension(STATE_EXTENSION).exists();
-            if path
-                .extension()
-                .is_some_and(|extension| extension == "tmp" || extension == HEAD_EXTENSION && is_orphan())
-            {
-                remove_file(&path)?;
+        let store = Self { directory, catalog: Mutex::default() };
+        let mut catalog = store.catalog.lock();
+        for height in list_numbers(&store.directory, HEAD_EXTENSION)? {
+            let path = store.locate_checkpoint(height)?;
+            if !path.try_exists().map_read_error(&path)? {
+                remove_file(&store.build_head_path(height))?;
+                continue;
+            }
+            match list_checkpoint_files(&path) {
+                // Recovery reports the damage if it needs this checkpoint.
+                Err(error) if error.is_damage() => catalog.insert_closed(height, vec![path]),
+                files => catalog.insert_closed(height, files?),
             }
         }
-        let files =
-            list_numbers(&directory, STATE_EXTENSION)?.into_iter().map(|height| (height, Weak::new())).collect();
-        Ok(Self { directory, catalog: Mutex::new(Catalog { files, served: Vec::new() }) })
+        let mut paths = list_paths(&store.directory)?;
+        let extensions = ["tmp", STATE_EXTENSION, MANIFEST_EXTENSION, PART_EXTENSION];
+        paths.retain(|path| extensions.iter().any(|extension| path.extension() == Some(extension.as_ref())));
+        catalog.select_unused(paths).iter().try_for_each(|path| remove_file(path))?;
+        drop(catalog);
+        Ok(store)
     }
 
-    pub fn build_state_path(&self, height: Height) -> PathBuf {
+    /// The height's manifest if it has one, and else its E18 file.
+    pub fn locate_checkpoint(&self, height: Height) -> Result<PathBuf> {
+        let path = self.build_manifest_path(height);
+        Ok(if path.try_exists().map_read_error(&path)? { path } else { self.build_state_path(height) })
+    }
+
+    fn build_state_path(&self, height: Height) -> PathBuf {
         build_numbered_path(&self.directory, height, STATE_EXTENSION)
+    }
+
+    fn build_manifest_path(&self, height: Height) -> PathBuf {
+        build_numbered_path(&self.directory, height, MANIFEST_EXTENSION)
     }
 
     fn build_head_path(&self, height: Height) -> PathBuf {
@@ -105,15 +145,15 @@ impl CheckpointStore {
 
     /// Newest first.
     pub fn list_heights(&self) -> Vec<Height> {
-        self.catalog.lock().files.keys().rev().copied().collect()
+        self.catalog.lock().entries.keys().rev().copied().collect()
     }
 
     pub fn read_head(&self, height: Height) -> Result<Option<Head>> {
         Ok(RecordFile::open(self.build_head_path(height))?.1)
     }
 
-    /// Must precede the state file, which is unusable without it.
-    pub fn write_head(&self, head: &Head) -> Result<()> {
+    /// Must precede the E18 file or the manifest, which is unusable without it.
+    fn write_head(&self, head: &Head) -> Result<()> {
         RecordFile::open(self.build_head_path(head.tip.height))?.0.write_value(head)
     }
 
@@ -132,28 +172,46 @@ impl CheckpointStore {
     /// Moves a downloaded state file into the store.
     pub fn import_file(&self, path: &Path, head: &Head) -> Result<()> {
         sync_path(path).map_write_error(path)?;
+        // A manifest of the same height would take precedence.
+        remove_file(&self.build_manifest_path(head.tip.height))?;
         self.write_head(head)?;
         let state_path = self.build_state_path(head.tip.height);
         rename_durably(path, &state_path).map_write_error(&state_path)?;
-        self.catalog.lock().files.entry(head.tip.height).or_default();
+        self.catalog.lock().insert_closed(head.tip.height, vec![state_path]);
         Ok(())
     }
 
+    /// Copies a state file into the store. Later checkpoints keep referring to it, so it must be the store's own.
+    pub fn import_copy(&self, source_path: &Path, head: &Head) -> Result<()> {
+        let mut source = std::fs::File::open(source_path).map_read_error(source_path)?;
+        let path = self.build_state_path(head.tip.height).with_added_extension("tmp");
+        std::fs::File::create(&path)
+            .and_then(|mut file| std::io::copy(&mut source, &mut file))
+            .map_write_error(&path)?;
+        self.import_file(&path, head)
+    }
+
+    pub fn write_checkpoint(&self, job: CheckpointJob, head: Arc<Head>, pacing: &Pacing) -> Result<()> {
+        self.write_head(&head)?;
+        let checkpoint = job.write_checkpoint(&self.build_manifest_path(head.tip.height), pacing)?;
+        self.publish_checkpoint(checkpoint, head);
+        Ok(())
+    }
+
+    /// Deletes the checkpoint's head, and the files that no other checkpoint needs.
     pub fn remove_files(&self, height: Height) -> Result<()> {
         let mut catalog = self.catalog.lock();
-        catalog.files.remove(&height);
+        let files = catalog.entries.remove(&height).map(|entry| entry.files).unwrap_or_default();
         catalog.served.retain(|served| served.head.tip.height != height);
+        let unused = catalog.select_unused(files);
         drop(catalog);
-        remove_file(&self.build_state_path(height))?;
-        remove_file(&self.build_head_path(height))
+        [self.build_head_path(height)].iter().chain(&unused).try_for_each(|path| remove_file(path))
     }
 
     pub fn publish_checkpoint(&self, checkpoint: Arc<Checkpoint>, head: Arc<Head>) {
+        let entry = Entry { files: checkpoint.list_files().cloned().collect(), mapping: Arc::downgrade(&checkpoint) };
         let mut catalog = self.catalog.lock();
-        // The external genesis file is not the store's to delete.
-        if checkpoint.get_path() == self.build_state_path(head.tip.height) {
-            catalog.files.insert(head.tip.height, Arc::downgrade(&checkpoint));
-        }
+        catalog.entries.insert(head.tip.height, entry);
         catalog.served.insert(0, ServedCheckpoint { checkpoint, head });
         let retired_count = catalog.served.len().min(KEPT_CHECKPOINT_COUNT);
         // Unmapping gigabytes is slow, so it happens outside the lock.
@@ -176,8 +234,8 @@ impl CheckpointStore {
 
     /// Deletes the files that are neither kept nor in use. An audit starts from the one at genesis.
     pub fn remove_unused_files(&self, keep_genesis: bool) -> Result<()> {
-        let unused_heights: Vec<Height> = (self.catalog.lock().files.iter().rev().skip(KEPT_CHECKPOINT_COUNT))
-            .filter(|(height, mapping)| mapping.strong_count() == 0 && !(keep_genesis && **height == 0))
+        let unused_heights: Vec<Height> = (self.catalog.lock().entries.iter().rev().skip(KEPT_CHECKPOINT_COUNT))
+            .filter(|(height, entry)| entry.mapping.strong_count() == 0 && !(keep_genesis && **height == 0))
             .map(|(height, _)| *height)
             .collect();
         unused_heights.into_iter().try_for_each(|height| self.remove_files(height))

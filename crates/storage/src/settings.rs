@@ -18,13 +18,12 @@ pub struct StorageSettings {
     /// Checkpoints are taken at multiples of this height. Keep it equal on all nodes: a joiner downloads one
     /// checkpoint from many peers.
     pub checkpoint_interval: u64,
-    /// The write rate of a checkpoint; 0 means no limit.
-    pub checkpoint_bytes_per_second: u64,
     /// The size at which the batch log starts a new file.
     pub batch_segment_bytes: u64,
     /// The highest read rate of the background scrub.
     pub scrub_bytes_per_second: u64,
-    /// The delay before each pass of the scrub.
+    /// The delay before each pass of the scrub. Only tests change it.
+    #[serde(skip)]
     pub scrub_interval_ms: u64,
 }
 
@@ -36,7 +35,6 @@ impl Default for StorageSettings {
             batch_cache_bytes: 192 << 20,
             state_thread_count: std::thread::available_parallelism().map_or(1, |count| count.get().min(4)),
             checkpoint_interval: 64,
-            checkpoint_bytes_per_second: qledger_state::DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
             batch_segment_bytes: 64 << 20,
             scrub_bytes_per_second: 24_000_000,
             scrub_interval_ms: 10_000,

@@ -64,11 +64,11 @@ fn the_scrub_restores_index_runs_heads_and_evidence() {
 #[test]
 fn the_scrub_withdraws_an_older_checkpoint_and_reports_the_newest() {
     let (chain, node, ledger) = start_scrubbed_ledger();
-    let path = node.build_path("checkpoints/000000000048.state");
-    flip_bit(&path, 4100);
+    let path = node.build_path("checkpoints/000000000048.manifest");
+    flip_bit(&path, 50);
     wait_until("the older checkpoint is deleted", || !path.exists());
     assert!(ledger.list_checkpoints().len() == 1 && !ledger.is_state_damaged());
-    fs::write(node.build_path("checkpoints/000000000064.state"), []).unwrap();
+    fs::write(node.build_path("checkpoints/000000000064.0.part"), []).unwrap();
     wait_until("the state is damaged", || ledger.is_state_damaged());
     drop(ledger);
     assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
@@ -92,7 +92,8 @@ fn a_checkpoint_written_from_a_damaged_one_does_not_fail_the_ledger() {
     node.settings.checkpoint_interval = 1;
     let ledger = node.open_ledger(&chain);
     node.commit_through_checkpoint(&ledger, &chain, 16);
-    damage_pattern(&node.build_path("checkpoints/000000000016.state"), chain.get_receipts(9)[0].id.get_hash());
+    // The changed records, which only the next checkpoint reads.
+    flip_bit(&node.build_path("checkpoints/000000000016.1.part"), 5);
     node.commit_blocks(&ledger, &chain, 17..=32);
     wait_until("the state is damaged", || ledger.is_state_damaged());
     drop(ledger);
@@ -104,6 +105,6 @@ fn a_checkpoint_written_from_a_damaged_one_does_not_fail_the_ledger() {
 fn admission_gets_an_error_instead_of_a_damaged_key() {
     let (chain, node) = (Chain::new(0), Node::new());
     let ledger = node.open_ledger(&chain);
-    flip_bit(&node.root.path().join("genesis.state"), 4100);
+    flip_bit(&node.build_path("checkpoints/000000000000.state"), 4100);
     assert!(matches!(ledger.read_accounts(&[0]), Err(StorageError::StateDamaged(_))) && ledger.is_state_damaged());
 }

@@ -73,6 +73,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let thread_count = rayon::current_num_threads().min(MAX_EXECUTOR_THREADS);
     let state = CertifiedState::open(&checkpoint_path, &genesis.state_root, thread_count)
         .context("the checkpoint is not the state of this genesis")?;
+    state.disable_checkpoints();
     let program = match &arguments.program {
         Some(path) => resolve_program(path, Vec::new())?,
         None => arguments.executor.build_program()?,

@@ -64,7 +64,7 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
     let source = LedgerSource(node.get_ledger().context("the node has no state yet")?);
     let DisputedBlock { height, time_ms, settings, block_hash, batches, votes } =
         load_disputed_block(&source, &*node.require_status()?)?;
-    // Holding the checkpoint keeps its file on disk.
+    // Holding the checkpoint keeps its files on disk.
     let mut checkpoints = source.0.list_checkpoints().into_iter().map(|served| served.checkpoint);
     let checkpoint = checkpoints.find(|checkpoint| checkpoint.get_height() < height);
     let checkpoint = checkpoint.with_context(|| format!("no checkpoint below the disputed height {height} remains"))?;
@@ -85,7 +85,7 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
         transactions_path: "transactions.bin".into(),
         votes,
     };
-    fs::copy(checkpoint.get_path(), output_directory.join(&export.checkpoint_path))?;
+    checkpoint.write_file(&output_directory.join(&export.checkpoint_path), 1)?;
     let heights: Vec<_> = (checkpoint.get_height() + 1..height).collect();
     for chunk in heights.chunks(BLOCKS_PER_WRITE_SET) {
         let blocks = chunk.iter().map(|height| require_block(&source, *height)).collect::<Result<Vec<_>>>()?;

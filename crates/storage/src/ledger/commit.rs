@@ -1,17 +1,17 @@
 //! The commit thread: the only writer of the certified state and of the published height.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::JoinHandle;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use qledger_state::{BlockInput, StateError};
 use qledger_types::{Batch, BlockSettings, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Height, Outputs};
 
+use super::checkpointer::Checkpointer;
 use super::{Ledger, Shared};
 use crate::block_record::OutputEncoder;
-use crate::checkpoints::{Head, Schedule};
+use crate::checkpoints::Head;
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, list_lane_sequences};
 use crate::monitor::StorageEvent;
@@ -104,7 +104,7 @@ impl Shared {
     }
 
     /// Returns any other `error`, which is fatal.
-    fn record_state_damage(&self, error: StorageError) -> Result<()> {
+    pub(super) fn record_state_damage(&self, error: StorageError) -> Result<()> {
         let StorageError::StateDamaged(_) = error else { return Err(error) };
         self.stores.monitor.report_damage(&error);
         self.is_state_damaged.store(true, Ordering::Relaxed);
@@ -128,17 +128,14 @@ pub struct Committer {
     shared: Arc<Shared>,
     /// They update the id index and the state while the commit thread writes the block.
     helpers: rayon::ThreadPool,
-    schedule: Schedule,
-    is_checkpoint_overdue: bool,
-    /// The thread that writes a checkpoint, its cancellation flag, and the checkpoint's height.
-    checkpoint_writer: Option<(JoinHandle<()>, Arc<AtomicBool>, u64)>,
+    checkpointer: Checkpointer,
 }
 
 impl Committer {
-    pub fn new(shared: Arc<Shared>, schedule: Schedule, is_checkpoint_overdue: bool) -> Result<Self> {
+    pub fn new(shared: Arc<Shared>, checkpointer: Checkpointer) -> Result<Self> {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(2).thread_name(|_| "ledger-apply".into());
         let helpers = builder.build().map_err(|error| StateError::Thread(error.to_string()))?;
-        Ok(Self { shared, helpers, schedule, is_checkpoint_overdue, checkpoint_writer: None })
+        Ok(Self { shared, helpers, checkpointer })
     }
 
     pub fn run_tasks(mut self, tasks: Receiver<Task>) -> Result<()> {
@@ -148,7 +145,7 @@ impl Committer {
         // Releases readers that wait for a height that will not be published.
         drop(self.shared.head.lock());
         self.shared.head_changed.notify_all();
-        self.cancel_checkpoint();
+        self.checkpointer.cancel_writer();
         tasks.try_iter().for_each(drop);
         Ok(())
     }
@@ -222,46 +219,6 @@ impl Committer {
         shared.stores.monitor.emit_event(StorageEvent::Committed { height });
         shared.batches.retire_batches(manifest.list_located().map(|(hash, _)| hash), &head.tip);
 
-        let is_due = self.schedule.record_block(height, receipts.len(), state.get_summary().account_count);
-        // A node that restarts more often than it completes a checkpoint would replay ever more, so it writes one
-        // outside the schedule.
-        if is_due | std::mem::take(&mut self.is_checkpoint_overdue) {
-            self.start_checkpoint(head)?;
-        }
-        Ok(())
-    }
-
-    fn start_checkpoint(&mut self, head: Arc<Head>) -> Result<()> {
-        let (height, written_height) = (head.tip.height, self.shared.stores.checkpoints.get_newest_height());
-        if self.checkpoint_writer.as_ref().is_some_and(|(_, _, started_height)| *started_height > written_height) {
-            tracing::info!(height, "skipping a checkpoint: the previous one is still being written");
-            return Ok(());
-        }
-        // Only joins: the previous writer has published its checkpoint.
-        self.cancel_checkpoint();
-        let job = self.shared.state.begin_checkpoint()?;
-        let (shared, is_cancelled) = (Arc::clone(&self.shared), Arc::default());
-        let cancellation_flag: Arc<AtomicBool> = Arc::clone(&is_cancelled);
-        let handle = self.shared.stores.monitor.spawn_thread("ledger-checkpoint", move || {
-            let (checkpoints, settings) = (&shared.stores.checkpoints, &shared.stores.options.settings);
-            checkpoints.write_head(&head)?;
-            let path = checkpoints.build_state_path(head.tip.height);
-            match job.write_checkpoint(&path, settings.checkpoint_bytes_per_second, &cancellation_flag) {
-                Err(_) if cancellation_flag.load(Ordering::Relaxed) => {}
-                Err(error) => shared.record_state_damage(error.into())?,
-                Ok(checkpoint) => checkpoints.publish_checkpoint(checkpoint, head),
-            }
-            shared.trigger_maintenance();
-            Ok(())
-        })?;
-        self.checkpoint_writer = Some((handle, is_cancelled, height));
-        Ok(())
-    }
-
-    fn cancel_checkpoint(&mut self) {
-        if let Some((handle, is_cancelled, _)) = self.checkpoint_writer.take() {
-            is_cancelled.store(true, Ordering::Relaxed);
-            _ = handle.join();
-        }
+        self.checkpointer.record_commit(&self.shared, head, receipts.len())
     }
 }

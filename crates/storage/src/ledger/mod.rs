@@ -1,6 +1,7 @@
 //! The thread-safe facade over the logs, the index and the certified state.
 
 mod backfill;
+mod checkpointer;
 mod commit;
 mod lookup;
 mod maintenance;
@@ -48,7 +49,7 @@ const CACHE_ENTRY_BYTES: u64 = 1 << 20;
 pub struct LedgerOptions {
     pub directory: Arc<DataDirectory>,
     pub genesis: Arc<Genesis>,
-    /// The state at height 0. It may be outside the data directory, and is never changed or deleted.
+    /// The state at height 0. A ledger without a usable checkpoint copies it. It is never changed or deleted.
     pub genesis_checkpoint: Option<PathBuf>,
     pub settings: StorageSettings,
     /// Called on storage threads. It must not block.

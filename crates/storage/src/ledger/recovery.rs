@@ -9,13 +9,14 @@ use qledger_state::{CertifiedState, Checkpoint};
 use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MembershipTransition};
 use tokio::sync::watch;
 
+use super::checkpointer::Checkpointer;
 use super::commit::{Committer, MAX_QUEUED_COMMITS};
 use super::lookup::compute_lifetime;
 use super::{Ledger, LedgerOptions, Shared, Snapshot, Stores};
 use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
 use crate::cache::ByteCache;
-use crate::checkpoints::{CheckpointStore, Head, Schedule};
+use crate::checkpoints::{CheckpointStore, Head};
 use crate::directory::{BATCH_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
 use crate::error::{Result, StorageError};
 use crate::index::posting::{build_expiry_range, decode_id_key};
@@ -32,10 +33,8 @@ type ThreadTask = Box<dyn FnOnce(&Shared) -> Result<()> + Send>;
 struct Recovered {
     head: Arc<Head>,
     state: Arc<CertifiedState>,
-    schedule: Schedule,
+    checkpointer: Checkpointer,
     unexpired_ids: UnexpiredIds,
-    /// A checkpoint fell due during the replay.
-    is_checkpoint_overdue: bool,
 }
 
 impl Stores {
@@ -76,21 +75,31 @@ impl Stores {
         Ok(())
     }
 
-    fn recover_state(&self) -> Result<Option<Recovered>> {
-        for height in self.checkpoints.list_heights() {
-            let path = self.checkpoints.build_state_path(height);
+    /// Deletes each damaged checkpoint that it tries.
+    fn recover_newest_checkpoint(&self) -> Result<Option<Recovered>> {
+        while let Some(&height) = self.checkpoints.list_heights().first() {
             let recovered = match self.checkpoints.read_head(height)? {
-                Some(head) => self.recover_from_checkpoint(&path, Arc::new(head)),
-                None => Err(StorageError::Damaged { path, offset: 0 }),
+                Some(head) => self.recover_from_checkpoint(height, Arc::new(head)),
+                None => Err(StorageError::Damaged { path: self.checkpoints.locate_checkpoint(height)?, offset: 0 }),
             };
             match self.monitor.filter_damage(recovered)? {
                 Some(recovered) => return Ok(Some(recovered)),
                 None => self.checkpoints.remove_files(height)?,
             }
         }
+        Ok(None)
+    }
+
+    fn recover_state(&self) -> Result<Option<Recovered>> {
+        if let Some(recovered) = self.recover_newest_checkpoint()? {
+            return Ok(Some(recovered));
+        }
         let Some(path) = &self.options.genesis_checkpoint else { return Ok(None) };
-        let head = Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None };
-        let recovered = self.monitor.filter_damage(self.recover_from_checkpoint(path, Arc::new(head)))?;
+        if !matches!(path.try_exists(), Ok(false)) {
+            let head = Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None };
+            self.checkpoints.import_copy(path, &head)?;
+        }
+        let recovered = self.recover_newest_checkpoint()?;
         if recovered.is_none() {
             let (path, state_root) = (path.display(), self.options.genesis.state_root);
             tracing::error!("genesis checkpoint {path} does not hold the genesis state root {state_root}");
@@ -108,10 +117,9 @@ impl Stores {
         }
     }
 
-    fn recover_from_checkpoint(&self, path: &Path, checkpoint_head: Arc<Head>) -> Result<Recovered> {
-        let (unexpired_ids, checkpoint_height) = (UnexpiredIds::default(), checkpoint_head.tip.height);
-        let mut schedule = Schedule::new(self.options.settings.checkpoint_interval);
-        let mut is_checkpoint_overdue = false;
+    fn recover_from_checkpoint(&self, checkpoint_height: Height, checkpoint_head: Arc<Head>) -> Result<Recovered> {
+        let (unexpired_ids, path) = (UnexpiredIds::default(), self.checkpoints.locate_checkpoint(checkpoint_height)?);
+        let mut checkpointer = Checkpointer::new(self.options.settings.checkpoint_interval);
         let longest_lifetime = self.memberships.get_longest_lifetime(checkpoint_head.tip.registry.membership.epoch);
         let (head, state) = std::thread::scope(|scope| {
             let (sender, receiver) = crossbeam_channel::bounded(REPLAY_QUEUE_LENGTH);
@@ -127,18 +135,17 @@ impl Stores {
                 }
                 Result::Ok(())
             });
-            let (state, mut head) = (self.open_state(path, &checkpoint_head)?, Arc::clone(&checkpoint_head));
+            let (state, mut head) = (self.open_state(&path, &checkpoint_head)?, Arc::clone(&checkpoint_head));
+            self.load_window_buckets(unexpired_ids, longest_lifetime, &state.get_checkpoint())?;
+            self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
             for finalized in receiver {
                 head = Arc::new(self.replay_block(&state, &head, &finalized)?);
-                let (receipt_count, summary) = (finalized.outputs.get_receipts().len(), state.get_summary());
-                is_checkpoint_overdue |= schedule.record_block(summary.height, receipt_count, summary.account_count);
+                checkpointer.record_replay(&self.checkpoints, &state, &head, finalized.outputs.get_receipts().len())?;
             }
             join_scoped(loader).map(|()| (head, state))
         })?;
-        self.load_window_buckets(&unexpired_ids, longest_lifetime, &state.get_checkpoint())?;
         unexpired_ids.evict_expired(head.tip.height);
-        self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
-        Ok(Recovered { head, state, schedule, unexpired_ids, is_checkpoint_overdue })
+        Ok(Recovered { head, state, checkpointer, unexpired_ids })
     }
 
     /// Recomputes the registry, so that no block has to store it, and completes what a crash interrupted.
@@ -228,12 +235,12 @@ impl Ledger {
     pub fn open_snapshot(options: LedgerOptions, snapshot: Snapshot) -> Result<Arc<Self>> {
         let stores = Stores::open(options)?;
         let head = stores.import_snapshot(snapshot)?;
-        let recovered = stores.recover_from_checkpoint(&stores.checkpoints.build_state_path(head.tip.height), head)?;
+        let recovered = stores.recover_from_checkpoint(head.tip.height, head)?;
         Self::start_threads(stores, recovered)
     }
 
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
-        let Recovered { head, state, schedule, unexpired_ids, is_checkpoint_overdue } = recovered;
+        let Recovered { head, state, checkpointer, unexpired_ids } = recovered;
         let (tip, monitor, options) = (&head.tip, Arc::clone(&stores.monitor), &stores.options);
         let (directory, first_segment) =
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);
@@ -260,7 +267,7 @@ impl Ledger {
         // The newest runs were in memory, and admission searches only indexed heights.
         shared.index_newest_blocks()?;
         shared.trigger_maintenance();
-        let committer = Committer::new(Arc::clone(&shared), schedule, is_checkpoint_overdue)?;
+        let committer = Committer::new(Arc::clone(&shared), checkpointer)?;
         let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default() };
         let spawn_thread = |name, task: ThreadTask| {
             let shared = Arc::clone(&shared);

@@ -81,7 +81,7 @@ fn a_damaged_checkpoint_falls_back_to_the_previous_one() {
     [32, 48].into_iter().for_each(|height| node.commit_through_checkpoint(&ledger, &chain, height));
     node.commit_blocks(&ledger, &chain, 49..=49);
     let path = imported.get_path().to_owned();
-    assert!(path.ends_with("000000000016.state") && path.exists(), "a checkpoint in use is kept");
+    assert!(path.ends_with("000000000016.manifest") && path.exists(), "a checkpoint in use is kept");
     drop(imported);
     node.commit_blocks(&ledger, &chain, 50..=50);
     wait_until("the unused checkpoint is deleted", || !path.exists());
@@ -89,13 +89,41 @@ fn a_damaged_checkpoint_falls_back_to_the_previous_one() {
 
     let open_without_genesis =
         || Ledger::open(LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) }).unwrap();
-    flip_bit(&node.build_path("checkpoints/000000000048.state"), 4100);
+    flip_bit(&node.build_path("checkpoints/000000000048.manifest"), 50);
     let ledger = open_without_genesis().unwrap();
     assert_eq!((&ledger.get_head().tip, ledger.get_statistics().checkpoint_height), (&chain.tip, 32));
     drop(ledger);
     flip_bit(&node.build_path("checkpoints/000000000032.head"), 30);
+    flip_bit(&node.build_path("checkpoints/000000000000.state"), 4100);
     assert!(open_without_genesis().is_none(), "the node needs a state sync");
     assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
+}
+
+#[test]
+fn a_restart_survives_damage_to_any_checkpoint_file_and_leaves_no_unused_file() {
+    let chain = Chain::new(81);
+    for file_index in 0.. {
+        let mut node = Node::new();
+        node.settings.checkpoint_interval = 1;
+        node.commit_through_checkpoint(&node.open_ledger(&chain), &chain, 80);
+        let Some(path) = node.list_files("checkpoints").into_iter().nth(file_index) else {
+            return assert!(file_index > 8);
+        };
+        fs::write(&path, "damage").unwrap();
+        let ledger = node.open_ledger(&chain);
+        node.commit_blocks(&ledger, &chain, 81..=81);
+        wait_until("the checkpoint is written again", || ledger.get_statistics().checkpoint_height == 80);
+        let names = ["000000000000.state", "000000000064.manifest", "000000000080.manifest"];
+        let kept_paths = names.map(|name| node.build_path("checkpoints").join(name));
+        let mut expected = std::collections::BTreeSet::from(kept_paths.clone());
+        for path in kept_paths {
+            expected.extend(qledger_state::list_checkpoint_files(&path).unwrap_or_default());
+            expected.insert(path.with_extension("head"));
+        }
+        wait_until("unused files are deleted", || {
+            node.list_files("checkpoints").iter().all(|path| expected.contains(path))
+        });
+    }
 }
 
 #[test]
@@ -137,6 +165,7 @@ fn refuses_a_wrong_genesis_file_and_a_block_out_of_order() {
         "block 2 does not extend the stored height 0".into(),
     )));
     drop(ledger);
+    fs::remove_dir_all(node.build_path("checkpoints")).unwrap();
     flip_bit(&node.root.path().join("genesis.state"), 4100);
     assert!(Ledger::open(node.build_options(&chain)).unwrap().is_none(), "the node needs a state sync");
     let options = node.build_options(&chain);

@@ -1,0 +1,79 @@
+//! A checkpoint as one E18 file, assembled from the same verified chunks that a state sync serves.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use tempfile::TempPath;
+
+use crate::manifest_file::is_manifest;
+use crate::workers::Workers;
+use crate::{Checkpoint, StateError};
+
+/// An E18 file for executors to import. It stays on disk while this value exists.
+pub struct ImportFile {
+    checkpoint: Arc<Checkpoint>,
+    /// `None` if the checkpoint is itself an E18 file.
+    temporary_path: Option<TempPath>,
+}
+
+impl ImportFile {
+    pub fn get_path(&self) -> &Path {
+        self.temporary_path.as_deref().unwrap_or(self.checkpoint.get_path())
+    }
+}
+
+impl Checkpoint {
+    /// The length of the E18 file.
+    pub fn count_file_bytes(&self) -> u64 {
+        self.get_manifest().layout.count_file_bytes() as u64
+    }
+
+    /// The E18 file in order. Each item reads one chunk, so the caller sets the pace.
+    pub fn stream_bytes(self: &Arc<Self>) -> impl Iterator<Item = Result<Vec<u8>, StateError>> + Send + use<> {
+        let checkpoint = Arc::clone(self);
+        let mut headers = Vec::from_iter(self.get_manifest().layout.list_headers()).into_iter().peekable();
+        (0..self.chunks.len()).flat_map(move |index| {
+            let header = headers.next_if(|(offset, _)| *offset < checkpoint.chunks[index].bytes.start);
+            header.map(|(_, bytes)| Ok(bytes)).into_iter().chain(checkpoint.read_chunk(index).transpose())
+        })
+    }
+
+    /// Writes the E18 file to `path`, without a sync.
+    pub fn write_file(&self, path: &Path, thread_count: usize) -> Result<(), StateError> {
+        self.fill_file(&File::create(path).map_err(StateError::wrap_io(path))?, path, thread_count)
+    }
+
+    fn fill_file(&self, file: &File, path: &Path, thread_count: usize) -> Result<(), StateError> {
+        // The kernel serializes the writes to one file, and a thread that waits for it there spins.
+        let file = parking_lot::Mutex::new(file);
+        let copy_chunk = |bytes: &mut Vec<u8>, index: usize| {
+            self.copy_chunk(index, bytes)?;
+            file.lock().write_all_at(bytes, self.chunks[index].bytes.start as u64).map_err(StateError::wrap_io(path))
+        };
+        let results = Workers::new(thread_count)?.map_with_buffer(self.chunks.len(), copy_chunk);
+        results.into_iter().collect::<Result<(), _>>()?;
+        self.get_manifest().layout.write_headers(file.into_inner()).map_err(StateError::wrap_io(path))
+    }
+
+    /// Unless the checkpoint is an E18 file, writes a temporary one beside it, which concurrent imports share.
+    pub fn prepare_import(self: &Arc<Self>, thread_count: usize) -> Result<Arc<ImportFile>, StateError> {
+        let mut shared_file = self.import_file.lock();
+        if let Some(file) = shared_file.upgrade() {
+            return Ok(file);
+        }
+        let (path, mut temporary_path) = (self.get_path(), None);
+        if is_manifest(path) {
+            // The mode follows the umask, because a wrapper may run the executor as another user.
+            let file = (tempfile::Builder::new().prefix("import-").suffix(".tmp"))
+                .make_in(path.parent().unwrap_or(path), |path| File::create_new(path))
+                .map_err(StateError::wrap_io(path))?;
+            self.fill_file(file.as_file(), file.path(), thread_count)?;
+            temporary_path = Some(file.into_temp_path());
+        }
+        let file = Arc::new(ImportFile { checkpoint: Arc::clone(self), temporary_path });
+        *shared_file = Arc::downgrade(&file);
+        Ok(file)
+    }
+}

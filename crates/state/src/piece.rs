@@ -1,0 +1,145 @@
+//! Pieces: the checksummed ranges of immutable files from which a checkpoint's chunks are assembled.
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qledger_types::{Account, Hold};
+
+use crate::{Mapping, StateError};
+
+/// An account or a hold slot.
+pub(crate) type RecordBytes = [u8; RECORD_BYTES];
+pub(crate) const RECORD_BYTES: usize = size_of::<Account>();
+/// An account's key rarely changes, so the rest of the record, its value, is also stored alone.
+pub(crate) const KEY_BYTES: usize = std::mem::offset_of!(Account, balance);
+pub(crate) const VALUE_BYTES: usize = RECORD_BYTES - KEY_BYTES;
+/// Set in a change's index if a whole record follows, and not only a value.
+const WHOLE_RECORD_FLAG: u16 = 1 << 15;
+
+const _: () = assert!(size_of::<Hold>() == RECORD_BYTES && KEY_BYTES == size_of::<qledger_types::PublicKey>());
+const _: () = assert!(crate::shard::SHARD_ACCOUNTS <= WHOLE_RECORD_FLAG as usize);
+
+pub(crate) struct MappedFile {
+    pub path: PathBuf,
+    inode: u64,
+    pub mapping: Mapping,
+}
+
+impl MappedFile {
+    pub fn open(path: &Path) -> Result<Arc<Self>, StateError> {
+        File::open(path).and_then(|file| Self::from_file(&file, path)).map_err(StateError::wrap_io(path))
+    }
+
+    pub fn from_file(file: &File, path: &Path) -> std::io::Result<Arc<Self>> {
+        Ok(Arc::new(Self { path: path.to_owned(), inode: file.metadata()?.ino(), mapping: Mapping::new(file)? }))
+    }
+
+    /// Whether `path` still names the mapped file, with its original length.
+    pub fn is_linked(&self) -> bool {
+        let identity = self.path.metadata().ok().map(|metadata| (metadata.ino(), metadata.len() as usize));
+        identity == Some((self.inode, self.mapping.count_bytes()))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum PieceKind {
+    /// Records or hashes that are appended to the chunk.
+    Bytes,
+    /// A new value for each record of the chunk.
+    Values,
+    /// A sequence of [`append_change`] entries.
+    Changes,
+}
+
+#[derive(Clone)]
+pub(crate) struct Piece {
+    pub file: Arc<MappedFile>,
+    pub kind: PieceKind,
+    pub offset: usize,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+pub(crate) fn append_change(output: &mut Vec<u8>, index: usize, record: &RecordBytes, is_whole: bool) {
+    let (flag, start) = if is_whole { (WHOLE_RECORD_FLAG, 0) } else { (0, KEY_BYTES) };
+    output.extend((index as u16 | flag).to_le_bytes());
+    output.extend_from_slice(&record[start..]);
+}
+
+/// Passes the index of each changed record to `visit_index`. Returns `None` if `changes` is malformed.
+pub(crate) fn apply_changes(chunk: &mut [u8], mut changes: &[u8], mut visit_index: impl FnMut(usize)) -> Option<()> {
+    let records = chunk.as_chunks_mut::<RECORD_BYTES>().0;
+    while let Some((header, rest)) = changes.split_first_chunk() {
+        let header = u16::from_le_bytes(*header);
+        let index = usize::from(header & !WHOLE_RECORD_FLAG);
+        let target = &mut records.get_mut(index)?[if header & WHOLE_RECORD_FLAG == 0 { KEY_BYTES } else { 0 }..];
+        let source;
+        (source, changes) = rest.split_at_checked(target.len())?;
+        target.copy_from_slice(source);
+        visit_index(index);
+    }
+    changes.is_empty().then_some(())
+}
+
+pub(crate) fn apply_values(records: &mut [u8], values: &[u8]) {
+    for (record, value) in records.as_chunks_mut::<RECORD_BYTES>().0.iter_mut().zip(values.as_chunks::<VALUE_BYTES>().0)
+    {
+        record[KEY_BYTES..].copy_from_slice(value);
+    }
+}
+
+impl Piece {
+    /// Appends the piece's bytes to `output`, and verifies that copy.
+    pub fn append_to(&self, output: &mut Vec<u8>) -> Result<(), String> {
+        let start = output.len();
+        self.file.mapping.append_range(self.offset..self.offset + self.length as usize, output);
+        if crc32fast::hash(&output[start..]) != self.checksum {
+            return Err(self.describe_damage());
+        }
+        Ok(())
+    }
+
+    fn describe_damage(&self) -> String {
+        format!("{} is damaged in the {} bytes at offset {}", self.file.path.display(), self.length, self.offset)
+    }
+}
+
+/// Splits a chunk's pieces into those of its base and its later changes.
+pub(crate) fn split_pieces(pieces: &[Piece]) -> (&[Piece], &[Piece]) {
+    pieces.split_at(pieces.iter().take_while(|piece| piece.kind != PieceKind::Changes).count())
+}
+
+/// Replaces `output` with the chunk's base.
+pub(crate) fn read_base(pieces: &[Piece], output: &mut Vec<u8>) -> Result<(), String> {
+    output.clear();
+    for piece in split_pieces(pieces).0 {
+        let start = output.len();
+        piece.append_to(output)?;
+        if piece.kind == PieceKind::Values {
+            let (records, values) = output.split_at_mut(start);
+            apply_values(records, values);
+            output.truncate(start);
+        }
+    }
+    Ok(())
+}
+
+/// Turns `chunk`, the result of [`read_base`], into the whole chunk of `length` bytes.
+pub(crate) fn complete_chunk(
+    pieces: &[Piece],
+    length: usize,
+    chunk: &mut Vec<u8>,
+    mut visit_index: impl FnMut(usize),
+) -> Result<(), String> {
+    chunk.resize(length, 0);
+    for piece in split_pieces(pieces).1 {
+        piece.append_to(chunk)?;
+        let (records, changes) = chunk.split_at_mut(length);
+        apply_changes(records, changes, &mut visit_index).ok_or_else(|| piece.describe_damage())?;
+        chunk.truncate(length);
+    }
+    Ok(())
+}
