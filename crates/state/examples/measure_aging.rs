@@ -71,53 +71,14 @@ fn count_bytes<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> u64 {
     paths.into_iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
-/// The alternative to pieces of changes: a restart rebuilds each shard's overlay from the logged outputs of the blocks after
-/// that shard's rewrite. The rewrites are spread evenly over the last `sweep_length` blocks.
-fn replay_log(
-    path: &Path,
-    offsets: &[usize],
-    sweep_length: usize,
-    account_count: u64,
-) -> Result<usize, Box<dyn Error>> {
-    const SHARD_ACCOUNTS: usize = 1 << 15;
-    let log = qledger_state::Mapping::new(&fs::File::open(path)?)?;
-    let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
-    let (mut slots, mut overlays) = (vec![0_u16; shard_count * SHARD_ACCOUNTS], vec![Vec::new(); shard_count]);
-    for (block_index, range) in offsets[offsets.len() - 1 - sweep_length..].windows(2).enumerate() {
-        let bytes = log.copy_range(range[0]..range[1]);
-        std::hint::black_box(crc32fast::hash(&bytes));
-        for change in borsh::from_slice::<Outputs>(&bytes)?.get_changes() {
-            let id = change.id.get() as usize;
-            if id / SHARD_ACCOUNTS * sweep_length / shard_count <= block_index {
-                let overlay = &mut overlays[id / SHARD_ACCOUNTS];
-                if slots[id] == 0 {
-                    overlay.push(change.account);
-                    slots[id] = overlay.len() as u16;
-                }
-                overlay[usize::from(slots[id] - 1)] = change.account;
-            }
-        }
-    }
-    Ok(overlays.iter().map(Vec::len).sum())
-}
-
 /// Returns the last checkpoint's path and root.
 fn age_state(state: CertifiedState, workload: &Workload, block_count: u64) -> Result<(PathBuf, Hash), Box<dyn Error>> {
     let interval = RECEIPTS_PER_CHECKPOINT.div_ceil(workload.transfer_count);
     let report_interval = block_count.div_ceil(REPORT_COUNT).next_multiple_of(interval);
     let (mut files, mut written_bytes, mut cpu_seconds) = (BTreeSet::new(), 0, 0.0);
     files.insert(state.get_checkpoint().get_path().to_owned());
-    let log_path = state.get_checkpoint().get_path().with_file_name("log");
-    let (mut log, mut offsets) = (fs::File::create(&log_path)?, vec![0]);
-    // Without pieces of changes, 52 of 100 bytes per transfer remain for rewrites of 16 bytes per account.
-    let sweep_length = (16 * workload.account_count / 52 / workload.transfer_count).min(block_count);
     for height in 1..=block_count {
         let outputs = workload.build_outputs(height);
-        if height + sweep_length > block_count {
-            let bytes = qledger_types::encode(&outputs);
-            std::io::Write::write_all(&mut log, &bytes)?;
-            offsets.push(offsets[offsets.len() - 1] + bytes.len());
-        }
         // Only an executor could supply the root, so take it from a refusal.
         let Err(StateError::RootMismatch { actual, .. }) = state.apply_outputs(height, &outputs, &Hash::ZERO) else {
             return Err(format!("the zero root was not refused at height {height}").into());
@@ -148,10 +109,6 @@ fn age_state(state: CertifiedState, workload: &Workload, block_count: u64) -> Re
             );
         }
     }
-    let replay = || replay_log(&log_path, &offsets, sweep_length as usize, workload.account_count);
-    let record_count = print_cost("rebuild the overlay from the log", replay)?;
-    println!("that read {} MB, for {record_count} records", offsets[offsets.len() - 1] / 1_000_000);
-    fs::remove_file(log_path)?;
     Ok((state.get_checkpoint().get_path().to_owned(), state.get_checkpoint().get_state_root()))
 }
 
