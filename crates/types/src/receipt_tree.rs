@@ -19,7 +19,7 @@ fn encode_balances(salt: &Salt, index: u32, receipt: &Receipt) -> [u8; 52] {
     input
 }
 
-fn encode_leaf(receipt: &Receipt, balances_digest: &Hash) -> [u8; size_of::<Receipt>()] {
+pub(crate) fn encode_leaf(receipt: &Receipt, balances_digest: &Hash) -> [u8; size_of::<Receipt>()] {
     let mut input: [u8; size_of::<Receipt>()] = zerocopy::transmute!(*receipt);
     input[PUBLIC_RECEIPT_BYTES..].copy_from_slice(&balances_digest.0);
     input
