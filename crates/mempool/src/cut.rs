@@ -7,6 +7,9 @@ use qledger_types::{Height, HeldTip, LaneCut, LaneTip, Membership, ValidatorId};
 
 use crate::{BatchEntry, Lane, Lanes};
 
+/// About 50 ms of execution. A larger block does not wait for its due time (C7).
+pub const TARGET_BLOCK_TRANSACTIONS: u64 = 32_768;
+
 /// Each validator's latest report, with the height at which it arrived. It lists only the lanes that it suspects.
 #[derive(Debug, Default)]
 pub struct TipReports {
@@ -23,7 +26,7 @@ pub struct CutLimits {
 
 pub struct Cut {
     pub lanes: Vec<LaneCut>,
-    /// The block limit left widely held batches out.
+    /// The block limit left widely held batches out, or the cut exceeds [`TARGET_BLOCK_TRANSACTIONS`].
     pub is_full: bool,
 }
 
@@ -59,7 +62,7 @@ impl TipReports {
         let mut open_lanes = self.list_open_lanes(membership, lanes, limits);
         // With more lanes than full batches in a block, a fixed order would starve the last ones.
         open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
-        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), membership.get_block_limit(), false);
+        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), lanes.get_cut_limit(), false);
         while !open_lanes.is_empty() {
             open_lanes.retain_mut(|open| {
                 let Some((batch, entry)) = open.get_next_batch() else { return false };
@@ -74,6 +77,7 @@ impl TipReports {
                 true
             });
         }
+        is_full |= lanes.get_cut_limit().saturating_sub(capacity) > TARGET_BLOCK_TRANSACTIONS;
         Cut { lanes: tips.into_iter().map(|(lane, tip)| LaneCut { lane, tip }).collect(), is_full }
     }
 

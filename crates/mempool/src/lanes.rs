@@ -50,6 +50,7 @@ pub enum CutError {
 #[derive(Debug)]
 pub struct Lanes {
     membership: Arc<Membership>,
+    block_limit: u64,
     lanes: Vec<Lane>,
     active_ids: Vec<ValidatorId>,
     /// The rate quota of all lanes together, in transactions per second.
@@ -70,6 +71,7 @@ impl Lanes {
     pub fn new(registry: &Registry, backlog_limit: u64, stored: &[BatchHeader]) -> Self {
         let mut lanes = Self {
             membership: Arc::clone(&registry.membership),
+            block_limit: registry.get_block_limit(),
             lanes: registry.progress.lane_tips.iter().copied().map(Lane::new).collect(),
             active_ids: registry.membership.list_active().map(|(id, _)| id).collect(),
             network_rate: u64::MAX,
@@ -172,8 +174,13 @@ impl Lanes {
         used.map(|&lane| QuotaUsage { lane, finalized_count: self.compute_usage(lane) }).collect()
     }
 
+    /// What a fresh block may take. It is 0 until the burst pool allows a full batch, or smaller ones could starve it.
+    pub fn get_cut_limit(&self) -> u64 {
+        if self.block_limit < MAX_BATCH_TRANSACTIONS as u64 { 0 } else { self.block_limit }
+    }
+
     pub fn may_fill_block(&self) -> bool {
-        self.backlog_count > self.membership.get_block_limit()
+        self.backlog_count > self.get_cut_limit().min(crate::TARGET_BLOCK_TRANSACTIONS)
     }
 
     /// The held transactions up to `lane_tips`.
@@ -337,7 +344,7 @@ impl Lanes {
                 }
             }
         }
-        if fetched_count > self.membership.get_block_limit() {
+        if fetched_count > self.block_limit {
             return Err(CutError::Invalid);
         }
         if !missing.is_empty() {
@@ -354,11 +361,7 @@ impl Lanes {
             }
             resolved.batches.split_at_mut(start).1.reverse();
         }
-        if resolved.transaction_count > self.membership.get_block_limit() {
-            Err(CutError::Invalid)
-        } else {
-            Ok(resolved)
-        }
+        if resolved.transaction_count > self.block_limit { Err(CutError::Invalid) } else { Ok(resolved) }
     }
 
     /// The headers of `newest` and its held ancestors, newest first, at most `header_count`.
@@ -411,6 +414,7 @@ impl Lanes {
             }
         }
         self.membership = Arc::clone(&registry.membership);
+        self.block_limit = registry.get_block_limit();
         self.active_ids = self.membership.list_active().map(|(id, _)| id).collect();
         self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
         orphans_by_lane

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use qledger_types::{
-    Block, Body, ChainTip, ExecutionResult, Header, LaneTip, MAX_BLOCK_OPERATIONS, PROTOCOL_VERSION, Penalty, Progress,
-    Registry, Round, SignatureVerifier, ValidatorId, encode,
+    Block, Body, ChainTip, ChangeAction, ExecutionResult, Header, LaneTip, MAX_BLOCK_OPERATIONS, Operation,
+    PROTOCOL_VERSION, Penalty, Progress, Registry, Round, SignatureVerifier, ValidatorId, encode,
 };
 
 use crate::schedule::update_penalties;
@@ -21,6 +21,8 @@ pub enum BlockError {
     CutOrder,
     #[error("the cut of lane {0} names no active validator or does not advance the lane")]
     Cut(ValidatorId),
+    #[error("transaction_count {0} exceeds the block limit, or precedes consensus version 2")]
+    TransactionCount(u32),
     #[error("the block holds over {MAX_BLOCK_OPERATIONS} operations or {MAX_OPERATION_BYTES} bytes of them")]
     OperationLimit,
     #[error("operation {index} is invalid: {error}")]
@@ -47,6 +49,11 @@ pub fn build_header(
         return Err(BlockError::OperationLimit);
     }
     let (height, registry) = (parent.height.saturating_add(1), &parent.registry);
+    if let Some(count) = body.transaction_count
+        && (!registry.has_consensus_version_2() || u64::from(count) > registry.get_block_limit())
+    {
+        return Err(BlockError::TransactionCount(count));
+    }
     let mut lane_tips = registry.progress.lane_tips.clone();
     for cut in &body.cut {
         let tip = lane_tips.get_mut(usize::from(cut.lane));
@@ -67,7 +74,13 @@ pub fn build_header(
     let mut penalties = update_penalties(registry, height, round);
     lane_tips.resize(membership.validators.len(), LaneTip::EMPTY);
     penalties.resize(membership.validators.len(), Penalty::default());
-    let progress = Progress { lane_tips, penalties };
+    let has_upgrade = body.operations.iter().any(|operation| {
+        matches!(operation, Operation::Change(approved) if approved.change.action == ChangeAction::UpgradeConsensus)
+    });
+    // After an upgrade the pool starts empty, because the earlier blocks may have filled the windows.
+    let burst_usage =
+        registry.compute_burst_usage(body.transaction_count).or(has_upgrade.then(|| membership.get_burst_capacity()));
+    let progress = Progress { lane_tips, penalties, burst_usage };
 
     let header = Header {
         version: PROTOCOL_VERSION,

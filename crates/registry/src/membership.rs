@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use qledger_quorum::can_form_quorum;
 use qledger_types::{
-    GENESIS_VERSION, Genesis, MAX_IMPLEMENTATIONS, MAX_TOTAL_STAKE, MAX_VALIDATORS, Membership, PROTOCOL_VERSION,
-    ValidatorEntry,
+    FIRST_GENESIS_VERSION_WITH_RULES, GENESIS_VERSION, Genesis, MAX_IMPLEMENTATIONS, MAX_TOTAL_STAKE, MAX_VALIDATORS,
+    Membership, PROTOCOL_VERSION, ValidatorEntry,
 };
 
 pub(crate) const MAX_NAME_BYTES: usize = 64;
@@ -27,8 +27,11 @@ pub(crate) fn check_text(field: &str, text: &str, max_bytes: usize) -> Result<()
 }
 
 pub fn check_genesis(genesis: &Genesis) -> Result<(), MembershipError> {
-    let (expected, form) =
-        if genesis.rules.is_some() { (GENESIS_VERSION, "with") } else { (PROTOCOL_VERSION, "without") };
+    let (expected, form) = if genesis.rules.is_some() {
+        (genesis.version.clamp(FIRST_GENESIS_VERSION_WITH_RULES, GENESIS_VERSION), "with")
+    } else {
+        (PROTOCOL_VERSION, "without")
+    };
     require_condition(genesis.version == expected, || {
         format!("genesis version is {}, expected {expected} {form} `rules`", genesis.version)
     })?;

@@ -235,6 +235,8 @@ pub fn preview_change(
         }
         ChangeAction::SetParameters(parameters) => next.parameters = *parameters,
         ChangeAction::AddImplementation(name) => next.implementations.push(name.clone()),
+        // `build_header` applies it, because the consensus version is part of the progress.
+        ChangeAction::UpgradeConsensus => {}
         ChangeAction::SetRules(settings) => set_rules(&mut next, *settings)?,
         ChangeAction::SetMember { id, member } => set_member(get_rules_mut(&mut next)?, *id, member.clone())?,
         ChangeAction::SetIssuer(account) => get_rules_mut(&mut next)?.issuer = *account,

@@ -18,7 +18,7 @@ impl Chain {
     }
 
     fn append_block(&mut self, round: Round, operations: Vec<Operation>) -> Result<(), BlockError> {
-        let body = Body { cut: Vec::new(), operations };
+        let body = Body { cut: Vec::new(), operations, transaction_count: None };
         let (header, registry) = build_header(&self.tip, &ChainVerifier(self.id), round, self.tip.time_ms + 1, &body)?;
         self.tip = build_tip(&header, self.tip.result, registry);
         Ok(())

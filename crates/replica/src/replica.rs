@@ -294,7 +294,7 @@ impl Replica {
         let Some((block_hash, block)) = self.consensus.select_candidate() else { return };
         if self.execution.begin_resolution(block_hash, self.mempool.get_last_ordinal()) {
             let cut = self.mempool.resolve_cut(context, block_hash, &block.body.cut);
-            self.execution.finish_resolution(outbox, block_hash, &block.header, context.get_membership(), cut);
+            self.execution.finish_resolution(context, outbox, block_hash, block, cut);
         }
         if self.consensus.get_round() > 0 {
             self.execution.compare_outputs(&block_hash);

@@ -110,7 +110,11 @@ fn only_the_proposed_batches_are_exempt_from_the_quota() {
     let [proposed, fork] = [2, 3].map(|fill_byte| fixture.seal_batch(build_lane_tip(&parent), fill_byte, 1));
     assert!(!fixture.send_batch(&proposed));
 
-    let body = Body { cut: vec![LaneCut { lane: fixture.lane, tip: build_lane_tip(&proposed) }], operations: vec![] };
+    let body = Body {
+        cut: vec![LaneCut { lane: fixture.lane, tip: build_lane_tip(&proposed) }],
+        operations: vec![],
+        transaction_count: None,
+    };
     let (header, _) = build_header(&fixture.tip, &ChainVerifier(fixture.chain_id), 0, 5000, &body).unwrap();
     let proposal = Proposal { height: 1, round: 0, proposer: fixture.lane, block_hash: header.compute_hash() };
     let proposal = proposal.sign(&fixture.chain_id, &derive_validator_key(fixture.lane));

@@ -1,11 +1,13 @@
 //! Blocks and their finalized forms.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::extended_list::{decode_extended_list, encode_extended_list};
 use crate::{
     Certificate, ExecutionResult, Hash, HashTag, Height, LaneTip, Membership, Operation, Outputs, Proposal, Registry,
     Round, Signed, ValidatorId,
@@ -56,12 +58,29 @@ pub struct LaneCut {
     pub tip: LaneTip,
 }
 
-#[derive(Default, Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Default, Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Body {
     /// In ascending lane order, which is also the order of execution.
     pub cut: Vec<LaneCut>,
-    #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, MAX_BLOCK_OPERATIONS>")]
     pub operations: Vec<Operation>,
+    /// The transactions of the cut, for the burst pool (C6). Absent before consensus version 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction_count: Option<u32>,
+}
+
+impl BorshSerialize for Body {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        encode_extended_list(writer, &self.cut, self.transaction_count)?;
+        borsh::to_writer(writer, &self.operations)
+    }
+}
+
+impl BorshDeserialize for Body {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (cut, transaction_count) = decode_extended_list(reader)?;
+        let operations = crate::decode_bounded_list::<_, _, MAX_BLOCK_OPERATIONS>(reader)?;
+        Ok(Self { cut, operations, transaction_count })
+    }
 }
 
 impl Body {

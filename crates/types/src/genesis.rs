@@ -12,8 +12,10 @@ use crate::{
     Rules, Signable, Validator, ValidatorEntry,
 };
 
-/// The version of a genesis with `rules`. One of version 1 has none.
-pub const GENESIS_VERSION: u16 = 2;
+/// The first version of a genesis with `rules`. One of version 1 has none.
+pub const FIRST_GENESIS_VERSION_WITH_RULES: u16 = 2;
+/// The version of a new genesis with `rules`. Its chain starts with consensus version 2.
+pub const GENESIS_VERSION: u16 = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -44,7 +46,8 @@ impl BorshDeserialize for Genesis {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, network_name, time_ms, state_root, account_count, parameters, implementations, validators) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let rules = (version == GENESIS_VERSION).then(|| Rules::deserialize_reader(reader)).transpose()?;
+        let rules =
+            (version >= FIRST_GENESIS_VERSION_WITH_RULES).then(|| Rules::deserialize_reader(reader)).transpose()?;
         Ok(Self {
             version,
             network_name,
@@ -82,7 +85,11 @@ impl Genesis {
     /// Height 0. Its block hash is the chain id.
     pub fn build_tip(&self) -> ChainTip {
         let count = self.validators.len();
-        let progress = Progress { lane_tips: vec![LaneTip::EMPTY; count], penalties: vec![Penalty::default(); count] };
+        let progress = Progress {
+            lane_tips: vec![LaneTip::EMPTY; count],
+            penalties: vec![Penalty::default(); count],
+            burst_usage: (self.version >= GENESIS_VERSION).then_some(0),
+        };
         ChainTip {
             height: 0,
             block_hash: self.compute_chain_id(),

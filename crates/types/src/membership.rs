@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::extended_list::{decode_extended_list, encode_extended_list};
 use crate::{
     BlockSettings, Hash, HashTag, Height, ImplementationId, LaneTip, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME,
     MAX_VERSION_2_BLOCK_TRANSACTIONS, PublicKey, Rules, ValidatorId,
@@ -177,8 +178,8 @@ impl Membership {
         self.get_max_lifetime().map_or(0, u64::from).max(MAX_LIFETIME)
     }
 
-    /// The most transactions in a valid block. A window spans [`Self::get_window_heights`] blocks, so it never holds
-    /// more than `window_limit` hashes.
+    /// One height's share of `window_limit`. It is the limit of a block only without the burst pool: see
+    /// [`Registry::get_block_limit`].
     pub fn get_block_limit(&self) -> u64 {
         self.rules.as_ref().map_or(MAX_BLOCK_TRANSACTIONS as u64, |rules| {
             (rules.window_limit / self.get_window_heights()).min(MAX_VERSION_2_BLOCK_TRANSACTIONS)
@@ -229,10 +230,27 @@ pub struct Penalty {
 }
 
 /// Both lists are indexed by validator id.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Progress {
     pub lane_tips: Vec<LaneTip>,
     pub penalties: Vec<Penalty>,
+    /// The transactions that the burst pool lacks. Absent before consensus version 2.
+    pub burst_usage: Option<u64>,
+}
+
+impl BorshSerialize for Progress {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh::to_writer(&mut *writer, &self.lane_tips)?;
+        encode_extended_list(writer, &self.penalties, self.burst_usage)
+    }
+}
+
+impl BorshDeserialize for Progress {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let lane_tips = Vec::deserialize_reader(reader)?;
+        let (penalties, burst_usage) = decode_extended_list(reader)?;
+        Ok(Self { lane_tips, penalties, burst_usage })
+    }
 }
 
 impl Progress {

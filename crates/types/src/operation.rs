@@ -85,6 +85,8 @@ pub enum ChangeAction {
         old_key: PublicKey,
         new_key: PublicKey,
     },
+    /// Activates consensus version 2 from the next block on.
+    UpgradeConsensus,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

@@ -11,7 +11,7 @@ fn body_with_too_many_operations_is_refused() {
     let change = Change { sequence: 1, action: ChangeAction::Unjail(0) };
     let operation = Operation::Change(ApprovedChange { change, approvals: Vec::new() });
     for count in [MAX_BLOCK_OPERATIONS, MAX_BLOCK_OPERATIONS + 1] {
-        let body = Body { cut: Vec::new(), operations: vec![operation.clone(); count] };
+        let body = Body { cut: Vec::new(), operations: vec![operation.clone(); count], transaction_count: None };
         assert_eq!(borsh::from_slice::<Body>(&encode(&body)).ok(), (count == MAX_BLOCK_OPERATIONS).then_some(body));
     }
 }

@@ -64,7 +64,11 @@ fn build_block() -> Arc<Block> {
         next_membership_hash: Hash([0xb5; 32]),
         next_progress_hash: Hash([0xb6; 32]),
     };
-    let body = Body { cut: vec![LaneCut { lane: VALIDATOR, tip: LANE_TIP }], operations: vec![build_operation()] };
+    let body = Body {
+        cut: vec![LaneCut { lane: VALIDATOR, tip: LANE_TIP }],
+        operations: vec![build_operation()],
+        transaction_count: None,
+    };
     Arc::new(Block { header, body })
 }
 

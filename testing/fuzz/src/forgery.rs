@@ -93,7 +93,7 @@ pub fn build_message(template: &Template, history: &[Message], tip: &ChainTip) -
         Template::Recent(distance) => history.iter().rev().nth(usize::from(*distance))?.clone(),
         Template::Proposal { round, time_step_ms, operation } => {
             let operations = operation.iter().map(|template| build_operation(template, tip)).collect();
-            let (body, round) = (Body { cut: Vec::new(), operations }, Round::from(round % 4));
+            let (body, round) = (Body { cut: Vec::new(), operations, transaction_count: None }, Round::from(round % 4));
             let time_ms = tip.time_ms.saturating_add(u64::from(*time_step_ms) + 1);
             let (header, _) = qledger_registry::build_header(tip, &CachingVerifier, round, time_ms, &body).ok()?;
             let proposal = build_proposal(header.height, round, header.compute_hash());

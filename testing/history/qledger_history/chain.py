@@ -9,7 +9,7 @@ from qledger_model.records import NO_ACCOUNT
 from qledger_model.version2.records import Member, Settings
 
 from .certificates import build_genesis_membership, find_certificate_defect
-from .encoding import hash_structure
+from .encoding import hash_body_without_operations, hash_structure
 from .history import LIST_HEADER, RECEIPT, Array, Exchange, History, Json, expand_ranges
 from .report import Report
 
@@ -117,7 +117,7 @@ def check_link(parent: Json, block: Block, memberships: list[Json], report: Repo
         "next_membership_hash": (header["next_membership_hash"], hash_structure("Membership", memberships[next_epoch])),
     }
     if not body["operations"]:
-        body_hash = hash_structure("BodyWithoutOperations", {**body, "operation_count": 0})
+        body_hash = hash_body_without_operations(body)
         expectations["body_hash"] = (header["body_hash"], body_hash)
     for name, (actual, expected) in expectations.items():
         if actual != expected:

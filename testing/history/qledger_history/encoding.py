@@ -21,7 +21,6 @@ STRUCTURES = {
     "Header": "version:u16 height:u64 round:u32 time_ms:u64 parent_hash:hex parent_result:Result body_hash:hex"
     " membership_epoch:u64 next_membership_hash:hex next_progress_hash:hex",
     "Result": "state_root:hex receipts_root:hex write_set_digest:hex",
-    "BodyWithoutOperations": "cut:[LaneCut] operation_count:u32",
     "LaneCut": "lane:u16 tip:LaneTip",
     "LaneTip": "sequence:u64 hash:hex",
     "Value": "block_hash:hex result:Result",
@@ -31,7 +30,7 @@ STRUCTURES = {
     "Declaration": "validator:u16 implementation:u8 sequence:u64",
 }
 FIELDS = {name: [field.split(":") for field in fields.split()] for name, fields in STRUCTURES.items()}
-HASH_TAGS = {"Genesis": 0x10, "Header": 0x11, "BodyWithoutOperations": 0x12, "Membership": 0x13}
+HASH_TAGS = {"Genesis": 0x10, "Header": 0x11, "Body": 0x12, "Membership": 0x13}
 
 
 def encode_value(type_name: str, value: Any) -> bytes:
@@ -53,6 +52,15 @@ def hash_structure(type_name: str, value: Any) -> str:
     if rules and type_name == "Membership":
         value = {**value, "epoch": value["epoch"] | 1 << 63}
     return sha256(bytes([HASH_TAGS[type_name]]) + encode_value(type_name, value) + rules).hexdigest()
+
+
+def hash_body_without_operations(body: Any) -> str:
+    """Bit 31 of the cut's length is set if `transaction_count` follows the cut."""
+    encoded = bytearray(encode_value("[LaneCut]", body["cut"]))
+    if "transaction_count" in body:
+        encoded[3] |= 0x80
+        encoded += encode_value("u32", body["transaction_count"])
+    return sha256(bytes([HASH_TAGS["Body"]]) + encoded + encode_value("u32", 0)).hexdigest()
 
 
 def verify_signature(key: bytes, signature: bytes, label: bytes, chain_id: bytes, encoded: bytes) -> bool:

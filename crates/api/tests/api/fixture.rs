@@ -304,7 +304,7 @@ impl TestNode {
             self.ledger.store_batch(Arc::new(batch));
         }
         let cut = transactions.first().map(|_| LaneCut { lane: 0, tip }).into_iter().collect();
-        self.queue_block(Body { cut, operations }, self.execute_block(height, transactions));
+        self.queue_block(Body { cut, operations, transaction_count: None }, self.execute_block(height, transactions));
         self.ledger.subscribe_height().wait_for(|published| *published >= height).await.unwrap();
     }
 
@@ -368,7 +368,7 @@ fn finalize_supply_change(node: &TestNode) {
     let error = node.ledger.get_state().apply_outputs(height, &outputs, &Hash::ZERO).unwrap_err();
     let StateError::RootMismatch { actual: state_root, .. } = error else { panic!("unexpected error: {error}") };
     let result = outputs.build_result(state_root);
-    node.queue_block(Body { cut: Vec::new(), operations: Vec::new() }, (outputs, result));
+    node.queue_block(Body { cut: Vec::new(), operations: Vec::new(), transaction_count: None }, (outputs, result));
     node.ledger.wait_until_published(height).unwrap();
     node.update_status(|status| status.finalized_height = height);
 }

@@ -230,7 +230,7 @@ mod tests {
         let [valid, forged] = [valid, forged]
             .map(|transaction| Arc::new(Batch::seal(&verifier.0, &key, 1, LaneTip::EMPTY, [transaction][..].into())));
         let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 1, hash: valid.compute_hash() } }];
-        let body = Body { cut, operations: Vec::new() };
+        let body = Body { cut, operations: Vec::new(), transaction_count: None };
         let block = Block { header: qledger_registry::build_header(&tip, &verifier, 0, 1, &body).unwrap().0, body };
 
         assert!(check_signatures(&verifier, &valid).is_ok() && check_signatures(&verifier, &forged).is_err());

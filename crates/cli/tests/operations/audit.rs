@@ -29,7 +29,8 @@ fn write_archive(new_balances: &[u64], edit_certificate: fn(&mut Certificate)) -
     workspace.write_file("genesis.json", &serde_json::to_string(&*genesis).unwrap());
     std::fs::write(workspace.get_path("genesis.checkpoint"), state.encode_checkpoint()).unwrap();
 
-    let (chain_id, body) = (genesis.compute_chain_id(), Body { cut: Vec::new(), operations: Vec::new() });
+    let (chain_id, body) =
+        (genesis.compute_chain_id(), Body { cut: Vec::new(), operations: Vec::new(), transaction_count: None });
     let (header, registry) = build_header(&genesis.build_tip(), &ChainVerifier(chain_id), 0, 1, &body).unwrap();
     let changes = (0_u32..).zip(new_balances);
     let changes = changes.map(|(id, balance)| AccountChange { id: id.into(), account: build_account(*balance) });

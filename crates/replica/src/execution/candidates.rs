@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qledger_consensus::BlockStatus;
 use qledger_mempool::{CutError, ResolvedCut};
-use qledger_types::{Hash, Header, Value};
+use qledger_types::{Block, Hash, Value};
 
 use super::Execution;
 use crate::context::Context;
@@ -83,20 +83,23 @@ impl Execution {
 
     pub fn finish_resolution(
         &mut self,
+        context: &Context,
         outbox: &mut Outbox,
         block_hash: Hash,
-        header: &Header,
-        membership: &qledger_types::Membership,
+        block: &Block,
         cut: Result<ResolvedCut, CutError>,
     ) {
         let resolved = match cut {
+            Ok(cut) if !context.tip.registry.is_count_valid(block.body.transaction_count, cut.transaction_count) => {
+                None
+            }
             Ok(cut) => {
-                let (height, time_ms) = (header.height, header.time_ms);
+                let (height, time_ms) = (block.header.height, block.header.time_ms);
                 if cut.last_ordinal > self.candidates.synced_ordinal {
                     outbox.push_effect(Effect::SyncBatches { ordinal: cut.last_ordinal });
                 }
                 outbox.report_stage(height, Stage::BatchesResolved);
-                let settings = membership.build_block_settings();
+                let settings = context.get_membership().build_block_settings();
                 let request =
                     Arc::new(ExecutionRequest { height, time_ms, settings, block_hash, batches: cut.batches });
                 Some(Resolved { request, transaction_count: cut.transaction_count, last_ordinal: cut.last_ordinal })

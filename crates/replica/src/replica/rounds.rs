@@ -61,7 +61,10 @@ impl Replica {
         }
         let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
         let operations = self.evidence.select_operations(context);
-        Consensus::build_block(context, votes.get_round(), Body { cut, operations })
+        let resolved = self.mempool.resolve_cut(context, qledger_types::Hash::ZERO, &cut).ok()?;
+        let transaction_count =
+            context.tip.registry.has_consensus_version_2().then_some(resolved.transaction_count as u32);
+        Consensus::build_block(context, votes.get_round(), Body { cut, operations, transaction_count })
     }
 
     fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {

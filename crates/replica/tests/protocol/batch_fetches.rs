@@ -57,7 +57,7 @@ fn report_late_batches(delay_ms: u64, batch_count: usize) -> Option<Vec<HeldTip>
         tip = LaneTip { sequence, hash: batch.compute_hash() };
         Message::Batch(batch.into())
     });
-    let body = Body { cut: vec![LaneCut { lane: 3, tip }], operations: Vec::new() };
+    let body = Body { cut: vec![LaneCut { lane: 3, tip }], operations: Vec::new(), transaction_count: None };
     fixture.deliver_proposal(&build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
     fixture.advance_time(delay_ms);
     batches.into_iter().take(batch_count).for_each(|batch| fixture.deliver_message(3, batch));

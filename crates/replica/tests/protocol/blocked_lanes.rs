@@ -192,7 +192,11 @@ fn lane_holds_at_most_two_branches() {
 fn proposed_batches_are_never_evicted() {
     let proposed = seal_descendants(LaneTip::EMPTY, 1, 3, 1);
     let mut pair = Pair::boot_validators(proposed.clone(), &proposed);
-    let body = Body { cut: vec![LaneCut { lane: OWNER, tip: get_tip(&proposed[1]) }], operations: Vec::new() };
+    let body = Body {
+        cut: vec![LaneCut { lane: OWNER, tip: get_tip(&proposed[1]) }],
+        operations: Vec::new(),
+        transaction_count: None,
+    };
     pair.holder.deliver_proposal(&build_block(&pair.holder.tip, 2, pair.holder.now.unix_ms, body));
     for payload_byte in 2..10 {
         pair.holder
@@ -214,7 +218,11 @@ fn restarted_owner_learns_its_used_quota_from_its_peers() {
     let (mut holder, mut owner, branch) = (boot_validator(HOLDER), boot_validator(OWNER), seal_branch(1, 8));
     holder.complete_recovery();
     branch.iter().for_each(|batch| holder.deliver_message(OWNER, Message::Batch(batch.clone())));
-    let body = Body { cut: vec![LaneCut { lane: OWNER, tip: get_tip(&branch[7]) }], operations: Vec::new() };
+    let body = Body {
+        cut: vec![LaneCut { lane: OWNER, tip: get_tip(&branch[7]) }],
+        operations: Vec::new(),
+        transaction_count: None,
+    };
     holder.fetch_block(build_block(&holder.tip, 0, holder.now.unix_ms, body));
     holder.deliver_event(Event::PeerConnected(get_validator_key(OWNER)));
     for effect in holder.take_effects(Some) {
@@ -258,6 +266,7 @@ fn gap_beyond_the_quota_is_fetched_oldest_first() {
     // Each finalized batch makes room for the next.
     for index in 0..37 {
         let body = Body {
+            transaction_count: None,
             cut: vec![LaneCut { lane: OWNER, tip: get_tip(&pair.owner_batches[index]) }],
             operations: Vec::new(),
         };

@@ -18,7 +18,7 @@ const VALIDATOR: ValidatorId = 2;
 fn build_disputed_body() -> Body {
     let declaration =
         Declaration { validator: 1, implementation: 2, sequence: 1 }.sign(&CHAIN_ID, &derive_operator_key(1));
-    Body { cut: Vec::new(), operations: vec![Operation::Declaration(declaration)] }
+    Body { cut: Vec::new(), operations: vec![Operation::Declaration(declaration)], transaction_count: None }
 }
 
 fn build_dispute(body: Body) -> DisputedBlock {
@@ -95,7 +95,7 @@ fn dispute_from_a_peer_or_the_disk_needs_a_valid_certificate() {
 
 fn boot_without_disputed_batches() -> (Fixture, Body) {
     let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 1, hash: Hash([1; 32]) } }];
-    let body = Body { cut, operations: Vec::new() };
+    let body = Body { cut, operations: Vec::new(), transaction_count: None };
     (boot_validator(Some(Arc::new(build_dispute(body.clone())))), body)
 }
 

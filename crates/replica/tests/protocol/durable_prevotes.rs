@@ -13,7 +13,8 @@ fn propose_batch(fixture: &mut Fixture) -> Arc<Block> {
     let transactions = Records::from_bytes(vec![1; size_of::<Transaction>()]).unwrap();
     let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(3), 3, LaneTip::EMPTY, transactions);
     let cut = vec![LaneCut { lane: 3, tip: LaneTip { sequence: 1, hash: batch.compute_hash() } }];
-    let block = build_block(&fixture.tip, 2, BOOT_UNIX_MS, Body { cut, operations: Vec::new() });
+    let block =
+        build_block(&fixture.tip, 2, BOOT_UNIX_MS, Body { cut, operations: Vec::new(), transaction_count: None });
     fixture.complete_recovery();
     fixture.deliver_message(3, Message::Batch(batch.into()));
     fixture.deliver_proposal(&block);

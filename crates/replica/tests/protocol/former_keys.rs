@@ -41,7 +41,7 @@ fn build_rotation_block(fixture: &Fixture, validator: ValidatorId) -> Arc<Block>
     let (key, address) = (derive_validator_key(99).get_public_key(), "localhost:1".into());
     let rotation = Rotation { validator, sequence: 1, key, address };
     let operations = vec![Operation::Rotation(rotation.sign(&CHAIN_ID, &derive_operator_key(validator)))];
-    build_block(&fixture.tip, 0, BOOT_UNIX_MS, Body { cut: Vec::new(), operations })
+    build_block(&fixture.tip, 0, BOOT_UNIX_MS, Body { cut: Vec::new(), operations, transaction_count: None })
 }
 
 fn count_evidence(fixture: &mut Fixture) -> usize {

@@ -88,7 +88,12 @@ fn deliver_sealed_forward(fixture: &mut Fixture, lane: ValidatorId) -> LaneTip {
 
 /// Finalizes three blocks, of which the first includes `cut`, and returns the resubmitted ranges.
 fn finalize_blocks(fixture: &mut Fixture, cut: Vec<LaneCut>) -> Vec<(Hash, std::ops::Range<usize>)> {
-    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, Body { cut, operations: Vec::new() }));
+    fixture.fetch_block(build_block(
+        &fixture.tip,
+        0,
+        fixture.now.unix_ms,
+        Body { cut, operations: Vec::new(), transaction_count: None },
+    ));
     for _ in 0..2 {
         fixture.advance_time(750);
         fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));

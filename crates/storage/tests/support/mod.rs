@@ -99,7 +99,8 @@ impl Chain {
     }
 
     pub fn append_block(&mut self, receipt_count: u64, lifetime: u64, operations: Vec<Operation>) {
-        let (height, mut body, mut batches) = (self.tip.height + 1, Body { cut: Vec::new(), operations }, Vec::new());
+        let (height, mut body, mut batches) =
+            (self.tip.height + 1, Body { cut: Vec::new(), operations, transaction_count: None }, Vec::new());
         for lane in [0, 2].into_iter().filter(|_| height % 4 == 1) {
             let mut tip = self.tip.registry.progress.lane_tips[usize::from(lane)];
             for transaction_count in [1, 30] {

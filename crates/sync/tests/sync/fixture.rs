@@ -152,7 +152,8 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
         lane_tip = LaneTip { sequence: lane_tip.sequence + 1, hash: batch.compute_hash() };
         batches.push(Arc::new(batch));
     }
-    let mut body = Body { cut: vec![LaneCut { lane: 1, tip: lane_tip }], operations: Vec::new() };
+    let mut body =
+        Body { cut: vec![LaneCut { lane: 1, tip: lane_tip }], operations: Vec::new(), transaction_count: None };
     if height.is_multiple_of(3) || height.is_multiple_of(8) {
         let declaration = Declaration { validator: 0, implementation: 0, sequence: height };
         body.operations.push(Operation::Declaration(declaration.sign(chain_id, &derive_operator_key(0))));

@@ -49,7 +49,8 @@ impl Flooder {
                 let block_hash = header.compute_hash();
                 let proposal =
                     Proposal { height: current_height, round: first_round, proposer: *validator, block_hash };
-                let block = Arc::new(Block { header, body: Body { cut, operations: Vec::new() } });
+                let block =
+                    Arc::new(Block { header, body: Body { cut, operations: Vec::new(), transaction_count: None } });
                 messages.push(Message::Proposal { proposal: proposal.sign(chain_id, key), block, justification: None });
             }
             _ => {

@@ -78,6 +78,7 @@ pub fn describe_action(action: &ChangeAction, implementations: &[String]) -> Str
             )
         }
         ChangeAction::AddImplementation(name) => format!("add implementation {name:?}"),
+        ChangeAction::UpgradeConsensus => "run consensus version 2".into(),
         ChangeAction::SetRules(settings) => format!("run {}", describe_settings(settings)),
         ChangeAction::SetMember { id, member } => format!("set member {id} to {}", describe_member(member)),
         ChangeAction::SetIssuer(account) => format!("let {} act for the issuer", describe_authority(*account)),

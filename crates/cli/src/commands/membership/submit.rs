@@ -139,6 +139,7 @@ fn is_in_effect(membership: &Membership, operation: &Operation) -> bool {
             ChangeAction::Unjail(id) => membership.get_active(*id).is_some_and(|member| !member.is_jailed()),
             ChangeAction::SetParameters(parameters) => membership.parameters == *parameters,
             ChangeAction::AddImplementation(name) => membership.implementations.contains(name),
+            ChangeAction::UpgradeConsensus => true,
             ChangeAction::SetRules(settings) => membership.rules.iter().any(|rules| rules.get_settings() == *settings),
             ChangeAction::SetMember { id, member } => {
                 membership.rules.iter().any(|rules| rules.get_member(*id) == Some(member))

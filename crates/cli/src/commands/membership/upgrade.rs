@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use qledger_types::RULE_VERSION;
+use qledger_types::{ChangeAction, RULE_VERSION};
 
 use super::rules::RuleArguments;
 use super::{deliver_change, fetch_membership};
@@ -16,6 +16,9 @@ pub struct Arguments {
     /// The change to write, for `membership approve` and `submit`. Without it, a devnet's operators approve at once
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Activate consensus version 2 instead of a rule version. A genesis of version 3 starts with it
+    #[arg(long, conflicts_with = "RuleArguments")]
+    consensus: bool,
     #[command(flatten)]
     rules: RuleArguments,
     #[command(flatten)]
@@ -24,10 +27,11 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let (genesis, membership) = fetch_membership(&arguments.network)?;
-    if membership.get_rule_version() >= RULE_VERSION {
+    if !arguments.consensus && membership.get_rule_version() >= RULE_VERSION {
         print_line!("The chain already runs rule version {}", membership.get_rule_version());
         return Ok(ExitCode::SUCCESS);
     }
-    let action = arguments.rules.build_action(&membership);
+    let action =
+        if arguments.consensus { ChangeAction::UpgradeConsensus } else { arguments.rules.build_action(&membership) };
     deliver_change(&genesis, &membership, action, arguments.output.as_deref(), &arguments.network)
 }
