@@ -120,6 +120,8 @@ struct RoundState {
     /// The proposal is complete, and its delay was recorded.
     has_proposal_delay: bool,
     was_proposal_overdue: bool,
+    proposer_silence_start_ms: Option<u64>,
+    work_ms: u64,
     has_prevoted_on_timeout: bool,
     prevote_deadline_ms: Option<u64>,
     precommit_deadline_ms: Option<u64>,
@@ -132,6 +134,8 @@ pub struct RoundMachine {
     /// The monotonic time at which the height's block is due.
     due_ms: u64,
     parent_time_ms: u64,
+    /// The work allowance of the parent, which the proposer must commit first.
+    parent_work_ms: u64,
     proposal_delays: ProposalDelays,
     round: RoundState,
 }
@@ -143,6 +147,7 @@ impl RoundMachine {
             timeout_ms: timeouts.base_ms,
             due_ms: 0,
             parent_time_ms: 0,
+            parent_work_ms: 0,
             proposal_delays: ProposalDelays::default(),
             round: RoundState::default(),
         }
@@ -157,6 +162,7 @@ impl RoundMachine {
         }
         self.due_ms = due_ms;
         self.parent_time_ms = parent_time_ms;
+        self.parent_work_ms = self.round.work_ms;
         self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
     }
 
@@ -216,8 +222,17 @@ impl RoundMachine {
         }
     }
 
+    /// `start_ms` is the time since which an announcement of the round's proposer is missing (C13).
+    pub fn set_proposer_silence(&mut self, start_ms: Option<u64>) {
+        self.round.proposer_silence_start_ms = start_ms;
+    }
+
+    fn compute_overdue_delay_ms(&self) -> Option<u64> {
+        Some(self.proposal_delays.compute_overdue_ms(self.timeout_ms)?.saturating_add(self.parent_work_ms))
+    }
+
     fn compute_overdue_time_ms(&self) -> Option<u64> {
-        Some(self.compute_deadline_ms(0, self.proposal_delays.compute_overdue_ms(self.timeout_ms)?))
+        Some(self.compute_deadline_ms(0, self.compute_overdue_delay_ms()?))
     }
 
     fn get_step_ms(&self) -> u64 {
@@ -242,8 +257,9 @@ impl RoundMachine {
         if !self.round.has_proposal_delay && is_proposal_complete(votes, environment) {
             self.record_proposal_delay(environment.get_monotonic_ms());
         }
+        self.round.work_ms = proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash));
         let mut step = Step {
-            work_ms: proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash)),
+            work_ms: self.round.work_ms,
             deadlines: Deadlines { now_ms: environment.get_monotonic_ms(), earliest_ms: u64::MAX },
             machine: self,
             votes,
@@ -310,8 +326,21 @@ impl<E: Environment> Step<'_, E> {
             && self.votes.get_timeout(round, validator).is_none()
             && (role == Role::Skipping
                 || self.votes.count_phase(round, Phase::Precommit).has_nil_third
+                || self.poll_absent_proposer()
                 || self.poll_overdue_proposal()
                 || self.deadlines.poll_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
+    }
+
+    /// C13: whether the proposer has sent no proposal, and is unavailable, has declined or is silent.
+    fn poll_absent_proposer(&mut self) -> bool {
+        let round = self.votes.get_round();
+        let silence_start_ms = self.machine.round.proposer_silence_start_ms.filter(|_| round < MEASURED_ROUND_COUNT);
+        self.votes.get_proposal(round).is_none()
+            && (!self.environment.is_available(self.proposer)
+                || self.votes.get_timeout(round, self.proposer).is_some()
+                || silence_start_ms
+                    .and_then(|start_ms| Some(start_ms.saturating_add(self.machine.compute_overdue_delay_ms()?)))
+                    .is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms)))
     }
 
     /// C13. Unlike `nil`, a timeout lets its signer vote later, so it costs nothing unless a third signs one.
@@ -341,10 +370,6 @@ impl<E: Environment> Step<'_, E> {
     fn choose_prevote(&mut self, lock: Option<Lock>) -> Option<Instruction> {
         let round = self.votes.get_round();
         let Some(block_hash) = self.votes.get_proposal(round).map(|proposal| proposal.block_hash) else {
-            // Skipping an absent proposer at once usually ends its round before the block is due.
-            if !self.environment.is_available(self.proposer) || self.votes.get_timeout(round, self.proposer).is_some() {
-                return Some(NIL_PREVOTE);
-            }
             return self.prevote_at_deadline(self.machine.compute_deadline_ms(1, 0), NIL_PREVOTE);
         };
         let Some(block) = self.votes.get_block(&block_hash) else { return Some(NIL_PREVOTE) };

@@ -3,6 +3,7 @@
 mod certificates;
 mod collectors;
 mod inbound;
+mod proposer_readiness;
 mod reports;
 mod subscribers;
 mod vote_history;
@@ -23,6 +24,7 @@ use qledger_types::{
 
 use self::certificates::{CertificateRequests, Stored};
 pub use self::collectors::list_collectors;
+use self::proposer_readiness::ProposerReadiness;
 use self::subscribers::Subscribers;
 use self::vote_queue::VoteQueue;
 use self::vote_routing::VoteRouting;
@@ -73,6 +75,7 @@ pub(crate) struct Consensus {
     routing: VoteRouting,
     subscribers: BTreeMap<Height, Subscribers>,
     machine: RoundMachine,
+    pub readiness: ProposerReadiness,
     /// The proposers of the current and the next round.
     proposers: [ValidatorId; 2],
     own_proposal: OwnProposal,
@@ -105,6 +108,7 @@ impl Consensus {
             routing: VoteRouting::default(),
             subscribers: BTreeMap::new(),
             machine: RoundMachine::new(timeouts),
+            readiness: ProposerReadiness::default(),
             proposers: [0; 2],
             own_proposal: OwnProposal::Absent,
             next_repeat_ms: 0,
@@ -231,7 +235,8 @@ impl Consensus {
         // No round can succeed without a third of the stake, so skipping its rounds would only repeat without end.
         let is_required =
             || is_at_least_one_third(membership.sum_validator_stakes([validator]), membership.sum_stake());
-        let role = if self.is_stopping && round == 0 && self.must_propose(context) && !is_required() {
+        let must_decline = self.is_stopping || self.readiness.is_lagging(context);
+        let role = if must_decline && round == 0 && self.must_propose(context) && !is_required() {
             Role::Skipping
         } else if can_vote && status.can_sign(status.height, round) {
             Role::Voting { lock: status.lock }
@@ -291,12 +296,17 @@ impl Consensus {
     /// Returns the next step of the round. `declaration` is the own swap that no block has recorded yet.
     pub fn poll_action(
         &mut self,
+        context: &Context,
         outbox: &mut Outbox,
         environment: &impl Environment,
         signer: Option<(ValidatorId, Role)>,
         declaration: Option<&Signed<Declaration>>,
     ) -> Option<Action> {
         let (height, round) = (self.votes.get_height(), self.get_round());
+        if matches!(signer, Some((_, Role::Voting { .. }))) {
+            self.readiness.record_ready(context, outbox);
+        }
+        self.machine.set_proposer_silence(self.readiness.find_silence_start_ms(context, self.proposers[0]));
         let build_vote = |phase, choice, attested| {
             let (validator, _) = signer?;
             // C12: a repeated vote keeps its declaration.

@@ -16,6 +16,8 @@ pub(crate) struct Peer {
     /// The round of its lock at that height, from a recovery statement.
     pub lock_round: Option<Round>,
     pub is_diverged: bool,
+    /// The height of its last `ProposerReady`.
+    pub proposer_ready_height: Height,
     /// Its last status denied `can_vote`.
     pub cannot_vote: bool,
     /// The finalized height of its last status, if that claimed `can_vote`. At most this node's height at the time.

@@ -23,4 +23,8 @@ pub enum CollectorMessage {
         rank: u8,
     },
     Collected(Arc<CollectedVotes>),
+    /// The sender can vote at `height`, and proposes in one of the first rounds of that height or the next (C13).
+    ProposerReady {
+        height: Height,
+    },
 }

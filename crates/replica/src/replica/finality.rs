@@ -27,9 +27,10 @@ impl Replica {
         if self.context.tip.height >= self.context.durable_height.saturating_add(MAX_UNSYNCED_BLOCKS) {
             return false;
         }
-        let Some((finalized, registry)) = self.build_decided_block().or_else(|| self.take_fetched_block()) else {
-            return false;
-        };
+        let decided = self.build_decided_block();
+        let was_fetched = decided.is_none();
+        let Some((finalized, registry)) = decided.or_else(|| self.take_fetched_block()) else { return false };
+        self.consensus.readiness.record_finalized_block(&self.context, was_fetched);
         self.finalize_block(finalized, registry);
         true
     }

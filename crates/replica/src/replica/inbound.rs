@@ -185,6 +185,11 @@ impl Replica {
                 self.consensus.receive_collected_votes(context, sender, &collected)?
             }
             (Message::Diagnosis(diagnosis), Some(sender)) => self.diagnoses.record_diagnosis(sender, diagnosis),
+            (Message::Collector(CollectorMessage::ProposerReady { height }), _) => {
+                if let Some(state) = self.context.peers.get_mut(&peer) {
+                    state.proposer_ready_height = height;
+                }
+            }
             (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, timeout)?,
             (Message::RoundCertificate(certificate), _) => {
                 self.consensus.receive_round_certificate(context, certificate)?

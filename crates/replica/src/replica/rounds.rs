@@ -40,6 +40,7 @@ impl Replica {
         let environment =
             RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
         self.consensus.poll_action(
+            &self.context,
             &mut self.outbox,
             &environment,
             role,
