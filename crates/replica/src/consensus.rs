@@ -2,6 +2,7 @@
 
 mod certificates;
 mod collectors;
+mod early_proposal;
 mod inbound;
 mod proposer_readiness;
 mod reports;
@@ -24,6 +25,7 @@ use qledger_types::{
 
 use self::certificates::{CertificateRequests, Stored};
 pub use self::collectors::list_collectors;
+use self::early_proposal::{EarlyProposal, has_tip_as_parent};
 use self::proposer_readiness::ProposerReadiness;
 use self::subscribers::Subscribers;
 use self::vote_queue::VoteQueue;
@@ -67,6 +69,8 @@ enum OwnProposal {
     /// The block and its justification, until the signer answers.
     Requested(Arc<Block>, Option<Certificate>),
     Sent(Box<Message>),
+    /// The early proposal of this slot has a parent that was not finalized.
+    Obsolete,
 }
 
 pub(crate) struct Consensus {
@@ -79,6 +83,7 @@ pub(crate) struct Consensus {
     /// The proposers of the current and the next round.
     proposers: [ValidatorId; 2],
     own_proposal: OwnProposal,
+    pub early_proposal: EarlyProposal,
     next_repeat_ms: u64,
     /// A verified certificate whose following round is entered without a wait.
     received_certificate: Option<Arc<RoundCertificate>>,
@@ -111,6 +116,7 @@ impl Consensus {
             readiness: ProposerReadiness::default(),
             proposers: [0; 2],
             own_proposal: OwnProposal::Absent,
+            early_proposal: EarlyProposal::default(),
             next_repeat_ms: 0,
             received_certificate: None,
             certificate_requests: CertificateRequests::default(),
@@ -179,6 +185,27 @@ impl Consensus {
         self.received_certificate = None;
         self.restore_certificates(context);
         self.start_round(context, outbox);
+        self.adopt_early_proposal(context, outbox);
+    }
+
+    /// Makes the early proposal that of round 0 of the new height.
+    fn adopt_early_proposal(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.own_proposal = match std::mem::take(&mut self.early_proposal) {
+            EarlyProposal::Requested(block) | EarlyProposal::Sent(block, _) if !has_tip_as_parent(context, &block) => {
+                OwnProposal::Obsolete
+            }
+            EarlyProposal::Requested(block) => OwnProposal::Requested(block, None),
+            EarlyProposal::Sent(block, proposal) => {
+                self.votes.add_proposal(proposal.clone(), Some(Arc::clone(&block)), None);
+                outbox.report_stage(proposal.height, Stage::ProposalReceived);
+                OwnProposal::Sent(Box::new(Message::Proposal { proposal, block, justification: None }))
+            }
+            _ => OwnProposal::Absent,
+        };
+    }
+
+    pub fn find_early_parent(&mut self, context: &Context, status: &Status) -> Option<Arc<qledger_types::ChainTip>> {
+        self.early_proposal.find_parent(context, &self.votes, status)
     }
 
     /// Enters the round after `certificate`. Returns the value of the own prevote in the failed round, and its support.
@@ -334,6 +361,10 @@ impl Consensus {
 
     /// Sends the signed proposal, unless its round has ended. Returns whether it did.
     pub fn send_own_proposal(&mut self, context: &Context, outbox: &mut Outbox, proposal: &Signed<Proposal>) -> bool {
+        if proposal.height > self.votes.get_height() {
+            self.early_proposal.send_proposal(outbox, proposal);
+            return false;
+        }
         let OwnProposal::Requested(block, justification) = &self.own_proposal else { return false };
         if (proposal.height, proposal.round) != (self.votes.get_height(), self.votes.get_round()) {
             return false;

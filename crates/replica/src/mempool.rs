@@ -1,5 +1,6 @@
 //! The lanes: routes intake into batches, stores and fetches batches, and builds and resolves cuts (C26 to C32).
 
+mod bodies;
 mod cuts;
 mod deferred_intake;
 mod fetching;

@@ -33,6 +33,8 @@ pub struct Signer {
     /// The membership of the current height. `None` until the caller supplies the one with `membership_hash`.
     membership: Option<Arc<Membership>>,
     open_slot: Option<OpenSlot>,
+    /// The latest proposal under G7. The stored record only closes its round.
+    early_proposal: Option<Proposal>,
     is_recovering: bool,
     seed: Hash,
     nonce: Hash,
@@ -70,6 +72,7 @@ impl Signer {
             membership_hash,
             membership: (membership_hash == genesis_hash).then_some(tip.registry.membership),
             open_slot: None,
+            early_proposal: None,
             is_recovering: true,
             seed,
             nonce: Hash::ZERO,
@@ -89,11 +92,20 @@ impl Signer {
         let can_defer_sync = matches!(request, Request::EnterHeight { .. } | Request::EnterRound(_));
         let result = self.apply_request(request);
         let can_defer_sync = can_defer_sync && self.record.is_complete == self.synced_record.is_complete;
-        if !can_defer_sync && self.record != self.synced_record {
-            sync(&self.record)?;
-            self.synced_record = self.record.clone();
+        if let Some(record) = (!can_defer_sync).then(|| self.build_stored_record())
+            && record != self.synced_record
+        {
+            sync(&record)?;
+            self.synced_record = record;
         }
         Ok(Response { status: self.get_status(), result })
+    }
+
+    /// G7: after a restart, the round of an early proposal is closed.
+    fn build_stored_record(&self) -> SignerRecord {
+        let early_height = self.early_proposal.map_or(0, |proposal| proposal.height);
+        let skip_first_round_through = self.record.skip_first_round_through.max(early_height);
+        SignerRecord { skip_first_round_through, ..self.record.clone() }
     }
 
     fn apply_request(&mut self, request: Request) -> Result<Output, Refusal> {
@@ -235,9 +247,19 @@ impl Signer {
     }
 
     fn sign_proposal(&mut self, proposal: Proposal) -> Result<Signed<Proposal>, Refusal> {
-        let Proposal { height, round, .. } = proposal;
+        let (status, Proposal { height, round, .. }) = (self.get_status(), proposal);
         self.check_author(proposal.proposer)?;
-        self.record_choice(height, round, |slot| &mut slot.proposal, proposal.block_hash)?;
+        // An early proposal for a later height may have replaced one for this slot.
+        if round == 0 && self.early_proposal.is_some_and(|early| early.height >= height && early != proposal) {
+            return Err(Refusal::Equivocation { height, round });
+        }
+        // G7: a lock allows one proposal for the next height, which changes neither the slot nor the lock.
+        let is_early = status.lock.is_some() && (height, round) == (status.height.saturating_add(1), 0);
+        if is_early && self.find_first_open_round(height) == 0 {
+            self.early_proposal = Some(proposal);
+        } else {
+            self.record_choice(height, round, |slot| &mut slot.proposal, proposal.block_hash)?;
+        }
         self.sign_content(proposal)
     }
 
@@ -343,6 +365,7 @@ impl Signer {
 
     fn start_recovery(&mut self) {
         self.is_recovering = true;
+        self.record = self.build_stored_record();
         self.open_slot = None;
         self.nonce = Hash::from_parts(HashTag::RecoveryNonce, &[&self.seed.0, &self.nonce.0]);
     }

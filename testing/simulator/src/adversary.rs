@@ -249,6 +249,10 @@ impl World {
     }
 
     fn alter_proposal(&mut self, node: NodeIndex, proposal: &Proposal, block: &Block) -> Option<Message> {
+        // The parent of an early proposal may not be final.
+        if proposal.height - 1 > self.checker.get_tip().height {
+            return None;
+        }
         let parent = Arc::clone(self.checker.get_tip_at(proposal.height - 1));
         let (mut body, lane): (_, ValidatorId) = (block.body.clone(), proposal.proposer);
         let finalized_sequence = parent.registry.progress.lane_tips[usize::from(lane)].sequence;

@@ -29,7 +29,7 @@ define_counters! {
     WithheldCutProposed, FutureRoundFlood, LaneFlood, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
     WithheldCertificate, ForgedCertificate,
     // Vote collectors.
-    VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed,
+    VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed, EarlyProposal,
     // Reads.
     ReadAnswered, ReadAnsweredDuringHalt, ReadCutOff, ReadUndecided,
     // Protocol branches.

@@ -68,7 +68,9 @@ impl VoteChecker {
     }
 
     pub fn exempt_heights(&mut self, validator: ValidatorId, first_height: Height) {
-        let last_height = self.get_signed_height(validator);
+        // An early proposal lies one height above the validator's votes.
+        let proposed = self.proposals.range((validator, 0, 0)..=(validator, Height::MAX, 0)).next_back();
+        let last_height = self.get_signed_height(validator).max(proposed.map_or(0, |((_, height, _), _)| *height));
         self.exemptions.extend((first_height..=last_height).map(|height| (validator, height)));
     }
 
@@ -247,7 +249,18 @@ impl World {
 
     fn check_proposal(&mut self, node: NodeIndex, proposal: &Proposal) -> Checked {
         let Proposal { height, round, proposer, block_hash } = *proposal;
-        self.check_signing_allowed(node, height, round)?;
+        // G7: the synced record is at the height before, and closes this round after a restart.
+        let record = &self.nodes[node].disk.record;
+        let has_used_parent_height = record.used_slot.0 + 1 == height;
+        if round == 0 && has_used_parent_height && record.skip_first_round_through >= height {
+            require!(
+                !self.vote_checker.must_abstain(proposer, height, 0),
+                "node {node} proposed early while abstaining"
+            );
+            self.coverage.increment_count(Counter::EarlyProposal);
+        } else {
+            self.check_signing_allowed(node, height, round)?;
+        }
         let earlier = self.vote_checker.proposals.insert((proposer, height, round), block_hash);
         if earlier.is_some_and(|earlier| earlier != block_hash) {
             let is_exempt = self.vote_checker.exemptions.contains(&(proposer, height));

@@ -7,6 +7,7 @@ use qledger_quorum::{verify_timeout, verify_vote};
 use qledger_registry::{check_block, select_proposer};
 use qledger_types::{Block, Certificate, Hash, Height, Message, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
 
+use super::early_proposal::has_tip_as_parent;
 use super::{Consensus, Finding};
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -53,6 +54,10 @@ impl Consensus {
         justification: Option<Certificate>,
     ) -> Result<(), InvalidInput> {
         let Proposal { height, round, proposer, block_hash } = proposal.content;
+        // C7: an honest proposer may have built on a locked value that was not finalized.
+        if round == 0 && !has_tip_as_parent(context, &block) {
+            return Ok(());
+        }
         if proposer != select_proposer(&context.tip.registry, height, round) {
             return Err(InvalidInput::WrongProposer { proposer, height, round });
         }

@@ -96,6 +96,10 @@ impl Replica {
 
     pub(super) fn start_height(&mut self) {
         self.consensus.start_height(&self.context, &mut self.outbox);
+        // An early proposal is compared only now, because another parent may have scheduled another proposer.
+        if let Some(proposal) = self.consensus.get_votes().get_proposal(0) {
+            self.evidence.record_own_proposal(&self.context, proposal);
+        }
         self.block_sync.start_height(self.context.get_height());
         self.announce_round();
 

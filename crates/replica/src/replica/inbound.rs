@@ -71,7 +71,9 @@ impl Replica {
                 Message::Vote { vote, .. } if Some(signer) == sender => self.context.peers.record_vote(vote),
                 _ => {}
             }
-            if sender.is_none_or(|sender| sender == signer) {
+            // C7: a proposal of round 0 may precede its parent's finality.
+            let may_be_early = round == 0 && matches!(message, Message::Proposal { .. });
+            if !may_be_early && sender.is_none_or(|sender| sender == signer) {
                 self.record_claim(peer, height.saturating_sub(1), round, None);
             }
             // C4: nothing is allocated for a slot that this node may never reach.

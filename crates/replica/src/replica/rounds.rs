@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use qledger_consensus::Role;
-use qledger_types::{Block, Body, RoundCertificate};
+use qledger_mempool::TARGET_BLOCK_TRANSACTIONS;
+use qledger_signer::{Request, Status};
+use qledger_types::{Block, RoundCertificate};
 
 use super::Replica;
+use crate::Timer;
 use crate::consensus::{Action, Consensus};
 use crate::round_environment::RoundEnvironment;
 use crate::signing::Purpose;
@@ -37,6 +40,11 @@ impl Replica {
         {
             return Some(Action::Sign(Box::new(self.consensus.request_proposal(block))));
         }
+        if matches!(role, Some((_, Role::Voting { .. })))
+            && let Some(request) = status.and_then(|status| self.poll_early_proposal(&status))
+        {
+            return Some(Action::Sign(Box::new(request)));
+        }
         let environment =
             RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
         self.consensus.poll_action(
@@ -46,6 +54,25 @@ impl Replica {
             role,
             self.execution.get_vote_declaration(&self.context),
         )
+    }
+
+    /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.
+    fn poll_early_proposal(&mut self, status: &Status) -> Option<Request> {
+        let context = &self.context;
+        let parent = self.consensus.find_early_parent(context, status)?;
+        let due_unix_ms = parent.time_ms.saturating_add(context.get_membership().parameters.block_interval_ms.into());
+        let due_ms = context.now.monotonic_ms.saturating_add(due_unix_ms.saturating_sub(context.now.unix_ms));
+        let is_due = self.outbox.timers.poll_timer(Timer::BlockDue, due_ms);
+        if !is_due && self.mempool.count_backlog_after(&parent) <= TARGET_BLOCK_TRANSACTIONS {
+            return None;
+        }
+        let body = self.mempool.build_cut_after(context, &parent).and_then(|cut| {
+            let (body, transaction_count) =
+                self.mempool.build_body(&parent, cut, self.evidence.select_operations(context));
+            let is_ready = is_due || transaction_count > TARGET_BLOCK_TRANSACTIONS;
+            (is_ready && body.operations.is_empty()).then_some(body)
+        });
+        self.consensus.early_proposal.request_signature(context, &parent, body)
     }
 
     /// C7: the valid block, else the disputed body with the current time, else a fresh block once it is due.
@@ -62,10 +89,8 @@ impl Replica {
         }
         let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
         let operations = self.evidence.select_operations(context);
-        let resolved = self.mempool.resolve_cut(context, qledger_types::Hash::ZERO, &cut).ok()?;
-        let transaction_count =
-            context.tip.registry.has_consensus_version_2().then_some(resolved.transaction_count as u32);
-        Consensus::build_block(context, votes.get_round(), Body { cut, operations, transaction_count })
+        let (body, _) = self.mempool.build_body(&context.tip, cut, operations);
+        Consensus::build_block(context, votes.get_round(), body)
     }
 
     fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
