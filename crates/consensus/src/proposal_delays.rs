@@ -20,6 +20,6 @@ impl ProposalDelays {
         let mut delays_ms = Vec::from_iter(self.0.iter().copied());
         delays_ms.sort_unstable();
         let median_ms = delays_ms.get(delays_ms.len() / 2).filter(|_| delays_ms.len() >= MIN_SAMPLE_COUNT)?;
-        Some(median_ms.saturating_mul(MEDIAN_FACTOR).max(timeout_ms / 6))
+        Some(median_ms.saturating_mul(MEDIAN_FACTOR).max(timeout_ms / 5))
     }
 }

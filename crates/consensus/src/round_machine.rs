@@ -325,10 +325,19 @@ impl<E: Environment> Step<'_, E> {
         self.votes.get_vote(Phase::Precommit, validator).is_none()
             && self.votes.get_timeout(round, validator).is_none()
             && (role == Role::Skipping
-                || self.votes.count_phase(round, Phase::Precommit).has_nil_third
+                || self.poll_nil_third()
                 || self.poll_absent_proposer()
                 || self.poll_overdue_proposal()
                 || self.deadlines.poll_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
+    }
+
+    /// C13: whether a third of the stake has given up. If the proposal was merely late, they get time to vote on it.
+    fn poll_nil_third(&mut self) -> bool {
+        let delay_ms = self.machine.compute_overdue_delay_ms().filter(|_| self.machine.round.has_proposal_delay);
+        let deadline_ms =
+            delay_ms.map_or(0, |delay_ms| self.machine.compute_deadline_ms(0, delay_ms.saturating_mul(3)));
+        self.votes.count_phase(self.votes.get_round(), Phase::Precommit).has_nil_third
+            && self.deadlines.poll_deadline(deadline_ms)
     }
 
     /// C13: whether the proposer has sent no proposal, and is unavailable, has declined or is silent.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qledger_quorum::{is_at_least_one_third, is_supermajority};
-use qledger_types::{Certificate, Membership, Phase, Proposal, RoundExit, Signed, Timeout, ValidatorId, Vote};
+use qledger_types::{Certificate, Choice, Membership, Phase, Proposal, RoundExit, Signed, Timeout, ValidatorId, Vote};
 
 use crate::{Tally, get_stake};
 
@@ -49,10 +49,15 @@ impl RoundVotes {
         let timeout_stake: u64 = timed_out.map(|validator| get_stake(membership, *validator)).sum();
         let nil_stake = tally.get_nil_stake().saturating_add(timeout_stake);
         let stake = tally.get_stake().saturating_add(timeout_stake);
+        // C14: a peer that received these timeouts before the later precommits has already left the round.
+        let late_voters = self.timeouts.keys().filter(|validator| {
+            phase == Phase::Precommit && tally.get_vote(**validator).is_some_and(|vote| vote.choice != Choice::Nil)
+        });
+        let late_stake: u64 = late_voters.map(|validator| get_stake(membership, *validator)).sum();
         PhaseCount {
             stake,
             has_any_supermajority: is_supermajority(stake, total_stake),
-            has_nil_supermajority: is_supermajority(nil_stake, total_stake),
+            has_nil_supermajority: is_supermajority(nil_stake.saturating_add(late_stake), total_stake),
             has_nil_third: is_at_least_one_third(nil_stake, total_stake),
         }
     }
