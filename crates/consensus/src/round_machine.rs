@@ -326,7 +326,7 @@ impl<E: Environment> Step<'_, E> {
             && self.votes.get_timeout(round, validator).is_none()
             && (role == Role::Skipping
                 || self.poll_nil_third()
-                || self.poll_absent_proposer()
+                || (role != Role::Waiting && self.poll_absent_proposer())
                 || self.poll_overdue_proposal()
                 || self.deadlines.poll_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
     }

@@ -79,6 +79,21 @@ impl Fixture {
         }
     }
 
+    /// Three proposals have arrived without a delay, so the next is overdue after 100 ms.
+    fn with_measured_delays() -> Self {
+        let mut fixture = Self::new();
+        for _ in 0..3 {
+            fixture.add_proposal(None);
+            fixture.poll_after(0);
+            fixture.machine.start_height(0, 0, 0);
+        }
+        Self { machine: fixture.machine, ..Self::new() }
+    }
+
+    fn add_timeout(&mut self, validator: ValidatorId) {
+        self.votes.add_timeout(attach_signature(Timeout { height: 1, round: 0, validator }));
+    }
+
     fn add_proposal(&mut self, justification: Option<Certificate>) {
         let (round, zero) = (self.votes.get_round(), Hash::ZERO);
         let header = Header {
@@ -156,14 +171,14 @@ fn c9_prevote_follows_the_block_status() {
 }
 
 #[test]
-fn c9_absent_proposer_gets_nil_without_a_wait() {
+fn c13_absent_proposer_gets_a_timeout_without_a_wait() {
     let (mut disconnected, mut timed_out) = (Fixture::new(), Fixture::new());
     assert_eq!(disconnected.poll_after(0), Instruction::Wait { deadline_ms: 500 });
     disconnected.environment.unavailable_ids.push(PROPOSER);
     timed_out.votes.add_timeout(attach_signature(Timeout { height: 1, round: 0, validator: 3 }));
     let instruction =
         timed_out.machine.poll_instruction(&timed_out.votes, &timed_out.environment, 3, Some((OWN_ID, timed_out.role)));
-    assert_eq!([disconnected.poll_after(0), instruction].map(get_choice), [Some((Phase::Prevote, Choice::Nil)); 2]);
+    assert_eq!([disconnected.poll_after(0), instruction], [Instruction::Timeout, Instruction::Timeout]);
 }
 
 #[test]
@@ -310,4 +325,57 @@ fn k7_claimed_prevoters_appear_only_in_reports() {
     });
     votes.report_prevoters(&[ALL_IMPLEMENTATIONS; 4]);
     assert_eq!((votes.list_reported_prevotes().count(), votes.list_current_prevotes().count()), (4, 0));
+}
+
+#[test]
+fn c13_silent_proposer_gets_a_timeout_before_its_block_is_due() {
+    let mut fixture = Fixture::with_measured_delays();
+    fixture.machine.start_height(0, 900, 0);
+    assert_eq!(fixture.poll_after(0), Instruction::Wait { deadline_ms: 1000 });
+    fixture.machine.set_proposer_silence(Some(0));
+    assert_eq!(fixture.poll_after(0), Instruction::Wait { deadline_ms: 100 });
+    assert_eq!(fixture.poll_after(100), Instruction::Timeout);
+}
+
+#[test]
+fn c13_holder_of_the_proposal_lets_a_late_third_vote() {
+    let mut fixture = Fixture::with_measured_delays();
+    fixture.environment.block_status = BlockStatus::Executing;
+    fixture.add_proposal(None);
+    fixture.add_timeout(0);
+    assert_eq!(fixture.poll_after(0), Instruction::Wait { deadline_ms: 300 });
+    assert_eq!(fixture.poll_after(300), Instruction::Timeout);
+}
+
+#[test]
+fn c14_late_precommit_does_not_hide_a_timeout() {
+    let mut fixture = Fixture::new();
+    fixture.add_votes(Phase::Precommit, Choice::Value(build_value(0)), &[0]);
+    [0, 1].into_iter().for_each(|validator| fixture.add_timeout(validator));
+    assert!(matches!(fixture.poll_after(0), Instruction::EnterRound(_)));
+}
+
+#[test]
+fn failure_cause_is_the_first_incomplete_step() {
+    let find_cause = |fixture: &Fixture| fixture.machine.find_failure_cause(&fixture.votes, &fixture.environment, 0);
+    let mut fixture = Fixture::with_measured_delays();
+    assert_eq!(find_cause(&fixture), FailureCause::ProposalMissing);
+    fixture.environment.unavailable_ids.push(PROPOSER);
+    assert_eq!(find_cause(&fixture), FailureCause::ProposerUnavailable);
+    fixture.add_timeout(PROPOSER);
+    assert_eq!(find_cause(&fixture), FailureCause::ProposerDeclined);
+    fixture.add_proposal(None);
+    for (block_status, expected) in [
+        (fixture.environment.block_status, FailureCause::VotesMissing),
+        (BlockStatus::Invalid, FailureCause::InvalidBlock),
+        (BlockStatus::Unresolved, FailureCause::BatchesMissing),
+        (BlockStatus::Executing, FailureCause::ExecutionLate),
+    ] {
+        fixture.environment.block_status = block_status;
+        assert_eq!(find_cause(&fixture), expected);
+    }
+    let mut fixture = Fixture::with_measured_delays();
+    fixture.poll_after(100);
+    fixture.add_proposal(None);
+    assert_eq!(find_cause(&fixture), FailureCause::ProposalLate);
 }

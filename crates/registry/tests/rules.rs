@@ -18,7 +18,18 @@ impl Chain {
     }
 
     fn append_block(&mut self, round: Round, operations: Vec<Operation>) -> Result<(), BlockError> {
-        let body = Body { cut: Vec::new(), operations, transaction_count: None };
+        self.append_body(round, Body { operations, ..Body::default() })
+    }
+
+    fn append_transactions(&mut self, transaction_count: u64) -> Result<(), BlockError> {
+        self.append_body(0, Body { transaction_count: Some(transaction_count as u32), ..Body::default() })
+    }
+
+    fn record_change(&mut self, action: ChangeAction) {
+        self.record_operation(self.approve_change(action, &[0, 1])).unwrap();
+    }
+
+    fn append_body(&mut self, round: Round, body: Body) -> Result<(), BlockError> {
         let (header, registry) = build_header(&self.tip, &ChainVerifier(self.id), round, self.tip.time_ms + 1, &body)?;
         self.tip = build_tip(&header, self.tip.result, registry);
         Ok(())
@@ -151,4 +162,55 @@ fn recorded_evidence_is_refused_without_a_signature_check() {
     chain.record_operation(evidence.clone()).unwrap();
     let membership = Arc::make_mut(&mut chain.tip.registry.membership);
     assert_eq!(apply_operation(membership, &UnusedVerifier, 2, &evidence), Err(OperationError::StaleEvidence(1)));
+}
+
+const WINDOW_LIMIT: u64 = 1 << 22;
+
+fn build_chain(stakes: &[(ImplementationId, u64)], version: u16) -> Chain {
+    let rules = Some(Rules { window_limit: WINDOW_LIMIT, ..Rules::default() });
+    let genesis = Genesis { version, rules, ..build_genesis(stakes, Hash::ZERO, 1) };
+    check_genesis(&genesis).unwrap();
+    Chain { id: genesis.compute_chain_id(), tip: genesis.build_tip() }
+}
+
+#[test]
+fn full_blocks_stay_within_the_window_limit_also_across_the_upgrade() {
+    for (genesis_version, first_limit) in [(2, 4096), (3, MAX_VERSION_2_BLOCK_TRANSACTIONS)] {
+        let (mut chain, mut counts) = (build_chain(&DEFAULT_STAKES, genesis_version), Vec::new());
+        assert_eq!(chain.tip.registry.get_block_limit(), first_limit);
+        if genesis_version == 2 {
+            assert_eq!(chain.append_transactions(1), Err(BlockError::TransactionCount(1)));
+            counts = vec![first_limit; 1024];
+            chain.record_change(ChangeAction::UpgradeConsensus);
+        }
+        for index in 0..3000 {
+            let limit = chain.tip.registry.get_block_limit();
+            assert_eq!(chain.append_transactions(limit + 1), Err(BlockError::TransactionCount(limit as u32 + 1)));
+            counts.push(if (500..1700).contains(&index) { 0 } else { limit });
+            chain.append_transactions(*counts.last().unwrap()).unwrap();
+        }
+        assert_eq!(counts.windows(1024).map(|window| window.iter().sum()).max(), Some(WINDOW_LIMIT));
+        chain.record_change(ChangeAction::UpgradeConsensus);
+        assert_eq!(chain.tip.registry.get_block_limit(), 2048, "a repeated upgrade refilled the pool");
+    }
+}
+
+#[test]
+fn declared_count_must_be_exact_and_an_absent_one_allows_the_refill() {
+    let registry = build_chain(&DEFAULT_STAKES, GENESIS_VERSION).tip.registry;
+    assert_eq!([4, 5, 6].map(|count| registry.is_count_valid(Some(5), count)), [false, true, false]);
+    assert_eq!([2048, 2049].map(|count| registry.is_count_valid(None, count)), [true, false]);
+}
+
+#[test]
+fn penalty_outlasts_several_turns_and_moves_no_other_turn() {
+    let mut chain = build_chain(&Vec::from_iter((0..320).map(|id| ((id % 4) as u8, 10))), GENESIS_VERSION);
+    let list_proposers =
+        |chain: &Chain| Vec::from_iter((1..=1280).map(|height| select_proposer(&chain.tip.registry, height, 0)));
+    let before = list_proposers(&chain);
+    assert!(before[1..].contains(&before[0]));
+    chain.append_block(1, Vec::new()).unwrap();
+    for (old, new) in before.iter().zip(list_proposers(&chain)) {
+        assert_eq!(*old != new, *old == before[0]);
+    }
 }

@@ -26,3 +26,17 @@ fn certificate_with_too_many_endorsements_is_refused() {
         assert_eq!(borsh::from_slice::<Certificate>(&encode(&certificate)).is_ok(), count == MAX_VALIDATORS);
     }
 }
+
+#[test]
+fn burst_pool_fields_extend_the_older_encodings() {
+    for (value, flag) in [(None, 0), (Some(7), 0x80)] {
+        let body = Body { transaction_count: value, ..Body::default() };
+        let value_bytes = value.map_or(Vec::new(), |value| value.to_le_bytes().into());
+        let bytes = [&[0, 0, 0, flag], &value_bytes[..], &[0; 4]].concat();
+        assert_eq!((borsh::to_vec(&body).unwrap(), borsh::from_slice(&bytes).ok()), (bytes, Some(body)));
+        let progress =
+            qledger_types::Progress { lane_tips: vec![], penalties: vec![], burst_usage: value.map(u64::from) };
+        let bytes = [&[0; 7][..], &[flag], &value_bytes, &vec![0; value_bytes.len()]].concat();
+        assert_eq!((borsh::to_vec(&progress).unwrap(), borsh::from_slice(&bytes).ok()), (bytes, Some(progress)));
+    }
+}

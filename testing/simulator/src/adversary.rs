@@ -255,6 +255,8 @@ impl World {
         }
         let parent = Arc::clone(self.checker.get_tip_at(proposal.height - 1));
         let (mut body, lane): (_, ValidatorId) = (block.body.clone(), proposal.proposer);
+        // Any small cut is valid without a count.
+        body.transaction_count = None;
         let finalized_sequence = parent.registry.progress.lane_tips[usize::from(lane)].sequence;
         let withheld_head = (self.adversary.lane_heads.get(&node))
             .filter(|head| head.sequence > finalized_sequence && self.adversary.has_behavior(Behavior::WithholdLane));

@@ -84,7 +84,7 @@ impl Cuts {
         (is_due || cut.is_full).then_some(cut.lanes)
     }
 
-    fn build_cut(&mut self, view: View, own_head: LaneCut) -> Cut {
+    pub fn build_cut(&mut self, view: View, own_head: LaneCut) -> Cut {
         let View { context, lanes, pacing } = view;
         // A proposer is sent reports from one height ahead.
         self.reports.remove_reports_below(context.tip.height);

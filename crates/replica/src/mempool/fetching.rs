@@ -164,7 +164,9 @@ impl Fetch {
         }
         let oldest = self.update_chain(lane)?;
         let (likely_holders, max_timeout_ms, credit) = match purpose {
-            Purpose::Block if self.count_transactions(lane) > membership.get_block_limit() => return None,
+            Purpose::Block if self.count_transactions(lane) > view.context.tip.registry.get_block_limit() => {
+                return None;
+            }
             Purpose::Block => ([proposer, id], MAX_BLOCK_TIMEOUT_MS, u64::MAX),
             Purpose::Gap => ([id, proposer], MAX_GAP_TIMEOUT_MS, view.lanes.compute_admission_credit(lane)),
         };

@@ -24,7 +24,7 @@ fn holder_reports_the_announced_branch() {
         let tip = LaneTip { sequence: 1, hash: batch.compute_hash() };
         // A block waits for the first batch, so the lane is suspected.
         if byte == 1 {
-            let body = Body { cut: vec![LaneCut { lane, tip }], operations: Vec::new() };
+            let body = Body { cut: vec![LaneCut { lane, tip }], operations: Vec::new(), transaction_count: None };
             fixture.deliver_proposal(&build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
             fixture.advance_time(500);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qledger_replica::{Effect, Report};
 use qledger_types::{
-    Choice, LaneTip, Message, PeerStatus, Phase, Round, RoundCertificate, RoundExit, Signature, ValidatorId,
+    ChainTip, Choice, LaneTip, Message, PeerStatus, Phase, Round, RoundCertificate, RoundExit, Signature, ValidatorId,
 };
 
 use crate::fixture::{
@@ -50,6 +50,21 @@ fn claims_of_a_later_round_only_prompt_requests_to_each_claimant() {
     asked.sort();
     expected.sort();
     assert_eq!(asked, expected);
+}
+
+/// C7: the sender of an early proposal for height 2 has not finalized height 1, and may enter further rounds there.
+#[test]
+fn early_proposal_does_not_mask_a_later_round_claim_of_its_sender() {
+    let mut fixture = boot_in_round_two();
+    let block = build_empty_block(&ChainTip { height: 1, ..fixture.tip.clone() }, 0, BOOT_UNIX_MS);
+    let proposer = fixture.deliver_proposal(&block).proposer;
+    claim_round(&mut fixture, proposer, 3);
+    fixture.advance_time(100);
+    let requested_peers = fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::CertificateRequest { height: 1 } } => Some(peer),
+        _ => None,
+    });
+    assert_eq!((requested_peers, fixture.get_status().network_height), (vec![get_validator_key(proposer)], 0));
 }
 
 #[test]
@@ -100,6 +115,8 @@ fn relayed_precommits_for_a_value_do_not_end_the_round_early() {
 #[test]
 fn timeouts_of_one_third_are_joined_at_once() {
     let mut fixture = boot_in_round_two();
+    // Without its proposal, the proposer's timeout alone would be joined.
+    fixture.deliver_proposal(&build_empty_block(&fixture.tip, 2, BOOT_UNIX_MS));
     [1, 3].into_iter().for_each(|validator| fixture.deliver_timeout(validator, 2));
     assert_eq!(take_timeout_rounds(&mut fixture), [0; 0]);
 

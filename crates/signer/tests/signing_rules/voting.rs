@@ -1,4 +1,4 @@
-//! G1 to G6.
+//! G1 to G7.
 
 use std::sync::Arc;
 
@@ -66,11 +66,33 @@ fn a_precommit_needs_this_rounds_quorum_for_a_child_of_the_parent() {
 }
 
 #[test]
-fn a_lock_allows_no_proposal_for_the_next_height() {
+fn a_lock_allows_one_proposal_for_the_next_height() {
     let mut fixture = Fixture::start_active();
+    let build_request =
+        |byte| Request::SignProposal(Proposal { height: 3, round: 0, proposer: 0, block_hash: Hash([byte; 32]) });
+    assert_eq!(fixture.send_request(build_request(1)), Err(Refusal::WrongSlot { height: 3, round: 0 }));
     fixture.request_vote(Precommit, &fixture.build_valid(0, 1)).unwrap();
-    let request = Request::SignProposal(Proposal { height: 3, round: 0, proposer: 0, block_hash: Hash([1; 32]) });
-    assert_eq!(fixture.send_request(request), Err(Refusal::WrongSlot { height: 3, round: 0 }));
+    let proposal = fixture.send_request(build_request(1)).unwrap();
+    assert_eq!(fixture.send_request(build_request(2)), Err(Refusal::Equivocation { height: 3, round: 0 }));
+    assert_eq!(fixture.send_request(build_request(1)), Ok(proposal));
+    fixture.restart_signer();
+    assert!(fixture.get_status().lock.is_some());
+    fixture.enter_next_height(&PEERS);
+    fixture.recover_with(&PEERS, (2, 0));
+    assert_eq!(fixture.send_request(build_request(2)), Err(Refusal::WrongSlot { height: 3, round: 0 }));
+}
+
+#[test]
+fn an_early_proposal_keeps_its_slot_after_the_next_one_replaces_it() {
+    let mut fixture = Fixture::start_active();
+    let build_request =
+        |height, byte| Request::SignProposal(Proposal { height, round: 0, proposer: 0, block_hash: Hash([byte; 32]) });
+    fixture.request_vote(Precommit, &fixture.build_valid(0, 1)).unwrap();
+    fixture.send_request(build_request(3, 1)).unwrap();
+    fixture.enter_next_height(&PEERS);
+    fixture.request_vote(Precommit, &fixture.build_valid(0, 1)).unwrap();
+    fixture.send_request(build_request(4, 1)).unwrap();
+    assert_eq!(fixture.send_request(build_request(3, 2)), Err(Refusal::Equivocation { height: 3, round: 0 }));
 }
 
 #[test]

@@ -201,14 +201,15 @@ impl Attacker {
         }
     }
 
-    /// A valid block with one lane fewer, so that its root differs too.
+    /// A valid block without transactions, so that its root differs too.
     fn build_second_proposal(&self, first_proposal: &Proposal, first_block: &Block) -> Message {
         let Identity { chain_id, key, .. } = &self.identity;
         let parent = self.parent.as_ref().expect("the attacked height has a parent");
         let mut body = first_block.body.clone();
-        body.cut.pop();
+        body.cut.clear();
+        body.transaction_count = body.transaction_count.and(Some(0));
         let (header, _) = build_header(parent, &ChainVerifier(*chain_id), 0, first_block.header.time_ms + 1, &body)
-            .expect("a valid block stays valid without its last lane");
+            .expect("a valid block stays valid without its cut");
         let proposal = Proposal { block_hash: header.compute_hash(), ..*first_proposal }.sign(chain_id, key);
         Message::Proposal { proposal, block: Arc::new(Block { header, body }), justification: None }
     }
