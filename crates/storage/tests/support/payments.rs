@@ -36,7 +36,7 @@ impl Chain {
             tip = get_lane_tip(&batch);
             batches.push(Arc::new(batch));
         }
-        let body = Body { cut: vec![LaneCut { lane: 0, tip }], operations };
+        let body = Body { cut: vec![LaneCut { lane: 0, tip }], operations, transaction_count: None };
         self.append_outputs(body, batches, Outputs::new(receipts.as_slice().into(), outputs.get_changes().into()));
     }
 }
