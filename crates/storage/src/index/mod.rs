@@ -3,6 +3,7 @@
 //! Each block gets a sorted run, and aligned groups of runs merge into larger ones. A search reads the receipts of
 //! any height that no run covers, so a lagging or damaged index costs time but never changes an answer.
 
+mod combined_filter;
 mod paced_file;
 mod page;
 mod payment_filter;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use qledger_types::{Height, Receipt};
 use rangemap::RangeSet;
 
+use self::combined_filter::{CombinedFilter, CombinedFilters};
 use self::posting::{Position, Posting, build_postings, decode_position};
 use self::run::{Cursor, FILTER_EXTENSION, Run};
 pub use self::unexpired::UnexpiredIds;
@@ -51,6 +53,21 @@ pub struct Index {
     monitor: Arc<Monitor>,
     /// Disjoint, by first height.
     runs: Mutex<BTreeMap<Height, Arc<Run>>>,
+    combined_filters: CombinedFilters,
+}
+
+/// Parses `FIRST_HEIGHT-HEIGHTS-COUNT` followed by `suffix`.
+fn parse_file_name(path: &Path, suffix: &str) -> Option<(Range<Height>, u64)> {
+    let name = path.file_name()?.to_str()?.strip_suffix(suffix)?;
+    let fields: Vec<u64> = name.split('-').map(|field| field.parse().ok()).collect::<Option<_>>()?;
+    let [first_height, height_count @ (1..), count] = fields[..] else { return None };
+    Some((first_height..first_height.checked_add(height_count)?, count))
+}
+
+/// The groups of the ascending `runs` that each fill an aligned range of `span` heights.
+fn list_complete_groups(runs: &[Arc<Run>], span: u64) -> impl Iterator<Item = &[Arc<Run>]> {
+    runs.chunk_by(move |left, right| (left.heights.start - 1) / span == (right.heights.start - 1) / span)
+        .filter(move |group| group.iter().map(|run| run.count_heights()).sum::<u64>() == span)
 }
 
 fn is_overlapping(left: &Range<Height>, right: &Range<Height>) -> bool {
@@ -65,12 +82,15 @@ fn has_run(filter_path: &Path) -> bool {
 impl Index {
     /// Deletes incomplete files, and the inputs of a merge that finished.
     pub fn open(directory: PathBuf, monitor: Arc<Monitor>) -> Result<Self> {
-        let mut found = Vec::new();
+        let (mut found, combined_filters) = (Vec::new(), CombinedFilters::default());
         for path in list_paths(&directory)? {
             match Run::open(&path) {
                 Some(run) => found.push(run),
                 None if has_run(&path) => {}
-                None => remove_file(&path)?,
+                None => match CombinedFilter::open(&path) {
+                    Some(filter) => combined_filters.insert_filter(filter)?,
+                    None => remove_file(&path)?,
+                },
             }
         }
         found.sort_by_key(|run| (run.heights.start, Reverse(run.heights.end)));
@@ -83,7 +103,7 @@ impl Index {
                 runs.insert(run.heights.start, Arc::new(run));
             }
         }
-        Ok(Self { directory, monitor, runs: Mutex::new(runs) })
+        Ok(Self { directory, monitor, runs: Mutex::new(runs), combined_filters })
     }
 
     fn list_runs(&self) -> Vec<Arc<Run>> {
@@ -140,14 +160,19 @@ impl Index {
     pub fn merge_runs(&self, span: u64) -> Result<()> {
         let mut runs = self.list_runs();
         runs.retain(|run| run.count_heights() == span / MERGE_FACTOR);
-        for inputs in runs.chunk_by(|left, right| (left.heights.start - 1) / span == (right.heights.start - 1) / span) {
-            if inputs.len() as u64 == MERGE_FACTOR {
-                let heights = inputs[0].heights.start..inputs[0].heights.start + span;
-                let merged = self.drop_damaged_run(Run::merge_runs(&self.directory, heights, inputs, &self.monitor))?;
-                merged.into_iter().try_for_each(|run| self.insert_run(run))?;
-            }
+        for inputs in list_complete_groups(&runs, span) {
+            let heights = inputs[0].heights.start..inputs[0].heights.start + span;
+            let merged = self.drop_damaged_run(Run::merge_runs(&self.directory, heights, inputs, &self.monitor))?;
+            merged.into_iter().try_for_each(|run| self.insert_run(run))?;
         }
         Ok(())
+    }
+
+    /// Combines the payment filters of the runs of `span` heights, which no merge will replace.
+    pub fn combine_filters(&self, span: u64) -> Result<()> {
+        let mut runs = self.list_runs();
+        runs.retain(|run| run.count_heights() == span);
+        self.drop_damaged_run(self.combined_filters.combine_runs(&self.directory, &runs, span, &self.monitor)).map(drop)
     }
 
     /// Each step verifies a part of a run and yields its size, or drops a damaged run and yields `None`.
@@ -163,8 +188,9 @@ impl Index {
         })
     }
 
-    pub fn prune_runs(&self, first_kept_height: Height) {
+    pub fn prune_runs(&self, first_kept_height: Height) -> Result<()> {
         self.remove_runs(|run| run.heights.end <= first_kept_height);
+        self.combined_filters.remove_filters(|filter| filter.heights.end <= first_kept_height)
     }
 
     /// Visits the postings within `heights` that match `queries`, which are sorted and disjoint. For each query,
@@ -187,7 +213,20 @@ impl Index {
             return Err(StorageError::IndexLagging { unindexed_height_count });
         }
         sources.extend(unindexed.into_iter().flatten().map(|height| (height, Source::Block(height))));
+        // The indexes of the queries that can match the runs below `filtered_end`.
+        let (mut query_indexes, mut filtered_end) = (Vec::new(), 0);
         for (first_height, source) in sources {
+            if let Source::Run(run) = &source
+                && run.heights.end > filtered_end
+            {
+                let filter = self.combined_filters.find_filter(&run.heights);
+                filtered_end = filter.as_ref().map_or(0, |filter| filter.heights.end);
+                let may_match = |index: &usize| {
+                    filter.as_ref().is_none_or(|filter| filter.may_contain(queries[*index].postings.start))
+                };
+                query_indexes.clear();
+                query_indexes.extend((0..queries.len()).filter(may_match));
+            }
             let mut visit_posting = |query_index, posting| {
                 let position = decode_position(posting, first_height);
                 if heights.contains(&position.height) {
@@ -197,7 +236,9 @@ impl Index {
                 }
             };
             let flow = match source {
-                Source::Run(run) => self.drop_damaged_run(search_run(&run, queries, &mut visit_posting))?,
+                Source::Run(run) => {
+                    self.drop_damaged_run(search_run(&run, queries, &query_indexes, &mut visit_posting))?
+                }
                 Source::Block(height) => blocks
                     .read_receipts(height, 0..u32::MAX)?
                     .map(|receipts| search_postings(&build_postings(height, &receipts), queries, &mut visit_posting)),
@@ -217,11 +258,13 @@ pub fn count_heights(heights: &RangeSet<Height>) -> u64 {
 fn search_run(
     run: &Run,
     queries: &[Query],
+    query_indexes: &[usize],
     visit: &mut impl FnMut(usize, Posting) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>> {
     let may_match =
         |query: &Query| is_overlapping(&query.heights, &run.heights) && run.may_contain(query.postings.start);
-    let mut matching_queries = queries.iter().enumerate().filter(|(_, query)| may_match(query)).peekable();
+    let mut matching_queries =
+        query_indexes.iter().map(|index| (*index, &queries[*index])).filter(|(_, query)| may_match(query)).peekable();
     if matching_queries.peek().is_none() {
         return Ok(ControlFlow::Continue(()));
     }

@@ -71,10 +71,8 @@ impl Run {
 
     /// Returns `None` unless the file has a run's name and the length that the name implies.
     pub fn open(path: &Path) -> Option<Self> {
-        let name = path.file_name()?.to_str()?.strip_suffix(NAME_SUFFIX)?;
-        let fields: Vec<u64> = name.split('-').map(|field| field.parse().ok()).collect::<Option<_>>()?;
-        let [first_height, height_count @ (1..), page_count] = fields[..] else { return None };
-        let run = Self::new(path.parent()?, first_height..first_height.checked_add(height_count)?, page_count);
+        let (heights, page_count) = super::parse_file_name(path, NAME_SUFFIX)?;
+        let run = Self::new(path.parent()?, heights, page_count);
         let length = page_count.checked_mul(PAGE_BYTES)?;
         (run.path == path && path.metadata().ok()?.len() == length).then_some(run)
     }
@@ -129,28 +127,19 @@ impl Run {
         if self.payment_filter.get().is_some() {
             return Ok(());
         }
-        let (mut cursor, postings, path) = (Cursor::open(self)?, build_payments_range(), self.build_filter_path());
-        let key_count = cursor.seek_posting(postings.end)? - cursor.seek_posting(postings.start)?;
-        let mut write_filter = |output: &mut dyn Write| {
-            let mut writer = FilterWriter::new(output, key_count);
-            while let Some(key) = cursor.read_next()?.and_then(get_filter_key) {
-                if monitor.is_stopping() {
-                    return Err(monitor.build_stop_error());
-                }
-                writer.insert_key(key).map_write_error(&path)?;
-            }
-            writer.finish_output().map_write_error(&path)
-        };
+        let (mut cursor, path) = (Cursor::open(self)?, self.build_filter_path());
+        let key_count = cursor.seek_payments()?;
         let map_filter = || PaymentFilter::map_file(&File::open(&path).ok()?, key_count);
         let filter = if self.count_heights() < MIN_DURABLE_HEIGHTS {
             let mut bytes = Vec::new();
-            write_filter(&mut bytes)?;
+            write_filter(&mut bytes, &path, key_count, || cursor.read_next(), monitor)?;
             Some(PaymentFilter::Memory(bytes))
         } else if let Some(filter) = map_filter() {
             Some(filter)
         } else {
             let file = File::create(&path).map_write_error(&path)?;
-            write_filter(&mut PacedFile::build_writer(&file, self.count_heights()))?;
+            let writer = PacedFile::build_writer(&file, self.count_heights());
+            write_filter(writer, &path, key_count, || cursor.read_next(), monitor)?;
             file.sync_data().map_write_error(&path)?;
             map_filter()
         };
@@ -221,21 +210,47 @@ impl Run {
         inputs: &[Arc<Run>],
         monitor: &Monitor,
     ) -> Result<Self> {
-        let mut cursors = inputs.iter().map(|run| Cursor::open(run)).collect::<Result<Vec<_>>>()?;
-        let mut heap = BinaryHeap::new();
-        for (index, cursor) in cursors.iter_mut().enumerate() {
-            heap.extend(cursor.read_next()?.map(|posting| Reverse((posting, index))));
-        }
-        Self::write_file(directory, heights, monitor, || {
-            let Some(mut smallest) = heap.peek_mut() else { return Ok(None) };
-            let Reverse((posting, index)) = *smallest;
-            match cursors[index].read_next()? {
-                Some(next) => *smallest = Reverse((next, index)),
-                None => _ = PeekMut::pop(smallest),
-            }
-            Ok(Some(posting))
-        })
+        Self::write_file(directory, heights, monitor, merge_postings(inputs)?)
     }
+}
+
+/// Returns a function that yields the postings of `inputs` in order.
+pub fn merge_postings(inputs: &[Arc<Run>]) -> Result<impl FnMut() -> Result<Option<Posting>>> {
+    merge_cursors(inputs.iter().map(|run| Cursor::open(run)).collect::<Result<_>>()?)
+}
+
+pub fn merge_cursors(mut cursors: Vec<Cursor<'_>>) -> Result<impl FnMut() -> Result<Option<Posting>>> {
+    let mut heap = BinaryHeap::new();
+    for (index, cursor) in cursors.iter_mut().enumerate() {
+        heap.extend(cursor.read_next()?.map(|posting| Reverse((posting, index))));
+    }
+    Ok(move || {
+        let Some(mut smallest) = heap.peek_mut() else { return Ok(None) };
+        let Reverse((posting, index)) = *smallest;
+        match cursors[index].read_next()? {
+            Some(next) => *smallest = Reverse((next, index)),
+            None => _ = PeekMut::pop(smallest),
+        }
+        Ok(Some(posting))
+    })
+}
+
+/// `next_posting` first yields the `key_count` payment postings, in order. Errors name `path`.
+pub fn write_filter(
+    output: impl Write,
+    path: &Path,
+    key_count: u64,
+    mut next_posting: impl FnMut() -> Result<Option<Posting>>,
+    monitor: &Monitor,
+) -> Result<()> {
+    let mut writer = FilterWriter::new(output, key_count);
+    while let Some(key) = next_posting()?.and_then(get_filter_key) {
+        if monitor.is_stopping() {
+            return Err(monitor.build_stop_error());
+        }
+        writer.insert_key(key).map_write_error(path)?;
+    }
+    writer.finish_output().map_write_error(path)
 }
 
 pub struct Cursor<'a> {
@@ -294,6 +309,12 @@ impl<'a> Cursor<'a> {
         }
         self.index_in_page = self.page.partition_point(|posting| *posting < target);
         Ok(self.preceding_count + self.index_in_page as u64)
+    }
+
+    /// Positions the cursor before the first payment posting, and returns their number.
+    pub fn seek_payments(&mut self) -> Result<u64> {
+        let postings = build_payments_range();
+        Ok(self.seek_posting(postings.end)? - self.seek_posting(postings.start)?)
     }
 
     #[inline]

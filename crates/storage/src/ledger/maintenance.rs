@@ -8,7 +8,7 @@ use qledger_types::Height;
 use super::{Shared, Stores};
 use crate::block_log::compute_segment_start;
 use crate::error::{Result, StorageError};
-use crate::index::MERGE_FACTOR;
+use crate::index::{LARGE_MERGE_SPANS, MERGE_FACTOR};
 
 /// A run is deleted only as a whole, so none may span more than this fraction of `retain_heights`.
 const RETAINED_RUN_COUNT: u64 = 4;
@@ -25,7 +25,11 @@ impl Stores {
         let retain_heights = self.options.settings.retain_heights.unwrap_or(u64::MAX);
         let max_span = (retain_heights / RETAINED_RUN_COUNT).max(MERGE_FACTOR);
         self.index.load_filters(if span == MERGE_FACTOR { 1..=span } else { span..=span })?;
-        if span <= max_span { self.index.merge_runs(span) } else { Ok(()) }
+        if span <= max_span {
+            self.index.merge_runs(span)?;
+        }
+        let is_largest = LARGE_MERGE_SPANS.into_iter().rfind(|other| *other <= max_span) == Some(span);
+        if is_largest { self.index.combine_filters(span) } else { Ok(()) }
     }
 }
 
@@ -84,7 +88,7 @@ impl Shared {
     fn prune_history(&self, floor: Height) -> Result<()> {
         self.retention_floor.store(floor, Ordering::Relaxed);
         self.stores.blocks.prune_segments(floor)?;
-        self.stores.index.prune_runs(floor);
+        self.stores.index.prune_runs(floor)?;
         match self.stores.blocks.read_manifest(floor)?.and_then(|manifest| manifest.first_segment) {
             Some(first_segment) => self.batches.prune_segments(first_segment),
             None => Ok(()),

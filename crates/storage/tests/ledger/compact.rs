@@ -124,3 +124,35 @@ fn a_packed_block_keeps_arbitrary_records_and_yields_no_damaged_output() {
         }
     }
 }
+
+#[test]
+fn a_combined_filter_finds_every_payment_and_replaces_the_probes_of_its_runs() {
+    let (chain, mut node) = (build_chain(&[2; 1300]), Node::new());
+    // Limits runs to 256 heights.
+    node.settings.retain_heights = Some(2000);
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=1300);
+    node.wait_for_runs(&[&[1024][..], &[256; 10], &[16]].concat());
+    wait_until("the filters are written", || {
+        node.list_files("index").iter().all(|path| path.metadata().unwrap().len() > 0)
+    });
+    drop(ledger);
+
+    let (ledger, paths) = (node.open_ledger(&chain), node.list_files("index"));
+    // Stops the indexer, so that a deleted run stays unindexed.
+    ledger.flush_and_stop();
+    let receipts = (1..=1300).flat_map(|height| chain.get_receipts(height));
+    let (payments, expected): (Vec<_>, Vec<_>) =
+        receipts.filter_map(|receipt| Some((receipt.get_decided_payment()?, *receipt))).unzip();
+    let records = ledger.find_indexed_payments(&payments).unwrap().records;
+    assert!(expected.len() > 2000 && records.iter().map(|record| record.result.unwrap().receipt).eq(expected));
+
+    // A zeroed filter matches every key, and a search of the deleted run would report damage.
+    fs::write(&paths[1], vec![0; paths[1].metadata().unwrap().len() as usize]).unwrap();
+    fs::remove_file(&paths[2]).unwrap();
+    let lookup = ledger.find_indexed_payments(&[PaymentId { from: 1, ..payments[0] }]).unwrap();
+    assert_eq!(
+        (lookup.known_from, lookup.records[0].result, ledger.get_statistics().damaged_record_count),
+        (1, None, 0)
+    );
+}
