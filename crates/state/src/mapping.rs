@@ -110,6 +110,11 @@ impl Mapping {
         bytes
     }
 
+    /// Makes a page fault read only its own page. A failure costs only speed.
+    pub fn disable_readahead(&self) {
+        _ = self.0.advise(memmap2::Advice::Random);
+    }
+
     pub fn prefetch_range(&self, range: Range<usize>) {
         prefetch_bytes(self.0.as_ptr().wrapping_add(range.start).cast(), range.len());
     }

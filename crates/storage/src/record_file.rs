@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_files::rename_durably;
+use qledger_files::{evict_pages, rename_durably};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -21,6 +21,7 @@ use crate::files::{allow_missing, compute_checksum};
 const SECTOR_DATA_BYTES: usize = 492;
 /// One page, so that writing a slot never rewrites the other.
 const MIN_SLOT_SECTORS: usize = 8;
+const PAGE_BYTES: usize = MIN_SLOT_SECTORS * size_of::<Sector>();
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -51,8 +52,11 @@ fn decode_slot(slot: &[Sector]) -> Option<(u64, Vec<u8>)> {
     is_complete.then(|| (generation.get(), sectors.iter().flat_map(|sector| sector.data).take(value_length).collect()))
 }
 
+/// Writes page by page. A larger write makes Linux cache a larger folio, all of which each later write marks as dirty.
 fn write_durably(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    file.write_all_at(bytes, offset)?;
+    for (page, offset) in bytes.chunks(PAGE_BYTES).zip((offset..).step_by(PAGE_BYTES)) {
+        file.write_all_at(page, offset)?;
+    }
     file.sync_data()
 }
 
@@ -103,7 +107,10 @@ impl<T: BorshSerialize + BorshDeserialize> RecordFile<T> {
     }
 
     fn open_file(&mut self) -> Result<&File> {
-        Ok(self.file.insert(File::options().write(true).open(&self.path).map_write_error(&self.path)?))
+        let file = File::options().write(true).open(&self.path).map_write_error(&self.path)?;
+        // Reading the file has cached large folios.
+        evict_pages(&file, 0, 0);
+        Ok(self.file.insert(file))
     }
 
     fn decode_file(&mut self, bytes: &[u8]) -> Option<Vec<u8>> {

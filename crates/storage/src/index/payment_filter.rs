@@ -45,7 +45,11 @@ impl PaymentFilter {
     /// Returns `None` unless `file` has the length of a filter of `key_count` keys.
     pub fn map_file(file: &File, key_count: u64) -> Option<Self> {
         let expected_length = FilterWriter::<File>::count_blocks(key_count) as usize * size_of::<Block>();
-        Mapping::new(file).ok().filter(|mapping| mapping.count_bytes() == expected_length).map(Self::Mapped)
+        Mapping::new(file)
+            .ok()
+            .filter(|mapping| mapping.count_bytes() == expected_length)
+            .inspect(Mapping::disable_readahead)
+            .map(Self::Mapped)
     }
 
     pub fn may_contain(&self, key: u64) -> bool {

@@ -102,3 +102,20 @@ fn a_record_with_the_largest_generation_can_be_replaced() {
         assert_eq!(directory.open_signing_record().unwrap().1, Some(build_record(height)));
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_short_value_dirties_one_page_of_a_large_record_file() {
+    let count_written_bytes = || -> u64 {
+        let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+        text.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok()).unwrap()
+    };
+    let root = tempfile::tempdir().unwrap();
+    let (mut file, _) = DataDirectory::open(root.path(), Hash::ZERO).unwrap().open_operations().unwrap();
+    file.write_value(&vec![qledger_types::Operation::Evidence(Chain::new(0).build_evidence(1)); 100]).unwrap();
+    let initial_count = count_written_bytes();
+    (0..10).for_each(|_| file.write_value(&Vec::new()).unwrap());
+    // A file system without a journal also charges the inode's page.
+    let byte_count = count_written_bytes() - initial_count;
+    assert!(byte_count <= 10 * 2 * 4096, "10 writes dirtied {byte_count} bytes");
+}
