@@ -12,8 +12,6 @@ use qledger_state::testing::{build_account, build_receipt};
 use qledger_state::{CertifiedState, GenesisWriter, Pacing, StateError};
 use qledger_types::{Account, AccountChange, Hash, OutputExtension, OutputSummary, Outputs, Receipt, Reference};
 
-/// The ledger's schedule under load.
-const RECEIPTS_PER_CHECKPOINT: u64 = 1 << 19;
 const REPORT_COUNT: u64 = 8;
 const THREAD_COUNT: usize = 4;
 
@@ -73,7 +71,8 @@ fn count_bytes<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> u64 {
 
 /// Returns the last checkpoint's path and root.
 fn age_state(state: CertifiedState, workload: &Workload, block_count: u64) -> Result<(PathBuf, Hash), Box<dyn Error>> {
-    let interval = RECEIPTS_PER_CHECKPOINT.div_ceil(workload.transfer_count);
+    // The ledger's schedule under load.
+    let interval = (workload.account_count / 128).max(1 << 18).div_ceil(workload.transfer_count);
     let report_interval = block_count.div_ceil(REPORT_COUNT).next_multiple_of(interval);
     let (mut files, mut written_bytes, mut cpu_seconds) = (BTreeSet::new(), 0, 0.0);
     files.insert(state.get_checkpoint().get_path().to_owned());

@@ -53,8 +53,8 @@ pub(crate) struct OpenedChunk<'a> {
     pub kind: ChunkKind,
     pub bytes: &'a [u8],
     pub leaves: Vec<Hash>,
-    /// The records that changed after the chunk's base, with repetitions.
-    pub changed_indexes: Vec<usize>,
+    /// For each change after the chunk's base: the record's index, and whether its key may have changed.
+    pub changes: Vec<(usize, bool)>,
 }
 
 pub struct Checkpoint {
@@ -104,9 +104,9 @@ impl Checkpoint {
                 listed_pieces[index].clone()
             };
             let base = (chunk.kind == ChunkKind::Accounts).then(|| ShardBase::new(&pieces, bytes)).transpose()?;
-            let mut changed_indexes = Vec::new();
-            piece::complete_chunk(&pieces, chunk.bytes.len(), bytes, |index| changed_indexes.push(index))?;
-            let opened = OpenedChunk { kind: chunk.kind, bytes, leaves: chunk.hash_leaves(bytes), changed_indexes };
+            let mut changes = Vec::new();
+            piece::complete_chunk(&pieces, chunk.bytes.len(), bytes, |change| changes.push(change))?;
+            let opened = OpenedChunk { kind: chunk.kind, bytes, leaves: chunk.hash_leaves(bytes), changes };
             Ok((summarize_chunk(opened), (pieces, base)))
         };
         let loaded: Result<_, String> = workers.map_with_buffer(chunks.len(), load_chunk).into_iter().collect();

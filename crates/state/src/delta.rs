@@ -32,7 +32,7 @@ pub(crate) struct Delta {
     levels: Vec<Level>,
     /// The new balances less the replaced ones.
     pub balance_change: i128,
-    /// The accounts whose key differs from the replaced one.
+    /// The accounts whose key differs from the replaced one, ascending.
     pub rekeyed_ids: Vec<u32>,
 }
 
@@ -125,8 +125,10 @@ impl Delta {
         for changes in self.changes.chunk_by(|left, right| get_shard_index(left) == get_shard_index(right)) {
             let shard_index = get_shard_index(&changes[0]);
             let mut shard = shards[shard_index].write();
-            let overlay = &mut shard.overlay;
-            changes.iter().for_each(|change| overlay.set_account(get_id(change) % SHARD_ACCOUNTS, &change.account));
+            for change in changes {
+                let is_rekeyed = self.rekeyed_ids.binary_search(&change.id.get()).is_ok();
+                shard.overlay.set_account(get_id(change) % SHARD_ACCOUNTS, &change.account, is_rekeyed);
+            }
             for (level, cursor) in cursors.iter_mut().enumerate() {
                 let end = (shard_index + 1) << (SHARD_DEPTH - level);
                 while let Some((index, digest)) = cursor.next_if(|(index, _)| **index < end) {

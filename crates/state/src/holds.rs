@@ -208,7 +208,7 @@ mod tests {
     fn root_and_proofs_match_a_plain_list() {
         let build_hold = |amount: u64| Hold { amount: amount.into(), ..Hold::new_zeroed() };
         let (mut table, mut slots) = (HoldTable::default(), Vec::new());
-        for slot_count in [0, 1, 9, 64, 65, 512, 513, 4097, 5000] {
+        for slot_count in [0, 1, 9, 64, 65, 512, 513, 4097, 5000, 70_000] {
             let added: Vec<_> = (slots.len() as u64..slot_count).map(build_hold).collect();
             table.append_slots(&added);
             slots.extend(added);
@@ -222,6 +222,8 @@ mod tests {
 
             let root = merkle::commit_records(HashTag::Holds, &slots, GROUP_SIZE);
             assert_eq!(table.compute_root(), root);
+            let compute_chunk_root = |chunk| merkle::compute_root(&merkle::hash_leaves(chunk, GROUP_SIZE));
+            assert!(table.list_chunk_roots().eq(slots.chunks(count_slots(CHUNK_LEVEL)).map(compute_chunk_root)));
             assert!(table.list_slots().eq(&slots) && snapshot.list_slots().eq(&earlier_slots));
             for index in (0..slots.len()).rev().step_by(97) {
                 let proof = table.build_proof(index).unwrap();

@@ -69,17 +69,22 @@ pub(crate) fn append_change(output: &mut Vec<u8>, index: usize, record: &RecordB
     output.extend_from_slice(&record[start..]);
 }
 
-/// Passes the index of each changed record to `visit_index`. Returns `None` if `changes` is malformed.
-pub(crate) fn apply_changes(chunk: &mut [u8], mut changes: &[u8], mut visit_index: impl FnMut(usize)) -> Option<()> {
+/// Passes each index, and whether the whole record changed, to `visit_change`.
+/// Returns `None` if `changes` is malformed.
+pub(crate) fn apply_changes(
+    chunk: &mut [u8],
+    mut changes: &[u8],
+    mut visit_change: impl FnMut((usize, bool)),
+) -> Option<()> {
     let records = chunk.as_chunks_mut::<RECORD_BYTES>().0;
     while let Some((header, rest)) = changes.split_first_chunk() {
         let header = u16::from_le_bytes(*header);
-        let index = usize::from(header & !WHOLE_RECORD_FLAG);
-        let target = &mut records.get_mut(index)?[if header & WHOLE_RECORD_FLAG == 0 { KEY_BYTES } else { 0 }..];
+        let (index, is_whole) = (usize::from(header & !WHOLE_RECORD_FLAG), header & WHOLE_RECORD_FLAG != 0);
+        let target = &mut records.get_mut(index)?[if is_whole { 0 } else { KEY_BYTES }..];
         let source;
         (source, changes) = rest.split_at_checked(target.len())?;
         target.copy_from_slice(source);
-        visit_index(index);
+        visit_change((index, is_whole));
     }
     changes.is_empty().then_some(())
 }
@@ -132,13 +137,13 @@ pub(crate) fn complete_chunk(
     pieces: &[Piece],
     length: usize,
     chunk: &mut Vec<u8>,
-    mut visit_index: impl FnMut(usize),
+    mut visit_change: impl FnMut((usize, bool)),
 ) -> Result<(), String> {
     chunk.resize(length, 0);
     for piece in split_pieces(pieces).1 {
         piece.append_to(chunk)?;
         let (records, changes) = chunk.split_at_mut(length);
-        apply_changes(records, changes, &mut visit_index).ok_or_else(|| piece.describe_damage())?;
+        apply_changes(records, changes, &mut visit_change).ok_or_else(|| piece.describe_damage())?;
         chunk.truncate(length);
     }
     Ok(())

@@ -1,8 +1,10 @@
 //! A range of accounts: its subtree, and its changes since its base was written. The unit of locking.
 
 use qledger_types::merkle::{self, GROUP_SIZE};
-use qledger_types::{Account, Hash};
+use qledger_types::{Account, Hash, PublicKey};
+use zerocopy::IntoBytes;
 
+use crate::piece::{KEY_BYTES, VALUE_BYTES};
 use crate::{Checkpoint, StateError};
 
 /// The level of a shard's root. Leaves are at level 0.
@@ -14,38 +16,72 @@ const BLOCK_DEPTH: usize = SHARD_DEPTH / 2;
 const BLOCK_NODES: usize = 2 << BLOCK_DEPTH;
 const CACHE_LINE_BYTES: usize = 64;
 
-/// Changed accounts by their offset in the shard. An empty overlay allocates nothing.
-#[derive(Default)]
-pub(crate) struct Overlay {
-    /// One plus the index into `accounts`, or 0 for an unchanged account. Offsets past the end are unchanged.
+/// Items by their offset in the shard. An empty array allocates nothing.
+struct SparseArray<T> {
+    /// One plus the index into `items`, or 0 for no item. Offsets past the end have none.
     slots: Vec<u16>,
-    accounts: Vec<Account>,
+    items: Vec<T>,
 }
 
-impl Overlay {
-    pub fn get_account(&self, offset: usize) -> Option<&Account> {
-        self.accounts.get(usize::from(*self.slots.get(offset)?).checked_sub(1)?)
+impl<T> Default for SparseArray<T> {
+    fn default() -> Self {
+        Self { slots: Vec::new(), items: Vec::new() }
+    }
+}
+
+impl<T> SparseArray<T> {
+    fn get_item(&self, offset: usize) -> Option<&T> {
+        self.items.get(usize::from(*self.slots.get(offset)?).checked_sub(1)?)
     }
 
-    pub fn set_account(&mut self, offset: usize, account: &Account) {
+    fn set_item(&mut self, offset: usize, item: T) {
         if offset >= self.slots.len() {
             self.slots.resize((offset + 1).next_power_of_two(), 0);
         }
-        match usize::from(self.slots[offset]).checked_sub(1) {
-            Some(index) => self.accounts[index] = *account,
-            None => {
-                // Doubling would leave a third of the node's largest allocation unused.
-                if self.accounts.len() == self.accounts.capacity() {
-                    self.accounts.reserve_exact(self.accounts.len() / 4 + GROUP_SIZE);
-                }
-                self.accounts.push(*account);
-                self.slots[offset] = self.accounts.len() as u16;
+        if let Some(index) = usize::from(self.slots[offset]).checked_sub(1) {
+            self.items[index] = item;
+            return;
+        }
+        // Doubling would leave a third of the overlays' memory unused.
+        if self.items.len() == self.items.capacity() {
+            self.items.reserve_exact(self.items.len() / 4 + GROUP_SIZE);
+        }
+        self.items.push(item);
+        self.slots[offset] = self.items.len() as u16;
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.slots.capacity() * size_of::<u16>() + self.items.capacity() * size_of::<T>()
+    }
+}
+
+/// The changed accounts. One whose key changed also has a value.
+#[derive(Default)]
+pub(crate) struct Overlay {
+    values: SparseArray<[u8; VALUE_BYTES]>,
+    keys: SparseArray<PublicKey>,
+}
+
+impl Overlay {
+    pub fn set_account(&mut self, offset: usize, account: &Account, is_rekeyed: bool) {
+        self.values.set_item(offset, *account.as_bytes().last_chunk().expect("an account ends with its value"));
+        if is_rekeyed {
+            self.keys.set_item(offset, account.key);
+        }
+    }
+
+    /// `account` is the base's version.
+    fn update_account(&self, offset: usize, account: &mut Account) {
+        if let Some(value) = self.values.get_item(offset) {
+            account.as_mut_bytes()[KEY_BYTES..].copy_from_slice(value);
+            if let Some(key) = self.keys.get_item(offset) {
+                account.key = *key;
             }
         }
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.slots.capacity() * size_of::<u16>() + self.accounts.capacity() * size_of::<Account>()
+        self.values.count_bytes() + self.keys.count_bytes()
     }
 }
 
@@ -88,37 +124,33 @@ impl Shard {
         self.nodes[position] = digest;
     }
 
-    pub fn get_changed_account(&self, id: usize) -> Option<&Account> {
-        self.overlay.get_account(id % SHARD_ACCOUNTS)
-    }
-
     /// Overwrites the accounts in `group`, the base's version of a leaf, that have changed since.
     pub fn update_group(&self, leaf_index: usize, group: &mut [Account; GROUP_SIZE]) {
         for (id, account) in (leaf_index * GROUP_SIZE..).zip(group) {
-            if let Some(changed) = self.get_changed_account(id) {
-                *account = *changed;
-            }
+            self.overlay.update_account(id % SHARD_ACCOUNTS, account);
         }
     }
 
     pub fn prefetch_slots(&self, id: usize) {
-        self.overlay.slots.get(id % SHARD_ACCOUNTS).into_iter().for_each(prefetch_value);
+        self.overlay.values.slots.get(id % SHARD_ACCOUNTS).into_iter().for_each(prefetch_value);
     }
 
     /// Reads the slots, so call it some time after [`Self::prefetch_slots`].
     pub fn prefetch_changed_account(&self, id: usize) {
-        self.get_changed_account(id).into_iter().for_each(prefetch_value);
+        self.overlay.values.get_item(id % SHARD_ACCOUNTS).into_iter().for_each(prefetch_value);
     }
 
     /// Drops the changes that equal the shard's base in `checkpoint`.
     pub fn trim_overlay(&mut self, shard_index: usize, checkpoint: &Checkpoint) -> Result<(), StateError> {
         let mut trimmed = Overlay::default();
-        let leaves = self.overlay.slots.chunks(GROUP_SIZE).enumerate();
+        let leaves = self.overlay.values.slots.chunks(GROUP_SIZE).enumerate();
         for (leaf_offset, _) in leaves.filter(|(_, slots)| slots.iter().any(|slot| *slot != 0)) {
             let group = checkpoint.read_group((shard_index << SHARD_DEPTH) + leaf_offset)?;
             for (offset, stored) in (leaf_offset * GROUP_SIZE..).zip(&group) {
-                if let Some(changed) = self.overlay.get_account(offset).filter(|changed| *changed != stored) {
-                    trimmed.set_account(offset, changed);
+                let mut account = *stored;
+                self.overlay.update_account(offset, &mut account);
+                if account != *stored {
+                    trimmed.set_account(offset, &account, account.key != stored.key);
                 }
             }
         }

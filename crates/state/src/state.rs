@@ -173,29 +173,24 @@ impl CertifiedState {
     pub fn read_accounts(&self, ids: &[AccountId]) -> Result<(Height, Vec<Option<Account>>), StateError> {
         let head = self.shared.head.read();
         let mut accounts = Vec::with_capacity(ids.len());
-        let mut stored_indexes = Vec::with_capacity(LOOKUP_BATCH_SIZE);
-        let lock_shard = |id: usize| head.shards.get(id / SHARD_ACCOUNTS).map(|shard| shard.read());
+        let is_known = |id: &usize| (*id as u64) < head.summary.account_count;
+        let read_known = |id: usize| {
+            if let Some(unmerged) = Delta::find_covering(&head.deltas, id).and_then(|delta| delta.get_account(id)) {
+                return Ok(*unmerged);
+            }
+            let mut group = head.checkpoint.read_group(id / GROUP_SIZE)?;
+            head.shards[id / SHARD_ACCOUNTS].read().update_group(id / GROUP_SIZE, &mut group);
+            Ok(group[id % GROUP_SIZE])
+        };
         for batch in ids.chunks(LOOKUP_BATCH_SIZE) {
-            let batch = batch.iter().map(|id| *id as usize);
-            for id in batch.clone() {
-                lock_shard(id).into_iter().for_each(|shard| shard.prefetch_slots(id));
+            let batch = batch.iter().map(|id| Some(*id as usize).filter(is_known));
+            for id in batch.clone().flatten() {
+                head.shards[id / SHARD_ACCOUNTS].read().prefetch_slots(id);
+                head.checkpoint.prefetch_group(id / GROUP_SIZE);
+                head.checkpoint.get_group_checksum(id / GROUP_SIZE).into_iter().for_each(prefetch_value);
             }
             for id in batch {
-                let unmerged = Delta::find_covering(&head.deltas, id).and_then(|delta| delta.get_account(id));
-                let changed =
-                    lock_shard(id).and_then(|shard| unmerged.or_else(|| shard.get_changed_account(id)).copied());
-                if changed.is_none() && (id as u64) < head.summary.account_count {
-                    stored_indexes.push(accounts.len());
-                }
-                accounts.push(changed);
-            }
-            for leaf_index in stored_indexes.iter().map(|index| ids[*index] as usize / GROUP_SIZE) {
-                head.checkpoint.prefetch_group(leaf_index);
-                head.checkpoint.get_group_checksum(leaf_index).into_iter().for_each(prefetch_value);
-            }
-            for index in stored_indexes.drain(..) {
-                let id = ids[index] as usize;
-                accounts[index] = Some(head.checkpoint.read_group(id / GROUP_SIZE)?[id % GROUP_SIZE]);
+                accounts.push(id.map(read_known).transpose()?);
             }
         }
         Ok((head.summary.height, accounts))
@@ -244,12 +239,12 @@ enum LoadedChunk {
     Holds,
 }
 
-fn load_chunk(OpenedChunk { kind, bytes, leaves, changed_indexes }: OpenedChunk) -> (Hash, LoadedChunk) {
+fn load_chunk(OpenedChunk { kind, bytes, leaves, changes }: OpenedChunk) -> (Hash, LoadedChunk) {
     match kind {
         ChunkKind::Accounts => {
             let ((root, mut shard), records) = (Shard::from_leaves(leaves), bytes.as_chunks::<RECORD_BYTES>().0);
-            for index in changed_indexes {
-                shard.overlay.set_account(index, zerocopy::transmute_ref!(&records[index]));
+            for (index, is_rekeyed) in changes {
+                shard.overlay.set_account(index, zerocopy::transmute_ref!(&records[index]), is_rekeyed);
             }
             (root, LoadedChunk::Accounts(shard))
         }

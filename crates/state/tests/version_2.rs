@@ -47,8 +47,8 @@ fn check_receipt_proofs(result: &ExecutionResult, outputs: &Outputs) {
     }
 }
 
-/// Writes a checkpoint, and opens a copy that was assembled from its chunks.
-fn copy_state(state: &CertifiedState, path: PathBuf) -> CertifiedState {
+/// Writes a checkpoint, checks a copy that was assembled from its chunks, and opens the checkpoint again.
+fn reopen_state(state: &CertifiedState, path: PathBuf) -> CertifiedState {
     let checkpoint = state
         .begin_checkpoint()
         .unwrap()
@@ -59,7 +59,8 @@ fn copy_state(state: &CertifiedState, path: PathBuf) -> CertifiedState {
     for index in 0..partial.count_chunks() {
         partial.write_chunk(index, &checkpoint.read_chunk(index).unwrap().unwrap()).unwrap();
     }
-    CertifiedState::open(&copy_path, &root, 1).unwrap()
+    CertifiedState::open(&copy_path, &root, 1).unwrap();
+    CertifiedState::open(checkpoint.get_path(), &root, 1).unwrap()
 }
 
 /// Returns the outputs of the blocks that it applied.
@@ -87,7 +88,7 @@ fn follow_vector(vector: &Value) -> Vec<Outputs> {
                     let expected = WriteSet::merge_outputs(height, [&outputs].into_iter());
                     assert_eq!(state.export_write_set().write_set.payments, expected.payments);
                 } else {
-                    state = copy_state(&state, directory.path().join(height.to_string()));
+                    state = reopen_state(&state, directory.path().join(height.to_string()));
                 }
                 applied.push(outputs);
             }

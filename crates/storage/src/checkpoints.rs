@@ -16,14 +16,14 @@ use crate::monitor::Monitor;
 use crate::record_file::RecordFile;
 
 /// The newest checkpoint, and the one before it for downloads in progress and in case of damage.
-const KEPT_CHECKPOINT_COUNT: usize = 2;
+pub const KEPT_CHECKPOINT_COUNT: usize = 2;
 /// Every this many intervals, a checkpoint is due whatever the load.
-const MAX_IDLE_INTERVALS: u64 = 16;
-/// Replaying one receipt costs about as much as opening this many accounts.
-const ACCOUNTS_PER_RECEIPT: u64 = 64;
+pub const MAX_IDLE_INTERVALS: u64 = 16;
+/// A manifest's size and a restart's time grow with the accounts, and so may the receipts between two checkpoints.
+const ACCOUNTS_PER_RECEIPT: u64 = 128;
 const MIN_RECEIPT_COUNT: u64 = 50_000;
-/// Makes a checkpoint due at any height. Bounds the replay of a restart, and the changes that only memory holds.
-const MAX_RECEIPT_COUNT: u64 = 1 << 19;
+/// Beyond this, a worthwhile checkpoint waits for no interval, because only memory holds the changes after the last.
+const URGENT_RECEIPT_COUNT: u64 = 1 << 18;
 const STATE_EXTENSION: &str = "state";
 const HEAD_EXTENSION: &str = "head";
 
@@ -58,8 +58,12 @@ impl Schedule {
     pub fn record_block(&mut self, height: Height, receipt_count: usize, account_count: u64) -> bool {
         self.receipt_count += receipt_count as u64;
         let is_worthwhile = self.receipt_count >= (account_count / ACCOUNTS_PER_RECEIPT).max(MIN_RECEIPT_COUNT);
-        let period = if is_worthwhile { self.interval } else { self.interval.saturating_mul(MAX_IDLE_INTERVALS) };
-        let is_due = height.is_multiple_of(period) || self.receipt_count >= MAX_RECEIPT_COUNT;
+        let period = match is_worthwhile {
+            true if self.receipt_count >= URGENT_RECEIPT_COUNT => 1,
+            true => self.interval,
+            false => self.interval.saturating_mul(MAX_IDLE_INTERVALS),
+        };
+        let is_due = height.is_multiple_of(period);
         if is_due {
             self.receipt_count = 0;
         }

@@ -16,7 +16,7 @@ use super::{Ledger, LedgerOptions, Shared, Snapshot, Stores};
 use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
 use crate::cache::ByteCache;
-use crate::checkpoints::{CheckpointStore, Head};
+use crate::checkpoints::{CheckpointStore, Head, MAX_IDLE_INTERVALS};
 use crate::directory::{BATCH_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
 use crate::error::{Result, StorageError};
 use crate::index::posting::{build_expiry_range, decode_id_key};
@@ -27,6 +27,8 @@ use crate::monitor::{Monitor, join_scoped};
 
 /// Blocks that are decoded ahead of the one being applied.
 const REPLAY_QUEUE_LENGTH: usize = 2;
+/// After damage, a state sync is faster than replaying more than this many periods between idle checkpoints.
+const MAX_REPLAYED_PERIODS: u64 = 16;
 
 type ThreadTask = Box<dyn FnOnce(&Shared) -> Result<()> + Send>;
 
@@ -76,8 +78,8 @@ impl Stores {
     }
 
     /// Deletes each damaged checkpoint that it tries.
-    fn recover_newest_checkpoint(&self) -> Result<Option<Recovered>> {
-        while let Some(&height) = self.checkpoints.list_heights().first() {
+    fn recover_newest_checkpoint(&self, min_height: Height) -> Result<Option<Recovered>> {
+        while let Some(&height) = self.checkpoints.list_heights().first().filter(|height| **height >= min_height) {
             let recovered = match self.checkpoints.read_head(height)? {
                 Some(head) => self.recover_from_checkpoint(height, Arc::new(head)),
                 None => Err(StorageError::Damaged { path: self.checkpoints.locate_checkpoint(height)?, offset: 0 }),
@@ -91,15 +93,20 @@ impl Stores {
     }
 
     fn recover_state(&self) -> Result<Option<Recovered>> {
-        if let Some(recovered) = self.recover_newest_checkpoint()? {
+        // Checkpoints share files, so one damaged byte can leave only the genesis. The damaged ones are deleted, so the
+        // next start replays the whole log if no peer had a state.
+        let period = self.options.settings.checkpoint_interval.saturating_mul(MAX_IDLE_INTERVALS);
+        let newest_height = self.checkpoints.list_heights().first().copied().unwrap_or(0);
+        let min_height = newest_height.saturating_sub(period.saturating_mul(MAX_REPLAYED_PERIODS));
+        if let Some(recovered) = self.recover_newest_checkpoint(min_height)? {
             return Ok(Some(recovered));
         }
-        let Some(path) = &self.options.genesis_checkpoint else { return Ok(None) };
+        let Some(path) = self.options.genesis_checkpoint.as_ref().filter(|_| min_height == 0) else { return Ok(None) };
         if !matches!(path.try_exists(), Ok(false)) {
             let head = Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None };
             self.checkpoints.import_copy(path, &head)?;
         }
-        let recovered = self.recover_newest_checkpoint()?;
+        let recovered = self.recover_newest_checkpoint(0)?;
         if recovered.is_none() {
             let (path, state_root) = (path.display(), self.options.genesis.state_root);
             tracing::error!("genesis checkpoint {path} does not hold the genesis state root {state_root}");

@@ -12,7 +12,7 @@ use qledger_types::Height;
 
 use super::Shared;
 use crate::block_log::{SEGMENT_HEIGHTS, compute_segment_start};
-use crate::checkpoints::ServedCheckpoint;
+use crate::checkpoints::{KEPT_CHECKPOINT_COUNT, ServedCheckpoint};
 use crate::error::{Result, StorageError};
 
 /// Charged for a smaller step, which bounds the rate of system calls.
@@ -59,30 +59,27 @@ impl Shared {
 
     /// Evicts no page, because that would delay commits. What is cached is what reads return.
     fn build_checkpoint_pass(&self) -> Pass<'_> {
-        let checkpoints = &self.stores.checkpoints;
-        let heights: Vec<_> = checkpoints.list_served().iter().map(|served| served.head.tip.height).collect();
-        let scrub_checkpoint = move |height| {
+        // The chunk index carries over to the checkpoint that takes the same rank, which shares most of the files.
+        let scrub_rank = move |rank: usize| {
+            let mut checked_height = None;
             (0..).map_while(move |index| {
                 // Looked up for each step, so that the scrub keeps no replaced checkpoint on disk.
-                let served = checkpoints.list_served().into_iter().find(|served| served.head.tip.height == height)?;
-                self.scrub_chunk(&served, index).transpose()
+                let served = self.stores.checkpoints.list_served().into_iter().nth(rank)?;
+                let is_new = checked_height.replace(served.head.tip.height) != checked_height;
+                self.scrub_chunk(&served, index, is_new).transpose()
             })
         };
-        Box::new(
-            heights
-                .into_iter()
-                .flat_map(scrub_checkpoint)
-                .chain(iter::once_with(|| self.stores.memberships.scrub_records())),
-        )
+        let steps = (0..KEPT_CHECKPOINT_COUNT).flat_map(scrub_rank);
+        Box::new(steps.chain(iter::once_with(|| self.stores.memberships.scrub_records())))
     }
 
     /// Returns `None` after the last chunk, or once the checkpoint is damaged.
-    fn scrub_chunk(&self, served: &ServedCheckpoint, index: usize) -> Result<Option<u64>> {
+    fn scrub_chunk(&self, served: &ServedCheckpoint, index: usize, with_metadata: bool) -> Result<Option<u64>> {
         let (checkpoint, stores) = (&served.checkpoint, &self.stores);
-        if index == 0 {
+        if with_metadata {
             stores.checkpoints.scrub_head(&served.head, &stores.monitor)?;
         }
-        let metadata = if index == 0 { checkpoint.verify_metadata() } else { Ok(()) };
+        let metadata = if with_metadata { checkpoint.verify_metadata() } else { Ok(()) };
         let chunk = metadata.and_then(|()| checkpoint.read_chunk(index));
         let chunk = stores.monitor.filter_damage(chunk.map_err(Into::into))?.flatten();
         // The newest one is under the state, so only reopening the ledger can replace it.

@@ -6,8 +6,8 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use qledger_storage::{FORMAT_VERSION, Ledger, LedgerOptions, Outcome, RecordedEvidence, StorageEvent};
-use qledger_types::{Batch, Height, Operation, SigningRecord};
+use qledger_storage::{DataDirectory, FORMAT_VERSION, Ledger, LedgerOptions, Outcome, RecordedEvidence, StorageEvent};
+use qledger_types::{Batch, Genesis, Height, Operation, SigningRecord};
 
 use crate::support::*;
 
@@ -112,4 +112,29 @@ fn check_fixture(version: u32) {
     assert_eq!(fs::read(node.build_path("format")).unwrap()[8..12], FORMAT_VERSION.to_le_bytes());
     node.commit_blocks(&ledger, &chain, LAST_HEIGHT + 1..=LAST_HEIGHT + 1);
     assert_eq!(ledger.get_state().get_summary().state_root, chain.tip.result.state_root);
+}
+
+/// A devnet node of that release wrote the directory. It has a transfer and a hold on each side of its whole checkpoint
+/// of rule version 2 at height 48.
+#[test]
+fn a_whole_checkpoint_of_release_d329190_becomes_the_base_of_incremental_ones() {
+    let (directory, mut node) = (Path::new(FIXTURE_DIRECTORY).join("release-d329190"), Node::new());
+    let genesis: Genesis = serde_json::from_slice(&fs::read(directory.join("genesis.json")).unwrap()).unwrap();
+    copy_directory(&directory.join("data"), &node.build_path(""));
+    node.settings.checkpoint_interval = 1;
+    // The first replay writes the checkpoint from which the second starts.
+    for expected_heights in [&[64, 48][..], &[64]] {
+        let directory = DataDirectory::open(&node.build_path(""), genesis.compute_chain_id()).unwrap();
+        let options = node.build_options_with(directory, &Chain::new(0));
+        let options = LedgerOptions { genesis: genesis.clone().into(), genesis_checkpoint: None, ..options };
+        let ledger = Ledger::open(options).unwrap().unwrap();
+        let heights = Vec::from_iter(ledger.list_checkpoints().iter().map(|served| served.head.tip.height));
+        assert_eq!((heights.as_slice(), ledger.get_statistics().damaged_record_count), (expected_heights, 0));
+        assert!((1..=81).all(|height| ledger.get_block(height).unwrap().is_some()));
+        let read_amounts = |id| {
+            let read = ledger.read_account(id, false).unwrap().0;
+            (read.account.unwrap().balance.get(), read.held)
+        };
+        assert_eq!([1, 3, 4].map(read_amounts), [(1_000_000_200, 0), (999_999_893, 7), (999_999_893, 7)]);
+    }
 }

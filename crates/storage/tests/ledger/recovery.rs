@@ -127,6 +127,18 @@ fn a_restart_survives_damage_to_any_checkpoint_file_and_leaves_no_unused_file() 
 }
 
 #[test]
+fn damage_to_a_shared_file_asks_for_a_state_sync_instead_of_replaying_a_long_history() {
+    let (chain, mut node) = (Chain::new(320), Node::new());
+    node.settings.checkpoint_interval = 1;
+    node.commit_through_checkpoint(&node.open_ledger(&chain), &chain, 304);
+    // The checkpoints at heights 288 and 304 both need these values.
+    flip_bit(&node.build_path("checkpoints/000000000288.1.part"), 5);
+    _ = fs::remove_file(node.build_path("checkpoints/000000000272.head"));
+    assert!(Ledger::open(node.build_options(&chain)).unwrap().is_none());
+    assert_eq!(node.open_ledger(&chain).get_height(), 304, "the next start needs no peer");
+}
+
+#[test]
 fn load_brings_the_checkpoint_forward() {
     let (mut chain, mut node) = (Chain::new(2), Node::new());
     node.settings.checkpoint_interval = 2;
