@@ -11,6 +11,7 @@ import json
 import os
 import re
 import resource
+import select
 import shutil
 import signal
 import ssl
@@ -35,7 +36,11 @@ def stop_nodes(directory: Path) -> None:
         with suppress(OSError, ValueError):
             process_id = int(path.read_text())
             if str(directory) in Path(f"/proc/{process_id}/cmdline").read_text():
-                os.kill(process_id, signal.SIGKILL)
+                descriptor = os.pidfd_open(process_id)
+                signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+                # Its ports stay in use until it has exited.
+                select.select([descriptor], [], [], READY_TIMEOUT_S)
+                os.close(descriptor)
 
 
 def start_nodes(arguments: argparse.Namespace) -> None:
