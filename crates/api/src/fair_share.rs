@@ -26,8 +26,6 @@ const PROTECTION_DURATION: Duration = Duration::from_secs(5);
 const MAX_PACING_DELAY: Duration = Duration::from_millis(500);
 /// A client that retries after this time finds its flow's queue half empty.
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// For sealing and dissemination, before a transaction counts as queued.
-const DISSEMINATION_ALLOWANCE: Duration = Duration::from_millis(200);
 const MIN_LARGE_REQUEST_SIZE: usize = 1024;
 const MIN_LARGE_BULK_SIZE: usize = 64;
 
@@ -111,8 +109,8 @@ pub struct FairShare {
     in_flight: HashMap<TransactionId, (Grant, Instant)>,
     congestion: Congestion,
     remote_receipts: DecayingSum,
-    /// The longest latency of a paced transaction in the block that is being recorded.
-    max_paced_latency: Duration,
+    /// Of the latest request with a receipt. An earlier one without a receipt may be lost, so it indicates no queue.
+    completed_admission_time: Option<Instant>,
     block_interval: Duration,
     last_block_time: Option<Instant>,
     /// The time between the last two blocks, up to the latency limit.
@@ -211,9 +209,7 @@ impl FairShare {
             if let Some(member) = self.members.get_mut(&grant.member_name) {
                 member.flows[grant.class as usize].completions.add_count(grant.transaction_count, now, latency_limit);
             }
-            if grant.pacing.is_some() {
-                self.max_paced_latency = self.max_paced_latency.max(now - admission_time);
-            }
+            self.completed_admission_time = self.completed_admission_time.max(Some(admission_time));
         }
     }
 
@@ -233,13 +229,14 @@ impl FairShare {
         self.last_block_gap = self.get_block_age(now).min(self.get_latency_limit());
         (self.block_interval, self.last_block_time) = (block.block_interval, Some(now));
         self.remote_receipts.add_count(block.remote_count, now, RATE_PERIOD);
-        if block.has_singles {
+        // A payment file may mix bulks and single transactions, and must not yield to itself.
+        if block.has_singles && block.remote_count > 0 {
             self.last_single_time = Some(now);
         }
         let mut flows = self.members.values().flat_map(|member| &member.flows);
         let is_limiting = flows.any(|flow| flow.pacing_end.is_some_and(|end| end + block.block_interval > now));
-        let wait_ms = std::mem::take(&mut self.max_paced_latency).as_millis() as f64 - block.delay_ms.max(0.0);
-        let has_queue = wait_ms > (2 * block.block_interval + DISSEMINATION_ALLOWANCE).as_millis() as f64;
-        self.congestion.record_block(block, is_limiting, has_queue, now);
+        let admission_times = self.in_flight.values().map(|(_, time)| *time);
+        let oldest_time = admission_times.filter(|time| Some(*time) > self.completed_admission_time).min();
+        self.congestion.record_block(block, is_limiting, now - oldest_time.unwrap_or(now), now);
     }
 }

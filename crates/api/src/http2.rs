@@ -23,8 +23,8 @@ use crate::budget::{Budget, Reservation, attach_guard};
 use crate::context::Context;
 use crate::server::{MAX_BUFFER_BYTES, SHUTDOWN_TIMEOUT};
 
-/// Per connection. A client queues further requests itself.
-const MAX_CONCURRENT_STREAMS: u32 = 1024;
+/// Per connection. A client queues further requests itself, even its status probes, so this is far above real use.
+const MAX_CONCURRENT_STREAMS: u32 = 4096;
 /// Holds the largest submission, which therefore takes no round trip for flow control.
 const RECEIVE_WINDOW_BYTES: u32 = 4 << 20;
 const MAX_CHUNK_BYTES: usize = 64 << 10;

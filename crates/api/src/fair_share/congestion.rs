@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 use super::ORDINARY_RATE;
 
 /// The tolerated growth of the block delay, as a part of the usual latency.
-const TOLERANCE: f64 = 0.1;
+const TOLERANCE: f64 = 0.15;
+/// A batch needs about the usual block delay to reach the proposer, and at least this.
+const MIN_DISSEMINATION_MS: f64 = 40.0;
+const INITIAL_PACING_RATE: f64 = 16_384.0;
 const MIN_PACING_RATE: f64 = 8192.0;
 const MAX_PACING_RATE: f64 = 1e7;
 /// Per block.
 const DECREASE_FACTOR: f64 = 0.85;
-const INCREASE_STEP: f64 = 1000.0;
+const INCREASE_PER_SECOND: f64 = 10_000.0;
 /// The median of this many blocks hides a failed round and one proposer's clock error.
 const DELAY_SAMPLE_COUNT: usize = 5;
 /// The weight of one block in the usual delay.
@@ -57,13 +60,13 @@ pub struct Congestion {
 impl Default for Congestion {
     fn default() -> Self {
         let (receipts, recent_delays_ms, usual_delay_ms, block_count) = Default::default();
-        Self { pacing_rate: ORDINARY_RATE, receipts, recent_delays_ms, usual_delay_ms, block_count }
+        Self { pacing_rate: INITIAL_PACING_RATE, receipts, recent_delays_ms, usual_delay_ms, block_count }
     }
 }
 
 impl Congestion {
-    /// `is_limiting`: a flow waits for the pacing rate. `has_queue`: a paced transaction missed more than one block.
-    pub fn record_block(&mut self, block: &BlockSample, is_limiting: bool, has_queue: bool, now: Instant) {
+    /// `is_limiting`: a flow waits for the pacing rate. `pending_age`: of the oldest request that missed `block`.
+    pub fn record_block(&mut self, block: &BlockSample, is_limiting: bool, pending_age: Duration, now: Instant) {
         self.receipts.add_count(block.receipt_count, now, RATE_PERIOD);
         self.recent_delays_ms.truncate(DELAY_SAMPLE_COUNT - 1);
         self.recent_delays_ms.push_front(block.delay_ms);
@@ -79,12 +82,15 @@ impl Congestion {
             *usual_ms += USUAL_DELAY_WEIGHT.max(1.0 / self.block_count as f64) * (delay_ms - *usual_ms);
         }
         let tolerance_ms = TOLERANCE * (block.block_interval.as_secs_f64() * 1000.0 + usual_ms.max(0.0));
+        let wait_ms = pending_age.as_secs_f64() * 1000.0 - block.delay_ms.max(0.0);
+        let has_queue = wait_ms > usual_ms.max(MIN_DISSEMINATION_MS);
+        let step = INCREASE_PER_SECOND * block.block_interval.as_secs_f64();
         if !is_ordinary && (has_queue || delay_ms.min(block.delay_ms) > *usual_ms + tolerance_ms) {
             self.pacing_rate *= DECREASE_FACTOR;
         } else if is_limiting {
-            self.pacing_rate += INCREASE_STEP;
+            self.pacing_rate += step;
         } else {
-            self.pacing_rate += (ORDINARY_RATE - self.pacing_rate).clamp(-INCREASE_STEP, INCREASE_STEP);
+            self.pacing_rate += (INITIAL_PACING_RATE - self.pacing_rate).clamp(-step, step);
         }
         self.pacing_rate = self.pacing_rate.clamp(MIN_PACING_RATE, MAX_PACING_RATE);
     }

@@ -37,6 +37,10 @@ impl Report {
 
 /// The member `remote` enters through another node. No block is proposed during `pause_ms`.
 fn run_model(clients: &[Client], pause_ms: Range<usize>) -> Vec<Report> {
+    run_with_block_limit(clients, pause_ms, BLOCK_LIMIT)
+}
+
+fn run_with_block_limit(clients: &[Client], pause_ms: Range<usize>, block_limit: usize) -> Vec<Report> {
     let (mut fair_share, start) = (FairShare::default(), Instant::now());
     let mut reports = vec![Report::default(); clients.len()];
     let (mut queue, mut block) = (VecDeque::new(), Vec::<(usize, usize, TransactionId)>::new());
@@ -76,7 +80,7 @@ fn run_model(clients: &[Client], pause_ms: Range<usize>) -> Vec<Report> {
         }
         if now_ms >= final_ms.max(proposal_ms + BLOCK_INTERVAL_MS) && !pause_ms.contains(&now_ms) {
             receipt_count = 0;
-            while receipt_count < BLOCK_LIMIT && queue.front().is_some_and(|(time, _)| *time <= now) {
+            while receipt_count < block_limit && queue.front().is_some_and(|(time, _)| *time <= now) {
                 let (_, request) = queue.pop_front().unwrap();
                 receipt_count += clients[request.0].2;
                 block.push(request);
@@ -105,6 +109,14 @@ fn overload_raises_a_light_p99_by_under_30_percent() {
         assert!(10 * p99_ms <= 13 * usual_ms && heavy_rate > 45_000, "the heavy client gets a tenth of the capacity");
         assert!(reports[0].refused_count == 0 && reports[1].refused_count > 0);
     }
+}
+
+/// Such a network queues transactions, although its blocks stay fast.
+#[test]
+fn queue_before_full_blocks_stays_near_one_block() {
+    let usual_ms = run_model(&[LIGHT_CLIENT], 0..0)[0].compute_p99_ms();
+    let p99_ms = run_with_block_limit(&[LIGHT_CLIENT, ("heavy", Bulk, 4000, 3)], 0..0, 3000)[0].compute_p99_ms();
+    assert!(p99_ms <= usual_ms + BLOCK_INTERVAL_MS * 3 / 2, "{p99_ms} ms");
 }
 
 #[test]

@@ -109,7 +109,7 @@ async fn light_member_overtakes_large_requests_and_their_excess_is_refused() {
         }
     };
     let submit_all = async {
-        wait_until(async || light.get_metrics().await.unwrap().contains("qledger_api_pacing_rate 30000")).await;
+        wait_until(async || light.get_metrics().await.unwrap().contains("qledger_api_pacing_rate 16384")).await;
         let requests = transfers.chunks(16_000).map(|chunk| heavy.submit_batch(&node.chain_id, chunk, NO_WAIT));
         tokio::join!(futures_util::future::join_all(requests), async {
             wait_until(async || node.intake.lock().len() > 1).await;

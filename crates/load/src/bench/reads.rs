@@ -15,7 +15,7 @@ use tokio::time::{sleep_until, timeout};
 use super::{LatencySummary, ReadReport, Run};
 use crate::traffic::ScatteredZipf;
 
-/// Leaves a quarter of an HTTP/2 connection's streams to the transfers.
+/// Without HTTP/2, each takes a connection.
 /// A further read starts late, which its latency includes.
 const MAX_OPEN_READS_PER_NODE: usize = 768;
 /// A read fails after this many stall timeouts.
