@@ -111,7 +111,6 @@ pub fn generate_network(layout: &Layout, options: &NetworkOptions, addresses: &[
         let host_node_count = addresses.iter().filter(|other| other.host == node.host).count();
         let node_core_count = options.cores_per_node.unwrap_or(core_count / host_node_count);
         config.threads = ThreadConfig::from_core_count(node_core_count);
-        config.storage.state_thread_count = node_core_count.clamp(1, 4);
         if host_node_count > MAX_HEARTBEAT_NODE_COUNT {
             config.network.limits.silence_timeout_ms = DENSE_SILENCE_TIMEOUT_MS;
         }

@@ -181,12 +181,15 @@ impl<'a> Follower<'a> {
         let WorkerOptions { name, program, chain_id, thread_count, .. } = options;
         let start = Instant::now();
         let export = options.source.export_state()?;
+        let export_ms = start.elapsed().as_millis();
         let path = Some(export.checkpoint_path.as_path());
         let mut process =
             ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped)?;
         process.check_name(name, &options.registered_names)?;
         let mut height = export.checkpoint_height;
         compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;
+        // Deleting gigabytes takes a while. If no thread starts, the pin is dropped here.
+        _ = std::thread::Builder::new().spawn(|| drop(export.pin));
         // An oversized write set is replaced by the smaller ones of `advance_height`.
         if export.write_set.new_height > height && export.write_set.count_bytes() <= MAX_REQUEST_BYTES {
             height = export.write_set.new_height;
@@ -195,7 +198,7 @@ impl<'a> Follower<'a> {
         }
         (options.record_duration)("import", start.elapsed());
         let elapsed_ms = start.elapsed().as_millis();
-        tracing::info!(implementation = name, height, elapsed_ms, "executor reproduced the certified root");
+        tracing::info!(implementation = name, height, elapsed_ms, export_ms, "executor reproduced the certified root");
         if process.get_rule_version() < qledger_types::RULE_VERSION {
             (options.send_event)(Event::ExecutorOutdated(options.executor));
         }

@@ -8,15 +8,12 @@ use qledger_replica::ExecutionRequest;
 use qledger_storage::{CandidateBlock, Ledger};
 use qledger_types::{Batch, FinalizedBlock, Hash, Height, Outputs};
 
-/// Enough to keep the one thread that can write to a file busy.
-const EXPORT_THREAD_COUNT: usize = 3;
-
 pub struct LedgerSource(pub Arc<Ledger>);
 
 impl ChainSource for LedgerSource {
     fn export_state(&self) -> Result<StateExport> {
         let merged = self.0.get_state().export_write_set();
-        let file = merged.checkpoint.prepare_import(EXPORT_THREAD_COUNT)?;
+        let file = merged.checkpoint.prepare_import()?;
         Ok(StateExport {
             checkpoint_path: file.get_path().into(),
             checkpoint_height: merged.checkpoint.get_height(),

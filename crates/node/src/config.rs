@@ -10,7 +10,6 @@ pub use qledger_execution::Program;
 use qledger_replica::Settings;
 pub use qledger_replica::StandingSwap;
 pub use qledger_storage::StorageSettings;
-pub use qledger_sync::SyncSettings;
 use qledger_types::{Genesis, SignatureLibrary, TrustedHeader};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +36,8 @@ const RETIRED_SETTINGS: &[&str] = &[
     "replica.seal_interval_ms",
     "storage.checkpoint_bytes_per_second",
     "storage.scrub_interval_ms",
+    "storage.state_thread_count",
+    "sync",
 ];
 
 /// Removes each retired setting from `table`, and returns one warning for each.
@@ -93,8 +94,6 @@ pub struct Config {
     pub replica: Settings,
     #[serde(default)]
     pub storage: StorageSettings,
-    #[serde(default)]
-    pub sync: SyncSettings,
     #[serde(default)]
     pub log: LogConfig,
     /// What [`Self::load`] ignored in the file.
@@ -215,7 +214,6 @@ impl Config {
             threads: ThreadConfig::default(),
             replica: Settings::default(),
             storage: StorageSettings::default(),
-            sync: SyncSettings::default(),
             log: LogConfig::default(),
             warnings: Vec::new(),
         }

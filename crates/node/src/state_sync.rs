@@ -20,6 +20,7 @@ use crate::inbox::Input;
 use crate::node::Node;
 
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_STATE_THREAD_COUNT: usize = 4;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The replica's state sync effects. At most two are queued.
@@ -48,7 +49,11 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
         directory: node.directory.clone(),
         genesis: node.genesis.clone(),
         genesis_checkpoint: node.config.genesis_checkpoint_path.clone(),
-        settings: node.config.storage.clone(),
+        settings: qledger_storage::StorageSettings {
+            state_thread_count: node.config.threads.executor.min(MAX_STATE_THREAD_COUNT),
+            node_key: Some(node.key.get_public_key()),
+            ..node.config.storage.clone()
+        },
         on_event: Arc::new(forward_event),
     }
 }
@@ -173,7 +178,7 @@ async fn fetch_snapshot(
         transitions,
         local_height: ledger.map(|ledger| ledger.get_height()),
         download_directory: node.directory.get_download_directory(),
-        settings: node.config.sync.clone(),
+        settings: qledger_sync::SyncSettings::default(),
     };
     let (progress, receiver) = tokio::sync::watch::channel(Default::default());
     *node.sync_progress.lock() = Some(receiver);

@@ -130,5 +130,5 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (path, state_root) = age_state(state, &workload, block_count.parse()?)?;
     let state = print_cost("open the aged state", || CertifiedState::open(&path, &state_root, THREAD_COUNT))?;
     let output_path = path.with_file_name("aged.checkpoint");
-    Ok(print_cost("write it for an import", || state.get_checkpoint().write_file(&output_path, 3))?)
+    Ok(print_cost("write it for an import", || state.get_checkpoint().write_file(&output_path))?)
 }

@@ -4,20 +4,21 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use qledger_types::merkle::{self, GROUP_SIZE};
 use qledger_types::{Account, Hash, Height, Hold, Record, Records, TransactionHash};
 use zerocopy::{FromZeros, IntoBytes};
 
+use crate::export::SharedImportFile;
 use crate::layout::{ACCOUNT_LEAF_BYTES, ChunkKind, ChunkRange};
 use crate::manifest_file::{ManifestFile, is_manifest};
 use crate::piece::{self, MappedFile, Piece, PieceKind, RECORD_BYTES, VALUE_BYTES};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH};
 use crate::workers::Workers;
-use crate::{HoldTable, ImportFile, Layout, Manifest, StateError, StateSummary};
+use crate::{HoldTable, Layout, Manifest, StateError, StateSummary};
 
 /// A shard's accounts as of its last rewrite. The state's overlay holds every later change.
 #[derive(Clone, Default)]
@@ -65,7 +66,7 @@ pub struct Checkpoint {
     /// By chunk.
     pub(crate) pieces: Vec<Vec<Piece>>,
     pub(crate) shard_bases: Vec<ShardBase>,
-    pub(crate) import_file: Mutex<Weak<ImportFile>>,
+    pub(crate) import_file: Mutex<SharedImportFile>,
     is_damaged: AtomicBool,
 }
 

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tempfile::TempPath;
 
@@ -11,17 +11,29 @@ use crate::manifest_file::is_manifest;
 use crate::workers::Workers;
 use crate::{Checkpoint, StateError};
 
+/// Enough to keep the one thread that can write to a file busy.
+const THREAD_COUNT: usize = 3;
+
 /// An E18 file for executors to import. It stays on disk while this value exists.
-pub struct ImportFile {
-    checkpoint: Arc<Checkpoint>,
-    /// `None` if the checkpoint is itself an E18 file.
-    temporary_path: Option<TempPath>,
+pub enum ImportFile {
+    Whole(Arc<Checkpoint>),
+    Temporary(TempPath),
 }
 
 impl ImportFile {
     pub fn get_path(&self) -> &Path {
-        self.temporary_path.as_deref().unwrap_or(self.checkpoint.get_path())
+        match self {
+            Self::Whole(checkpoint) => checkpoint.get_path(),
+            Self::Temporary(path) => path,
+        }
     }
+}
+
+#[derive(Default)]
+pub(crate) struct SharedImportFile {
+    file: Weak<ImportFile>,
+    /// Keeps the file until its first import.
+    preloaded: Option<Arc<ImportFile>>,
 }
 
 impl Checkpoint {
@@ -41,39 +53,57 @@ impl Checkpoint {
     }
 
     /// Writes the E18 file to `path`, without a sync.
-    pub fn write_file(&self, path: &Path, thread_count: usize) -> Result<(), StateError> {
-        self.fill_file(&File::create(path).map_err(StateError::wrap_io(path))?, path, thread_count)
+    pub fn write_file(&self, path: &Path) -> Result<(), StateError> {
+        self.fill_file(&File::create(path).map_err(StateError::wrap_io(path))?, path)
     }
 
-    fn fill_file(&self, file: &File, path: &Path, thread_count: usize) -> Result<(), StateError> {
+    fn fill_file(&self, file: &File, path: &Path) -> Result<(), StateError> {
         // The kernel serializes the writes to one file, and a thread that waits for it there spins.
         let file = parking_lot::Mutex::new(file);
         let copy_chunk = |bytes: &mut Vec<u8>, index: usize| {
             self.copy_chunk(index, bytes)?;
             file.lock().write_all_at(bytes, self.chunks[index].bytes.start as u64).map_err(StateError::wrap_io(path))
         };
-        let results = Workers::new(thread_count)?.map_with_buffer(self.chunks.len(), copy_chunk);
+        let results = Workers::new(THREAD_COUNT)?.map_with_buffer(self.chunks.len(), copy_chunk);
         results.into_iter().collect::<Result<(), _>>()?;
         self.get_manifest().layout.write_headers(file.into_inner()).map_err(StateError::wrap_io(path))
     }
 
     /// Unless the checkpoint is an E18 file, writes a temporary one beside it, which concurrent imports share.
-    pub fn prepare_import(self: &Arc<Self>, thread_count: usize) -> Result<Arc<ImportFile>, StateError> {
-        let mut shared_file = self.import_file.lock();
-        if let Some(file) = shared_file.upgrade() {
+    pub fn prepare_import(self: &Arc<Self>) -> Result<Arc<ImportFile>, StateError> {
+        if !is_manifest(self.get_path()) {
+            return Ok(Arc::new(ImportFile::Whole(Arc::clone(self))));
+        }
+        let mut shared = self.import_file.lock();
+        let file = self.share_temporary_file(&mut shared);
+        shared.preloaded = None;
+        file
+    }
+
+    /// Starts writing the file of the next [`Self::prepare_import`] in the background. That call reports any error.
+    pub fn preload_import(self: Arc<Self>) {
+        if is_manifest(self.get_path()) {
+            _ = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
+                let mut shared = self.import_file.lock();
+                if shared.file.ptr_eq(&Weak::new()) {
+                    shared.preloaded = self.share_temporary_file(&mut shared).ok();
+                }
+            });
+        }
+    }
+
+    fn share_temporary_file(&self, shared: &mut SharedImportFile) -> Result<Arc<ImportFile>, StateError> {
+        if let Some(file) = shared.file.upgrade() {
             return Ok(file);
         }
-        let (path, mut temporary_path) = (self.get_path(), None);
-        if is_manifest(path) {
-            // The mode follows the umask, because a wrapper may run the executor as another user.
-            let file = (tempfile::Builder::new().prefix("import-").suffix(".tmp"))
-                .make_in(path.parent().unwrap_or(path), |path| File::create_new(path))
-                .map_err(StateError::wrap_io(path))?;
-            self.fill_file(file.as_file(), file.path(), thread_count)?;
-            temporary_path = Some(file.into_temp_path());
-        }
-        let file = Arc::new(ImportFile { checkpoint: Arc::clone(self), temporary_path });
-        *shared_file = Arc::downgrade(&file);
+        let path = self.get_path();
+        // The mode follows the umask, because a wrapper may run the executor as another user.
+        let file = (tempfile::Builder::new().prefix("import-").suffix(".tmp"))
+            .make_in(path.parent().unwrap_or(path), |path| File::create_new(path))
+            .map_err(StateError::wrap_io(path))?;
+        self.fill_file(file.as_file(), file.path())?;
+        let file = Arc::new(ImportFile::Temporary(file.into_temp_path()));
+        shared.file = Arc::downgrade(&file);
         Ok(file)
     }
 }

@@ -157,7 +157,7 @@ fn checkpoint_holds_its_frozen_height_while_blocks_are_applied() {
         fixture.apply_random_block(300, 5);
 
         let merged = fixture.state.export_write_set();
-        let file = merged.checkpoint.prepare_import(2).unwrap();
+        let file = merged.checkpoint.prepare_import().unwrap();
         let mut imported = CertifiedState::open(file.get_path(), &merged.checkpoint.get_state_root(), 1)
             .map(|state| read_model(&state, file.get_path()))
             .unwrap();
@@ -236,6 +236,30 @@ fn written_bytes_follow_the_transfers_and_memory_stays_flat() {
     };
     let idle_bytes = Vec::from_iter((0..17).map(&mut write_idle_checkpoint));
     assert!(idle_bytes[16] < 2000, "{idle_bytes:?}");
+}
+
+#[test]
+fn imports_share_a_preloaded_file_which_the_last_one_deletes() {
+    let mut fixture = Fixture::new(SHARD_ACCOUNTS + 9, 1);
+    fixture.apply_transfers(100);
+    let (checkpoint, stored_bytes) = (fixture.write_checkpoint().unwrap(), fixture.count_directory_bytes());
+    Arc::clone(&checkpoint).preload_import();
+    let [first, second] = [(); 2].map(|()| checkpoint.prepare_import().unwrap());
+    assert_eq!(fixture.count_directory_bytes(), stored_bytes + checkpoint.count_file_bytes());
+    drop(first);
+    assert!(fs::read(second.get_path()).unwrap() == fixture.model.encode_checkpoint());
+    drop(second);
+    assert_eq!(fixture.count_directory_bytes(), stored_bytes);
+}
+
+#[test]
+fn a_checkpoint_spreads_its_writes_over_its_duration() {
+    let mut fixture = Fixture::new(100, 1);
+    fixture.apply_transfers(100_000);
+    let (start, duration) = (std::time::Instant::now(), std::time::Duration::from_millis(400));
+    let job = fixture.state.begin_checkpoint().unwrap();
+    job.write_checkpoint(&fixture.build_manifest_path(), &Pacing { duration, ..Pacing::default() }).unwrap();
+    assert!(start.elapsed() > duration * 9 / 10, "{:?}", start.elapsed());
 }
 
 #[test]

@@ -14,9 +14,13 @@ pub struct StorageSettings {
     /// Memory for unfinalized batches. The rest of a backlog is read from disk.
     pub batch_cache_bytes: u64,
     /// Threads that update the certified state and verify files at start.
+    #[serde(skip)]
     pub state_thread_count: usize,
-    /// Checkpoints are taken at multiples of this height. Keep it equal on all nodes: a joiner downloads one
-    /// checkpoint from many peers.
+    /// If this is a validator's key, the ledger prepares its executors' import while it replays blocks at start.
+    #[serde(skip)]
+    pub node_key: Option<qledger_types::PublicKey>,
+    /// Under light load, checkpoints are at multiples of this height. Keep it equal on all nodes: a joiner
+    /// downloads one checkpoint from many peers.
     pub checkpoint_interval: u64,
     /// The size at which the batch log starts a new file.
     pub batch_segment_bytes: u64,
@@ -34,6 +38,7 @@ impl Default for StorageSettings {
             block_cache_bytes: 128 << 20,
             batch_cache_bytes: 192 << 20,
             state_thread_count: std::thread::available_parallelism().map_or(1, |count| count.get().min(4)),
+            node_key: None,
             checkpoint_interval: 64,
             batch_segment_bytes: 64 << 20,
             scrub_bytes_per_second: 24_000_000,
@@ -46,11 +51,9 @@ impl StorageSettings {
     pub fn validate_values(&self) -> Result<()> {
         let values = [
             ("retain_heights", self.retain_heights.unwrap_or(1)),
-            ("state_thread_count", self.state_thread_count as u64),
             ("checkpoint_interval", self.checkpoint_interval),
             ("batch_segment_bytes", self.batch_segment_bytes),
             ("scrub_bytes_per_second", self.scrub_bytes_per_second),
-            ("scrub_interval_ms", self.scrub_interval_ms),
         ];
         match values.into_iter().find(|(_, value)| *value == 0) {
             Some((name, _)) => Err(StorageError::InvalidInput(format!("storage.{name} is 0, expected at least 1"))),

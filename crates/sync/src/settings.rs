@@ -1,11 +1,10 @@
-//! What an operator configures, and sees, of a state sync.
+//! The limits of a state sync, and its progress.
 
 use qledger_types::{Height, PublicKey};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-/// None of these affects safety. A count of 0 acts as 1.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// None of these affects safety, and only tests change them. A count of 0 acts as 1.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SyncSettings {
     /// A node that is at most this far below the newest checkpoint fetches blocks instead, if a peer has them.
     pub max_catch_up_heights: u64,

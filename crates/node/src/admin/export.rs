@@ -85,7 +85,7 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
         transactions_path: "transactions.bin".into(),
         votes,
     };
-    checkpoint.write_file(&output_directory.join(&export.checkpoint_path), 1)?;
+    checkpoint.write_file(&output_directory.join(&export.checkpoint_path))?;
     let heights: Vec<_> = (checkpoint.get_height() + 1..height).collect();
     for chunk in heights.chunks(BLOCKS_PER_WRITE_SET) {
         let blocks = chunk.iter().map(|height| require_block(&source, *height)).collect::<Result<Vec<_>>>()?;

@@ -143,6 +143,11 @@ impl Stores {
                 Result::Ok(())
             });
             let (state, mut head) = (self.open_state(&path, &checkpoint_head)?, Arc::clone(&checkpoint_head));
+            tracing::info!(height = checkpoint_height, "verified the checkpoint");
+            let (key, membership) = (self.options.settings.node_key, &head.tip.registry.membership);
+            if key.and_then(|key| membership.get_active(membership.find_by_key(&key)?)).is_some() {
+                state.get_checkpoint().preload_import();
+            }
             self.load_window_buckets(unexpired_ids, longest_lifetime, &state.get_checkpoint())?;
             self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
             for finalized in receiver {
