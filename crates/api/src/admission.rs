@@ -188,7 +188,7 @@ fn screen_transactions(
     transactions: &[Transaction],
     allow_incomplete_history: bool,
 ) -> ApiResult<(Lookup, Vec<Range<usize>>)> {
-    let ids = transactions.iter().map(|transaction| transaction.body.compute_id(&context.chain_id)).collect();
+    let ids = qledger_types::compute_transaction_ids(&context.chain_id, transactions);
     let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
     let (key_height, accounts) = ledger.read_accounts(&senders)?;
     let keys: Vec<_> = accounts.iter().map(|account| account.map(|account| account.key)).collect();

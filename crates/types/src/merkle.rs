@@ -1,7 +1,5 @@
 //! Merkle commitments and proofs (E14 to E16).
 
-use commonware_cryptography::{Hasher, Sha256};
-use commonware_parallel::Sequential;
 use zerocopy::IntoBytes;
 
 use crate::{Hash, HashTag, Height, Record};
@@ -10,23 +8,21 @@ use crate::{Hash, HashTag, Height, Record};
 pub const GROUP_SIZE: usize = 8;
 /// Transaction hashes per leaf of a bucket.
 pub const BUCKET_GROUP_SIZE: usize = 256;
-/// Inputs per call of the multi-lane hasher: few enough that their tagged copies stay in cache.
+/// Inputs per call of the multi-lane hasher: few enough that they stay in cache.
 const HASH_BATCH_SIZE: usize = 64;
 
 /// Appends `H(tag ‖ input)` to `digests` for each input. Inputs of equal length hash in parallel lanes.
 pub fn hash_many(tag: HashTag, inputs: impl IntoIterator<Item: AsRef<[u8]>>, digests: &mut Vec<Hash>) {
     let mut inputs = inputs.into_iter().peekable();
-    let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
+    let (mut batch, mut outputs) = (Vec::with_capacity(HASH_BATCH_SIZE), [[0; 32]; HASH_BATCH_SIZE]);
     while inputs.peek().is_some() {
-        buffer.clear();
-        for input in inputs.by_ref().take(HASH_BATCH_SIZE) {
-            let start = buffer.len();
-            buffer.push(tag as u8);
-            buffer.extend_from_slice(input.as_ref());
-            ranges.push(start..buffer.len());
-        }
-        let messages: Vec<&[u8]> = ranges.drain(..).map(|range| &buffer[range]).collect();
-        digests.extend(Sha256::hash_many(&messages, &Sequential).into_iter().map(|digest| Hash(digest.0)));
+        batch.clear();
+        batch.extend(inputs.by_ref().take(HASH_BATCH_SIZE));
+        let messages: [&[u8]; HASH_BATCH_SIZE] =
+            std::array::from_fn(|index| batch.get(index).map_or(&[][..], AsRef::as_ref));
+        let outputs = &mut outputs[..batch.len()];
+        tape_sha256::hash_many_prefixed(&[tag as u8], &messages[..batch.len()], outputs);
+        digests.extend(outputs.iter().copied().map(Hash));
     }
 }
 

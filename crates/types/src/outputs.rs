@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::merkle::{self, GROUP_SIZE};
-use crate::transaction::truncate_digest;
 use crate::{
     AccountChange, Hash, HashTag, Height, HoldChange, Receipt, Records, Salt, TransactionHash, compute_receipts_root,
     encode,
@@ -111,10 +110,7 @@ impl Outputs {
 
     /// The block's payment bucket (V3).
     pub fn compute_payment_hashes(&self) -> Vec<TransactionHash> {
-        let payments = self.receipts.iter().filter_map(Receipt::get_consumed_payment);
-        let mut digests = Vec::new();
-        merkle::hash_many(HashTag::Payment, payments.map(|payment| payment.encode()), &mut digests);
-        digests.iter().map(truncate_digest).collect()
+        crate::compute_payment_hashes(self.receipts.iter().filter_map(Receipt::get_consumed_payment))
     }
 
     pub fn build_result(&self, state_root: Hash) -> ExecutionResult {

@@ -128,6 +128,31 @@ pub(crate) fn truncate_digest(digest: &Hash) -> TransactionHash {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
+fn hash_truncated(tag: HashTag, inputs: impl Iterator<Item: AsRef<[u8]>>) -> Vec<TransactionHash> {
+    let mut digests = Vec::with_capacity(inputs.size_hint().1.unwrap_or(0));
+    crate::merkle::hash_many(tag, inputs, &mut digests);
+    digests.iter().map(truncate_digest).collect()
+}
+
+/// [`TransactionBody::compute_id`] of each transaction, in parallel lanes.
+pub fn compute_transaction_ids(chain_id: &Hash, transactions: &[Transaction]) -> Vec<TransactionId> {
+    let encode_input = |transaction: &Transaction| {
+        let mut input = [0; size_of::<Hash>() + size_of::<TransactionBody>()];
+        input[..size_of::<Hash>()].copy_from_slice(&chain_id.0);
+        input[size_of::<Hash>()..].copy_from_slice(transaction.body.as_bytes());
+        input
+    };
+    let hashes = hash_truncated(HashTag::Transaction, transactions.iter().map(encode_input));
+    let build_id =
+        |(transaction, hash): (&Transaction, _)| TransactionId::new(transaction.body.expiry_height.get(), hash);
+    transactions.iter().zip(&hashes).map(build_id).collect()
+}
+
+/// [`PaymentId::compute_hash`] of each payment, in parallel lanes.
+pub fn compute_payment_hashes(payments: impl Iterator<Item = PaymentId>) -> Vec<TransactionHash> {
+    hash_truncated(HashTag::Payment, payments.map(|payment| payment.encode()))
+}
+
 /// What a unique transaction consumes. It has one result, however often it is signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PaymentId {

@@ -153,3 +153,17 @@ fn non_canonical_key_is_unusable() {
         }
     }
 }
+
+#[test]
+fn batched_hashes_equal_single_hashes_at_every_lane_count() {
+    let transactions: Vec<_> = (0..130).map(sign_transfer).collect();
+    for transactions in (0..=transactions.len()).map(|count| &transactions[..count]) {
+        let expected_ids =
+            Vec::from_iter(transactions.iter().map(|transaction| transaction.body.compute_id(&CHAIN_ID)));
+        assert_eq!(compute_transaction_ids(&CHAIN_ID, transactions), expected_ids);
+        let payments =
+            transactions.iter().map(|transaction| PaymentId { from: 3, reference: transaction.body.reference });
+        let expected_hashes = Vec::from_iter(payments.clone().map(|payment| payment.compute_hash()));
+        assert_eq!(compute_payment_hashes(payments), expected_hashes);
+    }
+}

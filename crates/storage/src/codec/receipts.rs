@@ -6,6 +6,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use qledger_types::{
     Hash, PublicKey, Receipt, Records, Reference, Transaction, TransactionBody, TransactionHash, TransactionId,
+    compute_transaction_ids,
 };
 use zerocopy::{IntoBytes, transmute};
 
@@ -81,7 +82,7 @@ fn match_transactions(
 ) -> Vec<Option<(usize, usize)>> {
     let mut rows = Vec::with_capacity(receipts.len());
     for (batch_index, (_, transactions)) in batches.iter().enumerate() {
-        let ids = transactions.iter().map(|transaction| transaction.body.compute_id(chain_id));
+        let ids = compute_transaction_ids(chain_id, transactions).into_iter();
         rows.extend(ids.enumerate().map(|(row_index, id)| (id, (batch_index, row_index))));
     }
     // Needed only after a skipped transaction, a release or an absent batch.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use qledger_types::{AccountId, Height, PaymentId, Receipt, TransactionId};
+use qledger_types::{AccountId, Height, PaymentId, Receipt, TransactionHash, TransactionId, compute_payment_hashes};
 
 pub type Posting = u128;
 
@@ -100,7 +100,11 @@ pub fn build_statement_range(account: AccountId, first_entry: u64) -> Range<Post
 /// A unique payment shares the key of its release receipt, so that one search finds both. Any number of bodies of
 /// version 1 can have one reference, so they take the adjacent key.
 pub fn compute_payment_key(payment: &PaymentId, is_unique: bool) -> TransactionId {
-    let mut key = payment.compute_release_id();
+    build_payment_key(&payment.compute_hash(), is_unique)
+}
+
+fn build_payment_key(payment_hash: &TransactionHash, is_unique: bool) -> TransactionId {
+    let mut key = TransactionId::new(0, payment_hash);
     let last_bit_index = Height::BITS + HASH_PREFIX_BITS - 1;
     key.0[last_bit_index as usize / 8] ^= u8::from(!is_unique) << (7 - last_bit_index % 8);
     key
@@ -119,10 +123,13 @@ pub fn get_filter_key(posting: Posting) -> Option<u64> {
 /// Unsorted.
 pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
     let mut postings = Vec::with_capacity(4 * receipts.len());
+    let mut payment_hashes =
+        compute_payment_hashes(receipts.iter().filter_map(Receipt::get_decided_payment)).into_iter();
     for (index, receipt) in receipts.iter().enumerate() {
         let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | index as u64);
         postings.push(encode_id_key(receipt.id.get_expiry_height(), get_hash_prefix(&receipt.id)) | position);
-        let payment_key = receipt.get_decided_payment().map(|id| compute_payment_key(&id, receipt.is_unique == 1));
+        let payment_hash = receipt.get_decided_payment().and_then(|_| payment_hashes.next());
+        let payment_key = payment_hash.map(|hash| build_payment_key(&hash, receipt.is_unique == 1));
         postings.extend(payment_key.map(|key| build_id_range(&key).start | position));
         postings
             .extend(receipt.list_entries().map(|entry| encode_entry_key(entry.account, entry.entry_count) | position));
