@@ -53,15 +53,19 @@ pub(crate) struct Baseline {
     pub issuer_key: Option<PublicKey>,
     /// The earlier content of each changed slot that existed.
     pub replaced_holds: Vec<Hold>,
-    /// The changed accounts' new balances less their earlier ones.
-    pub balance_change: i128,
 }
 
-pub(crate) fn check_invariants(block: &BlockInput, outputs: &Outputs, baseline: &Baseline) -> Result<(), Violation> {
+/// `balance_change` is the changed accounts' new balances less their earlier ones.
+pub(crate) fn check_supply(
+    block: &BlockInput,
+    outputs: &Outputs,
+    baseline: &Baseline,
+    balance_change: i128,
+) -> Result<(), Violation> {
     let issued = sum_issuance(block, outputs, baseline.issuer_key)?;
     let get_amount = |hold: &Hold| i128::from(hold.amount.get());
     let added: i128 = outputs.get_hold_changes().iter().map(|change| get_amount(&change.hold)).sum();
-    let actual = baseline.balance_change + added - baseline.replaced_holds.iter().map(get_amount).sum::<i128>();
+    let actual = balance_change + added - baseline.replaced_holds.iter().map(get_amount).sum::<i128>();
     if actual != issued {
         return Err(Violation::Conservation { actual, issued });
     }
@@ -70,7 +74,7 @@ pub(crate) fn check_invariants(block: &BlockInput, outputs: &Outputs, baseline: 
             Err(Violation::Supply { actual: summary.supply, expected })
         }
         (Some(_), None) | (None, Some(_)) => Err(Violation::RuleVersion),
-        _ => check_named_accounts(block, outputs, baseline),
+        _ => Ok(()),
     }
 }
 
@@ -110,7 +114,11 @@ fn sum_issuance(block: &BlockInput, outputs: &Outputs, mut issuer_key: Option<Pu
     Ok(issued)
 }
 
-fn check_named_accounts(block: &BlockInput, outputs: &Outputs, baseline: &Baseline) -> Result<(), Violation> {
+pub(crate) fn check_named_accounts(
+    block: &BlockInput,
+    outputs: &Outputs,
+    baseline: &Baseline,
+) -> Result<(), Violation> {
     let mut named_ids = Vec::with_capacity(2 * outputs.get_receipts().len());
     let (mut posted, mut voided, mut account_limit) = (BTreeSet::new(), BTreeSet::new(), baseline.account_count);
     for body in block.list_bodies() {

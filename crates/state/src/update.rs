@@ -10,7 +10,7 @@ use qledger_types::{
 
 use crate::block_changes::BlockChanges;
 use crate::delta::{Delta, SharedShard, get_id, split_changes};
-use crate::invariants::{Baseline, check_invariants};
+use crate::invariants::{Baseline, check_named_accounts, check_supply};
 use crate::layout::MAX_ACCOUNTS;
 use crate::shard::SHARD_ACCOUNTS;
 use crate::state::{Head, build_top_levels};
@@ -34,7 +34,6 @@ impl CertifiedState {
     /// Changes nothing that readers see, but saves [`Self::apply_outputs`] its hashing.
     pub fn check_outputs(&self, block: &BlockInput, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
         let windows = self.shared.windows.lock();
-        let update = self.prepare_update(&windows, block.height, outputs, state_root)?;
         let (previous, holds) = self.get_holds();
         let get_replaced = |change: &HoldChange| holds.get_slot(change.slot_index.get() as usize).copied();
         let baseline = Baseline {
@@ -42,9 +41,15 @@ impl CertifiedState {
             supply: block.settings.map(|_| self.compute_supply()).transpose()?,
             issuer_key: self.read_account(block.get_issuer(), false)?.account.map(|account| account.key),
             replaced_holds: outputs.get_hold_changes().iter().filter_map(get_replaced).collect(),
-            balance_change: update.deltas.iter().map(|delta| delta.balance_change).sum(),
         };
-        if let Err(violation) = check_invariants(block, outputs, &baseline) {
+        let (update, named_accounts) = self.workers.run_both(
+            outputs.get_receipts().len(),
+            || self.prepare_update(&windows, block.height, outputs, state_root),
+            || check_named_accounts(block, outputs, &baseline),
+        );
+        let update = update?;
+        let balance_change = update.deltas.iter().map(|delta| delta.balance_change).sum();
+        if let Err(violation) = check_supply(block, outputs, &baseline, balance_change).and(named_accounts) {
             // The new root does not cover the replaced balances, so damage to them would look like a violation.
             verify_changed_leaves(&self.get_checkpoint(), outputs)?;
             return Err(StateError::Violation { height: block.height, violation });
@@ -140,10 +145,22 @@ impl CertifiedState {
             return Err(reject(format!("payments_after is {payments_after:?}, expected {allowed:?}")));
         }
         let max_lifetime = if payments_after.is_some() { LIFETIME_LIMIT } else { MAX_LIFETIME };
-        let additions = group_by_expiry(outputs.get_receipts(), height, max_lifetime).map_err(reject)?;
-        let window_update = windows.replay.prepare_update(height, additions);
-        let payments = [(height, outputs.compute_payment_hashes())].into();
-        let payments_update = windows.payments.prepare_update(payments_after.unwrap_or(0), payments);
+        let prepare_windows = || {
+            let additions = group_by_expiry(outputs.get_receipts(), height, max_lifetime)?;
+            let payments = [(height, outputs.compute_payment_hashes())].into();
+            let payments_update = windows.payments.prepare_update(payments_after.unwrap_or(0), payments);
+            Ok((windows.replay.prepare_update(height, additions), payments_update))
+        };
+        let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
+        if shard_count > shards.len() {
+            Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
+            shard_roots.resize(shard_count, Hash::ZERO);
+        }
+        let compute_delta = |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize);
+        let compute_deltas = || Arc::new(self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta));
+        let (window_updates, deltas) =
+            self.workers.run_both(outputs.get_receipts().len(), prepare_windows, compute_deltas);
+        let (window_update, payments_update) = window_updates.map_err(reject)?;
         let auxiliary = outputs.get_summary().map(|summary| AuxiliaryState {
             window_root: window_update.window_root,
             payments_root: payments_update.window_root,
@@ -151,13 +168,6 @@ impl CertifiedState {
             supply: summary.supply,
             payments_after: summary.payments_after,
         });
-        let shard_count = (account_count as usize).div_ceil(SHARD_ACCOUNTS);
-        if shard_count > shards.len() {
-            Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
-            shard_roots.resize(shard_count, Hash::ZERO);
-        }
-        let compute_delta = |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize);
-        let deltas = Arc::new(self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta));
         deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
         let top_levels = build_top_levels(shard_roots);
         let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);

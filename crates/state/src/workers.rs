@@ -4,6 +4,8 @@ use rayon::prelude::*;
 
 use crate::StateError;
 
+const MIN_PARALLEL_RECORD_COUNT: usize = 2048;
+
 pub(crate) struct Workers(Option<rayon::ThreadPool>);
 
 impl Workers {
@@ -28,6 +30,19 @@ impl Workers {
             buffers.lock().push(buffer);
             result
         })
+    }
+
+    /// Runs both functions, in parallel unless `record_count` is too small to be worth another thread.
+    pub fn run_both<A: Send, B: Send>(
+        &self,
+        record_count: usize,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match &self.0 {
+            Some(pool) if record_count >= MIN_PARALLEL_RECORD_COUNT => pool.join(first, second),
+            _ => (first(), second()),
+        }
     }
 
     pub fn map_items<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {

@@ -95,7 +95,7 @@ impl Shared {
         Ok(manifest)
     }
 
-    /// Encodes the outputs while the block is voted on. After an error, the commit tries again.
+    /// Encodes the outputs while the block is checked and voted on. After an error, the commit tries again.
     fn encode_candidate(&self, candidate: &CandidateBlock, encoder: &mut OutputEncoder) {
         let hashes = candidate.batches.iter().map(|batch| batch.compute_hash());
         let located = hashes.filter_map(|hash| Some((hash, self.batches.locate_batch(&hash)?.0))).collect();
@@ -154,14 +154,10 @@ impl Committer {
         let mut encoder = OutputEncoder::default();
         loop {
             match tasks.recv() {
-                Ok(Task::Prepare(candidate, reply)) => {
-                    let verdict = self.prepare_block(&candidate);
-                    let is_valid = verdict == Ok(Some(Ok(())));
-                    _ = reply.send(verdict);
-                    if is_valid {
-                        self.shared.encode_candidate(&candidate, &mut encoder);
-                    }
-                }
+                Ok(Task::Prepare(candidate, reply)) => self.helpers.in_place_scope(|scope| {
+                    scope.spawn(|_| self.shared.encode_candidate(&candidate, &mut encoder));
+                    _ = reply.send(self.prepare_block(&candidate));
+                }),
                 Ok(Task::Commit(..)) if self.shared.is_state_damaged.load(Ordering::Relaxed) => {}
                 Ok(Task::Commit(finalized, tip)) => {
                     self.commit_block(finalized, tip, &mut encoder)
