@@ -10,19 +10,21 @@ from functools import partial
 from typing import Generic, Self, TypeVar
 
 from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError
-from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, UNAVAILABLE_DURATION_S, NodeSet
+from .latency import LatencyEstimator
+from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, NodeSet, Rank
 from .transport import Node
 
 MAX_FANOUT = 16
 MAX_BACKOFF_FACTOR = 8
 RETRY_DELAY_S = 0.25
-MIN_HEDGE_DELAY_S = 0.1
+# The most copies of one request that are sent before its hedging delay, because its node is slow.
+MAX_EARLY_HEDGES = 2
 # A node may delay a larger submission on purpose, so it keeps the fixed hedging delay.
-MAX_MEASURED_TRANSACTIONS = 512
+MAX_INTERACTIVE_TRANSACTIONS = 500
 # The cap on a node's retry hint, and the delay after an error that is not retryable.
 MAX_RETRY_DELAY_S = 1.0
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
-TIMER_INTERVAL_S = 0.1
+TIMER_INTERVAL_S = 0.05
 
 T = TypeVar("T")
 
@@ -71,19 +73,17 @@ class Call(Generic[T]):
     ) -> None:
         self._nodes, self._kind, self._attempt = nodes, kind, attempt
         self._deadline = time.monotonic() + timeout_s
-        self._untried_urls = nodes.list_urls()
+        self._untried_urls = list(nodes.urls)
         # `_target_count` attempts should be open or answered. Each hedge adds one.
         self._expected_count = self._target_count = min(fanout, len(nodes.urls))
-        is_small_submission = 0 < kind.transaction_count < MAX_MEASURED_TRANSACTIONS
-        self._latencies = (
-            nodes.submission_latencies if is_small_submission else nodes.read_latencies if kind == READ else None
-        )
+        self._latencies = self._select_estimator()
         self._hedge_delay_s = self._compute_hedge_delay()
-        self._backoff_factor, self._hedge_time = 1, time.monotonic() + self._hedge_delay_s
-        self._first_url = self._untried_urls[0]
+        self._hedge_count, self._hedge_time = 0, math.inf
         self._budget = nodes.transaction_budget if kind.transaction_count else nodes.read_budget
         self._start_times: dict[str, float] = {}
         self._retry_times: dict[str, float] = {}
+        # Finite once a node has rate-limited the request. No copy starts earlier.
+        self._backoff_end = -math.inf
         self._probed_urls: set[str] = set()
         self._errors: dict[str, QledgerError] = {}
         self._answers: dict[str, T] = {}
@@ -114,45 +114,55 @@ class Call(Generic[T]):
             raise UnavailableError(f"no verified result before the timeout; {details}")
         return self._answers
 
+    def _select_estimator(self) -> LatencyEstimator | None:
+        """Return None for bulk work, whose duration says nothing about a node's speed."""
+        if self._kind is DOWNLOAD or self._kind.transaction_count > MAX_INTERACTIVE_TRANSACTIONS:
+            return None
+        if self._kind.transaction_count:
+            return self._nodes.submission_latencies
+        return self._nodes.read_latencies if self._kind is READ else self._nodes.block_latencies
+
     def _compute_hedge_delay(self) -> float:
         measured_s = self._latencies.compute_late_threshold() if self._latencies else math.inf
-        block_wait_s = self._nodes.block_interval_s if self._kind.transaction_count else 0
-        return min(self._kind.hedge_delay_s, max(measured_s, MIN_HEDGE_DELAY_S + block_wait_s))
+        min_delay_s = 0 if self._kind is READ else 1.5 * self._nodes.block_interval_s
+        return min(self._kind.hedge_delay_s, max(measured_s, min_delay_s))
 
-    def _record_first_answer(self, url: str, start_time: float) -> None:
-        if self._latencies:
-            self._latencies.record_latency(time.monotonic() - start_time)
-        # An answer from the node that was preferred at the start must not undo a concurrent call's change.
-        if self._expected_count == 1 and url != self._first_url:
-            self._nodes.preferred_url = url
-            # A refusal, such as a rate limit, does not show that the node is slow.
-            if self._first_url in self._start_times:
-                self._nodes.health[self._first_url].slow_until = time.monotonic() + UNAVAILABLE_DURATION_S
+    def _record_answer(self, url: str, start_time: float) -> None:
+        if not self._latencies:
+            return
+        self._latencies.record_latency(latency_s := time.monotonic() - start_time)
+        if self._expected_count > 1:
+            return self._nodes.health[url].timing.record_round_trip(latency_s)
+        for open_url, open_start_time in self._start_times.items():
+            if open_start_time < start_time:
+                self._nodes.health[open_url].timing.record_bypass()
 
     def _compute_wait(self) -> float:
         """Return the seconds until the next timer."""
         now = time.monotonic()
         probe_time = min(self._start_times.values(), default=now) + PROBE_INTERVAL_S
-        timers = [self._hedge_time, self._get_end_time(), max(probe_time, now + TIMER_INTERVAL_S)]
-        return max(0, min(timers + [value for value in self._retry_times.values() if value > now]) - now)
+        timers = [self._get_end_time(), max(probe_time, now + TIMER_INTERVAL_S)]
+        timers += [value for value in (self._hedge_time, self._backoff_end, *self._retry_times.values()) if value > now]
+        return max(0, min(timers) - now)
 
     def _select_node(self) -> str | None:
-        """Prefer an available node that was not asked, then an unavailable one, then the earliest retry."""
-        available = next(filter(self._nodes.is_available, self._untried_urls), None)
-        if available or self._answers:
-            return available
-        return next(iter(self._untried_urls or sorted(self._retry_times, key=self._retry_times.__getitem__)), None)
+        """Prefer the best-ranked node that was not asked, then the earliest retry."""
+        url = self._nodes.select_url(self._untried_urls)
+        if self._answers:
+            return url if url and self._nodes.is_available(url) else None
+        return url or min(self._retry_times, key=self._retry_times.__getitem__, default=None)
 
     def _count_active(self) -> int:
         return len(self._start_times) + len(self._answers)
 
     def _start_attempts(self) -> None:
         while self._count_active() < self._target_count and (url := self._select_node()):
-            if self._retry_times.get(url, -math.inf) > time.monotonic():
+            if max(self._retry_times.get(url, -math.inf), self._backoff_end) > time.monotonic():
                 return
             if self._retry_times.pop(url, None) is None:
                 self._untried_urls.remove(url)
             self._start_times[url] = time.monotonic()
+            self._hedge_time = time.monotonic() + self._hedge_delay_s * min(2**self._hedge_count, MAX_BACKOFF_FACTOR)
             self._probed_urls.add(url)
             self._nodes.workers.start_task(partial(self._run_attempt, url))
 
@@ -169,8 +179,7 @@ class Call(Generic[T]):
         if isinstance(result, tuple):
             (self._answers[url],) = result
             self._errors.pop(url, None)
-            if len(self._answers) == 1:
-                self._record_first_answer(url, start_time)
+            self._record_answer(url, start_time)
             return
         result = require_recoverable(result)
         # A request that the call's own deadline interrupted says less than the node's earlier error.
@@ -180,6 +189,9 @@ class Call(Generic[T]):
         self._errors[url] = result
         self._nodes.record_error(url, result)
         self._retry_times[url] = start_time + compute_retry_delay(result)
+        if isinstance(result, ApiError) and result.code == "rate_limited":
+            # One node's limit must not delay the call, and a limit that all apply must not multiply its requests.
+            self._backoff_end = time.monotonic() + (compute_retry_delay(result) if self._backoff_end > 0 else 0)
         if len(self._retry_times) == len(self._nodes.urls) and all(map(is_permanent_error, self._errors.values())):
             raise result
 
@@ -187,24 +199,36 @@ class Call(Generic[T]):
         for url in list(self._probed_urls):
             if time.monotonic() - self._start_times[url] >= PROBE_INTERVAL_S:
                 self._nodes.start_probe(url)
+                if self._nodes.get_rank(url) != Rank.HEALTHY:
+                    self._nodes.probe_alternatives(url, MAX_FANOUT)
             # If no node is available, they are all overloaded or the client is, and another copy helps nothing.
             if self._nodes.health[url].failed_probe_time > self._start_times[url] and self._nodes.count_available():
                 self._probed_urls.remove(url)
                 self._target_count += 1
 
     def _hedge_if_late(self) -> None:
-        if time.monotonic() < self._hedge_time:
-            return
-        delay_s = RETRY_DELAY_S
         is_useful = len(self._answers) < min(2, self._expected_count) and self._count_active() >= self._target_count
-        # Behind a backlog a late transaction is queued, not lost, and a copy would only lengthen the queue.
-        is_queued = self._kind.transaction_count > 0 and self._nodes.has_backlog()
-        unit_count = self._kind.transaction_count or 1
-        if is_useful and self._select_node() and not is_queued and self._budget.reserve_tokens(unit_count):
+        if not (is_useful and self._start_times):
+            return
+        is_late = time.monotonic() >= self._hedge_time
+        is_unhealthy = self._nodes.get_rank(next(reversed(self._start_times))) != Rank.HEALTHY
+        allows_early_hedge = is_unhealthy and self._latencies and self._hedge_count < MAX_EARLY_HEDGES
+        if not (is_late or allows_early_hedge) or not (next_url := self._select_node()):
+            return
+        next_rank = self._nodes.get_rank(next_url)
+        if (is_late or next_rank == Rank.HEALTHY) and self._reserve_hedge(next_rank):
             self._target_count += 1
-            self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
-            delay_s = self._hedge_delay_s * self._backoff_factor
-        self._hedge_time = time.monotonic() + delay_s
+            self._hedge_count += 1
+
+    def _reserve_hedge(self, next_rank: Rank) -> bool:
+        if not (transaction_count := self._kind.transaction_count):
+            return self._budget.reserve_tokens(1)
+        # Behind a backlog or a halt, a late transaction is queued, not lost, and a copy only lengthens the queue.
+        if self._nodes.has_backlog():
+            return False
+        if next_rank == Rank.HALTED:
+            return self._hedge_count == 0 and self._nodes.halt_budget.reserve_tokens(transaction_count)
+        return self._budget.reserve_tokens(transaction_count)
 
     def _get_end_time(self) -> float:
         """Return when the call stops waiting for more answers."""

@@ -5,7 +5,8 @@ import threading
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from enum import IntEnum
 from functools import partial
 from pathlib import Path
 
@@ -15,25 +16,26 @@ from .chain import VerifiedChain
 from .connections import HttpClient
 from .errors import ApiError, QledgerError, VerificationError
 from .files import replace_file
-from .latency import LatencySamples
+from .latency import LatencyEstimator, NodeTiming
 from .schema import NodeStatus, decode_json
 from .state import STATE_VERSION, Versioned
 from .transport import LIST_HEADER, Node
 from .workers import WorkerPool
 
 STALL_TIMEOUT_S = 0.75
-PROBE_INTERVAL_S = 0.2
+PROBE_INTERVAL_S = 0.1
 UNAVAILABLE_DURATION_S = 60.0
-ROUND_TRIP_SAMPLE_COUNT = 3
 # A smaller difference between two nodes may be noise.
-MIN_ROUND_TRIP_GAIN_S = 0.03
-BACKLOG_REPORT_DURATION_S = 2.0
+ROUND_TRIP_MARGIN_S = 0.04
+# How long a report of a backlog or a halt counts.
+REPORT_DURATION_S = 2.0
 # Two blocks of the largest size.
 BACKLOG_THRESHOLD = 1 << 20
 HEDGE_RATIO = 0.1
 BURST_DURATION_S = 8.0
 READ_HEDGES_PER_SECOND = 64
 TRANSACTION_HEDGES_PER_SECOND = 4096
+HALT_HEDGES_PER_SECOND = 8
 # Reverse proxies accept this request size by default. HTTP status 413 lowers it for one node, down to MIN_BODY_SIZE.
 MAX_BODY_SIZE = 1 << 20
 MIN_BODY_SIZE = 1 << 10
@@ -64,6 +66,15 @@ class HedgeBudget:
             return True
 
 
+class Rank(IntEnum):
+    """In order of preference."""
+
+    HEALTHY = 0
+    SLOW = 1
+    HALTED = 2
+    UNAVAILABLE = 3
+
+
 class UnavailableNodes(Versioned):
     unavailable_until_ms: dict[str, int]
 
@@ -76,10 +87,8 @@ class Health:
     backlog_until: float = -math.inf
     next_probe_time: float = -math.inf
     failed_probe_time: float = -math.inf
-    # Until then the node is not preferred, because a later copy of its request was answered first.
-    slow_until: float = -math.inf
-    # Of its latest probes.
-    round_trips_s: tuple[float, ...] = ()
+    halted_until: float = -math.inf
+    timing: NodeTiming = field(default_factory=NodeTiming)
     max_body_size: int = MAX_BODY_SIZE
 
 
@@ -88,11 +97,12 @@ class NodeSet:
         self, chain: VerifiedChain, urls: Sequence[str], http: HttpClient, request_timeout_s: float, directory: Path
     ) -> None:
         self.urls, self.http, self.request_timeout_s = list(urls), http, request_timeout_s
-        self.preferred_url = self.urls[0]
         self.workers = WorkerPool()
         # Lag is measured against a proved height, so that no node can make the others appear to lag.
         self.verified_height = 0
-        self.read_latencies, self.submission_latencies = LatencySamples(), LatencySamples()
+        self.read_latencies, self.submission_latencies = LatencyEstimator(), LatencyEstimator()
+        self.block_latencies = LatencyEstimator()
+        self.halt_budget = HedgeBudget(HALT_HEDGES_PER_SECOND)
         self.read_budget = HedgeBudget(READ_HEDGES_PER_SECOND)
         self.transaction_budget = HedgeBudget(TRANSACTION_HEDGES_PER_SECOND)
         self._chain, self._path = chain, directory / "nodes.json"
@@ -114,10 +124,18 @@ class NodeSet:
                 return {url: value for url, value in document.unavailable_until_ms.items() if value in valid_ms}
         return {}
 
-    def list_urls(self) -> list[str]:
-        """Return every URL, from the preferred one on and wrapping around."""
-        index = self.urls.index(self.preferred_url)
-        return self.urls[index:] + self.urls[:index]
+    def get_rank(self, url: str) -> Rank:
+        if not self.is_available(url):
+            return Rank.UNAVAILABLE
+        if time.monotonic() < self.health[url].halted_until:
+            return Rank.HALTED
+        return Rank.SLOW if self.health[url].timing.is_slow() else Rank.HEALTHY
+
+    def select_url(self, urls: Sequence[str]) -> str | None:
+        """Return the first of the healthiest `urls` whose round trip is near the shortest among them."""
+        ranks = {url: (self.get_rank(url), self.health[url].timing.round_trip_s) for url in urls}
+        best_rank, shortest_s = min(ranks.values(), default=(Rank.HEALTHY, 0.0))
+        return next((url for url in urls if ranks[url] <= (best_rank, shortest_s + ROUND_TRIP_MARGIN_S)), None)
 
     def is_available(self, url: str) -> bool:
         return self.health[url].unavailable_until <= time.time()
@@ -166,28 +184,28 @@ class NodeSet:
             self.health[url].next_probe_time = math.inf
         self.workers.start_task(partial(self._probe_node, url))
 
+    def probe_alternatives(self, url: str, max_count: int) -> None:
+        """Probe the nodes after `url`, which may share its fault."""
+        index = self.urls.index(url)
+        for other_url in (self.urls[index + 1 :] + self.urls[:index])[:max_count]:
+            self.start_probe(other_url)
+
     def _probe_node(self, url: str) -> None:
         health, verified_height, is_available = self.health[url], self.verified_height, False
+        health.timing.record_probe_start()
         with suppress(QledgerError):
             node = Node(self.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
             start_time = time.monotonic()
             status = node.fetch_json("status", {}, NodeStatus)
-            health.round_trips_s = (*health.round_trips_s, time.monotonic() - start_time)[-ROUND_TRIP_SAMPLE_COUNT:]
+            health.timing.record_round_trip(time.monotonic() - start_time)
+            is_halted = status.finality_age_ms / 1000 > max(STALL_TIMEOUT_S, 2 * self.block_interval_s)
+            health.halted_until = time.monotonic() + REPORT_DURATION_S if is_halted else -math.inf
             is_serving = bytes.fromhex(status.chain_id) == self._chain.chain_id and status.state != "syncing"
             is_available = is_serving and not self._is_lagging(status.height, verified_height)
             if is_available and status.backlog_count > BACKLOG_THRESHOLD:
-                health.backlog_until = time.monotonic() + BACKLOG_REPORT_DURATION_S
+                health.backlog_until = time.monotonic() + REPORT_DURATION_S
         if not self.http.is_closed:
             self.set_available(url, is_available)
+        health.timing.record_probe_end()
         health.failed_probe_time = -math.inf if is_available else time.monotonic()
         health.next_probe_time = time.monotonic() + PROBE_INTERVAL_S
-        for candidate_url in filter(self.is_available, self.urls):
-            self._prefer_if_faster(candidate_url)
-
-    def _prefer_if_faster(self, url: str) -> None:
-        health, preferred_s = self.health[url], min(self.health[self.preferred_url].round_trips_s, default=0)
-        if (
-            health.slow_until < time.monotonic()
-            and max(health.round_trips_s, default=math.inf) + MIN_ROUND_TRIP_GAIN_S < preferred_s
-        ):
-            self.preferred_url = url

@@ -370,6 +370,7 @@ class NodeStatus(Struct):
     state: str = "live"
     height: U63 = 0
     backlog_count: U63 = 0
+    finality_age_ms: U63 = 0
 
 
 class TransactionStatus(Struct):

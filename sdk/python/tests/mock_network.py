@@ -58,7 +58,7 @@ class MockChain:
         self.receipts: dict[int, list[bytes]] = {}
         self.transitions: list[schema.Transition] = []
         self.entry_count = 0
-        self.backlog_count = 0
+        self.backlog_count = self.finality_age_ms = 0
 
     def sign_transfer(self, number: int = 0, expiry_height: int = 100) -> Transaction:
         reference = bytes([number]) * 16
@@ -145,7 +145,12 @@ class MockChain:
                     "payments": [{"height": height, "known_from": 1, "receipt": None}] * len(json.loads(request.body))
                 }
             case ["status"]:
-                return {"chain_id": self.chain_id.hex(), "height": height, "backlog_count": self.backlog_count}
+                return {
+                    "chain_id": self.chain_id.hex(),
+                    "height": height,
+                    "backlog_count": self.backlog_count,
+                    "finality_age_ms": self.finality_age_ms,
+                }
         return None
 
 

@@ -9,8 +9,7 @@ from mock_network import Handler, Network, Request
 
 from devnet_process import wait_until
 from qledger import Client, Settled
-from qledger.hedging import MIN_HEDGE_DELAY_S, READ, Call
-from qledger.latency import SAMPLE_COUNT
+from qledger.hedging import READ, Call
 
 # Below the timeout of one request, so a call succeeds only if it leaves the silent node early.
 CALL_TIMEOUT_S = 9
@@ -53,12 +52,13 @@ def test_silent_node_is_bypassed_and_remembered(network: Network, create_silent_
         assert isinstance(client.submit_transaction(transaction), Settled)
 
 
-def test_submission_behind_a_backlog_reaches_at_most_two_nodes(
-    network: Network, create_silent_handler: HandlerFactory
+@pytest.mark.parametrize("status_field", ["backlog_count", "finality_age_ms"])
+def test_submission_behind_a_backlog_or_halt_reaches_at_most_two_nodes(
+    network: Network, create_silent_handler: HandlerFactory, status_field: str
 ) -> None:
     network.chain.append_block()
-    network.chain.backlog_count = 10_000_000
-    # Without the backlog, the third copy is sent after 4.5 s.
+    setattr(network.chain, status_field, 10_000_000)
+    # Without that status, the third copy is sent after 4.5 s.
     client = network.create_client(*[create_silent_handler("transactions")] * 4, timeout_s=6)
     client.submit_transaction(network.chain.sign_transfer())
     assert 1 <= sum(bool(request.body) for node in network.nodes for request in node.requests) <= 2
@@ -81,9 +81,8 @@ def test_faster_node_becomes_preferred(network: Network) -> None:
 
 
 def test_hedge_delay_follows_the_measured_latency(network: Network) -> None:
-    nodes = network.create_client(network.honest_handler)._components.nodes
-    assert Call(nodes, READ, 1, 1, id)._hedge_delay_s == READ.hedge_delay_s
-    for latency_s, expected_s in [(0.001, MIN_HEDGE_DELAY_S), (0.125, 0.1875), (9, READ.hedge_delay_s)]:
-        for _ in range(SAMPLE_COUNT):
+    for latency_s, expected_s in [(None, READ.hedge_delay_s), (0.008, 0.06), (0.12, 0.2), (9, READ.hedge_delay_s)]:
+        nodes = network.create_client(network.honest_handler)._components.nodes
+        if latency_s:
             nodes.read_latencies.record_latency(latency_s)
-        assert Call(nodes, READ, 1, 1, id)._hedge_delay_s == expected_s
+        assert Call(nodes, READ, 1, 1, id)._hedge_delay_s == pytest.approx(expected_s)
