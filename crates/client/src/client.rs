@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use qledger_schema::{AccountView, ErrorCode, EvidenceEntry, HaltReport};
 use qledger_types::{AccountId, CertifiedHeader, ChainVerifier, Genesis, Hash, Height, Membership, Receipt};
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
 
 use crate::{
     ChainState, ClientError, ClientOptions, EvidenceProof, NodeSet, RECEIPT_PROOF_VERSION, RawClient, RequestKind,
@@ -22,7 +21,10 @@ pub struct Client {
     genesis: Arc<Genesis>,
     chain_id: Hash,
     pub(crate) state: Arc<ChainState>,
-    pub(crate) last_survey: Arc<OnceCell<Mutex<Instant>>>,
+    pub(crate) last_survey: Arc<OnceCell<Mutex<crate::survey::SurveyRecord>>>,
+    pub(crate) coalescer: Arc<crate::coalescing::Coalescer>,
+    pub(crate) height_search_lock: Arc<tokio::sync::RwLock<()>>,
+    pub(crate) header_locks: Arc<crate::headers::HeaderLocks>,
     pub(crate) receipt_cache: Arc<crate::fetch::ReceiptCache>,
     pub(crate) sent_payment_cache: Arc<crate::sent_payments::SentPaymentCache>,
 }
@@ -37,6 +39,9 @@ impl Client {
             genesis: Arc::new(genesis),
             state: Arc::new(state),
             last_survey: Arc::default(),
+            coalescer: Arc::default(),
+            height_search_lock: Arc::default(),
+            header_locks: Arc::default(),
             receipt_cache: Arc::default(),
             sent_payment_cache: Arc::default(),
         })

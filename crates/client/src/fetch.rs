@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qledger_schema::{AccountView, ErrorCode};
+use qledger_schema::{AccountView, BlockProof, ErrorCode};
 use qledger_types::{AccountId, Hash, Height, Receipt, Salt, TransactionId, compute_receipts_root};
 use tokio::sync::OnceCell;
 
@@ -81,6 +81,33 @@ impl Client {
             Ok(Arc::new(receipts))
         };
         cell.get_or_try_init(download).await.cloned()
+    }
+
+    /// Like [`Self::fetch_claimed_receipts`], but sends no request for a block that `proofs` covers.
+    pub(crate) async fn prove_claims(
+        &self,
+        node: &RawClient,
+        claims: &[ReceiptClaim],
+        proofs: &[BlockProof],
+    ) -> Result<Vec<Receipt>, ClientError> {
+        let mut proved = BTreeMap::new();
+        for BlockProof { certified, receipts } in proofs {
+            let height = certified.header.height;
+            if claims.iter().any(|claim| claim.height == height) {
+                self.load_header(node, height, async { Ok(certified.clone()) }).await?;
+                // If another header is cached for this height, this reports the conflict (K7).
+                let root = self.verify_header(node, certified).await?.result.receipts_root;
+                let build_error =
+                    || node.reject_response(format!("the receipts do not match the root of height {height}"));
+                let receipts = receipts.verify_receipts(&root).ok_or_else(build_error)?;
+                proved.extend(receipts.into_iter().map(|(index, receipt)| ((height, index), receipt)));
+            }
+        }
+        let find_receipt =
+            |claim: &ReceiptClaim| proved.get(&(claim.height, claim.index)).filter(|receipt| receipt.id == claim.id);
+        let missing = Vec::from_iter(claims.iter().copied().filter(|claim| find_receipt(claim).is_none()));
+        let mut fetched = self.fetch_claimed_receipts(node, &missing).await?.into_iter();
+        Ok(claims.iter().filter_map(|claim| find_receipt(claim).copied().or_else(|| fetched.next())).collect())
     }
 
     /// Returns the proved receipt of each claim. `claims` should be sorted by height.

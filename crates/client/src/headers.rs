@@ -1,5 +1,9 @@
 //! Fetches headers and membership transitions from one node, and verifies them against the known chain.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use qledger_schema::BlockView;
 use qledger_types::{CertifiedHeader, Height};
 
@@ -10,6 +14,11 @@ use crate::{Client, ClientError, ProofError, RawClient, RequestKind, VerifiedHea
 const MAX_LINK_LENGTH: u64 = 2048;
 /// How many listed nodes must serve an older header of retired keys.
 const WITNESS_COUNT: usize = 2;
+const MAX_HEADER_LOCKS: usize = 64;
+
+/// Keyed by height and node URL. Concurrent calls share one download and one signature check, and a hedged request does
+/// not wait for the node that it bypasses.
+pub(crate) type HeaderLocks = Mutex<BTreeMap<(Height, String), Arc<tokio::sync::Mutex<()>>>>;
 
 impl Client {
     pub(crate) async fn fetch_latest_header(&self, node: &RawClient) -> Result<VerifiedHeader, ClientError> {
@@ -22,10 +31,32 @@ impl Client {
     }
 
     pub(crate) async fn fetch_header(&self, node: &RawClient, height: Height) -> Result<VerifiedHeader, ClientError> {
-        if let Some(header) = self.state.chain.lock().get_header(height) {
+        self.load_header(node, height, fetch_certified(node, height)).await
+    }
+
+    /// Returns the cached header of `height`, or else verifies the result of `source`, which must have that height.
+    pub(crate) async fn load_header(
+        &self,
+        node: &RawClient,
+        height: Height,
+        source: impl Future<Output = Result<CertifiedHeader, ClientError>>,
+    ) -> Result<VerifiedHeader, ClientError> {
+        let get_cached = || self.state.chain.lock().get_header(height);
+        if let Some(header) = get_cached() {
             return Ok(header);
         }
-        self.verify_header(node, &fetch_certified(node, height).await?).await
+        let lock = {
+            let mut locks = self.header_locks.lock();
+            if locks.len() >= MAX_HEADER_LOCKS {
+                locks.pop_first();
+            }
+            Arc::clone(locks.entry((height, node.get_url().into())).or_default())
+        };
+        let _guard = lock.lock().await;
+        match get_cached() {
+            Some(header) => Ok(header),
+            None => self.verify_header(node, &source.await?).await,
+        }
     }
 
     /// Skips the signature checks if the header or its child is cached.

@@ -5,6 +5,7 @@
 
 mod chain;
 mod client;
+mod coalescing;
 mod cutoff;
 mod error;
 mod expiry;
@@ -31,12 +32,13 @@ mod stream;
 mod submit;
 mod survey;
 mod swap;
+mod tracker;
 mod window;
 
 pub use chain::VerifiedHeader;
 pub use client::*;
 pub use error::*;
-pub use failover::{MAX_RETRY_DELAY, NodeSet, RequestKind};
+pub use failover::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKind};
 pub use group::*;
 pub use options::*;
 pub use outcome::TransactionOutcome;

@@ -173,6 +173,10 @@ impl Client {
             bodies_by_key.entry(body.key).or_insert_with(|| (Arc::clone(key), Vec::new())).1.push(body);
         }
         let chain_id = self.get_chain_id();
+        // Waking another thread costs more than one signature.
+        if payments.len() <= 1 && !sender_keys.values().any(|key| key.may_block()) {
+            return sign_bulks(&chain_id, bodies_by_key.into_values());
+        }
         let signing = tokio::task::spawn_blocking(move || sign_bulks(&chain_id, bodies_by_key.into_values()));
         signing.await.map_err(build_config_error)?
     }

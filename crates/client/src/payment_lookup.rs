@@ -34,6 +34,7 @@ struct IndexAnswer {
 impl Client {
     /// Searches up to the verified height at least, for at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments.
     pub(crate) async fn search_indexes(&self, payments: &[Payment]) -> Result<IndexSearch, ClientError> {
+        self.state.load_head().await?;
         let ids = &Vec::from_iter(payments.iter().map(|payment| payment.id));
         let (height, answers) = (self.get_verified_height(), parking_lot::Mutex::new(Vec::new()));
         let kind = if payments.len() > MAX_READ_LOOKUPS { RequestKind::Download } else { RequestKind::Read };

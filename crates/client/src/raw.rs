@@ -5,10 +5,10 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use qledger_schema::{
-    AccountView, BINARY_CONTENT_TYPE, BinaryRecord, BlockView, ErrorDetail, ErrorResponse, EvidenceList, GenesisView,
-    HaltReport, MembershipView, Outcome, PaymentKey, PaymentList, PaymentStatus, StatementPage, Status,
-    SubmissionResult, TransactionRequest, TransactionStatus, TransitionPage, decode_records, decode_salted_records,
-    encode_records,
+    AccountView, BINARY_CONTENT_TYPE, BinaryHeader, BinaryRecord, BlockProof, BlockView, ErrorDetail, ErrorResponse,
+    EvidenceList, GenesisView, HaltReport, MembershipView, Outcome, PaymentKey, PaymentList, PaymentStatus,
+    StatementPage, Status, SubmissionResult, TransactionRequest, TransactionStatus, TransitionPage, decode_proofs,
+    decode_records, decode_salted_records, encode_records,
 };
 use qledger_types::{
     AccountId, Declaration, Hash, Height, PaymentId, Receipt, Salt, Signed, Transaction, TransactionId,
@@ -236,21 +236,34 @@ impl RawClient {
         transactions: &[Transaction],
         wait: Duration,
     ) -> Result<BatchOutcomes, ClientError> {
+        Ok(self.submit_with_proofs(chain_id, transactions, wait, false).await?.0)
+    }
+
+    /// Like [`Self::submit_batch`]. If `with_proof` is set, it also returns the node's unverified proofs.
+    pub(crate) async fn submit_with_proofs(
+        &self,
+        chain_id: &Hash,
+        transactions: &[Transaction],
+        wait: Duration,
+        with_proof: bool,
+    ) -> Result<(BatchOutcomes, Vec<BlockProof>), ClientError> {
+        let proof = if with_proof { "&proof=true" } else { "" };
+        let query = format!("allow_incomplete_history=true&wait_ms={}{proof}", wait.as_millis());
         let request = self
-            .build_request(
-                Method::POST,
-                &format!("/v1/transactions/batch?allow_incomplete_history=true&wait_ms={}", wait.as_millis()),
-            )
+            .build_request(Method::POST, &format!("/v1/transactions/batch?{query}"))
             .header(CONTENT_TYPE, BINARY_CONTENT_TYPE)
             .body(encode_records(chain_id, 0, transactions))
             .timeout(self.request_timeout + wait);
         let bytes = self.read_body(self.send_request(request).await?).await?;
+        let list_length = size_of::<BinaryHeader>() + transactions.len() * size_of::<SubmissionResult>();
+        let (list, proofs) = bytes.split_at(list_length.min(bytes.len()));
         let (height, results) =
-            decode_records::<SubmissionResult>(chain_id, &bytes).map_err(|error| self.reject_response(error))?;
+            decode_records::<SubmissionResult>(chain_id, list).map_err(|error| self.reject_response(error))?;
         if results.len() != transactions.len() {
             return Err(self.reject_response(format!("{} results, expected {}", results.len(), transactions.len())));
         }
-        Ok(BatchOutcomes { height, outcomes: results.iter().copied().map(Outcome::from).collect() })
+        let proofs = decode_proofs(proofs).ok_or_else(|| self.reject_response("the proofs are malformed"))?;
+        Ok((BatchOutcomes { height, outcomes: results.iter().copied().map(Outcome::from).collect() }, proofs))
     }
 
     pub async fn get_metrics(&self) -> Result<String, ClientError> {

@@ -51,7 +51,9 @@ impl Client {
         payments: &mut [Payment],
         options: CheckOptions<'_>,
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
+        self.state.load_head().await?;
         let receipts = self.check_references(payments, options).await?;
+        self.state.save_head().await?;
         self.compare_results(payments, &receipts, HashMap::new()).await
     }
 
@@ -60,7 +62,7 @@ impl Client {
         payments: &mut [Payment],
         CheckOptions { lookup_through, find_alias }: CheckOptions<'_>,
     ) -> Result<PaymentResults, ClientError> {
-        self.resolve_creation_times(payments).await?;
+        self.resolve_bounds(payments).await?;
         let (window, mut receipts) = (self.get_window()?, HashMap::new());
         let is_sufficient = |bound| window.covers_height(bound) && lookup_through.is_none_or(|height| bound >= height);
         let (mut covered, mut uncovered) = (Vec::new(), Vec::new());
@@ -75,11 +77,12 @@ impl Client {
         for chunk in covered.chunks(MAX_PAYMENT_LOOKUPS) {
             // The window prevents a second payment, so the nodes need no history.
             let omit_history = |payment: &Payment| Payment { unused_through: Some(Height::MAX), ..*payment };
-            receipts.extend(self.search_indexes(&Vec::from_iter(chunk.iter().map(omit_history))).await?.receipts);
+            receipts
+                .extend(Box::pin(self.search_indexes(&Vec::from_iter(chunk.iter().map(omit_history)))).await?.receipts);
         }
         for chunk in uncovered.chunks_mut(MAX_PAYMENT_LOOKUPS) {
             let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
-            receipts.extend(self.search_history(&queries, window.height, find_alias).await?);
+            receipts.extend(Box::pin(self.search_history(&queries, window.height, find_alias)).await?);
             for payment in chunk.iter_mut().filter(|payment| !receipts.contains_key(&payment.id)) {
                 payment.unused_through = Some(window.height);
             }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use qledger_types::{CertifiedHeader, Genesis};
+use qledger_types::{CertifiedHeader, Genesis, Height};
 
 use crate::chain::VerifiedChain;
 use crate::store::{HeadSummary, STATE_VERSION, Store};
@@ -86,8 +86,12 @@ impl ChainState {
 
     /// Makes the head durable. It writes once for each new head, however many calls rely on it.
     pub(crate) async fn save_head(self: &Arc<Self>) -> Result<(), ClientError> {
+        self.save_through(self.get_head().height).await
+    }
+
+    /// Like [`Self::save_head`], but any stored head from the verified `height` on suffices.
+    pub(crate) async fn save_through(self: &Arc<Self>, height: Height) -> Result<(), ClientError> {
         self.check_conflict()?;
-        let height = self.get_head().height;
         let is_durable = || Ok(self.store.is_none() || self.stored.lock().map_or(0, |stored| stored.height) >= height);
         self.merge_unless(is_durable, true).await
     }

@@ -1,21 +1,23 @@
 //! Takes transactions to their terminal result: resends the same bytes, and verifies what nodes claim.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use qledger_schema::{
-    CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
+    BlockProof, CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
 };
-use qledger_types::{SignatureLibrary, Transaction, TransactionId, pack_units, split_units};
+use qledger_types::{SignatureLibrary, Transaction, pack_units, split_units};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
-use crate::outcome::is_payment_result;
 use crate::payment_lookup::MISSING_RESULT_MESSAGE;
 use crate::splitting::send_in_parts;
-use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
+use crate::tracker::{Progress, Sharing, Tracker};
+use crate::{Client, ClientError, RawClient, RequestKind, TransactionOutcome};
 
 /// How long one request waits at a node for the results.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
@@ -27,48 +29,6 @@ pub(crate) enum ExpiryPolicy {
     ReadStatement,
     /// For a caller that has the key: sending or cancelling the reference decides it in one block.
     ReportUnknown,
-}
-
-/// What is known so far about one transaction. The concurrent requests of one call share it.
-struct Tracker<'a> {
-    id: TransactionId,
-    transaction: &'a Transaction,
-    /// False in a bulk or group, where a refusal may be due to another transaction.
-    is_single: bool,
-    progress: Mutex<Progress>,
-}
-
-#[derive(Default)]
-struct Progress {
-    outcome: Option<TransactionOutcome>,
-    /// Counts the reports of `expired` after the expiry height was certified.
-    expiry_report_count: usize,
-    /// No node supplies a receipt, so the sender's statement must decide.
-    needs_statement: bool,
-    /// A node has answered with something other than `pending`.
-    has_answer: bool,
-}
-
-impl Tracker<'_> {
-    fn is_open(&self) -> bool {
-        let progress = self.progress.lock();
-        progress.outcome.is_none() && !progress.needs_statement
-    }
-
-    /// The payment, if other bytes may have given it a result.
-    fn get_undecided_payment(&self) -> Option<Payment> {
-        let progress = self.progress.lock();
-        let is_undecided = match &progress.outcome {
-            Some(TransactionOutcome::Executed(receipt)) => !is_payment_result(receipt),
-            Some(TransactionOutcome::Refused(_)) => false,
-            _ => progress.has_answer,
-        };
-        is_undecided.then(|| Payment::from_body(&self.transaction.body)).flatten()
-    }
-
-    fn set_outcome(&self, outcome: TransactionOutcome) {
-        self.progress.lock().outcome = Some(outcome);
-    }
 }
 
 impl Client {
@@ -94,19 +54,28 @@ impl Client {
         for unit in split_units(transactions) {
             trackers.extend(unit.iter().map(|transaction| Tracker {
                 id: transaction.body.compute_id(&chain_id),
-                transaction,
+                transaction: *transaction,
+                closed: Notify::new(),
                 is_single: unit.len() == 1 && !transaction.is_linked(),
                 progress: Mutex::default(),
             }));
         }
-        let kind = RequestKind::Submission { transaction_count: trackers.len() };
-        let submission = self.run_call(kind, |node| self.submit_to_node(node, &trackers));
-        let submitted = self.prepare_submission().and_then(|_| submission).await;
-        let submitted = submitted.and(Box::pin(self.adopt_payment_results(&trackers)).await);
+        let trackers = Arc::from(trackers);
+        let submitted = self.submit_coalesced(&trackers).await;
+        let submitted = submitted.and(self.adopt_payment_results(&trackers).await);
         // Exempt from the call's timeout: a command keeps no progress, so a long statement would never be finished.
-        let decided =
-            if policy == ExpiryPolicy::ReadStatement { self.decide_expiries(&trackers).await } else { Ok(()) };
-        let saved = self.state.save_head().await;
+        let decided = if policy == ExpiryPolicy::ReadStatement {
+            Box::pin(self.decide_expiries(&trackers)).await
+        } else {
+            Ok(())
+        };
+        let outcomes = Vec::from_iter(trackers.iter().map(|tracker| tracker.progress.lock().outcome.clone()));
+        let get_proving_height = |outcome: &Option<_>| match outcome {
+            Some(TransactionOutcome::Executed(receipt)) => receipt.height,
+            _ => self.state.get_head().height,
+        };
+        let proving_height = outcomes.iter().map(get_proving_height).max().unwrap_or(0);
+        let saved = self.state.save_through(proving_height).await;
         let is_durable = saved.is_ok();
         let error = saved.and(decided).and(submitted).err();
         let unknown =
@@ -114,19 +83,18 @@ impl Client {
         let is_result = |outcome: &_| {
             is_durable && !matches!(outcome, TransactionOutcome::Executed(receipt) if receipt.is_duplicate())
         };
-        let outcomes = trackers.into_iter().map(|tracker| tracker.progress.into_inner().outcome);
-        outcomes.map(|outcome| outcome.filter(is_result).unwrap_or_else(|| unknown.clone())).collect()
+        outcomes.into_iter().map(|outcome| outcome.filter(is_result).unwrap_or_else(|| unknown.clone())).collect()
     }
 
     /// Gives each unique transaction that did not consume its reference the result of the one that did.
-    async fn adopt_payment_results(&self, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
+    async fn adopt_payment_results(&self, trackers: &[Tracker]) -> Result<(), ClientError> {
         for chunk in trackers.chunks(MAX_PAYMENT_LOOKUPS) {
             let (undecided, payments): (Vec<_>, Vec<_>) =
                 chunk.iter().filter_map(|tracker| Some((tracker, tracker.get_undecided_payment()?))).unzip();
             if payments.is_empty() {
                 continue;
             }
-            let outcomes = self.find_outcomes(&payments).await;
+            let outcomes = Box::pin(self.find_outcomes(&payments)).await;
             for (index, tracker) in undecided.into_iter().enumerate() {
                 let progress = &mut *tracker.progress.lock();
                 match &outcomes {
@@ -140,12 +108,27 @@ impl Client {
         Ok(())
     }
 
+    /// Runs one hedged call for those of `trackers` that are open and have this `sharing`.
+    pub(crate) async fn submit_trackers(&self, trackers: &[&Tracker], sharing: Sharing) -> Result<(), ClientError> {
+        self.prepare_submission().await?;
+        let (kind, height) =
+            (RequestKind::Submission { transaction_count: trackers.len() }, self.get_verified_height());
+        self.node_set
+            .run_hedged(kind, |node| self.submit_to_node(node.with_min_height(height), trackers, sharing))
+            .await
+    }
+
     /// Succeeds when no tracker is open. Keeps a request open at `node` while it reports a transaction as pending.
-    async fn submit_to_node(&self, node: RawClient, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
+    async fn submit_to_node(
+        &self,
+        node: RawClient,
+        trackers: &[&Tracker],
+        sharing: Sharing,
+    ) -> Result<(), ClientError> {
         let (chain_id, wait) = (self.get_chain_id(), REQUEST_WAIT.min(self.node_set.options.timeout / 2));
         let (mut next_request, mut last_result) = (Instant::now(), Ok(()));
         loop {
-            let open = list_open_units(trackers);
+            let open = list_open_units(trackers, sharing);
             if open.is_empty() {
                 return Ok(());
             }
@@ -154,10 +137,21 @@ impl Client {
                 sleep_until(next_request).await;
             }
             next_request = Instant::now() + RETRY_DELAY;
-            let transactions = Vec::from_iter(open.iter().map(|tracker| *tracker.transaction));
-            let submit_part = |part| node.submit_batch(&chain_id, part, wait).map_ok(|batch| batch.outcomes);
+            let transactions = Vec::from_iter(open.iter().map(|tracker| tracker.transaction));
+            let proofs = Mutex::new(Vec::new());
+            let submit_part = |part| {
+                node.submit_with_proofs(&chain_id, part, wait, true).map_ok(|(batch, part_proofs)| {
+                    proofs.lock().extend(part_proofs);
+                    batch.outcomes
+                })
+            };
             let outcomes = send_in_parts(&transactions, Transaction::is_linked, submit_part).await?;
-            let refusal = self.record_outcomes(&node, &open, &outcomes).await?;
+            let refusal = self.record_outcomes(&node, &open, &outcomes, &proofs.into_inner()).await?;
+            if sharing == Sharing::Shared {
+                // One wait for the write here spares each call a turn at the writer's lock.
+                self.state.save_head().await?;
+                open.iter().filter(|tracker| !tracker.is_open()).for_each(|tracker| tracker.closed.notify_one());
+            }
             let refusal = refusal.filter(|_| !outcomes.contains(&Outcome::Pending));
             last_result = refusal.map_or(Ok(()), |detail| Err(node.build_api_error(detail)));
         }
@@ -167,8 +161,9 @@ impl Client {
     async fn record_outcomes(
         &self,
         node: &RawClient,
-        trackers: &[&Tracker<'_>],
+        trackers: &[&Tracker],
         outcomes: &[Outcome],
+        proofs: &[BlockProof],
     ) -> Result<Option<ErrorDetail>, ClientError> {
         let (mut claims, mut reason) = (Vec::new(), None::<ErrorDetail>);
         for (tracker, outcome) in trackers.iter().zip(outcomes) {
@@ -199,26 +194,31 @@ impl Client {
                 ),
                 Outcome::Refused(refusal) => {
                     let detail = build_detail(refusal.get_error_code(), refusal);
-                    if tracker.is_single && self.is_provably_invalid(tracker.transaction, refusal) {
+                    if tracker.is_single && self.is_provably_invalid(&tracker.transaction, refusal) {
                         tracker.set_outcome(TransactionOutcome::Refused(detail));
                         continue;
                     }
                     detail
                 }
             };
+            let sharing = &mut tracker.progress.lock().sharing;
+            if *sharing == Sharing::Shared && !detail.code.is_retryable() {
+                *sharing = Sharing::Detached;
+                continue;
+            }
             // A retryable reason takes precedence, because the call ends once no node gives one.
             reason = reason.filter(|reason| reason.code.is_retryable()).or(Some(detail));
         }
         claims.sort_unstable_by_key(|(claim, _)| claim.height);
-        let (claims, claimed_trackers): (Vec<_>, Vec<&&Tracker<'_>>) = claims.into_iter().unzip();
-        let receipts = self.fetch_claimed_receipts(node, &claims).await?;
+        let (claims, claimed_trackers): (Vec<_>, Vec<&&Tracker>) = claims.into_iter().unzip();
+        let receipts = self.prove_claims(node, &claims, proofs).await?;
         for ((claim, tracker), receipt) in claims.iter().zip(claimed_trackers).zip(&receipts) {
             tracker.set_outcome(TransactionOutcome::Executed(ReceiptView::new(claim.height, claim.index, receipt)));
         }
         Ok(reason)
     }
 
-    async fn record_expiry_report(&self, node: &RawClient, tracker: &Tracker<'_>) -> Result<(), ClientError> {
+    async fn record_expiry_report(&self, node: &RawClient, tracker: &Tracker) -> Result<(), ClientError> {
         let expiry_height = tracker.id.get_expiry_height();
         if self.state.get_head().height < expiry_height && self.fetch_latest_header(node).await?.height < expiry_height
         {
@@ -243,7 +243,7 @@ impl Client {
     }
 
     /// Decides each unconfirmed report of `expired`.
-    async fn decide_expiries(&self, trackers: &[Tracker<'_>]) -> Result<(), ClientError> {
+    async fn decide_expiries(&self, trackers: &[Tracker]) -> Result<(), ClientError> {
         let reported = Vec::from_iter(trackers.iter().filter(|tracker| {
             let progress = tracker.progress.lock();
             progress.outcome.is_none() && progress.expiry_report_count > 0
@@ -256,9 +256,10 @@ impl Client {
 }
 
 /// A bulk or group is sent whole while any of its transactions is open.
-fn list_open_units<'a, 'b>(trackers: &'a [Tracker<'b>]) -> Vec<&'a Tracker<'b>> {
+fn list_open_units<'a>(trackers: &[&'a Tracker], sharing: Sharing) -> Vec<&'a Tracker> {
+    let is_open = |tracker: &&Tracker| tracker.is_open() && tracker.progress.lock().sharing == sharing;
     let units = trackers.chunk_by(|tracker, _| tracker.transaction.is_linked());
-    units.filter(|unit| unit.iter().any(Tracker::is_open)).flatten().collect()
+    units.filter(|unit| unit.iter().any(is_open)).flatten().copied().collect()
 }
 
 pub(crate) fn build_detail(code: ErrorCode, message: impl ToString) -> ErrorDetail {

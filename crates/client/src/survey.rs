@@ -13,6 +13,19 @@ use crate::{Client, ClientError, RawClient, RequestKind};
 
 /// Bounds how long one node can hide a membership change or a conflict from a long-running client.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+/// A busy client starts the next survey this early, in the background, so that no call waits for it.
+const SURVEY_LEAD_TIME: Duration = Duration::from_secs(4);
+
+pub(crate) struct SurveyRecord {
+    start: Instant,
+    has_background_successor: bool,
+}
+
+impl SurveyRecord {
+    fn new() -> Self {
+        Self { start: Instant::now(), has_background_successor: false }
+    }
+}
 
 impl Client {
     /// Returns the first verified answer, once the header that proves it is durable.
@@ -72,6 +85,10 @@ impl Client {
         Ok(Arc::clone(self.state.chain.lock().get_latest_membership()))
     }
 
+    pub(crate) fn has_current_survey(&self) -> bool {
+        self.last_survey.get().is_some_and(|record| record.lock().start.elapsed() < SURVEY_INTERVAL)
+    }
+
     async fn survey_if_due(&self, is_local: bool) -> Result<bool, ClientError> {
         self.state.load_head().await?;
         let mut has_surveyed = false;
@@ -82,17 +99,32 @@ impl Client {
             }
             Box::pin(self.survey_nodes(is_local)).await?;
             has_surveyed = true;
-            Ok::<_, ClientError>(Instant::now().into())
+            Ok::<_, ClientError>(SurveyRecord::new().into())
         };
         let last_survey = self.last_survey.get_or_try_init(|| first_survey).await?;
         {
             let mut last_survey = last_survey.lock();
-            if last_survey.elapsed() < SURVEY_INTERVAL {
+            let age = last_survey.start.elapsed();
+            if age < SURVEY_INTERVAL {
+                if age + SURVEY_LEAD_TIME >= SURVEY_INTERVAL && !last_survey.has_background_successor {
+                    last_survey.has_background_successor = true;
+                    self.start_background_survey(is_local);
+                }
                 return Ok(has_surveyed);
             }
-            *last_survey = Instant::now();
+            *last_survey = SurveyRecord::new();
         }
         Box::pin(self.survey_nodes(is_local)).await.map(|()| true)
+    }
+
+    /// After a failure, a call runs the survey when it is due. A conflict fails every later call at once.
+    fn start_background_survey(&self, is_local: bool) {
+        let (client, record) = (self.clone(), SurveyRecord::new());
+        tokio::spawn(async move {
+            if let (Ok(()), Some(last_survey)) = (client.survey_nodes(is_local).await, client.last_survey.get()) {
+                *last_survey.lock() = record;
+            }
+        });
     }
 
     /// Verifies the latest header of each listed node, so that one honest node reveals every membership change.
@@ -114,7 +146,9 @@ impl Client {
         // The header at `highest - 1` was already compared with its child.
         let unlinked = lower_heights.filter(|height| (first_height..highest.saturating_sub(1)).contains(height));
         self.compare_ancestors(self.node_set.get_node(index), BTreeSet::from_iter(unlinked)).await?;
-        self.state.chain.lock().committed_height = Height::MAX;
+        let mut chain = self.state.chain.lock();
+        chain.committed_height = Height::MAX;
+        self.node_set.set_block_interval(chain.get_latest_membership().parameters.block_interval_ms);
         Ok(())
     }
 

@@ -68,18 +68,24 @@ impl Client {
         Ok(PaymentWindow { height: chain.get_head().height, max_lifetime, min_bound: bounds.max().unwrap_or(0) })
     }
 
-    /// Sends no request while the head is younger than a sixteenth of the longest lifetime.
     pub(crate) async fn refresh_window(&self) -> Result<PaymentWindow, ClientError> {
-        let has_surveyed = self.prepare_submission().await?;
+        self.state.load_head().await?;
+        let window = self.fetch_window().await;
+        self.state.save_head().await.and(window)
+    }
+
+    /// The caller loads and saves the stored head. Sends no request while the head is younger than a sixteenth of the
+    /// longest lifetime.
+    async fn fetch_window(&self) -> Result<PaymentWindow, ClientError> {
+        let has_surveyed = !self.has_current_survey() && Box::pin(self.prepare_submission()).await?;
         let is_recent = {
             let chain = self.state.chain.lock();
             let max_age_ms = chain.get_latest_membership().rules.as_ref().map_or(0, |rules| rules.max_lifetime_ms / 16);
             get_clock_ms().abs_diff(chain.get_head().time_ms) < max_age_ms.into()
         };
         if !has_surveyed && !is_recent {
-            self.get_signing_height().await?;
+            Box::pin(self.get_signing_height()).await?;
         }
-        self.state.save_head().await?;
         self.get_window()
     }
 
@@ -101,9 +107,16 @@ impl Client {
 
     /// Replaces each `created_at_ms` by the `unused_through` that it implies, unless a lower one is set.
     pub async fn resolve_creation_times(&self, payments: &mut [Payment]) -> Result<(), ClientError> {
+        self.state.load_head().await?;
+        self.resolve_bounds(payments).await?;
+        self.state.save_head().await
+    }
+
+    /// Like [`Self::resolve_creation_times`], for a caller that loads and saves the stored head itself.
+    pub(crate) async fn resolve_bounds(&self, payments: &mut [Payment]) -> Result<(), ClientError> {
         let times = BTreeSet::from_iter(payments.iter().filter_map(|payment| payment.created_at_ms));
         times.last().copied().map_or(Ok(()), check_creation_time)?;
-        let (window, mut heights) = (self.refresh_window().await?, HashMap::new());
+        let (window, mut heights) = (self.fetch_window().await?, HashMap::new());
         let mut previous = None::<(u64, Height)>;
         for time_ms in times {
             // The height of an earlier time is valid too, so orders of one second share a search.
@@ -121,16 +134,31 @@ impl Client {
         Ok(())
     }
 
+    /// The last cached height whose block time is at most `time_ms`, and whether it makes a search unnecessary.
+    fn find_cached_bound(&self, window: PaymentWindow, time_ms: u64) -> (Height, bool) {
+        let chain = self.state.chain.lock();
+        let Some(cached) = chain.find_header_at(time_ms) else { return (0, true) };
+        let is_close = time_ms - cached.time_ms <= CLOCK_SKEW_MS && window.covers_height(cached.height);
+        (cached.height, is_close || cached.height >= window.height || chain.get_header(cached.height + 1).is_some())
+    }
+
     /// A height whose block time is at most `time_ms`, or 0.
     async fn find_bound(&self, window: PaymentWindow, time_ms: u64) -> Result<Height, ClientError> {
-        let Some(cached) = self.state.chain.lock().find_header_at(time_ms) else { return Ok(0) };
-        let is_close = time_ms - cached.time_ms <= CLOCK_SKEW_MS && window.covers_height(cached.height);
-        if is_close || cached.height >= window.height {
-            return Ok(cached.height);
+        if let (height, true) = self.find_cached_bound(window, time_ms) {
+            return Ok(height);
         }
-        match self.find_height(time_ms).await {
+        // Concurrent calls wait for one search, whose result usually serves them all.
+        let search_guard = self.height_search_lock.try_write();
+        if search_guard.is_err() {
+            drop(self.height_search_lock.read().await);
+        }
+        let (cached_height, is_sufficient) = self.find_cached_bound(window, time_ms);
+        if is_sufficient {
+            return Ok(cached_height);
+        }
+        match Box::pin(self.find_height(time_ms)).await {
             // A node may still have the result. Without one, K17 fails and names the missing history.
-            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(cached.height),
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(cached_height),
             result => result,
         }
     }

@@ -139,6 +139,10 @@ impl TestKey {
 }
 
 impl SigningKey for TestKey {
+    fn may_block(&self) -> bool {
+        false
+    }
+
     fn get_public_key(&self) -> PublicKey {
         self.public_key
     }

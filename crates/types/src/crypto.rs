@@ -238,6 +238,10 @@ impl SecretKey {
 }
 
 impl crate::SigningKey for SecretKey {
+    fn may_block(&self) -> bool {
+        false
+    }
+
     fn get_public_key(&self) -> PublicKey {
         self.get_public_key()
     }

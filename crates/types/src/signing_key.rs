@@ -12,9 +12,18 @@ pub trait SigningKey: std::fmt::Debug + Send + Sync {
 
     /// Signs `message` as it is, and may block. [`crate::Signable::try_sign`] adds the domain.
     fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError>;
+
+    /// False for a key in memory, which can sign on an async task's thread.
+    fn may_block(&self) -> bool {
+        true
+    }
 }
 
 impl<T: SigningKey + ?Sized> SigningKey for std::sync::Arc<T> {
+    fn may_block(&self) -> bool {
+        T::may_block(self)
+    }
+
     fn get_public_key(&self) -> PublicKey {
         T::get_public_key(self)
     }

@@ -8,6 +8,7 @@ mod exports;
 mod payment_view;
 mod payments;
 mod readiness;
+mod result_proofs;
 mod status;
 mod stream;
 mod swaps;

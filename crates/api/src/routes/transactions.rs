@@ -19,6 +19,7 @@ use utoipa::IntoParams;
 use zerocopy::FromBytes;
 
 use super::payment_view::read_view;
+use super::result_proofs::prove_results;
 use super::{BinaryList, build_history_error};
 use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
@@ -59,6 +60,8 @@ pub struct BatchQuery {
     min_height: Height,
     /// Wait up to this long until no transaction is pending.
     wait_ms: u64,
+    /// Append the certified headers and the proofs of the receipts, as `QLPF`.
+    proof: bool,
     /// Admit payments even if the node lacks blocks of the last day. Only for a client that knows its references' ages.
     allow_incomplete_history: bool,
 }
@@ -116,8 +119,8 @@ pub async fn submit_transaction(
     let transaction =
         request.to_transaction().map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     qledger_types::check_unit(&[transaction]).map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
-    let SubmissionQuery { min_height, wait_ms, allow_incomplete_history, .. } = query;
-    let batch_query = BatchQuery { min_height, wait_ms, allow_incomplete_history };
+    let SubmissionQuery { min_height, wait_ms, proof, allow_incomplete_history } = query;
+    let batch_query = BatchQuery { min_height, wait_ms, proof, allow_incomplete_history };
     let (ledger, lookup) = run_submission(&context, &caller, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {
         if let (Refusal::Malformed, Err(error)) = (refusal, check_new_key(&transaction)) {
@@ -150,12 +153,19 @@ pub async fn submit_batch(
 ) -> ApiResult<Response> {
     let body = read_body(&context, &caller.member, body, MAX_BINARY_BODY_BYTES).await?;
     decode_records::<Transaction>(&context.chain_id, &body)?;
-    let (_, lookup) = run_submission(&context, &caller, query, BinarySubmission(body)).await?;
+    let with_proof = query.proof;
+    let (ledger, lookup) = run_submission(&context, &caller, query, BinarySubmission(body)).await?;
     let results: Vec<SubmissionResult> =
         lookup.verdicts.iter().zip(&lookup.ids).map(|(verdict, id)| convert_verdict(verdict, id).into()).collect();
     let needs_retry = lookup.verdicts.iter().any(|verdict| verdict.is_err_and(Refusal::is_retryable));
     let retry_after = needs_retry.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
-    Ok((retry_after, BinaryList::new(&context.chain_id, lookup.height, &results)).into_response())
+    let mut list = BinaryList::new(&context.chain_id, lookup.height, &results);
+    if with_proof {
+        // The results stand without proofs, so busy workers must not turn them into an error.
+        let proofs = context.history_workers.run_blocking(move || Ok(prove_results(&ledger, &results))).await;
+        list.0.extend(proofs.unwrap_or_default());
+    }
+    Ok((retry_after, list).into_response())
 }
 
 fn convert_verdict(verdict: &Verdict, id: &TransactionId) -> Outcome {

@@ -1,4 +1,4 @@
-//! Hedged requests, and the memory of silent nodes.
+//! Hedged and coalesced requests, and the memory of silent nodes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
-use qledger_client::{RawClient, TransactionOutcome};
+use futures_util::future::join_all;
+use qledger_client::{NodeHealth, RawClient, RequestKind, TransactionOutcome};
 use tempfile::TempDir;
 
 use crate::client_state::open_client;
@@ -33,14 +34,26 @@ async fn start_silent_node(upstream: &RawClient, prefix: &'static str) -> (RawCl
     (serve_router(build_proxy(upstream, |_, _| {}).layer(from_fn(intercept))).await, submission_count)
 }
 
+/// A proxy that adds 300 ms to each request.
+async fn start_distant_node(upstream: &RawClient) -> RawClient {
+    let delay_request = async |request: Request, next: Next| {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        next.run(request).await
+    };
+    serve_router(build_proxy(upstream, |_, _| {}).layer(from_fn(delay_request))).await
+}
+
 #[tokio::test]
 async fn late_submission_goes_to_a_second_node() {
     let node = TestNode::new();
     let api = node.serve_api().await;
     let (silent, _) = start_silent_node(&api, "/v1/transactions").await;
-    let (client, transfer) = (node.build_client(&[&silent, &api], CALL_TIMEOUT), node.sign_transfer(1, 2, 5));
+    // The silent node must rank first.
+    let distant = start_distant_node(&api).await;
+    let (client, transfer) = (node.build_client(&[&silent, &distant], CALL_TIMEOUT), node.sign_transfer(1, 2, 5));
     let (outcome, ()) = tokio::join!(client.submit_transaction(&transfer), node.finalize_intake(1));
     assert!(matches!(outcome, TransactionOutcome::Executed(_)), "{outcome:?}");
+    assert_ne!(client.get_node_set().get_health(0), NodeHealth::Healthy);
 }
 
 #[tokio::test]
@@ -67,4 +80,61 @@ async fn submission_behind_a_backlog_reaches_at_most_two_nodes() {
     client.submit_transaction(&node.sign_transfer(1, 2, 5)).await;
     let copy_count: usize = proxies.iter().map(|(_, count)| count.load(Ordering::SeqCst)).sum();
     assert!((1..=2).contains(&copy_count), "{copy_count} copies");
+}
+
+#[tokio::test]
+async fn submission_during_a_halt_reaches_at_most_two_nodes() {
+    let node = TestNode::new();
+    node.update_status(|status| status.finality_age_ms = 2500);
+    let api = node.serve_api().await;
+    let proxies = join_all((0..4).map(|_| start_silent_node(&api, "/v1/transactions"))).await;
+    // Without the halt, the third copy is sent after 4.5 s.
+    let client = node.build_client(&Vec::from_iter(proxies.iter().map(|(proxy, _)| proxy)), Duration::from_secs(6));
+    client.submit_transaction(&node.sign_transfer(1, 2, 5)).await;
+    let copy_count: usize = proxies.iter().map(|(_, count)| count.load(Ordering::SeqCst)).sum();
+    assert!((1..=2).contains(&copy_count), "{copy_count} copies");
+}
+
+#[tokio::test]
+async fn faster_node_is_preferred_to_the_first_listed_one() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let distant = start_distant_node(&api).await;
+    let client = node.build_client(&[&distant, &api], CALL_TIMEOUT);
+    for _ in 0..5 {
+        client.get_account(1).await.unwrap();
+    }
+    let get_url = async |node: RawClient| Ok(node.get_url().to_owned());
+    assert_eq!(client.get_node_set().run_hedged(RequestKind::Read, get_url).await.unwrap(), api.get_url());
+}
+
+#[tokio::test]
+async fn hedge_delay_follows_the_measured_latency_up_to_its_limit() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    for (latency_ms, expected_ms) in [(8, 60), (120, 200), (5000, 375)] {
+        let client = node.build_client(&[&api], CALL_TIMEOUT);
+        client.get_node_set().record_latency(RequestKind::Read, Duration::from_millis(latency_ms));
+        assert_eq!(client.get_node_set().get_hedge_delay(RequestKind::Read, 0).as_millis(), expected_ms);
+    }
+}
+
+#[tokio::test]
+async fn concurrent_calls_share_requests_and_keep_their_own_errors() {
+    let node = TestNode::new();
+    let (proxy, submission_count) = start_silent_node(&node.serve_api().await, "/unused").await;
+    let client = node.build_client(&[&proxy], LONG_WAIT);
+    let mut transfers = Vec::from_iter((0..200).map(|_| node.sign_transfer(1, 2, 1)));
+    let body = transfers[0].body;
+    transfers[150] = node.sign_action(1, &derive_key(2), body.parse_action().unwrap(), body.expiry_height.get());
+    let calls = join_all(transfers.iter().map(|transfer| client.submit_transaction(transfer)));
+    let (outcomes, ()) = tokio::join!(calls, node.finalize_intake(199));
+    for (index, (transfer, outcome)) in transfers.iter().zip(outcomes).enumerate() {
+        match outcome {
+            TransactionOutcome::Executed(receipt) => assert_eq!(receipt.id, transfer.body.compute_id(&node.chain_id)),
+            outcome => assert!(index == 150 && format!("{outcome:?}").contains("does not own"), "{index}: {outcome:?}"),
+        }
+    }
+    let request_count = submission_count.load(Ordering::SeqCst);
+    assert!(request_count <= 20, "{request_count} requests");
 }

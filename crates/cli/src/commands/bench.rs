@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Give each transfer a payment id
     #[arg(long)]
     unique: bool,
+    /// Send each transfer by its own call of the Rust client, which selects the node and verifies the receipt
+    #[arg(long, conflicts_with_all = ["bulk", "lifetime"])]
+    single: bool,
     /// Account reads per second, beside the transfers
     #[arg(long, value_name = "N", default_value_t = 0)]
     read_rate: u32,
@@ -86,7 +89,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let target = build_target(&arguments.network)?;
     let seed = arguments.trace.is_none().then(|| arguments.seed.unwrap_or_else(|| rand::random::<u32>().into()));
-    let (rows, transfer_indexes) = build_rows(&arguments, &target, seed.unwrap_or_default())?;
+    let Schedule { rows, transfer_indexes, has_retries } = build_rows(&arguments, &target, seed.unwrap_or_default())?;
     if let Some(path) = &arguments.write_trace {
         // An existing trace may be a recording.
         OutputFile::prepare_new(path)?.write_content(|writer| write_trace(writer, rows))?;
@@ -103,6 +106,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         lifetime: arguments.lifetime,
         bulk_size: arguments.bulk.into(),
         is_unique: arguments.unique,
+        is_single: arguments.single,
+        has_retries,
+        keeps_results: receipts_file.is_some(),
         read_rate: arguments.read_rate.into(),
         has_linearizable_reads: arguments.linearizable_reads,
         thread_count: arguments.threads,
@@ -141,17 +147,22 @@ fn build_target(network: &NetworkArguments) -> Result<Target> {
     })
 }
 
-type Schedule = Box<dyn Iterator<Item = TraceRow> + Send>;
+struct Schedule {
+    rows: Box<dyn Iterator<Item = TraceRow> + Send>,
+    /// For a trace, the index in `rows` of each of its rows.
+    transfer_indexes: Option<Vec<usize>>,
+    has_retries: bool,
+}
 
-/// For a trace, also returns the index in the schedule of each of its rows.
-fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<(Schedule, Option<Vec<usize>>)> {
+fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<Schedule> {
     let node_count = target.urls.len();
     if let Some(path) = &arguments.trace {
         let rows = File::open(path).map_err(Into::into).and_then(read_trace);
         let mut rows = rows.with_context(|| format!("cannot read trace {}", path.display()))?;
         ensure!(!rows.is_empty(), "trace {} has no rows", path.display());
-        let transfer_indexes = sort_trace(&mut rows);
-        return Ok((Box::new(rows.into_iter()), Some(transfer_indexes)));
+        let transfer_indexes = Some(sort_trace(&mut rows));
+        let has_retries = rows.iter().any(|row| row.retry_of.is_some());
+        return Ok(Schedule { rows: Box::new(rows.into_iter()), transfer_indexes, has_retries });
     }
     let traffic = Traffic::new(TrafficOptions {
         shape: arguments.shape,
@@ -161,11 +172,13 @@ fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<(Sche
         account_count: target.genesis.account_count.try_into()?,
         node_count,
     })?;
+    let has_retries = arguments.shape == Shape::Retries;
     if arguments.bulk == 1 {
-        return Ok((Box::new(traffic), None));
+        return Ok(Schedule { rows: Box::new(traffic), transfer_indexes: None, has_retries });
     }
-    ensure!(arguments.shape != Shape::Retries, "--shape retries repeats single rows, so it needs --bulk 1");
-    Ok((Box::new(traffic.group_bulks(arguments.bulk.into(), target.get_keys())), None))
+    ensure!(!has_retries, "--shape retries repeats single rows, so it needs --bulk 1");
+    let rows = Box::new(traffic.group_bulks(arguments.bulk.into(), target.get_keys()));
+    Ok(Schedule { rows, transfer_indexes: None, has_retries })
 }
 
 /// Prints progress until the run ends. The first interrupt ends the schedule, and the second the wait for results.

@@ -16,5 +16,6 @@ mod pay_batches;
 mod proxy;
 mod references;
 mod signer;
+mod single_calls;
 mod swap;
 mod unusable_keys;

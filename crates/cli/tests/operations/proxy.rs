@@ -16,6 +16,8 @@ pub enum Behavior {
     DenyReceipts,
     DenyReceiptsAndStatements,
     LimitBodyBytes(usize),
+    /// Changes every `u64` with this value in the answer to a binary submission.
+    ChangeNumber(u64),
 }
 
 pub struct Proxy {
@@ -55,7 +57,12 @@ impl Proxy {
     }
 }
 
-fn edit_response(behavior: Behavior, body: Vec<u8>) -> Vec<u8> {
+fn edit_response(behavior: Behavior, mut body: Vec<u8>) -> Vec<u8> {
+    if let (Behavior::ChangeNumber(number), true) = (behavior, body.starts_with(b"QLRS")) {
+        while let Some(offset) = body.windows(8).position(|bytes| bytes == number.to_le_bytes()) {
+            body[offset] ^= 1;
+        }
+    }
     let is_lying = matches!(behavior, Behavior::DenyReceipts | Behavior::DenyReceiptsAndStatements);
     let Some(mut document) = serde_json::from_slice::<Value>(&body).ok().filter(|_| is_lying) else { return body };
     for payment in document.get_mut("payments").and_then(Value::as_array_mut).into_iter().flatten() {

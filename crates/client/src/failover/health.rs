@@ -4,26 +4,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use qledger_schema::{ErrorCode, NodeState, Status};
 use qledger_types::{Height, MAX_BLOCK_TRANSACTIONS};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeSet;
+use super::hedging::MAX_FANOUT;
+use super::ranking::{NodeHealth, NodeTiming};
 use super::unavailable_file::{UNAVAILABLE_DURATION_MS, get_time_ms};
 use crate::{ClientError, RawClient};
 
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps a client that uses every node of a large network at about 500 status requests per second.
 const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
-/// How long a node's report of a backlog counts.
-const BACKLOG_REPORT_DURATION_MS: u64 = 2000;
+/// How long a node's report of a backlog or a halt counts.
+const REPORT_DURATION_MS: u64 = 2000;
 
 pub(super) struct Node {
     pub client: RawClient,
     /// In Unix milliseconds, like `backlog_until_ms`.
     unavailable_until_ms: AtomicU64,
     backlog_until_ms: AtomicU64,
+    pub timing: parking_lot::Mutex<NodeTiming>,
     /// When the latest probe ended, and its result. Holding the lock makes concurrent requests share one probe.
     last_probe: Mutex<Option<(Instant, Option<Arc<Status>>)>>,
 }
@@ -31,7 +35,27 @@ pub(super) struct Node {
 impl Node {
     pub fn new(unavailable_until_ms: u64, client: RawClient) -> Self {
         let unavailable_until_ms = unavailable_until_ms.into();
-        Self { client, unavailable_until_ms, backlog_until_ms: 0.into(), last_probe: Mutex::default() }
+        Self {
+            client,
+            unavailable_until_ms,
+            backlog_until_ms: 0.into(),
+            timing: Default::default(),
+            last_probe: Mutex::default(),
+        }
+    }
+
+    /// Marks the node as slow as soon as the answer is overdue, and keeps waiting for it.
+    async fn fetch_status(&self) -> Option<Status> {
+        let (start, threshold) = (Instant::now(), self.timing.lock().get_slow_threshold());
+        let mut request = std::pin::pin!(self.client.get_status());
+        let result = match timeout(threshold.unwrap_or(Duration::MAX), &mut request).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.timing.lock().record_slow_probe();
+                request.await
+            }
+        };
+        result.ok().inspect(|_| self.timing.lock().record_round_trip(start.elapsed()))
     }
 }
 
@@ -78,7 +102,7 @@ impl NodeSet {
     }
 
     fn is_lagging(&self, height: Height, verified_height: Height) -> bool {
-        let max_lag = self.options.stall_timeout.div_duration_f64(self.block_interval).ceil() as u64;
+        let max_lag = self.options.stall_timeout.div_duration_f64(self.get_block_interval()).ceil() as u64;
         verified_height.saturating_sub(height) > max_lag
     }
 
@@ -95,7 +119,7 @@ impl NodeSet {
             return status.clone();
         }
         let verified_height = self.verified_height.load(Ordering::Relaxed);
-        let status = timeout(self.options.stall_timeout, node.client.get_status()).await.ok().and_then(Result::ok);
+        let status = timeout(self.options.stall_timeout, node.fetch_status()).await.ok().flatten();
         let status = status.map(Arc::new).filter(|status| {
             status.chain_id == self.chain_id
                 && status.state != NodeState::Syncing
@@ -104,18 +128,38 @@ impl NodeSet {
         self.set_available(index, status.is_some());
         let has_backlog =
             status.as_ref().is_some_and(|status| status.backlog_count > 2 * MAX_BLOCK_TRANSACTIONS as u64);
-        let backlog_until_ms = if has_backlog { get_time_ms() + BACKLOG_REPORT_DURATION_MS } else { 0 };
+        let backlog_until_ms = if has_backlog { get_time_ms() + REPORT_DURATION_MS } else { 0 };
         node.backlog_until_ms.store(backlog_until_ms, Ordering::Relaxed);
+        let halt_age_ms = self.options.stall_timeout.max(self.get_block_interval() * 2).as_millis() as u64;
+        let is_halted = status.as_ref().is_some_and(|status| status.finality_age_ms > halt_age_ms);
+        node.timing.lock().halted_until = is_halted.then(|| Instant::now() + Duration::from_millis(REPORT_DURATION_MS));
         *last_probe = Some((Instant::now(), status.clone()));
         status
     }
 
     /// Probes a node that has an open request. Returns once it is unavailable and another node is available.
     pub(super) async fn wait_until_unavailable(&self, index: usize) {
+        let probe_repeatedly = async {
+            sleep(self.get_probe_interval()).await;
+            while Box::pin(self.probe_node(index)).await.is_some() || !self.is_any_available() {
+                sleep(self.get_probe_interval()).await;
+            }
+        };
+        tokio::select! {
+            () = probe_repeatedly => {}
+            () = self.probe_alternatives(index) => {}
+        }
+    }
+
+    /// While node `index` is unhealthy, probes the next nodes, which may share its fault. Never returns.
+    async fn probe_alternatives(&self, index: usize) {
         loop {
             sleep(self.get_probe_interval()).await;
-            if self.probe_node(index).await.is_none() && self.is_any_available() {
-                return;
+            if self.get_health(index) != NodeHealth::Healthy
+                && let Ok(_guard) = self.alternative_probe_lock.try_lock()
+            {
+                let others = self.list_indexes(index).skip(1).take(MAX_FANOUT);
+                join_all(Vec::from_iter(others.map(|other| self.probe_node(other)))).await;
             }
         }
     }

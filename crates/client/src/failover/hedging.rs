@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, abortable};
@@ -9,10 +10,11 @@ use futures_util::stream::FuturesUnordered;
 use qledger_schema::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
-use super::{MAX_RETRY_DELAY, NodeSet, RETRY_DELAY, RequestKind};
+use super::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKind};
 use crate::{ClientError, RawClient};
 
-const MAX_FANOUT: usize = 16;
+pub(super) const MAX_FANOUT: usize = 16;
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// How many errors a timeout's message lists.
 const MAX_REPORTED_ERRORS: usize = 5;
 
@@ -47,11 +49,16 @@ struct Call<'a> {
     node_set: &'a NodeSet,
     kind: RequestKind,
     first_index: usize,
+    /// Asked first while it is healthy, even if another node is nearer.
+    pinned_index: Option<usize>,
     expected_count: usize,
     /// How many attempts should be open or answered. Each hedge adds one.
     target_count: usize,
     hedge_count: u32,
-    hedge_time: Instant,
+    /// When to check next whether the request is late.
+    check_time: Instant,
+    /// Set once a node has rate-limited the request. No copy starts earlier.
+    backoff_end: Option<Instant>,
     attempts: Vec<Attempt>,
     /// Outlives its attempt, because a retry may be open at the timeout.
     last_error: Option<ClientError>,
@@ -65,10 +72,7 @@ impl NodeSet {
         kind: RequestKind,
         attempt: impl Fn(RawClient) -> F,
     ) -> Result<T, ClientError> {
-        let (index, answer) = self.collect_answers(kind, Fanout::One, attempt).await?.remove(0);
-        // A node that answers probes but loses requests does not get the next one first.
-        self.set_preferred_index(index);
-        Ok(answer)
+        Ok(self.collect_answers(kind, Fanout::One, attempt).await?.remove(0).1)
     }
 
     /// Like [`Self::run_hedged`], but starts at `first_index`, and passes the node's index to `attempt`.
@@ -78,7 +82,8 @@ impl NodeSet {
         kind: RequestKind,
         attempt: impl Fn(usize) -> F,
     ) -> Result<T, ClientError> {
-        Ok(Call::new(self, kind, first_index, 1).run_attempts(attempt).await?.remove(0).1)
+        let call = Call { pinned_index: Some(first_index), ..Call::new(self, kind, first_index, 1) };
+        Ok(call.run_attempts(attempt).await?.remove(0).1)
     }
 
     /// Returns at least one answer, each with its node's index.
@@ -109,7 +114,6 @@ impl<'a> Call<'a> {
     fn new(node_set: &'a NodeSet, kind: RequestKind, first_index: usize, expected_count: usize) -> Self {
         node_set.record_request(kind);
         let (target_count, attempts) = (expected_count, Vec::new());
-        let hedge_time = Instant::now() + node_set.get_hedge_delay(kind, 0);
         Self {
             node_set,
             kind,
@@ -117,7 +121,9 @@ impl<'a> Call<'a> {
             expected_count,
             target_count,
             hedge_count: 0,
-            hedge_time,
+            check_time: Instant::now() + HEDGE_CHECK_INTERVAL,
+            pinned_index: None,
+            backoff_end: None,
             attempts,
             last_error: None,
         }
@@ -130,7 +136,7 @@ impl<'a> Call<'a> {
         let (node_set, deadline) = (self.node_set, Instant::now() + self.node_set.options.timeout);
         let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
         loop {
-            let mut wake_time = deadline.min(self.hedge_time);
+            let mut wake_time = deadline.min(self.check_time);
             while requests.len() + answers.len() < self.target_count
                 && let Some((index, start_time)) = self.select_node(!answers.is_empty())
             {
@@ -153,7 +159,7 @@ impl<'a> Call<'a> {
                 biased;
                 Some((index, result)) = requests.next() => match result {
                     Ok(answer) => {
-                        self.finish_attempt(index, AttemptState::Answered);
+                        self.record_answer(index);
                         answers.push((index, answer));
                     }
                     Err(error) => self.record_failure(index, error)?,
@@ -168,21 +174,23 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// The next node and its earliest start: an available one that was not asked, then an unavailable one, then the
-    /// failed one whose retry is due first. A call that has an answer uses only the first group.
+    /// The next node and its earliest start: the best-ranked one that was not asked, or else the failed one whose retry
+    /// is due first. A call that has an answer uses only available nodes that were not asked.
     fn select_node(&self, has_answer: bool) -> Option<(usize, Instant)> {
         let is_untried = |index: &usize| self.attempts.iter().all(|attempt| attempt.node_index != *index);
-        let mut untried = self.node_set.list_indexes(self.first_index).filter(is_untried);
-        let available = untried.clone().find(|index| self.node_set.is_available(*index));
+        let untried = (self.pinned_index.filter(is_untried))
+            .filter(|index| self.node_set.get_health(*index) == NodeHealth::Healthy)
+            .or_else(|| self.node_set.select_node(self.node_set.list_indexes(self.first_index).filter(is_untried)));
         if has_answer {
-            return available.map(|index| (index, Instant::now()));
+            return untried.filter(|index| self.node_set.is_available(*index)).map(|index| (index, Instant::now()));
         }
         let retries = self.attempts.iter().filter_map(|attempt| match attempt.state {
             AttemptState::Failed { retry_time, .. } => Some((attempt.node_index, retry_time)),
             _ => None,
         });
-        let untried = available.or_else(|| untried.next()).map(|index| (index, Instant::now()));
-        untried.or_else(|| retries.min_by_key(|(_, retry_time)| *retry_time))
+        let untried = untried.map(|index| (index, Instant::now()));
+        let (index, start_time) = untried.or_else(|| retries.min_by_key(|(_, retry_time)| *retry_time))?;
+        Some((index, start_time.max(self.backoff_end.unwrap_or(start_time))))
     }
 
     fn list_open(&self) -> impl Iterator<Item = &Attempt> {
@@ -203,7 +211,7 @@ impl<'a> Call<'a> {
         }
         let available_count = self.list_open().filter(|attempt| self.node_set.is_available(attempt.node_index)).count();
         let is_minority = answer_count < self.list_open().count() || answer_count == available_count;
-        let delay = self.node_set.get_hedge_delay(self.kind, 0);
+        let delay = self.get_answer_timeout();
         let get_delay = |attempt: &Attempt| match (is_minority, self.node_set.is_available(attempt.node_index)) {
             // The fastest nodes must not decide alone, because they may be the ones that lie.
             (true, _) => delay * 8,
@@ -232,31 +240,62 @@ impl<'a> Call<'a> {
         let retry_time =
             attempt.map_or_else(Instant::now, |attempt| attempt.start) + delay.clamp(RETRY_DELAY, MAX_RETRY_DELAY);
         self.finish_attempt(node_index, AttemptState::Failed { error: error.clone(), retry_time });
+        if error.get_code() == Some(ErrorCode::RateLimited) {
+            // One node's limit must not delay the call, and a limit that all apply must not multiply its requests.
+            let backoff = self.backoff_end.map_or(Duration::ZERO, |_| delay.clamp(RETRY_DELAY, MAX_RETRY_DELAY));
+            self.backoff_end = Some(Instant::now() + backoff);
+        }
         self.last_error = Some(error.clone());
         let permanent_count = self.list_errors().filter(|error| is_permanent(error)).count();
         if permanent_count == self.node_set.count_nodes() { Err(error) } else { Ok(()) }
     }
 
     fn hedge_if_late(&mut self, open_count: usize, answer_count: usize) {
-        if Instant::now() < self.hedge_time {
-            return;
-        }
-        let is_useful = answer_count < 2
+        let (node_set, now) = (self.node_set, Instant::now());
+        self.check_time = now + HEDGE_CHECK_INTERVAL;
+        let Some(&Attempt { node_index, start, .. }) = self.list_open().last() else { return };
+        let is_late = now >= start + node_set.get_hedge_delay(self.kind, self.hedge_count);
+        if (is_late || node_set.get_health(node_index) != NodeHealth::Healthy)
+            && answer_count < 2
             && open_count + answer_count >= self.target_count
-            && self.select_node(answer_count > 0).is_some();
-        let mut delay = RETRY_DELAY;
-        if is_useful && self.node_set.reserve_hedge(self.kind) {
+            && let Some((next_index, _)) = self.select_node(answer_count > 0)
+            && (is_late || node_set.allows_early_hedge(self.kind, self.hedge_count, node_index, next_index))
+            && node_set.reserve_hedge(self.kind, self.hedge_count, next_index)
+        {
             (self.target_count, self.hedge_count) = (self.target_count + 1, self.hedge_count + 1);
-            delay = self.node_set.get_hedge_delay(self.kind, self.hedge_count);
         }
-        self.hedge_time = Instant::now() + delay;
     }
 
-    /// A short process ends before a probe can time out, so a late read counts as a failed probe.
+    fn record_answer(&mut self, node_index: usize) {
+        self.finish_attempt(node_index, AttemptState::Answered);
+        let Some(position) = self.attempts.iter().position(|attempt| attempt.node_index == node_index) else { return };
+        let latency = self.attempts[position].start.elapsed();
+        self.node_set.record_latency(self.kind, latency);
+        if self.kind.is_bulk() {
+            return;
+        }
+        if self.expected_count > 1 {
+            return self.node_set.nodes[node_index].timing.lock().record_round_trip(latency);
+        }
+        for earlier in self.attempts[..position].iter().filter(|attempt| matches!(attempt.state, AttemptState::Open(_)))
+        {
+            self.node_set.record_bypass(earlier.node_index);
+        }
+    }
+
+    /// How long a request for several answers waits for an available node (K4). It does not follow the measured
+    /// latency, which the fastest nodes control.
+    fn get_answer_timeout(&self) -> Duration {
+        match self.kind {
+            RequestKind::Read => self.node_set.options.stall_timeout / 2,
+            kind => self.node_set.get_hedge_delay(kind, 0),
+        }
+    }
+
+    /// A short process ends before a probe can time out, so an overdue read counts as a failed probe.
     fn mark_silent_nodes(&self) {
-        let delay = self.node_set.get_hedge_delay(RequestKind::Read, 0);
         for attempt in self.list_open() {
-            if self.kind == RequestKind::Read && attempt.start.elapsed() >= delay {
+            if self.kind == RequestKind::Read && attempt.start.elapsed() >= self.get_answer_timeout() {
                 self.node_set.set_available(attempt.node_index, false);
             }
         }

@@ -3,25 +3,33 @@
 mod budget;
 mod health;
 mod hedging;
+mod latency;
+mod ranking;
 mod unavailable_file;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use qledger_types::Hash;
 
 use self::budget::HedgeBudget;
 use self::health::Node;
 pub(crate) use self::hedging::Fanout;
+use self::latency::LatencyEstimator;
+pub use self::ranking::NodeHealth;
 use self::unavailable_file::UnavailableFile;
 use crate::{ClientError, ClientOptions, RawClient};
 
 /// The delay before a node that failed is asked again.
-pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
+pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The cap on a node's `retry_after_ms`, and the delay after an error that is not retryable.
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// A larger submission is bulk work.
+pub(crate) const MAX_INTERACTIVE_TRANSACTIONS: usize = 500;
+/// Enough for a few calls whose node has lost them, and negligible beside the backlog of a halt.
+const HALT_HEDGES_PER_SECOND: f64 = 8.0;
 const READ_HEDGES_PER_SECOND: f64 = 64.0;
 const TRANSACTION_HEDGES_PER_SECOND: f64 = 4096.0;
 
@@ -39,18 +47,34 @@ pub enum RequestKind {
     },
 }
 
+impl RequestKind {
+    /// The duration of bulk work depends on its size, and nodes pace it, so it says nothing about a node's speed.
+    pub fn is_bulk(self) -> bool {
+        match self {
+            Self::Submission { transaction_count } => transaction_count > MAX_INTERACTIVE_TRANSACTIONS,
+            kind => kind == Self::Download,
+        }
+    }
+}
+
 /// The listed nodes, with what is known about their availability.
 pub struct NodeSet {
     nodes: Vec<Node>,
     pub(crate) options: ClientOptions,
     chain_id: Hash,
-    block_interval: Duration,
-    /// The node that is asked first while it is available.
+    block_interval_ms: AtomicU64,
+    /// The node that is asked first among those of equal rank.
     preferred_index: AtomicUsize,
     /// Lag is measured against a proved height, so that no node can make the others appear to lag.
     verified_height: AtomicU64,
     read_budget: HedgeBudget,
     transaction_budget: HedgeBudget,
+    halt_budget: HedgeBudget,
+    read_latency: Mutex<LatencyEstimator>,
+    block_latency: Mutex<LatencyEstimator>,
+    submission_latency: Mutex<LatencyEstimator>,
+    /// Held by the request that probes the alternatives to an unhealthy node.
+    alternative_probe_lock: tokio::sync::Mutex<()>,
     unavailable_file: Option<UnavailableFile>,
 }
 
@@ -76,11 +100,16 @@ impl NodeSet {
             nodes: clients.into_iter().map(build_node).collect(),
             options,
             chain_id,
-            block_interval,
+            block_interval_ms: (block_interval.as_millis() as u64).into(),
             preferred_index: 0.into(),
             verified_height: 0.into(),
             read_budget: HedgeBudget::new(READ_HEDGES_PER_SECOND),
             transaction_budget: HedgeBudget::new(TRANSACTION_HEDGES_PER_SECOND),
+            halt_budget: HedgeBudget::new(HALT_HEDGES_PER_SECOND),
+            read_latency: Mutex::default(),
+            block_latency: Mutex::default(),
+            submission_latency: Mutex::default(),
+            alternative_probe_lock: ().into(),
             unavailable_file,
         })
     }
@@ -103,15 +132,12 @@ impl NodeSet {
         (0..node_count).map(move |offset| (first_index + offset) % node_count)
     }
 
-    /// How long after its latest copy a request is late, if it was already hedged `hedge_count` times.
-    pub fn get_hedge_delay(&self, kind: RequestKind, hedge_count: u32) -> Duration {
-        let stall_timeout = self.options.stall_timeout;
-        let delay = match kind {
-            RequestKind::Read => stall_timeout / 2,
-            RequestKind::Download => stall_timeout * 4,
-            RequestKind::NextBlock | RequestKind::Submission { .. } => stall_timeout.max(self.block_interval) * 3 / 2,
-        };
-        delay * (1 << hedge_count.min(MAX_BACKOFF_EXPONENT))
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.block_interval_ms.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_block_interval(&self, block_interval_ms: u32) {
+        self.block_interval_ms.store(block_interval_ms.into(), Ordering::Relaxed);
     }
 
     /// Credits the hedge budget for the first copy of a request.
@@ -120,12 +146,18 @@ impl NodeSet {
         budget.add_credit(cost);
     }
 
-    /// Whether a late request may go to another node now. If so, it is charged to the hedge budget.
-    pub fn reserve_hedge(&self, kind: RequestKind) -> bool {
+    /// Whether a late request, already hedged `hedge_count` times, may go to node `next_index` now. If so, it is charged
+    /// to a hedge budget.
+    pub fn reserve_hedge(&self, kind: RequestKind, hedge_count: u32, next_index: usize) -> bool {
         let (budget, cost) = self.select_budget(kind);
-        // Behind a backlog a late transaction is queued, not lost, and a copy would only lengthen the queue.
-        let is_queued = matches!(kind, RequestKind::Submission { .. }) && self.has_backlog();
-        !is_queued && budget.reserve_tokens(cost)
+        // Behind a backlog or a halt, a late transaction is queued, not lost, and a copy only lengthens the queue.
+        match kind {
+            RequestKind::Submission { .. } if self.has_backlog() => false,
+            RequestKind::Submission { .. } if self.get_health(next_index) == NodeHealth::Halted => {
+                hedge_count == 0 && self.halt_budget.reserve_tokens(cost)
+            }
+            _ => budget.reserve_tokens(cost),
+        }
     }
 
     fn select_budget(&self, kind: RequestKind) -> (&HedgeBudget, usize) {

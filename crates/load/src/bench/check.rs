@@ -10,7 +10,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::balances::{AccountState, BalanceModel};
-use super::{Run, TransferLog, TransferResult, build_client};
+use super::summary::RowSummary;
+use super::{Run, build_client};
 
 /// This many of the busiest accounts, and as many others, are read back with proofs.
 const SAMPLE_ACCOUNT_COUNT: usize = 128;
@@ -42,9 +43,12 @@ pub struct CheckReport {
     pub incomplete: Vec<String>,
 }
 
-pub async fn check_run(run: &Run, transfers: &TransferLog, height: Height, balances: &BalanceModel) -> CheckReport {
-    let mut report = CheckReport { height, accounts_replayed: balances.accounts.len() as u64, ..Default::default() };
-    check_results(run, transfers, &mut report);
+pub async fn check_run(run: &Run, rows: &RowSummary, height: Height, balances: &BalanceModel) -> CheckReport {
+    let mut report =
+        CheckReport { height, accounts_replayed: balances.accounts.len() as u64, ..rows.report.check.clone() };
+    if let unchecked_count @ 1.. = rows.unchecked_count {
+        report.incomplete.push(format!("{unchecked_count} results name blocks above the last certified one, {height}"));
+    }
     if let Some(client) = check_roots(run, &mut report).await
         && timeout(BALANCE_TIMEOUT, check_balances(run, &client, balances, &mut report)).await.is_err()
     {
@@ -53,32 +57,6 @@ pub async fn check_run(run: &Run, transfers: &TransferLog, height: Height, balan
     (report.violation_count, report.violations) = run.violations.lock().clone();
     report.passed = report.violation_count == 0 && report.incomplete.is_empty();
     report
-}
-
-fn check_results(run: &Run, transfers: &TransferLog, report: &mut CheckReport) {
-    let mut unchecked_count = 0u64;
-    for (row, transfer) in transfers.iter().enumerate() {
-        let certified = transfers[transfer.original_row].certified;
-        let is_first_submission = transfer.submission_count == 1 && transfer.original_row == row;
-        match (transfer.result, certified) {
-            (TransferResult::Executed(execution), _) if Some(execution) == certified => report.receipts_checked += 1,
-            (TransferResult::Executed(execution), None) if execution.height > report.height => unchecked_count += 1,
-            (TransferResult::Expired, None) => {
-                unchecked_count += u64::from(transfer.id.get_expiry_height() > report.height);
-            }
-            (TransferResult::Unresolved, _) | (TransferResult::Refused(_), None) => {}
-            // A refusal says nothing about an earlier copy.
-            (TransferResult::Refused(_), Some(_)) if !is_first_submission => {}
-            (result, _) => run.record_violation(|| {
-                let node = transfer.answering_node;
-                format!("row {row} was {result:?} at node {node:?}, but the certified blocks hold {certified:?}")
-            }),
-        }
-    }
-    if unchecked_count > 0 {
-        let height = report.height;
-        report.incomplete.push(format!("{unchecked_count} results name blocks above the last certified one, {height}"));
-    }
 }
 
 /// Returns a client of the nodes that answered, unless the check is incomplete.

@@ -17,6 +17,7 @@ mod reads;
 mod report;
 mod resources;
 mod signer;
+mod summary;
 mod transfer;
 
 use std::sync::Arc;
@@ -34,7 +35,8 @@ pub use self::check::CheckReport;
 pub use self::follower::BlockRecord;
 pub use self::report::{LatencySummary, ReadReport, Report, WindowReport, write_receipts};
 pub use self::resources::ValidatorUsage;
-pub use self::transfer::{Execution, Transfer, TransferLog, TransferResult};
+pub use self::transfer::{Execution, RowResult, TransferResult};
+use self::transfer::{Transfer, TransferLog};
 use crate::keys::KeyAssignment;
 use crate::trace::TraceRow;
 
@@ -82,6 +84,12 @@ pub struct BenchOptions {
     pub bulk_size: usize,
     /// Whether the transfers have payment ids.
     pub is_unique: bool,
+    /// Whether each row is one `send_payment` call of a verifying client, which selects the entry node.
+    pub is_single: bool,
+    /// Whether rows may be retries. The run then keeps every row's signed bytes, about 300 bytes each.
+    pub has_retries: bool,
+    /// Whether the output lists every row's result, at 32 bytes each.
+    pub keeps_results: bool,
     /// Account reads per second, beside the transfers.
     pub read_rate: u64,
     /// Whether reads omit `min_height`.
@@ -103,6 +111,9 @@ impl Default for BenchOptions {
             lifetime: None,
             bulk_size: 1,
             is_unique: false,
+            is_single: false,
+            has_retries: false,
+            keeps_results: false,
             read_rate: 0,
             has_linearizable_reads: false,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from).min(8),
@@ -122,8 +133,8 @@ pub struct Progress {
 
 pub struct BenchOutput {
     pub report: Report,
-    /// Indexed by row.
-    pub transfers: TransferLog,
+    /// Indexed by row. Empty unless `keeps_results` is set.
+    pub transfers: Vec<RowResult>,
     /// The certified blocks that were finalized during the run.
     pub blocks: Vec<BlockRecord>,
 }
@@ -140,7 +151,11 @@ struct Run {
     /// The first half of every reference, so that concurrent runs never sign equal transfers.
     id: [u8; 8],
     start: Instant,
+    start_unix_ms: u64,
+    keys: KeyAssignment,
     client: Client,
+    /// Sends the rows if `is_single` is set. It gets no headers from the block follower, which a real program lacks.
+    payment_client: Client,
     /// The highest height that each node has reported.
     node_heights: Vec<AtomicU64>,
     /// The highest height known to be finalized.
@@ -224,7 +239,16 @@ impl Bench {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(options.thread_count).enable_all().build()?;
-        let client = build_client(&target, &options, &target.urls, ClientOptions::default().timeout)?;
+        ensure!(!options.is_single || bulk_size == 1, "bulk_size is {bulk_size}, expected 1 with is_single");
+        let timeout = ClientOptions::default().timeout;
+        let payment_client = build_client(&target, &options, &target.urls, timeout)?;
+        let mut client = payment_client.clone();
+        if options.is_single {
+            let membership = runtime.block_on(payment_client.get_membership()).context("cannot learn the rules")?;
+            ensure!(membership.rules.is_some(), "single calls need rule version 2");
+            let follower_options = BenchOptions { state: StateLocation::Memory, ..options.clone() };
+            client = build_client(&target, &follower_options, &target.urls, timeout)?;
+        }
         let first_height = runtime.block_on(client.get_latest_header()).context("cannot learn the height")?.height;
         let membership = runtime.block_on(client.get_membership()).context("cannot learn the rules")?;
         let run = Arc::new(Run {
@@ -233,6 +257,9 @@ impl Bench {
             chain_id: target.genesis.compute_chain_id(),
             id: rand::random(),
             client,
+            payment_client,
+            keys: target.get_keys(),
+            start_unix_ms: (SystemTime::UNIX_EPOCH.elapsed()? + START_DELAY).as_millis() as u64,
             node_heights: target.urls.iter().map(|_| 0.into()).collect(),
             start: Instant::now() + START_DELAY,
             network_height: first_height.into(),
@@ -291,7 +318,6 @@ async fn execute_run(
     first_height: Height,
     rows: impl Iterator<Item = TraceRow> + Send + 'static,
 ) -> Result<BenchOutput> {
-    let start_time = SystemTime::now() + run.start.saturating_duration_since(Instant::now());
     let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
     let usage_sampler = resources::UsageSampler::start(&run.target.pids);
     let (slices, signer) = signer::start_signer(run.clone(), rows)?;
@@ -301,15 +327,18 @@ async fn execute_run(
     let follower = tokio::spawn(follower::follow_blocks(run.clone(), first_height, events.clone()));
     let readers = tokio::spawn(reads::run_reads(run.clone()));
 
-    let dispatcher = dispatcher::Dispatcher::new(run.clone(), first_height, events);
-    let (transfers, counters) = dispatcher.run_to_end(slices, event_receiver).await;
+    let ((retired_rows, chunks), summary_run) = (std::sync::mpsc::channel(), run.clone());
+    let summary = tokio::task::spawn_blocking(move || summary::RowSummary::from_chunks(&summary_run, chunks.iter()));
+    let dispatcher = dispatcher::Dispatcher::new(run.clone(), first_height, events, retired_rows);
+    let counters = dispatcher.run_to_end(slices, event_receiver).await;
     let validators = usage_sampler.collect_usage().await?;
     signer.join().map_err(|_| anyhow!("the signer thread panicked"))??;
     let (blocks, balances) = follower.await??;
     let reads = readers.await??;
 
-    let check = check::check_run(&run, &transfers, counters.followed_height, &balances).await;
-    let mut report = Report::new(start_time, &counters, &blocks, reads, validators, check);
-    report.count_transfers(&transfers, run.options.window_seconds);
-    Ok(BenchOutput { report, transfers, blocks })
+    let summary = summary.await?;
+    let check = check::check_run(&run, &summary, counters.followed_height, &balances).await;
+    let mut report = Report { start_unix_ms: run.start_unix_ms, reads, check, ..summary.report };
+    report.add_run_figures(counters, &blocks, validators);
+    Ok(BenchOutput { report, transfers: summary.results, blocks })
 }

@@ -1,14 +1,12 @@
 //! The summary of a run, and the receipts CSV.
 
-use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Serialize;
 
 use super::dispatcher::Counters;
-use super::{BlockRecord, CheckReport, TransferLog, TransferResult, ValidatorUsage};
+use super::{BlockRecord, CheckReport, RowResult, TransferResult, ValidatorUsage};
 
 const REPORT_VERSION: u32 = 1;
 
@@ -88,67 +86,25 @@ pub struct Report {
 }
 
 impl Report {
-    pub(super) fn new(
-        start_time: SystemTime,
-        counters: &Counters,
+    /// Sets the fields that do not describe rows.
+    pub(super) fn add_run_figures(
+        &mut self,
+        counters: Counters,
         blocks: &[BlockRecord],
-        reads: Option<ReadReport>,
-        mut validators: Vec<ValidatorUsage>,
-        check: CheckReport,
-    ) -> Self {
+        validators: Vec<ValidatorUsage>,
+    ) {
         let executed_count: usize = blocks.iter().map(|block| block.receipt_count).sum();
-        for usage in validators.iter_mut().filter(|_| executed_count > 0) {
+        self.validators = validators;
+        for usage in self.validators.iter_mut().filter(|_| executed_count > 0) {
             usage.cpu_us_per_transfer = Some(usage.cpu_seconds * 1e6 / executed_count as f64);
         }
         let mut intervals: Vec<_> =
             blocks.windows(2).map(|pair| pair[1].time_ms.saturating_sub(pair[0].time_ms) as f32).collect();
-        Self {
-            version: REPORT_VERSION,
-            start_unix_ms: start_time.duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as u64),
-            requests: counters.request_count,
-            failed_requests: counters.failed_request_count,
-            last_request_error: counters.last_error.clone(),
-            max_lateness_ms: counters.max_lateness_us as f64 / 1000.0,
-            blocks: blocks.len() as u64,
-            block_interval: LatencySummary::new(&mut intervals),
-            reads,
-            validators,
-            check,
-            ..Self::default()
-        }
-    }
-
-    pub(super) fn count_transfers(&mut self, transfers: &TransferLog, window_seconds: u64) {
-        let mut window_latencies = BTreeMap::<u64, Vec<f32>>::new();
-        let (mut distinct_settled_count, mut end_us) = (0u64, 0);
-        for (row, transfer) in transfers.iter().enumerate() {
-            *match transfer.result {
-                result if result.is_settled() => &mut self.settled,
-                TransferResult::Executed(_) | TransferResult::Refused(_) => &mut self.rejected,
-                TransferResult::Expired => &mut self.expired,
-                TransferResult::Unresolved => &mut self.unresolved,
-            } += 1;
-            self.sent += 1;
-            self.refused += u64::from(matches!(transfer.result, TransferResult::Refused(_)));
-            self.resent += u64::from(transfer.submission_count > 1);
-            self.resolved_from_blocks += u64::from(transfer.is_resolved() && transfer.answering_node.is_none());
-            distinct_settled_count += u64::from(transfer.result.is_settled() && transfer.original_row == row);
-            end_us = end_us.max(transfer.resolved_us).max(transfer.scheduled_us);
-            let start_s = transfer.scheduled_us / 1_000_000 / window_seconds * window_seconds;
-            window_latencies.entry(start_s).or_default().push(transfer.get_latency_ms() as f32);
-        }
-        self.seconds = end_us as f64 / 1e6;
-        self.transfers_per_s = if end_us == 0 { 0.0 } else { distinct_settled_count as f64 / self.seconds };
-        let mut latencies = Vec::with_capacity(transfers.count_rows());
-        for (start_s, mut window) in window_latencies {
-            self.windows.push(WindowReport {
-                start_s,
-                sent: window.len() as u64,
-                latency: LatencySummary::new(&mut window),
-            });
-            latencies.extend(window);
-        }
-        self.latency = LatencySummary::new(&mut latencies);
+        self.version = REPORT_VERSION;
+        (self.requests, self.failed_requests) = (counters.request_count, counters.failed_request_count);
+        self.last_request_error = counters.last_error;
+        self.max_lateness_ms = counters.max_lateness_us as f64 / 1000.0;
+        (self.blocks, self.block_interval) = (blocks.len() as u64, LatencySummary::new(&mut intervals));
     }
 }
 
@@ -156,19 +112,18 @@ impl Report {
 /// `transfer_indexes` is the result of [`crate::trace::sort_trace`], or `None` for a generated schedule.
 pub fn write_receipts(
     destination: impl Write,
-    transfers: &TransferLog,
+    transfers: &[RowResult],
     transfer_indexes: Option<&[usize]>,
 ) -> Result<()> {
     let mut writer = BufWriter::new(destination);
     writeln!(writer, "row,status,height,index,latency_ms")?;
-    let transfers: Vec<_> = transfers.iter().collect();
     for row in 0..transfer_indexes.map_or(transfers.len(), <[usize]>::len) {
         // An interrupted run has no transfer for the rows that were not yet due.
         let Some(transfer) = transfers.get(transfer_indexes.map_or(row, |indexes| indexes[row])) else { continue };
         match transfer.result {
             TransferResult::Executed(execution) => {
                 let status = if transfer.result.is_settled() { "settled" } else { "rejected" };
-                let latency_ms = transfer.get_latency_ms();
+                let latency_ms = transfer.latency_ms;
                 writeln!(writer, "{row},{status},{},{},{latency_ms:.3}", execution.height, execution.index)
             }
             TransferResult::Refused(_) => writeln!(writer, "{row},rejected,,,"),

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use qledger_types::{
-    Action, Height, PaymentId, PublicKey, Reference, SigningKey, Transaction, TransactionBody, sign_bulk,
+    Action, Height, PaymentId, PublicKey, Reference, Signature, SigningKey, Transaction, TransactionBody, sign_bulk,
 };
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
+use super::transfer::UNKNOWN_ID;
 use super::{Run, Transfer, TransferResult};
 use crate::keys::sign_assigned_bodies;
 use crate::trace::TraceRow;
@@ -33,7 +34,9 @@ pub fn parse_reference(run_id: [u8; 8], reference: Reference) -> Option<usize> {
     (id == run_id).then_some(u64::from_le_bytes(row) as usize)
 }
 
-type Slices = mpsc::Receiver<Vec<Transfer>>;
+/// The rows of 50 ms, in the parts that the signing tasks returned.
+pub type Slice = std::iter::Peekable<std::iter::Flatten<std::vec::IntoIter<Vec<Transfer>>>>;
+type Slices = mpsc::Receiver<Slice>;
 
 /// The channel closes after the last row. A retry's `transaction` and `id` are left for the dispatcher to copy.
 pub fn start_signer(
@@ -54,13 +57,17 @@ pub fn start_signer(
                     .collect();
             for (index, row) in &slice {
                 ensure!(row.retry_of.is_none_or(|other| other < *index as u64), "row {index} retries no earlier row");
+                ensure!(
+                    row.retry_of.is_none() || run.options.has_retries,
+                    "row {index} is a retry, expected has_retries"
+                );
                 ensure!(row.retry_of.is_none() || bulk_size == 1, "row {index} is a retry, but a bulk travels whole");
             }
             let (height, task_size) =
                 (run.network_height.load(Ordering::Relaxed), ROWS_PER_TASK.next_multiple_of(bulk_size));
             let parts: Vec<_> =
                 pool.install(|| slice.par_chunks(task_size).map(|rows| sign_rows(&run, rows, height)).collect());
-            if sender.blocking_send(parts.concat()).is_err() {
+            if sender.blocking_send(parts.into_iter().flatten().peekable()).is_err() {
                 break;
             }
         }
@@ -79,7 +86,11 @@ fn sign_transactions(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> V
             }
         }))
     };
-    let keys = run.target.get_keys();
+    let keys = run.keys;
+    if run.options.is_single {
+        let bodies = build_bodies(rows, PublicKey::ZERO).into_iter();
+        return bodies.map(|body| Transaction { body, signature: Signature([0; 64]) }).collect();
+    }
     if run.options.bulk_size == 1 {
         return sign_assigned_bodies(&run.chain_id, keys, &build_bodies(rows, PublicKey::ZERO));
     }
@@ -97,7 +108,7 @@ fn sign_rows(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> Vec<Trans
     let transactions = sign_transactions(run, rows, height);
     let transfers = rows.iter().zip(transactions).map(|((index, row), transaction)| Transfer {
         transaction,
-        id: transaction.body.compute_id(&run.chain_id),
+        id: if run.options.is_single { UNKNOWN_ID } else { transaction.body.compute_id(&run.chain_id) },
         scheduled_us: row.offset_us,
         resolved_us: 0,
         original_row: row.retry_of.map_or(*index, |original| original as usize),

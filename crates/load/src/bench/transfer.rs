@@ -1,12 +1,15 @@
 //! The record of every transfer of a run.
 
+use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use qledger_schema::Refusal;
 use qledger_types::{Height, Transaction, TransactionId};
 
-/// Appending never moves earlier records, which would pause the schedule.
-const CHUNK_LENGTH: usize = 1 << 15;
+/// Rows are allocated and retired in chunks that are small enough for the allocator to reuse.
+pub const CHUNK_LENGTH: usize = 256;
+/// The `id` of a row that the client signs, until its first receipt.
+pub const UNKNOWN_ID: TransactionId = zerocopy::transmute!([0u8; 32]);
 
 /// The position and status of a receipt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -68,28 +71,48 @@ impl Transfer {
     }
 }
 
-/// A list of transfers, indexed by row.
+/// What remains of a finished row.
+#[derive(Debug, Clone, Copy)]
+pub struct RowResult {
+    pub result: TransferResult,
+    /// Infinite for a transfer without a receipt.
+    pub latency_ms: f32,
+}
+
+/// The transfers that are not retired yet, indexed by row.
 #[derive(Debug, Default)]
 pub struct TransferLog {
-    chunks: Vec<Vec<Transfer>>,
+    chunks: VecDeque<Vec<Transfer>>,
+    first_row: usize,
     row_count: usize,
 }
 
 impl TransferLog {
+    /// Includes the retired rows.
     pub fn count_rows(&self) -> usize {
         self.row_count
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Transfer> + Clone {
-        self.chunks.iter().flatten()
+    /// The first row that is not retired.
+    pub fn get_first_row(&self) -> usize {
+        self.first_row
     }
 
-    pub(super) fn push_transfer(&mut self, transfer: Transfer) {
+    pub fn get_transfer(&self, row: usize) -> Option<&Transfer> {
+        self.chunks.get(row.checked_sub(self.first_row)? / CHUNK_LENGTH)?.get(row % CHUNK_LENGTH)
+    }
+
+    pub fn push_transfer(&mut self, transfer: Transfer) {
         if self.row_count.is_multiple_of(CHUNK_LENGTH) {
-            self.chunks.push(Vec::with_capacity(CHUNK_LENGTH));
+            self.chunks.push_back(Vec::with_capacity(CHUNK_LENGTH));
         }
-        self.chunks[self.row_count / CHUNK_LENGTH].push(transfer);
+        self.chunks[(self.row_count - self.first_row) / CHUNK_LENGTH].push(transfer);
         self.row_count += 1;
+    }
+
+    /// Retires the oldest rows.
+    pub fn pop_chunk(&mut self) -> Option<Vec<Transfer>> {
+        self.chunks.pop_front().inspect(|chunk| self.first_row += chunk.len())
     }
 }
 
@@ -97,12 +120,12 @@ impl Index<usize> for TransferLog {
     type Output = Transfer;
 
     fn index(&self, row: usize) -> &Transfer {
-        &self.chunks[row / CHUNK_LENGTH][row % CHUNK_LENGTH]
+        &self.chunks[(row - self.first_row) / CHUNK_LENGTH][row % CHUNK_LENGTH]
     }
 }
 
 impl IndexMut<usize> for TransferLog {
     fn index_mut(&mut self, row: usize) -> &mut Transfer {
-        &mut self.chunks[row / CHUNK_LENGTH][row % CHUNK_LENGTH]
+        &mut self.chunks[(row - self.first_row) / CHUNK_LENGTH][row % CHUNK_LENGTH]
     }
 }

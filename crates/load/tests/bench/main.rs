@@ -12,18 +12,17 @@ use tokio::runtime::Runtime;
 const MAX_WAITING_REQUESTS: usize = 16;
 
 fn start_bench(target: Target, seconds: Option<f64>) -> Bench {
-    let traffic = TrafficOptions {
-        shape: Shape::Retries,
-        rate: 400,
-        seconds,
-        seed: 1,
-        account_count: ACCOUNT_COUNT,
-        node_count: 4,
-    };
+    start_shape(target, Shape::Retries, seconds)
+}
+
+fn start_shape(target: Target, shape: Shape, seconds: Option<f64>) -> Bench {
+    let traffic = TrafficOptions { shape, rate: 400, seconds, seed: 1, account_count: ACCOUNT_COUNT, node_count: 4 };
     let options = BenchOptions {
         max_waiting_requests: MAX_WAITING_REQUESTS,
         thread_count: 2,
         window_seconds: 1,
+        has_retries: shape == Shape::Retries,
+        keeps_results: true,
         ..Default::default()
     };
     Bench::start(target, options, Traffic::new(traffic).unwrap()).unwrap()
@@ -63,6 +62,20 @@ fn rate_limited_rows_are_retried_and_reported_per_window() {
 }
 
 #[test]
+fn retired_rows_are_counted_and_a_second_receipt_fails_the_check() {
+    let runtime = Runtime::new().unwrap();
+    let (network, target) = Network::start(&runtime);
+    let bench = start_shape(target, Shape::Uniform, None);
+    wait_for_rows(&bench, qledger_types::MAX_UNIT_TRANSACTIONS as u64 + 800);
+    network.replay_first_transfer();
+    wait_for_rows(&bench, bench.get_progress().sent_count + 100);
+    bench.stop_schedule();
+    let report = bench.wait_for_output().unwrap().report;
+    assert_eq!((report.settled, report.check.receipts_checked), (report.sent, report.sent));
+    assert!(report.check.violation_count == 1 && report.check.violations[0].starts_with("row "), "{report:?}");
+}
+
+#[test]
 fn wrong_receipt_position_fails_the_check() {
     let runtime = Runtime::new().unwrap();
     let (network, target) = Network::start(&runtime);
@@ -89,5 +102,5 @@ fn schedule_continues_through_a_halt_and_a_full_backlog() {
     let output = bench.wait_for_output().unwrap();
     let report = output.report;
     assert!(report.check.passed && report.settled == report.sent && report.resolved_from_blocks > 0, "{report:?}");
-    assert!(output.transfers[0].get_latency_ms() > 900.0, "latency includes the halt");
+    assert!(output.transfers[0].latency_ms > 900.0, "latency includes the halt");
 }

@@ -38,6 +38,7 @@ pub enum Fault {
 pub struct Chain {
     pub faults: [Fault; 4],
     pub is_halted: bool,
+    first_transfer: Option<(TransactionId, TransactionBody)>,
     pub waiting_count: usize,
     pub max_waiting_count: usize,
     backlog: Vec<(TransactionId, TransactionBody)>,
@@ -78,6 +79,12 @@ impl Network {
         (network, target)
     }
 
+    /// Executes the first transfer a second time.
+    pub fn replay_first_transfer(&self) {
+        let chain = &mut *self.chain.lock();
+        chain.backlog.push(chain.first_transfer.unwrap());
+    }
+
     fn finalize_block(&self) {
         let chain = &mut *self.chain.lock();
         if chain.is_halted {
@@ -86,6 +93,7 @@ impl Network {
         let height = chain.blocks.len() as u64 + 1;
         let mut receipts = Vec::new();
         for (id, body) in std::mem::take(&mut chain.backlog) {
+            chain.first_transfer.get_or_insert((id, body));
             let Ok(Action::Transfer { to, amount }) = body.parse_action() else { panic!("{body:?} is no transfer") };
             let [sender, recipient] = chain.accounts.get_disjoint_mut([body.from.get() as usize, to as usize]).unwrap();
             (sender.balance, sender.entry_count) = (sender.balance - amount, sender.entry_count + 1);

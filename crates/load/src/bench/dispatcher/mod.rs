@@ -4,8 +4,10 @@
 //! tracked submission.
 
 mod results;
+mod retirement;
 mod routing;
 mod sending;
+mod single;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -13,12 +15,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use qledger_client::{BatchOutcomes, ClientError};
-use qledger_types::{Height, Receipt};
+use qledger_client::{BatchOutcomes, ClientError, RequestKind, TransactionOutcome};
+use qledger_types::{Height, Receipt, TransactionBody};
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
-use super::{BlockRecord, Progress, Run, Transfer, TransferLog};
+use super::signer::Slice;
+use super::summary::RetiredRows;
+use super::{BlockRecord, Progress, Run, TransferLog};
 
 pub enum Event {
     Answer { submission: Arc<Submission>, answer: Result<BatchOutcomes, ClientError> },
@@ -26,6 +31,7 @@ pub enum Event {
     NodeUnavailable { node_index: usize },
     Receipts { height: Height, receipts: Arc<Vec<Receipt>>, range: Range<usize> },
     BlockEnd(BlockRecord),
+    PaymentOutcome { row: usize, outcome: Box<TransactionOutcome> },
 }
 
 /// The rows of one request.
@@ -35,6 +41,12 @@ pub struct Submission {
     sent_us: u64,
     is_waiting: bool,
     rows: Vec<usize>,
+}
+
+impl Submission {
+    fn get_kind(&self) -> RequestKind {
+        RequestKind::Submission { transaction_count: self.rows.len() }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -73,8 +85,19 @@ pub struct Dispatcher {
     nodes: Vec<EntryNode>,
     /// Rows that no node accepts at the moment.
     overflow: VecDeque<usize>,
-    /// Rate-limited rows, each with its retry time and the node that refused it last.
-    backoff: VecDeque<(u64, usize, usize)>,
+    /// Rate-limited rows, by retry time and by the node that refused them last.
+    backoff: BTreeMap<(u64, usize), Vec<usize>>,
+    /// Submissions that were hedged while their node had given no result.
+    bypassed: BTreeMap<u64, Arc<Submission>>,
+    /// By submission id, for each request without an answer.
+    lowest_rows_in_flight: FxHashMap<u64, usize>,
+    /// The rows below it have results that the followed blocks cover.
+    final_row_count: usize,
+    retired_rows: std::sync::mpsc::Sender<RetiredRows>,
+    /// The retired rows that may still get a receipt.
+    retired_refusals: FxHashMap<usize, TransactionBody>,
+    /// Rows whose `send_payment` call ended without a receipt.
+    abandoned_count: usize,
     submissions: BTreeMap<u64, Arc<Submission>>,
     /// Retry rows without a waiting request. A receipt's reference names only the original row.
     unawaited_retries: Vec<usize>,
@@ -87,16 +110,29 @@ pub struct Dispatcher {
     last_activity_us: u64,
     last_flush_us: u64,
     last_block_us: u64,
+    /// A block that was not full has passed over the submissions from before this time.
+    passed_over_us: u64,
     counters: Counters,
 }
 
 impl Dispatcher {
-    pub fn new(run: Arc<Run>, first_height: Height, events: mpsc::Sender<Event>) -> Self {
+    pub fn new(
+        run: Arc<Run>,
+        first_height: Height,
+        events: mpsc::Sender<Event>,
+        retired_rows: std::sync::mpsc::Sender<RetiredRows>,
+    ) -> Self {
         Self {
             nodes: vec![EntryNode::default(); run.get_nodes().count_nodes()],
             transfers: TransferLog::default(),
             overflow: VecDeque::new(),
-            backoff: VecDeque::new(),
+            backoff: BTreeMap::new(),
+            bypassed: BTreeMap::new(),
+            lowest_rows_in_flight: FxHashMap::default(),
+            final_row_count: 0,
+            retired_rows,
+            retired_refusals: FxHashMap::default(),
+            abandoned_count: 0,
             submissions: BTreeMap::new(),
             unawaited_retries: Vec::new(),
             waiting_request_count: 0,
@@ -107,6 +143,7 @@ impl Dispatcher {
             last_activity_us: 0,
             last_flush_us: 0,
             last_block_us: 0,
+            passed_over_us: 0,
             counters: Counters { followed_height: first_height, ..Counters::default() },
             run,
             events,
@@ -115,12 +152,12 @@ impl Dispatcher {
 
     pub async fn run_to_end(
         mut self,
-        mut slices: mpsc::Receiver<Vec<Transfer>>,
+        mut slices: mpsc::Receiver<Slice>,
         mut events: mpsc::Receiver<Event>,
-    ) -> (TransferLog, Counters) {
+    ) -> Counters {
         let mut ticks = tokio::time::interval_at(self.run.start.into(), self.run.options.group_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut signed = VecDeque::new();
+        let mut signed = Vec::new().into_iter().flatten().peekable();
         loop {
             let event = tokio::select! {
                 _ = ticks.tick() => None,
@@ -135,21 +172,24 @@ impl Dispatcher {
                 self.run.is_stopped.store(true, Ordering::Relaxed);
             }
             self.retry_due_rows();
+            self.hedge_late_submissions();
             self.flush_queues();
+            self.retire_final_rows();
             *self.run.progress.lock() = Progress {
                 sent_count: self.transfers.count_rows() as u64,
                 resolved_count: self.resolved_count as u64,
                 height: self.counters.followed_height,
             };
             if self.is_finished() {
-                return (self.transfers, self.counters);
+                self.retire_all_rows();
+                return self.counters;
             }
         }
     }
 
     fn is_finished(&self) -> bool {
-        let is_complete =
-            self.resolved_count == self.transfers.count_rows() && self.counters.followed_height >= self.answered_height;
+        let is_complete = self.resolved_count + self.abandoned_count == self.transfers.count_rows()
+            && self.counters.followed_height >= self.answered_height;
         let is_idle = Duration::from_micros(self.now_us - self.last_activity_us) > self.run.options.drain_timeout;
         self.run.is_stopped.load(Ordering::Relaxed)
             && (is_complete || is_idle || self.run.is_aborted.load(Ordering::Relaxed))
@@ -168,6 +208,7 @@ impl Dispatcher {
                 range.for_each(|index| self.handle_receipt(height, index as u32, &receipts[index]));
             }
             Event::BlockEnd(block) => self.handle_block_end(block),
+            Event::PaymentOutcome { row, outcome } => self.handle_payment_outcome(row, *outcome),
         }
     }
 }

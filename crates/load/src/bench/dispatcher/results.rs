@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use qledger_client::{BatchOutcomes, ClientError};
-use qledger_schema::{Outcome, Refusal};
-use qledger_types::{Action, Height, Receipt};
+use qledger_client::{BatchOutcomes, ClientError, MAX_RETRY_DELAY};
+use qledger_schema::{ErrorCode, Outcome, Refusal};
+use qledger_types::{Action, Height, Receipt, STATUS_DUPLICATE, TransactionBody};
 
 use super::{Dispatcher, Submission};
 use crate::bench::signer::parse_reference;
+use crate::bench::transfer::UNKNOWN_ID;
 use crate::bench::{BlockRecord, Execution, Transfer, TransferResult};
 
 impl Dispatcher {
@@ -20,11 +21,21 @@ impl Dispatcher {
         self.waiting_request_count -= usize::from(is_waiting);
         // An untracked submission was rerouted already. Its results are still recorded and compared.
         let is_tracked = self.submissions.remove(&id).is_some();
+        self.lowest_rows_in_flight.remove(&id);
+        self.bypassed.remove(&id);
+        let is_executed = |outcome: &Outcome| matches!(outcome, Outcome::Executed { .. });
+        if answer.as_ref().is_ok_and(|answer| answer.outcomes.iter().all(is_executed)) {
+            let latency = Duration::from_micros(self.now_us - submission.sent_us);
+            self.run.get_nodes().record_latency(submission.get_kind(), latency);
+        }
         let (mut pending_rows, failed_rows) = match answer {
             Ok(answer) => self.record_outcomes(&submission, answer.outcomes, is_tracked),
             Err(error) => {
                 self.counters.failed_request_count += 1;
                 self.counters.last_error = Some(error.to_string());
+                if is_tracked && error.get_code() == Some(ErrorCode::RateLimited) {
+                    return self.retry_limited_rows(&submission.rows, node_index, error.get_retry_after());
+                }
                 (Vec::new(), submission.rows.clone())
             }
         };
@@ -66,9 +77,9 @@ impl Dispatcher {
                 Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
                     failed_rows.push(row)
                 }
-                Outcome::Refused(refusal) if refusal.is_retryable() && !self.has_timed_out(row) => {
+                Outcome::Refused(refusal) if refusal.is_retryable() => {
                     if is_tracked {
-                        self.retry_limited_row(row, submission.node_index);
+                        self.retry_limited_rows(&[row], submission.node_index, MAX_RETRY_DELAY);
                     }
                 }
                 Outcome::Refused(refusal) => self.record_result(row, TransferResult::Refused(refusal), node),
@@ -79,15 +90,28 @@ impl Dispatcher {
 
     pub(super) fn handle_receipt(&mut self, height: Height, index: u32, receipt: &Receipt) {
         let Some(row) = parse_reference(self.run.id, receipt.reference) else { return };
-        let matches_receipt = |transfer: &Transfer| {
-            let body = &transfer.transaction.body;
+        // A retry that the client signs again may have other bytes. Its receipt has no effect.
+        if self.run.options.is_single && self.run.options.has_retries && receipt.status == STATUS_DUPLICATE {
+            return;
+        }
+        let matches_receipt = |id, body: &TransactionBody| {
             let action = Action::Transfer { to: receipt.to.get(), amount: receipt.amount.get() };
-            transfer.id == receipt.id && body.from == receipt.from && body.parse_action() == Ok(action)
+            [UNKNOWN_ID, receipt.id].contains(&id) && body.from == receipt.from && body.parse_action() == Ok(action)
         };
-        if row >= self.transfers.count_rows() || !matches_receipt(&self.transfers[row]) {
+        if row < self.transfers.get_first_row() {
+            let body = self.retired_refusals.remove(&row);
+            if !body.is_some_and(|body| matches_receipt(body.compute_id(&self.run.chain_id), &body)) {
+                self.run
+                    .record_violation(|| format!("row {row} had its final result before block {height} executed it"));
+            }
+            return;
+        }
+        let transfer = self.transfers.get_transfer(row);
+        if !transfer.is_some_and(|transfer| matches_receipt(transfer.id, &transfer.transaction.body)) {
             return self.run.record_violation(|| format!("receipt {index} of block {height} differs from row {row}"));
         }
         let transfer = &mut self.transfers[row];
+        transfer.id = receipt.id;
         if let Some(earlier) = transfer.certified {
             return self.run.record_violation(|| format!("row {row} executed at {earlier:?} and in block {height}"));
         }
@@ -110,17 +134,22 @@ impl Dispatcher {
         // After a full block, or while this client lags, a missing receipt does not mean that the transfer is late.
         let is_full = block.receipt_count as u64 > self.run.membership.get_block_limit() * 7 / 8;
         if !is_full && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
-            self.reroute_overdue(previous_block_us);
+            self.passed_over_us = previous_block_us;
         }
+        self.record_bypassed_nodes();
+    }
+
+    pub(super) fn is_row_resolved(&self, row: usize) -> bool {
+        self.transfers.get_transfer(row).is_none_or(Transfer::is_resolved)
     }
 
     /// Stops relying on a waiting request for the row, and returns whether the row is now resolved.
     pub(super) fn resolve_from_blocks(&mut self, row: usize) -> bool {
-        self.transfers[row].is_awaited = false;
-        let transfer = &self.transfers[row];
-        if transfer.is_resolved() {
+        if self.is_row_resolved(row) {
             return true;
         }
+        self.transfers[row].is_awaited = false;
+        let transfer = &self.transfers[row];
         let result = match self.transfers[transfer.original_row].certified {
             Some(execution) => TransferResult::Executed(execution),
             None if transfer.id.get_expiry_height() <= self.counters.followed_height => TransferResult::Expired,
@@ -130,7 +159,7 @@ impl Dispatcher {
         true
     }
 
-    fn record_result(&mut self, row: usize, result: TransferResult, answering_node: Option<u32>) {
+    pub(super) fn record_result(&mut self, row: usize, result: TransferResult, answering_node: Option<u32>) {
         let transfer = &mut self.transfers[row];
         if transfer.is_resolved() {
             let first = transfer.result;

@@ -1,6 +1,5 @@
 //! Queues the rows that are due, and sends each node's queue as one request.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +9,7 @@ use tokio::sync::mpsc::{self, error::TryRecvError};
 
 use super::{Dispatcher, Event, Submission};
 use crate::bench::Transfer;
+use crate::bench::signer::Slice;
 
 /// How long a request waits at the node. Afterwards its rows get their results from the certified blocks.
 const WAIT_DURATION: Duration = Duration::from_secs(10);
@@ -23,35 +23,29 @@ const HALT_GROUP_INTERVAL_US: u64 = 100_000;
 
 impl Dispatcher {
     /// Returns false after the last row.
-    pub(super) fn admit_due_rows(
-        &mut self,
-        signed: &mut VecDeque<Transfer>,
-        slices: &mut mpsc::Receiver<Vec<Transfer>>,
-    ) -> bool {
-        let mut fallback_index = None;
+    pub(super) fn admit_due_rows(&mut self, signed: &mut Slice, slices: &mut mpsc::Receiver<Slice>) -> bool {
+        let routes = self.route_entry_nodes();
         loop {
-            while let Some(mut transfer) = signed.pop_front_if(|transfer| transfer.scheduled_us <= self.now_us) {
-                let (row, mut node_index) = (self.transfers.count_rows(), Some(transfer.entry_node as usize));
+            while let Some(mut transfer) = signed.next_if(|transfer| transfer.scheduled_us <= self.now_us) {
+                let (row, node_index) = (self.transfers.count_rows(), routes[transfer.entry_node as usize]);
                 if transfer.original_row != row {
                     let Transfer { transaction, id, original_row, .. } = self.transfers[transfer.original_row];
                     transfer = Transfer { transaction, id, original_row, ..transfer };
                 }
-                if !self.nodes[transfer.entry_node as usize].is_accepting() {
-                    node_index = *fallback_index.get_or_insert_with(|| self.select_fallback());
-                }
-                match node_index {
-                    Some(node_index) => self.nodes[node_index].queue.push(row),
-                    None => self.overflow.push_back(row),
-                }
                 self.counters.max_lateness_us = self.counters.max_lateness_us.max(self.now_us - transfer.scheduled_us);
                 self.transfers.push_transfer(transfer);
                 self.last_activity_us = self.now_us;
+                match node_index {
+                    _ if self.run.options.is_single => self.start_payment(row),
+                    Some(node_index) => self.nodes[node_index].queue.push(row),
+                    None => self.overflow.push_back(row),
+                }
             }
-            if !signed.is_empty() {
+            if signed.peek().is_some() {
                 return true;
             }
             match slices.try_recv() {
-                Ok(slice) => *signed = slice.into(),
+                Ok(slice) => *signed = slice,
                 Err(error) => return error == TryRecvError::Empty,
             }
         }
@@ -92,10 +86,11 @@ impl Dispatcher {
 
     /// A row of a bulk is sent with all the others, also those that are resolved or queued elsewhere.
     fn pack_requests(&self, rows: &[usize]) -> Vec<Vec<usize>> {
-        let is_linked = |row: &usize| self.transfers[*row].transaction.is_linked();
+        let is_linked =
+            |row: &usize| self.transfers.get_transfer(*row).is_some_and(|transfer| transfer.transaction.is_linked());
         let (mut requests, mut unit) = (Vec::<Vec<usize>>::new(), 0..0);
         for &row in rows {
-            if !unit.contains(&row) {
+            if !unit.contains(&row) && !self.is_row_resolved(row) {
                 let preceding_count = (0..row).rev().take_while(is_linked).count();
                 unit = row - preceding_count..row + 1 + (row..).take_while(is_linked).count();
                 match requests.last_mut().filter(|request| request.len() + unit.len() <= CLIENT_BATCH_TRANSACTIONS) {
@@ -122,6 +117,7 @@ impl Dispatcher {
         self.waiting_request_count += usize::from(is_waiting);
         self.counters.request_count += 1;
         let id = self.counters.request_count;
+        self.lowest_rows_in_flight.extend(rows.iter().min().map(|row| (id, *row)));
         let submission = Arc::new(Submission { id, node_index, sent_us: self.now_us, is_waiting, rows });
         self.submissions.insert(id, submission.clone());
         let (run, events) = (self.run.clone(), self.events.clone());

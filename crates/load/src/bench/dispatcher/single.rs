@@ -1,0 +1,54 @@
+//! Sends each row by its own call of the verifying client, which signs, routes and hedges it.
+
+use std::sync::Arc;
+
+use qledger_client::{Payment, TransactionOutcome};
+use qledger_types::get_rejection_reason;
+
+use super::{Dispatcher, Event};
+use crate::bench::transfer::UNKNOWN_ID;
+use crate::bench::{Execution, TransferResult};
+
+/// Keeps a creation time in the past if the system clock is adjusted during the run.
+const CREATION_LEAD_MS: u64 = 1000;
+
+impl Dispatcher {
+    pub(super) fn start_payment(&mut self, row: usize) {
+        let original = &self.transfers[self.transfers[row].original_row];
+        let body = original.transaction.body;
+        let action = body.parse_action().expect("the signer builds well-formed transfers");
+        let created_at_ms = Some(self.run.start_unix_ms + original.scheduled_us / 1000 - CREATION_LEAD_MS);
+        let payment = Payment { created_at_ms, ..Payment::new(body.from.get(), body.reference, action) };
+        (self.transfers[row].submission_count, self.transfers[row].is_awaited) = (1, true);
+        self.counters.request_count += 1;
+        let (run, events) = (self.run.clone(), self.events.clone());
+        tokio::spawn(async move {
+            let key = Arc::new(run.keys.get_key(payment.id.from));
+            let outcome = Box::new(run.payment_client.send_payment(&payment, key).await);
+            let _ = events.send(Event::PaymentOutcome { row, outcome }).await;
+        });
+    }
+
+    pub(super) fn handle_payment_outcome(&mut self, row: usize, outcome: TransactionOutcome) {
+        let receipt = match outcome {
+            TransactionOutcome::Executed(receipt) => receipt,
+            outcome => {
+                match outcome {
+                    TransactionOutcome::Unknown { reason } => self.counters.last_error = Some(reason),
+                    _ => self.run.record_violation(|| format!("the new payment of row {row} was {outcome:?}")),
+                }
+                self.counters.failed_request_count += 1;
+                self.abandoned_count += 1;
+                return;
+            }
+        };
+        let original_row = self.transfers[row].original_row;
+        let known_id = std::mem::replace(&mut self.transfers[original_row].id, receipt.id);
+        if ![UNKNOWN_ID, receipt.id].contains(&known_id) {
+            self.run.record_violation(|| format!("row {row} has the receipts of {known_id} and of {}", receipt.id));
+        }
+        let status = (0..=u8::MAX).find(|status| get_rejection_reason(*status) == receipt.reason.as_deref());
+        let execution = Execution { height: receipt.height, index: receipt.index, status: status.unwrap_or(u8::MAX) };
+        self.record_result(row, TransferResult::Executed(execution), None);
+    }
+}
