@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
+use qledger_client::{Client, TransactionOutcome};
 use qledger_load::keys::sign_bodies;
 use qledger_load::traffic::Traffic;
 use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
@@ -35,7 +37,17 @@ struct Queues {
     admitted: VecDeque<(usize, Height)>,
 }
 
+/// One call of the verifying client, for the transaction at `offset` of a submission.
+pub struct ClientCall {
+    pub submission_index: usize,
+    pub offset: usize,
+    pub outcome: TransactionOutcome,
+    pub returned_at: Instant,
+}
+
 pub struct Load {
+    client: Mutex<Option<Client>>,
+    pub client_calls: Mutex<Vec<ClientCall>>,
     chain_id: Hash,
     history: Arc<Mutex<History>>,
     runtime: Handle,
@@ -58,6 +70,8 @@ impl Load {
         normal_rate: u64,
     ) -> Arc<Self> {
         let load = Arc::new(Self {
+            client: Mutex::default(),
+            client_calls: Mutex::default(),
             chain_id,
             history,
             runtime,
@@ -84,6 +98,11 @@ impl Load {
     /// While false, a transaction that a node has admitted is not sent again, so it settles only if the network kept it.
     pub fn set_resending_admitted(&self, is_enabled: bool) {
         self.is_resending_admitted.store(is_enabled, Ordering::Relaxed);
+    }
+
+    /// While set, each new transaction is first sent by its own call of `client`. A node then repeats its result.
+    pub fn set_client(&self, client: Option<Client>) {
+        *self.client.lock() = client;
     }
 
     pub fn is_backlog_normal(&self) -> bool {
@@ -124,9 +143,24 @@ impl Load {
         edit_bodies(&mut bodies);
         let transactions = sign_bodies(&self.chain_id, &bodies);
         self.history.lock().add_submission(transactions);
-        let load = Arc::clone(self);
-        self.runtime.spawn(async move { load.send_submission(submission_index, node_cursor, true).await });
+        let (load, client) = (Arc::clone(self), self.client.lock().clone());
+        self.runtime.spawn(async move {
+            if let Some(client) = client {
+                load.call_client(&client, submission_index).await;
+            }
+            load.send_submission(submission_index, node_cursor, true).await
+        });
         submission_index
+    }
+
+    async fn call_client(&self, client: &Client, submission_index: usize) {
+        let transactions = Arc::clone(&self.history.lock().submissions[submission_index].transactions);
+        let calls = Vec::from_iter(transactions.iter().copied().enumerate().map(|(offset, transaction)| async move {
+            let outcome = client.submit_transaction(&transaction).await;
+            ClientCall { submission_index, offset, outcome, returned_at: Instant::now() }
+        }));
+        let calls = join_all(calls).await;
+        self.client_calls.lock().extend(calls);
     }
 
     async fn generate_transfers(self: Arc<Self>, mut traffic: Traffic) {

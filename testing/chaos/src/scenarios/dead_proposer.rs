@@ -34,7 +34,7 @@ const FAULT_WINDOW_COUNT: usize = 2;
 
 /// Advances `tip` to the latest height. Returns the number of blocks whose round 0 belonged to one of `victims` and
 /// failed.
-fn advance_tip(harness: &Harness, tip: &mut ChainTip, victims: &[usize]) -> Result<u64> {
+pub(super) fn advance_tip(harness: &Harness, tip: &mut ChainTip, victims: &[usize]) -> Result<u64> {
     let (verifier, mut miss_count) = (ChainVerifier(harness.devnet.get_genesis().compute_chain_id()), 0);
     for height in tip.height + 1..=harness.get_height() {
         let view = harness.runtime.block_on(harness.select_client()?.with_min_height(height).get_block(height))?;

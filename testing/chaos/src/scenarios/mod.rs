@@ -1,6 +1,7 @@
 //! The registry: one file per scenario.
 
 mod byzantine_collectors;
+mod client_failover;
 mod consecutive_bugs;
 mod copied_disks;
 mod crash_all;
@@ -62,6 +63,7 @@ pub const SCENARIOS: &[Scenario] = &[
     long_halt::SCENARIO,
     lost_implementation::SCENARIO,
     dead_proposer::SCENARIO,
+    client_failover::SCENARIO,
     withheld_batches::SCENARIO,
     linearizable_reads::SCENARIO,
     split_brain_reads::SCENARIO,
