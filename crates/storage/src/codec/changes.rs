@@ -17,18 +17,28 @@ struct Prediction<'a> {
     key: Option<&'a PublicKey>,
 }
 
-fn predict_accounts<'a>(
-    receipts: &[Receipt],
+/// Returns a function that predicts an account's change.
+fn build_predictor<'a>(
+    receipts: &'a [Receipt],
     sender_keys: &'a [Option<PublicKey>],
-) -> HashMap<AccountId, Prediction<'a>> {
-    let mut predictions = HashMap::<_, Prediction>::with_capacity(receipts.len());
-    for (receipt, sender_key) in receipts.iter().zip(sender_keys) {
-        for (entry, key) in receipt.list_entries().zip([sender_key.as_ref(), None]) {
-            let prediction = predictions.entry(entry.account).or_default();
-            *prediction = Prediction { words: [entry.balance, entry.entry_count, 0], key: key.or(prediction.key) };
-        }
+) -> impl Fn(AccountId) -> Prediction<'a> {
+    // The receipt indexes of each account's last entry and last known key. Indexes keep the table in the CPU cache.
+    let mut indexes = HashMap::<AccountId, (u32, u32)>::with_capacity(2 * receipts.len());
+    for (index, (receipt, sender_key)) in (0..).zip(receipts.iter().zip(sender_keys)) {
+        receipt.list_entries().for_each(|entry| {
+            let (entry_index, key_index) = indexes.entry(entry.account).or_insert((index, u32::MAX));
+            *entry_index = index;
+            if sender_key.is_some() && receipt.from == entry.account {
+                *key_index = index;
+            }
+        });
     }
-    predictions
+    move |account| {
+        let Some((entry_index, key_index)) = indexes.get(&account).copied() else { return Prediction::default() };
+        let entry = receipts[entry_index as usize].list_entries().filter(|entry| entry.account == account).last();
+        let words = entry.map_or([0; 3], |entry| [entry.balance, entry.entry_count, 0]);
+        Prediction { words, key: sender_keys.get(key_index as usize).and_then(Option::as_ref) }
+    }
 }
 
 pub fn encode_changes(
@@ -37,9 +47,9 @@ pub fn encode_changes(
     receipts: &[Receipt],
     sender_keys: &[Option<PublicKey>],
 ) {
-    let (predictions, mut previous_id) = (predict_accounts(receipts, sender_keys), 0);
+    let (predict_account, mut previous_id) = (build_predictor(receipts, sender_keys), 0);
     for AccountChange { id, account: Account { key, balance, entry_count, attributes } } in changes {
-        let prediction = predictions.get(&id.get()).copied().unwrap_or_default();
+        let prediction = predict_account(id.get());
         let words = [balance.get(), entry_count.get(), attributes.get().into()];
         let (has_key, has_words) = (prediction.key != Some(key), prediction.words != words);
         let id_difference = u64::from(id.get().wrapping_sub(std::mem::replace(&mut previous_id, id.get())));
@@ -60,11 +70,11 @@ pub fn decode_changes(
     receipts: &[Receipt],
     sender_keys: &[Option<PublicKey>],
 ) -> Option<Records<AccountChange>> {
-    let (predictions, mut changes, mut id) = (predict_accounts(receipts, sender_keys), Records::default(), 0u32);
+    let (predict_account, mut changes, mut id) = (build_predictor(receipts, sender_keys), Records::default(), 0u32);
     while !bytes.is_empty() {
         let code: u64 = bytes.read_varint()?;
         id = id.wrapping_add((code >> FLAG_BITS) as u32);
-        let Prediction { mut words, key } = predictions.get(&id).copied().unwrap_or_default();
+        let Prediction { mut words, key } = predict_account(id);
         let key = if code & HAS_KEY == 0 { *key? } else { bytes.read_fixed()? };
         if code & HAS_WORDS != 0 {
             words = RowDelta::read_from(&mut bytes)?.apply_to(&words);

@@ -22,7 +22,7 @@ use qledger_types::{Height, Receipt};
 use rangemap::RangeSet;
 
 use self::combined_filter::{CombinedFilter, CombinedFilters};
-use self::posting::{Position, Posting, build_postings, decode_position};
+use self::posting::{Position, Posting, build_postings, decode_position, get_filter_key};
 use self::run::{Cursor, FILTER_EXTENSION, Run};
 pub use self::unexpired::UnexpiredIds;
 use crate::block_log::BlockLog;
@@ -261,8 +261,15 @@ fn search_run(
     query_indexes: &[usize],
     visit: &mut impl FnMut(usize, Posting) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>> {
-    let may_match =
-        |query: &Query| is_overlapping(&query.heights, &run.heights) && run.may_contain(query.postings.start);
+    // The two adjacent queries of a payment share one probe.
+    let mut last_probe = (None, true);
+    let mut may_match = |query: &Query| {
+        let key = get_filter_key(query.postings.start);
+        if key != last_probe.0 {
+            last_probe = (key, run.may_contain(query.postings.start));
+        }
+        last_probe.1 && is_overlapping(&query.heights, &run.heights)
+    };
     let mut matching_queries =
         query_indexes.iter().map(|index| (*index, &queries[*index])).filter(|(_, query)| may_match(query)).peekable();
     if matching_queries.peek().is_none() {
