@@ -6,6 +6,8 @@ At 300,000 transfers/s a validator has 12 µs of CPU per transfer, of which the 
 15,000/s about 100 ms separate a proposal from the receipt. A crash, a torn write or a flipped bit may cost time but
 never an answer. Only the chosen designs were built; each alternative says whether its figure was measured.
 
+[compact-history.md](compact-history.md) later replaced the encodings of records and runs.
+
 ## Decisions
 
 **Indexes: sorted runs, not a key-value store.** An earlier benchmark of fjall measured 1.5 to 2.8 µs of CPU and 200 to

@@ -1,0 +1,80 @@
+# Compact history
+
+## Problem
+
+At 15,000 transfers/s a node kept about 477 bytes per transfer and wrote 550 to 590, without checkpoints. The targets are 200 and 400,
+with them. An idle node of 320 validators should keep 15 GB and write 40 GB a day.
+
+A reference was stored twice, an id beside the body that it hashes, a sender's key twice, and a balance twice. Four postings took
+16 bytes each, at each of five levels.
+
+## Options
+
+Only the last was built. The others are computed from the formats, for 16 validators and 40M accounts.
+
+| Option | Kept | Written, with 60 for the state | Why not |
+|---|---|---|---|
+| zstd or lz4 on sealed segments | about 250 | over 800 | Signatures, keys and hashes are random, and the repeats are in different files. Everything is written twice |
+| Compact records that do not depend on each other | 210 to 225 | 360 | The id's hash and the sender's key stay twice |
+| The same, and batches rewritten against their block once it is final | 175 | 435 | Each signature is written twice |
+| **Receipts and changes derived from the stored transactions** | 190 | 345 | A damaged transaction costs its block too, and a read needs both files |
+
+No general codec follows the encoding: about 113 of the 160 bytes in the logs are transactions' signatures and keys, and most of the
+rest are batches' hashes and signatures. It was not measured.
+
+The decoder never executes. It predicts each field and stores any difference, so a new rule version needs no new format. Each span of
+transactions has a checksum in the block's record. Page checksums do not suffice: after `batches/` is lost, another batch can take the same
+location, and a test without that checksum got a receipt from it.
+
+## Results
+
+Measured per transfer on one node of 4, with 2M accounts, 100 ms blocks and 15,000 unique payments/s for 28 s, on ext4. Three alternating
+runs of 8bc805c and 4b49c3a, at a load average of 150 to 240 on 32 cores. Written bytes are each thread's `write_bytes`, so they include
+files that are deleted before their writeback (74 to 80 before, 5 after). Other work between the two commits also affects the times.
+
+| Change | Kept | Written | Thread's CPU, µs |
+|---|---|---|---|
+| Delta-encoded transactions, and one write per sync | 183 → 107 | 207 → 132-137 | 2.9-3.1 → 2.2-2.7 |
+| Derived receipts and changes, and varint manifests | 159 → 30 | 162 → 33 | 2.3-2.4 → 2.7-2.8 |
+| Delta-encoded index, and runs of one height in memory | 67 → 23 | 190 → 43 | 1.2-1.3 → 0.8-1.0 |
+| The scrub, which now decodes and hashes each block | | | 0.6 → 1.0-1.2 |
+| Record files written page by page | | 16 → 8 | |
+| Total | 409 → 160 | 575 → 216-221 | 7.0-7.3 → 7.1-7.5 |
+
+The commit took 8.1, 9.9 and 7.3 ms before, and 7.2, 9.1 and 8.2 ms after: no difference. The two merge levels that 28 s do not reach, and
+the combined filters, add about 60 written bytes (extrapolated).
+
+On 16 machines with 40M accounts and 70 ms blocks (7c0e84e, one run of 720,000 transfers), history took 186 bytes, and a node wrote 345 to 356
+with its checkpoints. An aged node would write about 410 (extrapolated). The batch writer fell from 6.2-6.6 to 1.9-2.8 µs, and the index from 1.5
+to 0.7. The commit took 6.1 ms, against 5.1 and 7.7 in two earlier runs. Applying the write set takes 2.7 ms of CPU beside the sync, so it probably sets that time.
+
+The cost is in reads of blocks that are not cached. Best of 30 over HTTP, with a warm page cache:
+
+| Read | Before | After |
+|---|---|---|
+| One receipt by id | 1.0 ms | 1.4 ms |
+| A block's 1,500 receipts | 1.8 ms | 2.5 ms |
+| A statement entry of the busiest account | 2.7 µs | 6.4 µs |
+| A statement entry of the 15th busiest | 8 µs | 30 µs |
+
+## Payment filters over weeks
+
+A lookup probed one filter per run. Four weeks of 100 ms blocks at 15,000/s leave 369 of the largest runs and 105 GB of filters, so
+nearly every probe would read the disk. Larger runs would rewrite 26 bytes per transfer at each level. A combined filter rewrites 2.9, and leaves 6
+probes of those runs (computed). Filters that do not fit in memory still cost one page read each, so about 4 per payment. That was not measured.
+
+## Wrong guesses
+
+- **An empty block takes 58 KB at 320 validators.** That came from the manual's "180 bytes per validator". Measured now, it takes 1.07 KB with 8 validators
+  and 5.5 to 5.9 KB with 100, so 16 to 17 KB with 320 (extrapolated): 14 to 15 GB a day at 100 ms.
+- **An idle node's writes are its blocks.** With 100 validators it dirtied 277 KB per block, 258 of them in the signing record. The file had been
+  created with one write, so Linux cached it as one folio and charged all of it to each later write. Writing page by page left 37 KB. The
+  disk itself was not measured, and may have received only the changed blocks.
+- **Encoding is nearly free.** On tmpfs at 40,000/s, it added 0.45 µs per transfer to the commit thread, mostly in a hash table of 40-byte entries
+  and in hashing ids. The table now holds indexes.
+
+## What remains
+
+The signing record holds its parent's certificate, and from the precommit on also the lock's. That is three certificates per block, beside the
+one in the block log: about 72 KB at 320 validators, or 62 GB a day (extrapolated). Without the parent's signatures it would be 38 GB. They stay,
+because a validator whose newest block is damaged restores that block's finality from them.
