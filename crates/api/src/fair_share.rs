@@ -21,7 +21,9 @@ const BASE_LATENCY_LIMIT: Duration = Duration::from_millis(1500);
 /// A transaction that was lost or skipped gets no receipt, so it leaves its window after this many latency limits.
 const IN_FLIGHT_LIFETIME_FACTOR: u32 = 4;
 /// D3: how long after a light submission heavy flows are paced.
-const PROTECTION_DURATION: Duration = Duration::from_secs(5);
+const PROTECTION_DURATION: Duration = Duration::from_secs(60);
+/// The same, if the submission may be the heavy client's own.
+const SHORT_PROTECTION_DURATION: Duration = Duration::from_secs(5);
 /// D3: a paced request that would start later is refused.
 const MAX_PACING_DELAY: Duration = Duration::from_millis(500);
 /// A client that retries after this time finds its flow's queue half empty.
@@ -67,15 +69,15 @@ struct MemberFlows {
 }
 
 impl MemberFlows {
-    /// The member's demand per second, if it has a light flow.
-    fn get_light_rate(&self, now: Instant) -> Option<f64> {
-        let is_active = is_recent(self.last_small_request_time, now);
+    /// The member's demand per second, if it had a light flow within `duration`.
+    fn get_light_rate(&self, now: Instant, duration: Duration) -> Option<f64> {
+        let is_active = is_recent(self.last_small_request_time, now, duration);
         is_active.then(|| self.demand.get_sum(now, RATE_PERIOD)).filter(|rate| *rate <= ORDINARY_RATE)
     }
 }
 
-fn is_recent(time: Option<Instant>, now: Instant) -> bool {
-    time.is_some_and(|time| now - time < PROTECTION_DURATION)
+fn is_recent(time: Option<Instant>, now: Instant, duration: Duration) -> bool {
+    time.is_some_and(|time| now - time < duration)
 }
 
 /// A request's part of its flow's window, until it is dropped.
@@ -152,7 +154,7 @@ impl FairShare {
         if class == RequestClass::Small {
             member.last_small_request_time = Some(now);
         }
-        let is_light = class == RequestClass::Small && member.get_light_rate(now).is_some();
+        let is_light = class == RequestClass::Small && member.get_light_rate(now, PROTECTION_DURATION).is_some();
         // D5.
         let (is_overdue, is_halted) =
             (self.is_block_overdue(now), self.get_block_age(now) > 2 * self.get_latency_limit());
@@ -186,10 +188,13 @@ impl FairShare {
     /// D3: the rate of a heavy flow, or `None` if it has nobody to yield to.
     fn select_pacing_rate(&self, member_name: &str, class: RequestClass, now: Instant) -> Option<f64> {
         let is_bulk = class == RequestClass::Bulk;
-        let others = self.members.iter().filter(|(name, _)| is_bulk || name.as_ref() != member_name);
-        let light_rate = others.filter_map(|(_, member)| member.get_light_rate(now)).reduce(f64::max);
+        let light_rates = self.members.iter().filter_map(|(name, member)| match name.as_ref() == member_name {
+            true => member.get_light_rate(now, SHORT_PROTECTION_DURATION).filter(|_| is_bulk),
+            false => member.get_light_rate(now, PROTECTION_DURATION),
+        });
+        let light_rate = light_rates.reduce(f64::max);
         let has_remote_flow = if is_bulk {
-            is_recent(self.last_single_time, now)
+            is_recent(self.last_single_time, now, SHORT_PROTECTION_DURATION)
         } else {
             !member_name.is_empty() && (1.0..ORDINARY_RATE).contains(&self.remote_receipts.get_sum(now, RATE_PERIOD))
         };
@@ -224,7 +229,7 @@ impl FairShare {
         self.in_flight.retain(|_, (_, admission_time)| now - *admission_time < lifetime);
         self.members.retain(|_, member| {
             let has_grants = member.flows.iter().any(|flow| flow.in_flight_count.load(Ordering::Relaxed) > 0);
-            has_grants || is_recent(member.last_request_time, now)
+            has_grants || is_recent(member.last_request_time, now, PROTECTION_DURATION)
         });
         self.last_block_gap = self.get_block_age(now).min(self.get_latency_limit());
         (self.block_interval, self.last_block_time) = (block.block_interval, Some(now));

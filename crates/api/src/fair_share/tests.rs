@@ -111,6 +111,12 @@ fn overload_raises_a_light_p99_by_under_30_percent() {
     }
 }
 
+#[test]
+fn member_with_one_payment_in_20_seconds_is_protected() {
+    let p99_ms = run_model(&[("light", Small, 1, 20_000), ("heavy", Bulk, 4000, 3)], 0..0)[0].compute_p99_ms();
+    assert!(p99_ms <= 2 * BLOCK_INTERVAL_MS, "{p99_ms} ms");
+}
+
 /// Such a network queues transactions, although its blocks stay fast.
 #[test]
 fn queue_before_full_blocks_stays_near_one_block() {
