@@ -39,7 +39,7 @@ request, and would stop the valid 99% of a member with a faulty signer. Refusing
 **Connections.** Eviction, because a limit per address fails behind a proxy, and a short timeout only sets the rate at which the
 client must reconnect.
 
-**Rejections.** Refusing what the balance does not cover breaks a payment that is funded in the same block. Checking each
+**Rejections** (since [replaced](admission.md#rejection-budgets)). Refusing what the balance does not cover breaks a payment that is funded in the same block. Checking each
 transfer alone admits any number of transfers of 1 from a balance of 1. Charging only receipts leaves the first block, and a
 whole halt, unlimited. So admission sums each account's spending for the block, takes a deposit for what is not covered, and
 the receipt corrects the charge. Transfers that settle, and key rotations, are bounded only by `transactions_per_second`.

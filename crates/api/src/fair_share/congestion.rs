@@ -10,7 +10,7 @@ const TOLERANCE: f64 = 0.15;
 /// A batch needs about the usual block delay to reach the proposer, and at least this.
 const MIN_DISSEMINATION_MS: f64 = 40.0;
 const INITIAL_PACING_RATE: f64 = 16_384.0;
-const MIN_PACING_RATE: f64 = 8192.0;
+const MIN_PACING_RATE: f64 = 4096.0;
 const MAX_PACING_RATE: f64 = 1e7;
 /// Per block.
 const DECREASE_FACTOR: f64 = 0.85;
