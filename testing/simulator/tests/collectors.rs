@@ -6,7 +6,7 @@ use qledger_types::Hash;
 use qledger_types::testing::build_genesis;
 
 const VALIDATOR_COUNT: u64 = 36;
-const COLLECTOR_COUNT: usize = 4;
+const COLLECTOR_COUNT: usize = 11;
 
 /// Runs about 14 heights, which have the same collectors.
 fn run_network(byzantine_collector_count: usize, behaviors: &[Behavior]) -> Coverage {
@@ -16,10 +16,6 @@ fn run_network(byzantine_collector_count: usize, behaviors: &[Behavior]) -> Cove
     assert_eq!(collectors.len(), COLLECTOR_COUNT);
     let mut scenario = Scenario::build_fault_free(1, stakes);
     scenario.byzantine = collectors.into_iter().take(byzantine_collector_count).collect();
-    if behaviors.contains(&Behavior::Equivocate) {
-        // With the collectors, these stay under a third of the stake.
-        scenario.byzantine.extend((0..7).map(|index| 5 * index + 1));
-    }
     scenario.behaviors = behaviors.into();
     scenario.has_permanent_faults = true;
     let outcome = run_scenario(&scenario, false);

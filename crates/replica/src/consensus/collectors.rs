@@ -7,6 +7,8 @@ use qledger_types::{Height, Membership, ValidatorId};
 /// One collector is replaced after this many heights, so that measured delays stay useful.
 const REPLACEMENT_HEIGHTS: u64 = 16;
 const MIN_COLLECTOR_COUNT: usize = 3;
+/// With fewer, one of four regions often has no collector, and its certificates take a second wide-area hop.
+const REGIONAL_COLLECTOR_COUNT: usize = 16;
 /// Limits the draws when a few validators hold most of the stake.
 const DRAWS_PER_COLLECTOR: usize = 4;
 /// The fractional part of the square root of 2, times 2^64. Its multiples spread evenly, and differ from the proposers'.
@@ -20,7 +22,9 @@ pub fn list_collectors(membership: &Membership, height: Height) -> Vec<Validator
         total_stake = total_stake.saturating_add(validator.stake);
         (total_stake, id)
     }));
-    let collector_count = (cumulative_stakes.len().isqrt().saturating_mul(2) / 3).max(MIN_COLLECTOR_COUNT);
+    let regional_count = (cumulative_stakes.len().saturating_sub(1) / 3).min(REGIONAL_COLLECTOR_COUNT);
+    let collector_count =
+        (cumulative_stakes.len().isqrt().saturating_mul(2) / 3).max(regional_count).max(MIN_COLLECTOR_COUNT);
     let mut collectors = Vec::new();
     for draw in (height / REPLACEMENT_HEIGHTS..).take(collector_count.saturating_mul(DRAWS_PER_COLLECTOR)) {
         let offset = (u128::from(draw.wrapping_mul(DRAW_STEP)).saturating_mul(total_stake.into()) >> 64) as u64;
@@ -88,11 +92,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_of_eleven_collectors_is_replaced_at_a_time() {
+    fn one_of_sixteen_collectors_is_replaced_at_a_time() {
         let stakes = Vec::from_iter((0..320).map(|index| ((index % 4) as u8, 10)));
         let membership = build_genesis(&stakes, Hash::ZERO, 1).build_membership();
         let [first, last, next] = [16, 31, 32].map(|height| list_collectors(&membership, height));
-        assert_eq!((first.len(), &first, &first[1..]), (11, &last, &next[..10]));
+        assert_eq!((first.len(), &first, &first[1..]), (16, &last, &next[..15]));
     }
 
     #[test]

@@ -20,7 +20,7 @@ const COLLECTOR: ValidatorId = 0;
 fn boot_prevoter(validator: ValidatorId) -> (Fixture, Value) {
     let stakes = Vec::from_iter((0..VALIDATOR_COUNT).map(|id| ((id % 4) as u8, 10)));
     let tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
-    assert_eq!(list_collectors(&tip.registry.membership, 1), [COLLECTOR, 16, 33, 9]);
+    assert_eq!(list_collectors(&tip.registry.membership, 1), [COLLECTOR, 16, 33, 9, 26, 2, 19, 35, 12, 29, 5, 22, 38]);
     let mut fixture = Fixture::boot_validator(validator, Options { tip, ..Options::default() });
     fixture.complete_recovery();
     fixture.take_votes();
