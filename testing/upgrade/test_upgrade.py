@@ -84,6 +84,7 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
         assert "runs rule version 2" in require_success(tmp_path, "membership list")
         require_success(tmp_path, open_command)
+        require_success(tmp_path, "upgrade --consensus")
 
         chain_id, height = (
             httpx.get(f"{url}/v1/genesis").json()["chain_id"],
@@ -92,6 +93,8 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         request = sign_version_1_transfer(chain_id, key, 100, height + 600)
         answer = httpx.post(f"{url}/v1/transactions?wait_ms=30000&proof=true", json=request, timeout=40).json()
         assert answer["status"] == "settled" and "salt" in answer["proof"]
+        bodies = [httpx.get(f"{url}/v1/blocks/{block_height}").json()["body"] for block_height in (1, answer["height"])]
+        assert [body.get("transaction_count") for body in bodies] == [None, 1]
         assert "balance 1000000505" in require_success(tmp_path, "balance 2")
         assert "The proof is valid" in require_success(tmp_path, "verify receipt.json")
         for executor in ["flat", "sharded", "paged", "tree"]:
