@@ -7,7 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::indexing_slicing, clippy::arithmetic_side_effects))]
 
 mod failure_cause;
-mod recent_delays;
+mod proposal_delays;
 mod round_machine;
 mod round_votes;
 mod tally;

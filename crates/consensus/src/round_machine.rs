@@ -7,7 +7,7 @@ use qledger_types::{
     ValidatorId, Value,
 };
 
-use crate::recent_delays::RecentDelays;
+use crate::proposal_delays::ProposalDelays;
 use crate::{FailureCause, VoteKeeper};
 
 /// Timeouts from the start of a round within which its proposal must be fetched and executed.
@@ -16,9 +16,6 @@ const PREVOTE_TIMEOUT_COUNT: u64 = 3;
 const ROUND_TIMEOUT_COUNT: u64 = 5;
 /// The first rounds of a height end as soon as their proposal is overdue by the measured delays.
 const MEASURED_ROUND_COUNT: Round = 4;
-/// A proposal is overdue after this multiple of the median delay, and no earlier than this fraction of a timeout.
-const OVERDUE_MEDIAN_FACTOR: u64 = 3;
-const OVERDUE_TIMEOUT_DIVISOR: u64 = 5;
 /// After this many rounds of a height, each lasts at least `MIN_ROUND_MS`.
 const UNPACED_ROUND_COUNT: Round = 8;
 const MIN_ROUND_MS: u64 = 100;
@@ -120,8 +117,8 @@ impl Deadlines {
 #[derive(Debug, Default)]
 struct RoundState {
     start_ms: u64,
-    /// When the proposal became complete, and its delay was recorded.
-    proposal_time_ms: Option<u64>,
+    /// The proposal is complete, and its delay was recorded.
+    has_proposal_delay: bool,
     was_proposal_overdue: bool,
     proposer_silence_start_ms: Option<u64>,
     work_ms: u64,
@@ -139,9 +136,7 @@ pub struct RoundMachine {
     parent_time_ms: u64,
     /// The work allowance of the parent, which the proposer must commit first.
     parent_work_ms: u64,
-    proposal_delays: RecentDelays,
-    /// From a complete proposal to the next height.
-    finality_delays: RecentDelays,
+    proposal_delays: ProposalDelays,
     round: RoundState,
 }
 
@@ -153,8 +148,7 @@ impl RoundMachine {
             due_ms: 0,
             parent_time_ms: 0,
             parent_work_ms: 0,
-            proposal_delays: RecentDelays::default(),
-            finality_delays: RecentDelays::default(),
+            proposal_delays: ProposalDelays::default(),
             round: RoundState::default(),
         }
     }
@@ -165,9 +159,6 @@ impl RoundMachine {
         let shorter_ms = self.timeout_ms.saturating_sub(self.get_step_ms()).max(self.timeouts.base_ms);
         if now_ms < self.compute_deadline_ms(0, shorter_ms) {
             self.timeout_ms = shorter_ms;
-        }
-        if let Some(time_ms) = self.round.proposal_time_ms {
-            self.finality_delays.record_delay(now_ms.saturating_sub(time_ms));
         }
         self.due_ms = due_ms;
         self.parent_time_ms = parent_time_ms;
@@ -208,11 +199,6 @@ impl RoundMachine {
         FailureCause::find_cause(votes, environment, proposer, self.round.was_proposal_overdue)
     }
 
-    /// C7: half-way from the round's proposal to its expected finality, which leaves about one message delay.
-    pub fn estimate_voting_midpoint_ms(&self) -> Option<u64> {
-        Some(self.round.proposal_time_ms?.saturating_add(self.finality_delays.compute_median_ms()? / 2))
-    }
-
     pub fn get_due_ms(&self) -> u64 {
         self.due_ms
     }
@@ -231,8 +217,7 @@ impl RoundMachine {
 
     /// Takes one sample per round.
     fn record_proposal_delay(&mut self, now_ms: u64) {
-        if self.round.proposal_time_ms.is_none() {
-            self.round.proposal_time_ms = Some(now_ms);
+        if !std::mem::replace(&mut self.round.has_proposal_delay, true) {
             self.proposal_delays.record_delay(now_ms.saturating_sub(self.compute_deadline_ms(0, 0)));
         }
     }
@@ -243,8 +228,7 @@ impl RoundMachine {
     }
 
     fn compute_overdue_delay_ms(&self) -> Option<u64> {
-        let delay_ms = self.proposal_delays.compute_median_ms()?.saturating_mul(OVERDUE_MEDIAN_FACTOR);
-        Some(delay_ms.max(self.timeout_ms / OVERDUE_TIMEOUT_DIVISOR).saturating_add(self.parent_work_ms))
+        Some(self.proposal_delays.compute_overdue_ms(self.timeout_ms)?.saturating_add(self.parent_work_ms))
     }
 
     fn compute_overdue_time_ms(&self) -> Option<u64> {
@@ -270,7 +254,7 @@ impl RoundMachine {
         signer: Option<(ValidatorId, Role)>,
     ) -> Instruction {
         let proposal = votes.get_proposal(votes.get_round());
-        if self.round.proposal_time_ms.is_none() && is_proposal_complete(votes, environment) {
+        if !self.round.has_proposal_delay && is_proposal_complete(votes, environment) {
             self.record_proposal_delay(environment.get_monotonic_ms());
         }
         self.round.work_ms = proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash));
@@ -349,8 +333,7 @@ impl<E: Environment> Step<'_, E> {
 
     /// C13: whether a third of the stake has given up. If the proposal was merely late, they get time to vote on it.
     fn poll_nil_third(&mut self) -> bool {
-        let delay_ms =
-            self.machine.compute_overdue_delay_ms().filter(|_| self.machine.round.proposal_time_ms.is_some());
+        let delay_ms = self.machine.compute_overdue_delay_ms().filter(|_| self.machine.round.has_proposal_delay);
         let deadline_ms =
             delay_ms.map_or(0, |delay_ms| self.machine.compute_deadline_ms(0, delay_ms.saturating_mul(3)));
         self.votes.count_phase(self.votes.get_round(), Phase::Precommit).has_nil_third
@@ -373,7 +356,7 @@ impl<E: Environment> Step<'_, E> {
     fn poll_overdue_proposal(&mut self) -> bool {
         let round = self.votes.get_round();
         let is_overdue = round < MEASURED_ROUND_COUNT
-            && self.machine.round.proposal_time_ms.is_none()
+            && !self.machine.round.has_proposal_delay
             && self.machine.compute_overdue_time_ms().is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms));
         self.machine.round.was_proposal_overdue |= is_overdue;
         is_overdue

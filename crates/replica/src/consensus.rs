@@ -204,14 +204,8 @@ impl Consensus {
         };
     }
 
-    /// C7: the parent of an early proposal, once that would arrive about when the parent is final.
-    pub fn poll_early_parent(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> Option<Arc<qledger_types::ChainTip>> {
-        let parent = self.early_proposal.find_parent(context, &self.votes)?;
-        outbox.timers.poll_timer(Timer::BlockDue, self.machine.estimate_voting_midpoint_ms()?).then_some(parent)
+    pub fn find_early_parent(&mut self, context: &Context, status: &Status) -> Option<Arc<qledger_types::ChainTip>> {
+        self.early_proposal.find_parent(context, &self.votes, status)
     }
 
     /// Enters the round after `certificate`. Returns the value of the own prevote in the failed round, and its support.

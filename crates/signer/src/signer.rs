@@ -253,10 +253,8 @@ impl Signer {
         if round == 0 && self.early_proposal.is_some_and(|early| early.height >= height && early != proposal) {
             return Err(Refusal::Equivocation { height, round });
         }
-        // G7: one proposal for the next height, which changes neither the slot nor the lock.
-        let is_early = self.open_slot.is_some()
-            && self.record.used_slot.0 == status.height
-            && (height, round) == (status.height.saturating_add(1), 0);
+        // G7: a lock allows one proposal for the next height, which changes neither the slot nor the lock.
+        let is_early = status.lock.is_some() && (height, round) == (status.height.saturating_add(1), 0);
         if is_early && self.find_first_open_round(height) == 0 {
             self.early_proposal = Some(proposal);
         } else {
@@ -412,8 +410,7 @@ impl Signer {
         }
         if !self.record.is_complete {
             self.record.abstain_through = self.record.used_slot.0;
-            // G7: from the next height, the earlier process may have proposed for the one after it.
-            self.close_first_rounds(peer_height.saturating_add(2));
+            self.close_first_rounds(peer_height.saturating_add(1));
             self.record.is_complete = true;
         }
         self.is_recovering = false;

@@ -1,11 +1,11 @@
-//! The proposal for the next height, built on the own prevote while the votes are still in flight (C7).
+//! The proposal for the next height, built on a locked value while its precommits are still in flight (C7).
 
 use std::sync::Arc;
 
 use qledger_consensus::VoteKeeper;
 use qledger_registry::{build_header, build_tip, check_block, select_proposer};
-use qledger_signer::Request;
-use qledger_types::{Block, Body, ChainTip, Choice, Message, Phase, Proposal, Signed, Value};
+use qledger_signer::{Request, Status};
+use qledger_types::{Block, Body, ChainTip, Lock, Message, Proposal, Signed};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -27,21 +27,21 @@ pub(super) fn has_tip_as_parent(context: &Context, block: &Block) -> bool {
     (block.header.parent_hash, block.header.parent_result) == (context.tip.block_hash, context.tip.result)
 }
 
-/// The tip that `value` would finalize, if this validator proposes first on top of it.
-fn build_prevoted_tip(context: &Context, votes: &VoteKeeper, value: Value) -> Option<Arc<ChainTip>> {
-    let block = votes.get_block(&value.block_hash).filter(|block| block.body.operations.is_empty())?;
+/// The tip that `lock` would finalize, if this validator proposes first on top of it.
+fn build_locked_tip(context: &Context, votes: &VoteKeeper, lock: Lock) -> Option<Arc<ChainTip>> {
+    let block = votes.get_block(&lock.value.block_hash).filter(|block| block.body.operations.is_empty())?;
     let registry = check_block(&context.tip, &*context.verifier, block).ok()?;
     let proposer = select_proposer(&registry, context.get_height().saturating_add(1), 0);
-    (Some(proposer) == context.validator).then(|| Arc::new(build_tip(&block.header, value.result, registry)))
+    (Some(proposer) == context.validator).then(|| Arc::new(build_tip(&block.header, lock.value.result, registry)))
 }
 
 impl EarlyProposal {
-    /// The tip on which this validator may propose early, once it has prevoted a value in round 0.
-    pub fn find_parent(&mut self, context: &Context, votes: &VoteKeeper) -> Option<Arc<ChainTip>> {
-        let prevote = votes.get_vote(Phase::Prevote, context.validator?).filter(|prevote| prevote.round == 0)?;
-        let Choice::Value(value) = prevote.choice else { return None };
+    /// The tip on which a signer with `status` may sign an early proposal (G7).
+    pub fn find_parent(&mut self, context: &Context, votes: &VoteKeeper, status: &Status) -> Option<Arc<ChainTip>> {
+        // A lock of round 0 shows that this process signs in that round, so no restart has closed it.
+        let lock = status.lock.filter(|lock| lock.round == 0 && votes.get_round() == 0)?;
         if matches!(self, Self::Unevaluated) {
-            *self = build_prevoted_tip(context, votes, value).map_or(Self::Excluded, Self::Possible);
+            *self = build_locked_tip(context, votes, lock).map_or(Self::Excluded, Self::Possible);
         }
         if let Self::Possible(parent) = self { Some(Arc::clone(parent)) } else { None }
     }

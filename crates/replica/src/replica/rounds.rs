@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qledger_consensus::Role;
 use qledger_mempool::TARGET_BLOCK_TRANSACTIONS;
-use qledger_signer::Request;
+use qledger_signer::{Request, Status};
 use qledger_types::{Block, RoundCertificate};
 
 use super::Replica;
@@ -41,7 +41,7 @@ impl Replica {
             return Some(Action::Sign(Box::new(self.consensus.request_proposal(block))));
         }
         if matches!(role, Some((_, Role::Voting { .. })))
-            && let Some(request) = self.poll_early_proposal()
+            && let Some(request) = status.and_then(|status| self.poll_early_proposal(&status))
         {
             return Some(Action::Sign(Box::new(request)));
         }
@@ -57,9 +57,9 @@ impl Replica {
     }
 
     /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.
-    fn poll_early_proposal(&mut self) -> Option<Request> {
+    fn poll_early_proposal(&mut self, status: &Status) -> Option<Request> {
         let context = &self.context;
-        let parent = self.consensus.poll_early_parent(context, &mut self.outbox)?;
+        let parent = self.consensus.find_early_parent(context, status)?;
         let due_unix_ms = parent.time_ms.saturating_add(context.get_membership().parameters.block_interval_ms.into());
         let due_ms = context.now.monotonic_ms.saturating_add(due_unix_ms.saturating_sub(context.now.unix_ms));
         let is_due = self.outbox.timers.poll_timer(Timer::BlockDue, due_ms);
