@@ -23,7 +23,13 @@ This explains why the first early proposals ([votes.md](votes.md)) gained so lit
 the cycle, sets the pace. The new ones need no field in the signing record, because it can close round 0 of the next height already.
 
 At 320 validators the model's one message core saturates, and p99 rose from 446 to 533 ms, or 462 ms with 16 collectors. Real machines gave 320 ms
-before these changes (measured, 100 ms blocks), so that model is too pessimistic there. With 30 µs per message, blocks at 320 are about 80 ms apart.
+before these changes (measured, 100 ms blocks), so that model is too pessimistic there. With 30 µs per message, p99 at 320 is 246 ms, and the worst window through a region's loss 327 ms.
+
+On the 16 machines, with 70 ms blocks, the median time between blocks fell to 79 ms, and a quiet window's p99 is 270 to 320 ms (measured, with other changes).
+That is little better than the quiet windows before: an early cut is up to 40 ms older when the voters execute it.
+
+**A loser: proposing half-way to the parent's expected finality,** on the own prevote instead of the lock (MIDPOINT_HASH). The guess was that the lock's time varies
+too much between regions. p99 went from 206 to 208 ms at 16 validators and stayed 224 at 40, and fell by at most 3 ms with noisier executors.
 
 **Not built: executing the early proposal before its parent is final.** It would remove 8 to 15 ms from each cycle (measured stage times). But an executor
 has one pending result, so it would have to commit a locked value. If another value won, every locked validator would import the state again, and 7% of
@@ -52,4 +58,5 @@ The worst 5 s window's p99 in ms, for 40 validators, of which five fail for 6 s 
   changed all coming proposers, and their announcements were useless. Their gain was not isolated.
 
 **Collectors at every size** gave the same latency at 4 and 16 validators if all of them collect (204 against 207 ms, 207 against 208), but 83% and 24%
-more control messages. With three collectors they cost 55 ms. So `max_direct_voters` stays.
+more control messages. With three collectors, the p99 of the time between blocks was 154 ms and its mean 91 on 16 machines, although the
+clients' p99 was about the same (measured). So `max_direct_voters` stays.

@@ -10,6 +10,7 @@ pub enum FailureCause {
     Dispute,
     ProposerDeclined,
     ProposerUnavailable,
+    ProposerSilent,
     ProposalMissing,
     ProposalLate,
     InvalidBlock,
@@ -25,6 +26,7 @@ impl FailureCause {
         environment: &impl Environment,
         proposer: ValidatorId,
         was_proposal_overdue: bool,
+        is_proposer_silent: bool,
     ) -> Self {
         if votes.is_deadlocked(|validator| environment.is_available(validator)) {
             return Self::Dispute;
@@ -33,8 +35,9 @@ impl FailureCause {
             return match votes.get_timeout(votes.get_round(), proposer) {
                 _ if was_proposal_overdue => Self::ProposalMissing,
                 Some(_) => Self::ProposerDeclined,
-                None if environment.is_available(proposer) => Self::ProposalMissing,
-                None => Self::ProposerUnavailable,
+                None if !environment.is_available(proposer) => Self::ProposerUnavailable,
+                None if is_proposer_silent => Self::ProposerSilent,
+                None => Self::ProposalMissing,
             };
         };
         match environment.get_block_status(&proposal.block_hash) {
@@ -52,6 +55,7 @@ impl FailureCause {
             Self::Dispute => "dispute",
             Self::ProposerDeclined => "proposer_declined",
             Self::ProposerUnavailable => "proposer_unavailable",
+            Self::ProposerSilent => "proposer_silent",
             Self::ProposalMissing => "proposal_missing",
             Self::ProposalLate => "proposal_late",
             Self::InvalidBlock => "invalid_block",

@@ -196,7 +196,8 @@ impl RoundMachine {
         environment: &impl Environment,
         proposer: ValidatorId,
     ) -> FailureCause {
-        FailureCause::find_cause(votes, environment, proposer, self.round.was_proposal_overdue)
+        let is_silent = self.round.proposer_silence_start_ms.is_some();
+        FailureCause::find_cause(votes, environment, proposer, self.round.was_proposal_overdue, is_silent)
     }
 
     pub fn get_due_ms(&self) -> u64 {

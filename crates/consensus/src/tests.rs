@@ -360,6 +360,8 @@ fn failure_cause_is_the_first_incomplete_step() {
     let find_cause = |fixture: &Fixture| fixture.machine.find_failure_cause(&fixture.votes, &fixture.environment, 0);
     let mut fixture = Fixture::with_measured_delays();
     assert_eq!(find_cause(&fixture), FailureCause::ProposalMissing);
+    fixture.machine.set_proposer_silence(Some(0));
+    assert_eq!(find_cause(&fixture), FailureCause::ProposerSilent);
     fixture.environment.unavailable_ids.push(PROPOSER);
     assert_eq!(find_cause(&fixture), FailureCause::ProposerUnavailable);
     fixture.add_timeout(PROPOSER);
