@@ -33,6 +33,7 @@ SUITES = {
     "shapes": [f"rate=120000,seconds=10,shape={shape}" for shape in SHAPES],
 }
 TIMING_PATTERN = re.compile(r"^qledger_(stage|step|executor)_seconds_(sum|count)\{(.*)\} (\S+)$", re.MULTILINE)
+SIGNATURE_PATTERN = re.compile(r"^qledger_verified_signatures_total (\d+)$", re.MULTILINE)
 IMPORT_PATTERN = re.compile(r'^qledger_executor\{.*state="importing".*\} 1', re.MULTILINE)
 
 
@@ -145,6 +146,9 @@ def run_case(options: argparse.Namespace, case: Case) -> dict[str, Any]:
                 raise RuntimeError(f"qledger bench exited with status {result.returncode}: {result.stderr}")
             ticks = sum((read_cpu_ticks(node["pid"]) for node in nodes), Counter[tuple[str, str]]()) - ticks_before
             timings = read_timings(nodes) - timings_before
+            verified_count = sum(
+                int(count) for node in nodes for count in SIGNATURE_PATTERN.findall(fetch_metrics(node))
+            )
     finally:
         shutil.rmtree(directory)
     report = json.loads(result.stdout)
@@ -153,6 +157,7 @@ def run_case(options: argparse.Namespace, case: Case) -> dict[str, Any]:
         "case": vars(case),
         "passed": result.returncode == 0,
         "report": report,
+        "verifications_per_transfer": round(verified_count / report["sent"] / len(nodes), 2),
         "mean_ms": {
             name: round(1000 * timings[name, "sum"] / count, 1)
             for (name, kind), count in sorted(timings.items())
@@ -180,6 +185,7 @@ def summarize_result(result: dict[str, Any]) -> dict[str, Any]:
         **{key: format_latency(report[key]) for key in ("p50_ms", "p99_ms", "max_ms", "max_lateness_ms")},
         "read_p99_ms": format_latency(report["reads"]["p99_ms"]) if report["reads"] else "",
         "resent": report["resent"],
+        "verifications_per_transfer": result["verifications_per_transfer"],
         "cpu_us": round(sum(usage["cpu_us_per_transfer"] or 0 for usage in validators) / len(validators), 1),
         "max_cpu_us": round(max(usage["cpu_us_per_transfer"] or 0 for usage in validators), 1),
         "node_mib": max(usage["node_peak_anonymous_mib"] for usage in validators),
