@@ -60,6 +60,17 @@ impl CertifiedState {
 
     /// Applies the outputs of the next block, if they lead to `state_root`. An error leaves the state unchanged.
     pub fn apply_outputs(&self, height: Height, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+        self.apply_and_notify(height, outputs, state_root, || ())
+    }
+
+    /// Like [`Self::apply_outputs`]. Calls `notify_visible` once readers see the block, before the shards are updated.
+    pub fn apply_and_notify(
+        &self,
+        height: Height,
+        outputs: &Outputs,
+        state_root: &Hash,
+        notify_visible: impl FnOnce(),
+    ) -> Result<(), StateError> {
         let mut windows = self.shared.windows.lock();
         let prepared = self.prepared.lock().take();
         let is_match =
@@ -80,6 +91,7 @@ impl CertifiedState {
             deltas: Arc::clone(&deltas),
         };
         drop(head);
+        notify_visible();
         self.workers.map_items(&deltas, |delta| delta.merge_into(&shards));
         self.shared.head.write().deltas = Arc::default();
         if let Some(blocks) = &mut *self.shared.block_changes.lock() {

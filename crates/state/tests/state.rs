@@ -124,6 +124,17 @@ fn one_block_opens_several_shards() {
 }
 
 #[test]
+fn readers_see_the_block_when_it_is_reported_visible() {
+    let Fixture { mut model, state, directory: _directory, .. } = Fixture::new(20, 2);
+    let change = build_change(3, 99);
+    let outputs = Outputs::new(Default::default(), [change].into_iter().collect());
+    let (state_root, mut read) = (model.apply_outputs(&outputs), None);
+    state.apply_and_notify(1, &outputs, &Hash::ZERO, || panic!("a wrong root was reported visible")).unwrap_err();
+    state.apply_and_notify(1, &outputs, &state_root, || read = Some(read_proved_account(&state, 3))).unwrap();
+    assert_eq!(read, Some((1, Some(change.account))));
+}
+
+#[test]
 fn rejected_outputs_leave_the_state_unchanged() {
     let mut fixture = Fixture::new(20, 1);
     let build_outputs = |ids: &[u32], expiry| {

@@ -204,15 +204,27 @@ impl Committer {
         let (head, receipts) = (Arc::new(Head { tip, certified }), finalized.outputs.get_receipts());
         let mut applied = Ok(());
         let manifest = self.helpers.in_place_scope(|scope| {
-            scope.spawn(|_| shared.unexpired_ids.insert_block(height, receipts, height));
-            scope.spawn(|_| applied = state.apply_outputs(height, &finalized.outputs, &head.tip.result.state_root));
-            shared.store_block(&finalized, &parent.tip, &head, encoder)
+            let (state_sender, completions) = crossbeam_channel::bounded(2);
+            let (index_sender, applied) = (state_sender.clone(), &mut applied);
+            let (outputs, state_root) = (&*finalized.outputs, &head.tip.result.state_root);
+            scope.spawn(move |_| {
+                shared.unexpired_ids.insert_block(height, receipts, height);
+                _ = index_sender.send(());
+            });
+            scope.spawn(move |_| {
+                *applied = state.apply_and_notify(height, outputs, state_root, || _ = state_sender.send(()))
+            });
+            let manifest = shared.store_block(&finalized, &parent.tip, &head, encoder)?;
+            // The state's completion is missing only if `applied` is an error. Its merge continues in the background.
+            if completions.iter().take(2).count() == 2 {
+                shared.stores.monitor.check_failure()?;
+                shared.cache_block(Arc::clone(&finalized));
+                shared.publish_head(Arc::clone(&head));
+                shared.stores.monitor.emit_event(StorageEvent::Committed { height });
+            }
+            Ok::<_, StorageError>(manifest)
         })?;
         applied?;
-        shared.stores.monitor.check_failure()?;
-        shared.cache_block(Arc::clone(&finalized));
-        shared.publish_head(Arc::clone(&head));
-        shared.stores.monitor.emit_event(StorageEvent::Committed { height });
         shared.batches.retire_batches(manifest.list_located().map(|(hash, _)| hash), &head.tip);
 
         self.checkpointer.record_commit(&self.shared, head, receipts.len())
