@@ -32,7 +32,7 @@ pub struct Options {
     /// Create the network below this directory and keep it [default: a temporary one, kept only after a failure]
     #[arg(long)]
     pub dir: Option<PathBuf>,
-    /// The block interval of a scenario that records a history
+    /// The block interval of `client-failover`, and of a scenario that records a history
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(50..=60_000))]
     pub block_interval_ms: u32,
     /// Where a scenario that records a history writes it [default: beside the network]

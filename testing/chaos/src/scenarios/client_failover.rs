@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use qledger_client::{Client, ClientOptions, StateLocation, TransactionOutcome};
 use qledger_registry::select_proposer;
 use qledger_schema::Outcome;
+use qledger_types::Rules;
 
 use super::dead_proposer::{self, advance_tip};
 use super::outage::{compute_percentile, convert_to_ms, kill_nodes, restart_until_voting};
@@ -18,7 +19,12 @@ pub const SCENARIO: Scenario = Scenario {
     name: "client-failover",
     description: "a node is paused, throttled, killed or restarted; reports the Rust client's p99 in each window",
     list_cases: || build_cases(&["first-node-paused", THROTTLED, NEXT_PROPOSER, KILLED, ROLLING_RESTART]),
-    plan_network: dead_proposer::SCENARIO.plan_network,
+    plan_network: |case, options| {
+        let mut plan = (dead_proposer::SCENARIO.plan_network)(case, options)?;
+        plan.parameters.block_interval_ms = options.block_interval_ms;
+        plan.rules = Some(Rules::from_block_interval(options.block_interval_ms));
+        Ok(plan)
+    },
     run: run_scenario,
 };
 
