@@ -82,3 +82,47 @@ Median of a sequential `get_account` on loopback:
 
 Separate pools alone showed no gain above the noise. Pinning removes most of the cost, which points to handing the interpreter
 lock between cores. An event loop in the calling thread would avoid that, and was not tried.
+
+## Hedging by measured latency
+
+The figures from here on are single runs at a load average of 120 to 230, so only large differences, counts and CPU time mean anything.
+With 100 ms blocks, the fixed delays of 750 ms and more were three receipts long.
+
+| Option | Result |
+|---|---|
+| 1.5 times the 90th percentile of the last 128 requests (the SDK at 62342e2) | Replaced, not measured. One slow block delays more than a tenth of those requests, and so raises the delay when a fault begins |
+| A shorter stall timeout | Not built. Copies for an unavailable node have no budget, so an overload would send each request to every node |
+| A probe is slow relative to the fastest node | Not built. Every node of another region would be slow, and `bench` would stop using its entry nodes |
+| 60 s of penalty for one lost race (the SDK at 62342e2) | Replaced, not measured. After a slow block both copies return together, and chance then selects another region for a minute |
+| **The median of period maxima, probes against the node's own round trip, and a penalty that doubles** | Below |
+
+`bench --unique` at 5,000/s with 100 ms blocks and 4 validators. The nearest node is paused, and the others are behind proxies that add 80 ms. Measured:
+
+| `bench` of | p99 per 2 s, in ms. The pause starts in the third window |
+|---|---|
+| d329190 | 240, 258, 2,283, 1,488, 331, 242 |
+| This policy | 215, 218, 377, 355, 210, 209 |
+
+Shorter delays would send more copies during a halt, so a node that reports no recent block gets almost none (K11).
+
+## One payment per call
+
+At first every call had its own submission, header download, proof request, head file read and signing thread. Measured with `bench --single` at 15,000/s:
+
+| Step | CPU per payment, with the benchmark's checks |
+|---|---|
+| Shared submissions | 168 µs, at 4,745/s |
+| Proofs in the answer, and one shared search for the height of a creation time | 173 µs, at 9,050/s |
+| The head file is read per batch, and a key in memory signs on the caller's thread | 55-73 µs |
+
+`bench --unique` costs 19-21 µs. The machine could not resolve the difference in latency: `--unique` itself had a p99 of 0.4 to 2.5 s.
+
+- The first guess was that shared submissions suffice. But on a chain younger than 60 s, every call searched for the height of its creation time.
+- Calls are not signed as one bulk, because a node refuses a bulk whole, and one caller's mistake would fail the others.
+- A block's receipt list grows with other members' traffic. A multiproof holds only the caller's receipts, at 104 bytes each, and the siblings around them.
+- A call still waits until the head is durable, in one write per block that all calls share. Returning earlier would let a read after a power loss go below a receipt.
+
+## The benchmark's memory
+
+Rows are checked, counted and freed once the followed blocks cover their results. Latencies are counted per microsecond value, so the percentiles
+stay exact. A retry can name any earlier row, so a schedule with retries keeps them all.

@@ -31,7 +31,6 @@ pub enum Event {
     NodeUnavailable { node_index: usize },
     Receipts { height: Height, receipts: Arc<Vec<Receipt>>, range: Range<usize> },
     BlockEnd(BlockRecord),
-    PaymentOutcome { row: usize, outcome: Box<TransactionOutcome> },
 }
 
 /// The rows of one request.
@@ -98,6 +97,9 @@ pub struct Dispatcher {
     retired_refusals: FxHashMap<usize, TransactionBody>,
     /// Rows whose `send_payment` call ended without a receipt.
     abandoned_count: usize,
+    /// The row, return time and outcome of each `send_payment` call that ended since the last tick. The event queue
+    /// would limit their rate to its length per scheduling delay.
+    returned_calls: Arc<parking_lot::Mutex<Vec<(usize, u64, TransactionOutcome)>>>,
     submissions: BTreeMap<u64, Arc<Submission>>,
     /// Retry rows without a waiting request. A receipt's reference names only the original row.
     unawaited_retries: Vec<usize>,
@@ -110,6 +112,7 @@ pub struct Dispatcher {
     last_activity_us: u64,
     last_flush_us: u64,
     last_block_us: u64,
+    last_hedge_check_us: u64,
     /// A block that was not full has passed over the submissions from before this time.
     passed_over_us: u64,
     counters: Counters,
@@ -133,6 +136,7 @@ impl Dispatcher {
             retired_rows,
             retired_refusals: FxHashMap::default(),
             abandoned_count: 0,
+            returned_calls: Arc::default(),
             submissions: BTreeMap::new(),
             unawaited_retries: Vec::new(),
             waiting_request_count: 0,
@@ -143,6 +147,7 @@ impl Dispatcher {
             last_activity_us: 0,
             last_flush_us: 0,
             last_block_us: 0,
+            last_hedge_check_us: 0,
             passed_over_us: 0,
             counters: Counters { followed_height: first_height, ..Counters::default() },
             run,
@@ -171,6 +176,7 @@ impl Dispatcher {
             if !self.run.is_stopped.load(Ordering::Relaxed) && !self.admit_due_rows(&mut signed, &mut slices) {
                 self.run.is_stopped.store(true, Ordering::Relaxed);
             }
+            self.record_returned_calls();
             self.retry_due_rows();
             self.hedge_late_submissions();
             self.flush_queues();
@@ -208,7 +214,6 @@ impl Dispatcher {
                 range.for_each(|index| self.handle_receipt(height, index as u32, &receipts[index]));
             }
             Event::BlockEnd(block) => self.handle_block_end(block),
-            Event::PaymentOutcome { row, outcome } => self.handle_payment_outcome(row, *outcome),
         }
     }
 }

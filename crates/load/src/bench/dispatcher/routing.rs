@@ -9,6 +9,9 @@ use qledger_schema::Refusal;
 use super::{Dispatcher, Submission};
 use crate::bench::TransferResult;
 
+/// A check visits every tracked submission, and a backlog has thousands.
+const HEDGE_CHECK_INTERVAL_US: u64 = 25_000;
+
 impl Dispatcher {
     /// The best-ranked accepting node after `previous_index`, or else that node itself if it accepts.
     fn find_accepting_after(&self, previous_index: usize) -> Option<usize> {
@@ -94,6 +97,10 @@ impl Dispatcher {
 
     /// Hedges the submissions at slow nodes, and the late ones that a whole block has passed over.
     pub(super) fn hedge_late_submissions(&mut self) {
+        if self.now_us - self.last_hedge_check_us < HEDGE_CHECK_INTERVAL_US {
+            return;
+        }
+        self.last_hedge_check_us = self.now_us;
         let run = self.run.clone();
         let node_set = run.get_nodes();
         let healths = Vec::from_iter((0..self.nodes.len()).map(|index| node_set.get_health(index)));

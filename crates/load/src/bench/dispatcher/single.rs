@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qledger_client::{Payment, TransactionOutcome};
 use qledger_types::get_rejection_reason;
 
-use super::{Dispatcher, Event};
+use super::Dispatcher;
 use crate::bench::transfer::UNKNOWN_ID;
 use crate::bench::{Execution, TransferResult};
 
@@ -21,15 +21,20 @@ impl Dispatcher {
         let payment = Payment { created_at_ms, ..Payment::new(body.from.get(), body.reference, action) };
         (self.transfers[row].submission_count, self.transfers[row].is_awaited) = (1, true);
         self.counters.request_count += 1;
-        let (run, events) = (self.run.clone(), self.events.clone());
+        let (run, returned_calls) = (self.run.clone(), self.returned_calls.clone());
         tokio::spawn(async move {
             let key = Arc::new(run.keys.get_key(payment.id.from));
-            let outcome = Box::new(run.payment_client.send_payment(&payment, key).await);
-            let _ = events.send(Event::PaymentOutcome { row, outcome }).await;
+            let outcome = run.payment_client.send_payment(&payment, key).await;
+            returned_calls.lock().push((row, run.get_elapsed_us(), outcome));
         });
     }
 
-    pub(super) fn handle_payment_outcome(&mut self, row: usize, outcome: TransactionOutcome) {
+    pub(super) fn record_returned_calls(&mut self) {
+        let calls = std::mem::take(&mut *self.returned_calls.lock());
+        calls.into_iter().for_each(|(row, returned_us, outcome)| self.record_call(row, returned_us, outcome));
+    }
+
+    fn record_call(&mut self, row: usize, returned_us: u64, outcome: TransactionOutcome) {
         let receipt = match outcome {
             TransactionOutcome::Executed(receipt) => receipt,
             outcome => {
@@ -50,5 +55,6 @@ impl Dispatcher {
         let status = (0..=u8::MAX).find(|status| get_rejection_reason(*status) == receipt.reason.as_deref());
         let execution = Execution { height: receipt.height, index: receipt.index, status: status.unwrap_or(u8::MAX) };
         self.record_result(row, TransferResult::Executed(execution), None);
+        self.transfers[row].resolved_us = returned_us;
     }
 }
