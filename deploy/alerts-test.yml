@@ -34,6 +34,7 @@ tests:
       - { series: 'qledger_api_reload_failed{instance="tokens"}', values: "0x4 1x15" }
       - { series: 'qledger_observers_reload_failed{instance="observers"}', values: "0x4 1x15" }
       - { series: 'qledger_damaged_records_total{instance="damaged"}', values: "0x4 1x15" }
+      - { series: 'qledger_archive_errors_total{instance="archive"}', values: "0x4 1x15" }
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: [] }
       - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
@@ -51,6 +52,7 @@ tests:
           - { labels: '{alertname="QledgerReloadFailed",instance="tokens"}', value: 1 }
           - { labels: '{alertname="QledgerReloadFailed",instance="observers"}', value: 1 }
           - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }
+          - { labels: '{alertname="QledgerArchiveFailing",instance="archive"}', value: 1 }
   - name: a restart does not clear the halt alert, and a block does
     interval: 1m
     input_series:

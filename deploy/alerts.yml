@@ -115,6 +115,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A peer holds another certified history. Compare `qledger header` with the other operators.
+      - alert: QledgerArchiveFailing
+        expr: increase(qledger_archive_errors_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The archive store is unavailable or returned damaged data. The node's log has the cause.
       - alert: QledgerDamagedStorage
         expr: increase(qledger_damaged_records_total[1h]) > 0
         labels: { severity: warning }

@@ -1,4 +1,4 @@
-# Sourced by scripts/test and .ci/run: installs the programs that tests need, from Debian's packages.
+# Sourced by scripts/test and .ci/run: installs the programs that tests need, from Debian's packages and conda-forge.
 
 SOFTHSM_MODULE_PATH=/usr/lib/softhsm/libsofthsm2.so
 
@@ -38,6 +38,14 @@ extract_program() {
   return 1
 }
 
+# SeaweedFS is the tests' S3 server. Debian has no package of it.
+install_seaweedfs() {
+  PATH=$PATH:$PWD/target/seaweedfs/bin
+  command -v weed >/dev/null ||
+    micromamba create --yes --quiet --prefix "$PWD/target/seaweedfs" --channel conda-forge seaweedfs >/dev/null ||
+    { echo "cannot install seaweedfs with micromamba" >&2; return 1; }
+}
+
 # Installs as many as it can. Usage: install_test_programs [PACKAGE...]
 install_test_programs() {
   local status=0
@@ -45,5 +53,6 @@ install_test_programs() {
   extract_program promtool promtool prometheus || status=1
   extract_program prometheus prometheus || status=1
   extract_program nginx nginx || status=1
+  install_seaweedfs || status=1
   return $status
 }

@@ -48,7 +48,7 @@ impl NodeHandle for Node {
     }
 
     fn get_ledger(&self) -> Option<Arc<Ledger>> {
-        Node::get_ledger(self)
+        self.archive.as_ref().map_or_else(|| Node::get_ledger(self), |archive| archive.view.read().clone())
     }
 
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>> {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub use qledger_api::ApiConfig;
+pub use qledger_archive::ArchiveConfig;
 pub use qledger_execution::Program;
 use qledger_replica::Settings;
 pub use qledger_replica::StandingSwap;
@@ -77,6 +78,8 @@ pub struct Config {
     /// Whether to fetch the blocks that a state sync skipped.
     #[serde(default)]
     pub archive: bool,
+    /// Where sealed history and checkpoints move.
+    pub archive_store: Option<ArchiveConfig>,
     #[serde(default)]
     pub signature_library: SignatureLibrary,
     /// Instead of `key_path`.
@@ -207,6 +210,7 @@ impl Config {
             trusted_header: None,
             trust_period_days: get_default_trust_period_days(),
             archive: false,
+            archive_store: None,
             signature_library: SignatureLibrary::default(),
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
@@ -240,6 +244,7 @@ impl Config {
     }
 
     fn resolve_paths(&mut self, directory: &Path) {
+        self.archive_store.iter_mut().for_each(|store| store.resolve_paths(directory));
         let required = [&mut self.genesis_path, &mut self.data_dir];
         let ApiConfig { tls_certificate, tls_key, tokens_file, .. } = &mut self.api;
         let optional = [&mut self.genesis_checkpoint_path, tls_certificate, tls_key, tokens_file];
@@ -293,6 +298,13 @@ impl Config {
             !self.archive || self.storage.retain_heights.is_none(),
             "archive is true, but storage.retain_heights is set"
         );
+        if let Some(store) = &self.archive_store {
+            ensure!(
+                self.storage.retain_heights.is_none(),
+                "archive_store and storage.retain_heights are both set, expected only one"
+            );
+            store.validate_values()?;
+        }
         if let Some(signer) = &self.signer {
             ensure!(self.key_path.is_none(), "key_path and [signer] are both set, expected only one");
             check_address("signer.address", &signer.address, 1)?;
@@ -317,6 +329,7 @@ impl Config {
     pub fn check_files(&self) -> Result<()> {
         self.load_genesis()?;
         self.api.validate_settings()?;
+        self.archive_store.iter().try_for_each(ArchiveConfig::check_files)?;
         self.get_key_location().map(open_key).transpose()?;
         self.network.observers_file.as_deref().map(crate::access::read_observers).transpose()?;
         if let Some(path) = &self.genesis_checkpoint_path {
@@ -333,7 +346,8 @@ impl Config {
     pub(crate) fn check_sandbox(&self) -> Result<()> {
         qledger_execution::check_sandbox_support()?;
         let key_secret_path = self.get_key_location().map(locate_secret).transpose()?.flatten();
-        let secret_paths = [&key_secret_path, &self.api.tls_key, &self.api.tokens_file];
+        let archive_path = self.archive_store.as_ref().and_then(ArchiveConfig::get_private_path);
+        let secret_paths = [&archive_path, &key_secret_path, &self.api.tls_key, &self.api.tokens_file];
         let private_paths: Vec<_> = secret_paths.into_iter().flatten().chain([&self.data_dir]).collect();
         let built_in = Program { path: std::env::current_exe()?, arguments: Vec::new() };
         let mut programs = self.executors.values().chain([&built_in]);

@@ -8,6 +8,7 @@
 mod access;
 pub mod admin;
 mod api_handle;
+mod archive;
 mod batch_relay;
 mod batch_sealer;
 mod batch_sender;

@@ -40,6 +40,7 @@ pub struct Node {
     pub interceptor: Arc<dyn Interceptor>,
     pub runtime: tokio::runtime::Handle,
     pub ledger: RwLock<Option<Arc<Ledger>>>,
+    pub archive: Option<crate::archive::NodeArchive>,
     /// Serves `ledger` to peers.
     pub sync_source: RwLock<Option<Arc<qledger_sync::Server>>>,
     /// The replica's latest snapshot and when it was taken. `None` while no replica runs.

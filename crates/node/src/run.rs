@@ -126,6 +126,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     let thread_count = config.threads.verification;
     let node = Arc::new(Node {
         verification: VerificationPool::start(chain_id, config.signature_library, thread_count, metrics.clone())?,
+        archive: crate::archive::NodeArchive::open(&config, chain_id)?,
         programs: Programs::load(&config, &directory)?,
         peer_log: PeerLog::new(metrics.invalid_inputs.clone()),
         config,

@@ -112,6 +112,7 @@ async fn run_until_replaced(
     ledger: Arc<Ledger>,
     starting_point: &StartingPoint,
 ) -> Result<Option<Snapshot>> {
+    let _uploader = node.archive.as_ref().map(|archive| archive.attach_ledger(&ledger, &node.config)).transpose()?;
     *node.ledger.write() = Some(ledger.clone());
     let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
     *node.sync_source.write() = Some(server.clone());
@@ -135,6 +136,7 @@ async fn run_until_replaced(
 pub async fn close_ledger(node: &Node) -> Result<()> {
     node.inbox.stop_replica().await;
     *node.sync_source.write() = None;
+    node.archive.iter().for_each(|archive| *archive.view.write() = None);
     let ledger = node.ledger.write().take();
     Ok(spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.flush_and_stop())).await?)
 }

@@ -91,6 +91,16 @@ pub fn render_status(node: &Node) -> String {
         scrape.add_counter("damaged_records", "Stored records that failed a checksum", storage.damaged_record_count);
         scrape.add_counter("scrubbed_bytes", "Bytes that the background scrub verified", storage.scrubbed_bytes);
     }
+    let archive = node.archive.as_ref().map(|archive| archive.history.get_statistics()).unwrap_or_default();
+    for (name, help, height) in [
+        ("archive_uploaded_height", "The last height in the archive", archive.uploaded_height),
+        ("archive_released_height", "The last height verified for pruning", archive.released_height),
+        ("archive_checkpoint_height", "The last archived checkpoint's height", archive.checkpoint_height),
+    ] {
+        scrape.add_gauge(name, help, height as f64);
+    }
+    scrape.add_counter("archive_uploaded_bytes", "Bytes written to the archive", archive.uploaded_bytes);
+    scrape.add_counter("archive_errors", "Failed reads and writes of the archive", archive.error_count);
     let (control_length, bulk_length) = node.inbox.get_queue_lengths();
     let set_queue = scrape.add_family("queue_length", "Queued messages or transactions", ["queue"]);
     for (queue, length) in [

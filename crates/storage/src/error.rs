@@ -27,6 +27,9 @@ pub enum StorageError {
     StateDamaged(String),
     #[error("{unindexed_height_count} heights are not indexed yet; retry later")]
     IndexLagging { unindexed_height_count: u64 },
+    /// The node's log has the cause, which can name the store.
+    #[error("the node's archive is unavailable or damaged; retry later, or ask another node")]
+    ArchiveUnavailable,
     #[error("storage has stopped: {0}")]
     Stopped(String),
 }

@@ -25,14 +25,19 @@ mod signer_file;
 mod varint;
 
 pub use archive::Archive;
+pub use block_log::{SEGMENT_HEIGHTS, compute_segment_start};
 pub use block_record::BlockSummary;
+pub use cache::ByteCache;
 pub use checkpoints::{Head, ServedCheckpoint};
 pub use codec::{pack_block, unpack_block};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use error::{Result, StorageError};
+pub use index::posting::{Position, Posting, decode_position};
+pub use index::{IndexExport, decode_index_page};
 pub use ledger::{
-    CandidateBlock, Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, PAYMENT_HORIZON_MS,
-    PaymentLookup, PaymentRecord, Snapshot, StatementEntry, StatementPage, StorageStatistics,
+    ArchivedBlock, CandidateBlock, Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome,
+    PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord, RemoteHistory, Snapshot, StatementEntry, StatementPage,
+    StorageStatistics,
 };
 pub use manifest::MissingBatches;
 pub use membership_log::RecordedEvidence;

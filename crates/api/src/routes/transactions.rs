@@ -202,7 +202,11 @@ pub async fn get_transaction(
     let reader = Arc::clone(&ledger);
     let mut lookup = context.history_workers.run_blocking(move || Lookup::read_ledger(&reader, vec![id])).await?;
     wait.wait_for_results(&context, &ledger, &mut lookup).await;
-    let outcome = lookup.verdicts[0].map_err(ApiError::from_internal)?;
+    let mut outcome = lookup.verdicts[0].map_err(ApiError::from_internal)?;
+    if outcome == LedgerOutcome::Unknown {
+        let (reader, height) = (Arc::clone(&ledger), lookup.height);
+        outcome = context.history_workers.run_blocking(move || Ok(reader.find_archived_outcome(&id, height)?)).await?;
+    }
     let answer = build_status(&context, ledger, &lookup, outcome, query.proof).await?;
     let was_received = || context.intake_log.lock().has_received(&id);
     Ok(Json(match answer.status {

@@ -1,6 +1,7 @@
 //! The member, operator and auditor commands, on real processes.
 
 mod audit;
+mod audit_ranges;
 mod client_state;
 mod end_to_end;
 mod entry_lookup;

@@ -4,6 +4,7 @@
 //! any height that no run covers, so a lagging or damaged index costs time but never changes an answer.
 
 mod combined_filter;
+mod export;
 mod paced_file;
 mod page;
 mod payment_filter;
@@ -22,6 +23,7 @@ use qledger_types::{Height, Receipt};
 use rangemap::RangeSet;
 
 use self::combined_filter::{CombinedFilter, CombinedFilters};
+pub use self::export::{IndexExport, decode_index_page};
 use self::posting::{Position, Posting, build_postings, decode_position, get_filter_key};
 use self::run::{Cursor, FILTER_EXTENSION, Run};
 pub use self::unexpired::UnexpiredIds;

@@ -62,7 +62,11 @@ impl Ledger {
     /// The heights within retention, up to the head, whose blocks were skipped by a state sync or damaged. Ascending.
     pub fn list_history_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let retained = self.shared.get_retained_heights(self.get_height());
-        self.shared.stores.blocks.get_coverage().stored.gaps(&retained).map(|gap| gap.start..=gap.end - 1).collect()
+        let available = self.list_available_heights();
+        // A view also covers the archived heights.
+        let oldest = available.first().filter(|_| self.owner.is_some());
+        let first_height = oldest.map_or(retained.start, |oldest| oldest.start.min(retained.start));
+        available.gaps(&(first_height..retained.end)).map(|gap| gap.start..=gap.end - 1).collect()
     }
 
     /// Stores the last block of a gap, after checking it against its child. The caller verifies the certificate's
@@ -121,7 +125,8 @@ impl Ledger {
         stores.monitor.escalate_write_error(stores.memberships.append_evidence(block))
     }
 
-    pub(super) fn list_incomplete_heights(&self) -> RangeSet<Height> {
+    /// The stored blocks that lack a batch.
+    pub fn list_incomplete_heights(&self) -> RangeSet<Height> {
         let mut heights = self.shared.list_readable_heights(self.get_height());
         self.shared.stores.blocks.get_coverage().with_batches.into_iter().for_each(|range| heights.remove(range));
         heights
@@ -180,7 +185,11 @@ impl Ledger {
 
     /// The block's batches in execution order, or `None` if any is missing. Reads the disk.
     pub fn read_block_batches(&self, height: Height) -> Result<Option<Vec<Arc<Batch>>>> {
-        let Some(manifest) = self.read_manifest(height)?.filter(Manifest::is_complete) else { return Ok(None) };
+        let Some(manifest) = self.read_manifest(height)?.filter(Manifest::is_complete) else {
+            return self.fall_back_to_archive(None, height, |block| {
+                (block.batches.len() >= block.finalized.block.body.cut.len()).then_some(block.batches)
+            });
+        };
         manifest
             .list_located()
             .map(|(hash, location)| self.shared.read_located_batch(height, hash, *location))

@@ -56,8 +56,14 @@ pub(super) fn compute_lifetime(expiry: Height, longest_lifetime: u64) -> Range<H
     if expiry == 0 { 1..Height::MAX } else { expiry.saturating_sub(longest_lifetime) + 1..expiry + 1 }
 }
 
+fn build_entry(account: AccountId, first_entry: u64, located: LocatedReceipt) -> Option<StatementEntry> {
+    let Receipt { from, from_entry_count, to_entry_count, .. } = located.receipt;
+    let entry_count = if from == account { from_entry_count } else { to_entry_count }.get();
+    (entry_count >= first_entry).then_some(StatementEntry { entry_count, located })
+}
+
 impl Ledger {
-    fn get_longest_lifetime(&self) -> u64 {
+    pub(super) fn get_longest_lifetime(&self) -> u64 {
         self.shared.stores.memberships.get_longest_lifetime(self.get_head().tip.registry.membership.epoch)
     }
 
@@ -75,7 +81,8 @@ impl Ledger {
         };
         for group in positions.chunk_by(is_near) {
             let (Position { height, index: first_index }, last) = (group[0], group[group.len() - 1]);
-            let receipts = self.read_receipts(height, first_index..last.index + 1)?.unwrap_or_default();
+            let receipts =
+                self.get_local_ledger().read_receipts(height, first_index..last.index + 1)?.unwrap_or_default();
             for Position { index, .. } in group.iter().copied() {
                 let Some(&receipt) = receipts.get((index - first_index) as usize) else { return Ok(None) };
                 located.push(LocatedReceipt { height, index, receipt });
@@ -172,9 +179,23 @@ impl Ledger {
     }
 
     /// Returns the account's entries from `first_entry` on. A page shorter than `limit`, which is clamped to
-    /// [`MAX_STATEMENT_PAGE`], is the last. Reads the disk.
+    /// [`MAX_STATEMENT_PAGE`], is the last unless it ends in the archive. Reads the disk.
     pub fn read_statement(&self, account: AccountId, first_entry: u64, limit: usize) -> Result<StatementPage> {
-        let (stores, limit) = (&self.shared.stores, limit.min(MAX_STATEMENT_PAGE));
+        let limit = limit.min(MAX_STATEMENT_PAGE);
+        let mut page = self.read_stored_statement(account, first_entry, limit)?;
+        if page.entries.first().is_none_or(|entry| entry.entry_count > first_entry.max(1)) {
+            let (receipts, is_complete) = self.read_archived_entries(account, first_entry, limit)?;
+            let archived: Vec<_> =
+                receipts.into_iter().filter_map(|located| build_entry(account, first_entry, located)).collect();
+            let last_entry = archived.last().map_or(0, |entry| entry.entry_count);
+            let stored = page.entries.into_iter().filter(|entry| is_complete && entry.entry_count > last_entry);
+            page.entries = archived.into_iter().chain(stored).take(limit).collect();
+        }
+        Ok(page)
+    }
+
+    fn read_stored_statement(&self, account: AccountId, first_entry: u64, limit: usize) -> Result<StatementPage> {
+        let stores = &self.shared.stores;
         self.repeat_until_stable(|| {
             let (height, mut positions) = (self.get_height(), Vec::new());
             let queries = [Query { postings: build_statement_range(account, first_entry), heights: 1..height + 1 }];
@@ -191,15 +212,13 @@ impl Ledger {
             );
             let Some(()) = search? else { return Ok(None) };
             positions.truncate(limit);
-            let build_entry = |located: LocatedReceipt| {
-                let Receipt { from, from_entry_count, to_entry_count, .. } = located.receipt;
-                let entry_count = if from == account { from_entry_count } else { to_entry_count }.get();
-                (entry_count >= first_entry).then_some(StatementEntry { entry_count, located })
-            };
             let receipts = self.read_positions(&positions)?;
             Ok(receipts.map(|receipts| StatementPage {
                 height,
-                entries: receipts.into_iter().filter_map(build_entry).collect(),
+                entries: receipts
+                    .into_iter()
+                    .filter_map(|located| build_entry(account, first_entry, located))
+                    .collect(),
             }))
         })
     }

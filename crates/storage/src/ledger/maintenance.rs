@@ -16,14 +16,15 @@ const RETAINED_RUN_COUNT: u64 = 4;
 impl Stores {
     /// The first height that retention keeps.
     pub(super) fn compute_retention_floor(&self, height: Height) -> Height {
-        self.options.settings.retain_heights.map_or(1, |retain_heights| {
+        self.options.settings.retain_heights.map_or(self.compute_archive_floor(), |retain_heights| {
             compute_segment_start(height.saturating_sub(retain_heights).min(self.checkpoints.get_fallback_height()) + 1)
         })
     }
 
     fn merge_runs(&self, span: u64) -> Result<()> {
         let retain_heights = self.options.settings.retain_heights.unwrap_or(u64::MAX);
-        let max_span = (retain_heights / RETAINED_RUN_COUNT).max(MERGE_FACTOR);
+        let volume_heights = self.archive.get().map_or(u64::MAX, |archive| archive.get_volume_heights());
+        let max_span = (retain_heights / RETAINED_RUN_COUNT).min(volume_heights).max(MERGE_FACTOR);
         self.index.load_filters(if span == MERGE_FACTOR { 1..=span } else { span..=span })?;
         if span <= max_span {
             self.index.merge_runs(span)?;

@@ -7,6 +7,7 @@ mod lookup;
 mod maintenance;
 mod payments;
 mod recovery;
+mod remote;
 mod scrub;
 
 use std::ops::Range;
@@ -30,6 +31,7 @@ use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
 use self::payments::PaymentTable;
 pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
+pub use self::remote::{ArchivedBlock, RemoteHistory};
 use crate::batch_log::BatchLog;
 use crate::block_log::{BlockLog, clamp_indexes};
 use crate::block_record::BlockSummary;
@@ -100,6 +102,7 @@ struct Stores {
     memberships: MembershipLog,
     checkpoints: CheckpointStore,
     index: Index,
+    archive: OnceLock<Arc<dyn RemoteHistory>>,
 }
 
 struct Shared {
@@ -183,11 +186,15 @@ pub struct Ledger {
     scrub_stop: Sender<()>,
     /// The commit thread first.
     threads: Mutex<Vec<JoinHandle<()>>>,
+    /// Set in the view that [`Self::attach_archive`] returns.
+    owner: Option<Arc<Self>>,
 }
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        self.flush_and_stop();
+        if self.owner.is_none() {
+            self.flush_and_stop();
+        }
     }
 }
 
@@ -259,11 +266,11 @@ impl Ledger {
     }
 
     fn load_cached_block(&self, height: Height, is_cacheable: bool) -> Result<Option<Arc<CachedBlock>>> {
-        let wrap_block = |finalized| match Arc::new(finalized) {
-            finalized if is_cacheable => self.shared.cache_block(finalized),
-            finalized => CachedBlock::new(finalized),
-        };
-        self.shared.read_height(height, |cached| cached, |blocks| Ok(blocks.read_block(height)?.map(wrap_block)))
+        let wrap_block =
+            |finalized| if is_cacheable { self.shared.cache_block(finalized) } else { CachedBlock::new(finalized) };
+        let read_stored = |blocks: &BlockLog| Ok(blocks.read_block(height)?.map(Arc::new).map(wrap_block));
+        let local = self.shared.read_height(height, |cached| cached, read_stored)?;
+        self.fall_back_to_archive(local, height, |block| Some(CachedBlock::new(block.finalized)))
     }
 
     /// Returns `None` at genesis, above the published height, in a gap and below retention. May read the disk.
@@ -273,7 +280,8 @@ impl Ledger {
 
     /// Like [`Self::get_block`], without reading the outputs.
     pub fn get_block_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
-        self.shared.get_block_summary(height)
+        let local = self.shared.get_block_summary(height)?;
+        self.fall_back_to_archive(local, height, |block| Some((&*block.finalized).into()))
     }
 
     /// The Borsh encoding of [`Self::get_block`], without decoding it.
@@ -290,7 +298,8 @@ impl Ledger {
         };
         let read_stored =
             |blocks: &BlockLog| Ok(blocks.read_receipts(height, indexes.clone())?.map(|list| list.to_vec()));
-        self.shared.read_height(height, read_cached, read_stored)
+        let local = self.shared.read_height(height, read_cached, read_stored)?;
+        self.fall_back_to_archive(local, height, |block| Some(read_cached(CachedBlock::new(block.finalized))))
     }
 
     /// `None` if the epoch is in the future, or its transition is damaged. May read the disk.
@@ -305,6 +314,8 @@ impl Ledger {
     pub fn read_salted_receipts(&self, height: Height) -> Result<Option<(Option<Salt>, Vec<Receipt>)>> {
         let read_cached = |cached: Arc<CachedBlock>| cached.finalized.outputs.get_salt().copied();
         let salt = self.shared.read_height(height, read_cached, |blocks| blocks.read_salt(height))?;
+        let salt =
+            self.fall_back_to_archive(salt, height, |block| Some(block.finalized.outputs.get_salt().copied()))?;
         Ok(salt.zip(self.read_receipts(height, 0..u32::MAX)?))
     }
 
@@ -366,7 +377,7 @@ impl Ledger {
     }
 
     pub fn get_oldest_height(&self) -> Option<Height> {
-        self.shared.list_readable_heights(self.get_height()).first().map(|heights| heights.start)
+        self.list_available_heights().first().map(|heights| heights.start)
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {

@@ -14,7 +14,7 @@ use crate::index::posting::{Position, compute_payment_key};
 pub const PAYMENT_HORIZON_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The receipts read for one key. Only a reference that bodies of version 1 repeat has more.
-const MAX_KEY_RECEIPTS: u64 = 16;
+pub(super) const MAX_KEY_RECEIPTS: u64 = 16;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PaymentRecord {
@@ -72,7 +72,8 @@ enum UnindexedBlocks {
 }
 
 impl Ledger {
-    /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks.
+    /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view
+    /// also searches the archive.
     pub fn find_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
         self.search_payments(payments, UnindexedBlocks::Read)
     }
@@ -89,7 +90,7 @@ impl Ledger {
             return Ok(true);
         }
         let head_time_ms = self.get_head().certified.as_ref().map_or(0, |certified| certified.header.time_ms);
-        let first_time_ms = self.get_block_summary(first_height)?.map(|summary| summary.block.header.time_ms);
+        let first_time_ms = self.shared.get_block_summary(first_height)?.map(|summary| summary.block.header.time_ms);
         let is_covered =
             first_time_ms.is_some_and(|time_ms| head_time_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS);
         if is_covered {
@@ -145,19 +146,35 @@ impl Ledger {
         candidates.sort_unstable();
         let (positions, indexes): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
         let Some(receipts) = self.read_positions(&positions)? else { return Ok(None) };
-        let mut records = vec![PaymentRecord::default(); payments.len()];
-        for (located, index) in receipts.into_iter().zip(indexes) {
-            let record = &mut records[index / 2];
-            if located.receipt.get_decided_payment() == Some(payments[index / 2]) {
-                record.result =
-                    record.result.into_iter().chain([located]).min_by_key(|item| rank_result(&item.receipt));
-            } else if located.receipt.id == ids[index] {
-                record.release.get_or_insert(located);
-            }
+        let mut candidates: Vec<_> = receipts.into_iter().zip(indexes).collect();
+        if policy == UnindexedBlocks::Read {
+            let (archived, searched_heights) = self.search_archived_payments(ids);
+            readable.extend((!searched_heights.is_empty()).then_some(searched_heights));
+            candidates.extend(archived.into_iter().filter(|(located, _)| located.height <= height));
+            candidates.sort_by_key(|(located, _)| (located.height, located.index));
         }
+        let records = build_records(payments, ids, candidates);
         let known_from = readable.get(&height).map_or(height + 1, |heights| heights.start);
         Ok(Some(PaymentLookup { height, known_from, records }))
     }
+}
+
+/// `candidates` are in execution order, each with its index in `ids`.
+fn build_records(
+    payments: &[PaymentId],
+    ids: &[TransactionId],
+    candidates: Vec<(LocatedReceipt, usize)>,
+) -> Vec<PaymentRecord> {
+    let mut records = vec![PaymentRecord::default(); payments.len()];
+    for (located, index) in candidates {
+        let record = &mut records[index / 2];
+        if located.receipt.get_decided_payment() == Some(payments[index / 2]) {
+            record.result = record.result.into_iter().chain([located]).min_by_key(|item| rank_result(&item.receipt));
+        } else if located.receipt.id == ids[index] {
+            record.release.get_or_insert(located);
+        }
+    }
+    records
 }
 
 /// The lowest rank is the result: a settlement precedes a cancel or rejection, and then a unique body one of version 1.

@@ -53,6 +53,7 @@ impl Stores {
             memberships: MembershipLog::open(path, &options.genesis, Arc::clone(&monitor))?,
             checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY))?,
             index: Index::open(path.join(INDEX_DIRECTORY), Arc::clone(&monitor))?,
+            archive: Default::default(),
             options,
             monitor,
         })
@@ -280,7 +281,7 @@ impl Ledger {
         shared.index_newest_blocks()?;
         shared.trigger_maintenance();
         let committer = Committer::new(Arc::clone(&shared), checkpointer)?;
-        let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default() };
+        let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default(), owner: None };
         let spawn_thread = |name, task: ThreadTask| {
             let shared = Arc::clone(&shared);
             monitor.spawn_thread(name, move || task(&shared)).map(|handle| ledger.threads.lock().push(handle))

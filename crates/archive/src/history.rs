@@ -1,0 +1,288 @@
+//! Answers a ledger's reads of pruned heights.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use qledger_storage::{
+    ArchivedBlock, ByteCache, Position, Posting, RemoteHistory, StorageError, decode_index_page, decode_position,
+    unpack_block,
+};
+use qledger_types::{Hash, Height};
+use rangemap::RangeSet;
+use tokio::sync::Semaphore;
+
+use crate::catalog::Catalog;
+use crate::config::ArchiveConfig;
+use crate::format::{ObjectReference, Volume, build_index_part_name};
+use crate::index_tree::{NodeReference, select_children};
+use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, limit_duration, wait_for_future};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A search for payments returns what it has covered by then. Most such searches are for new references.
+const PAYMENT_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// After an outage, reads fail at once for this long, so that they do not occupy the API's workers.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+const MAX_CONCURRENT_CHILDREN: usize = 8;
+const OBJECT_CACHE_BYTES: u64 = 32 << 20;
+const BLOCK_CACHE_BYTES: u64 = 64 << 20;
+/// Charged to each cached block beside its records.
+const BLOCK_OVERHEAD_BYTES: usize = 64 << 10;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ArchiveStatistics {
+    pub uploaded_height: Height,
+    pub released_height: Height,
+    pub checkpoint_height: Height,
+    pub uploaded_bytes: u64,
+    pub error_count: u64,
+}
+
+pub struct ArchivedHistory {
+    pub(crate) config: ArchiveConfig,
+    pub(crate) store: Store,
+    pub(crate) uploaded_bytes: AtomicU64,
+    /// Held by the uploader for a step, so that the uploader of a replaced ledger cannot overwrite the catalog.
+    pub(crate) upload_lock: Mutex<()>,
+    chain_id: Hash,
+    data_directory: PathBuf,
+    catalog: Mutex<Arc<Catalog>>,
+    objects: Mutex<ByteCache<Hash, Bytes>>,
+    blocks: Mutex<ByteCache<Height, ArchivedBlock>>,
+    request_permits: Semaphore,
+    suspended_until: Mutex<Instant>,
+    response_count: AtomicU64,
+    error_count: AtomicU64,
+}
+
+impl ArchivedHistory {
+    /// Sends no request, so a node starts while its archive is down.
+    pub fn open(config: &ArchiveConfig, chain_id: Hash, data_directory: &Path) -> anyhow::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            config: config.clone(),
+            store: Store::open(config, &chain_id)?,
+            uploaded_bytes: 0.into(),
+            upload_lock: Mutex::new(()),
+            chain_id,
+            data_directory: data_directory.into(),
+            catalog: Mutex::new(Arc::new(Catalog::load(data_directory)?)),
+            objects: Mutex::new(ByteCache::new(OBJECT_CACHE_BYTES)),
+            blocks: Mutex::new(ByteCache::new(BLOCK_CACHE_BYTES)),
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            suspended_until: Mutex::new(Instant::now()),
+            response_count: 0.into(),
+            error_count: 0.into(),
+        }))
+    }
+
+    pub fn get_statistics(&self) -> ArchiveStatistics {
+        let get_last_height = |heights: RangeSet<Height>| heights.last().map_or(0, |heights| heights.end - 1);
+        ArchiveStatistics {
+            uploaded_height: get_last_height(self.get_catalog().list_uploaded_heights()),
+            released_height: get_last_height(self.list_released_heights()),
+            checkpoint_height: self.get_catalog().checkpoint_height,
+            uploaded_bytes: self.uploaded_bytes.load(Ordering::Relaxed),
+            error_count: self.error_count.load(Ordering::Relaxed),
+        }
+    }
+
+    pub(crate) fn get_catalog(&self) -> Arc<Catalog> {
+        Arc::clone(&self.catalog.lock())
+    }
+
+    /// The change is durable before the ledger can prune because of it.
+    pub(crate) fn update_catalog(&self, update: impl FnOnce(&mut Catalog)) -> anyhow::Result<()> {
+        let mut catalog = Catalog::clone(&self.get_catalog());
+        update(&mut catalog);
+        catalog.save_files(&self.data_directory)?;
+        *self.catalog.lock() = Arc::new(catalog);
+        Ok(())
+    }
+
+    pub(crate) fn report_error(&self, error: &dyn std::fmt::Display) {
+        self.error_count.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(error = format!("{error:#}"), "an archive operation failed");
+    }
+
+    fn run_read<T>(
+        &self,
+        timeout: Duration,
+        read: impl Future<Output = ArchiveResult<T>>,
+    ) -> qledger_storage::Result<T> {
+        if Instant::now() < *self.suspended_until.lock() {
+            return Err(StorageError::ArchiveUnavailable);
+        }
+        let response_count = self.response_count.load(Ordering::Relaxed);
+        wait_for_future(limit_duration(timeout, read)).map_err(|error| {
+            // A large search can time out on a store that answers every request.
+            let is_responding = self.response_count.load(Ordering::Relaxed) > response_count;
+            match error {
+                ArchiveError::Unavailable(_) if is_responding => tracing::debug!(%error, "an archive read ended early"),
+                ArchiveError::Unavailable(_) => {
+                    *self.suspended_until.lock() = Instant::now() + SUSPENSION_DURATION;
+                    self.report_error(&error);
+                }
+                ArchiveError::Damaged(_) => self.report_error(&error),
+            }
+            StorageError::ArchiveUnavailable
+        })
+    }
+
+    async fn read_cached(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
+        if let Some(bytes) = self.objects.lock().get(hash) {
+            return Ok(bytes);
+        }
+        let _permit = self.request_permits.acquire().await;
+        // Copied, because a response can share a much larger receive buffer.
+        let bytes = Bytes::copy_from_slice(&self.store.read_object(name, range, hash).await?);
+        self.response_count.fetch_add(1, Ordering::Relaxed);
+        self.objects.lock().insert(*hash, bytes.clone(), bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    async fn find_child(&self, list: ObjectReference, height: Height) -> ArchiveResult<ObjectReference> {
+        let name = list.build_list_name();
+        let children: Vec<ObjectReference> = decode_object(&name, &self.read_cached(&name, None, &list.hash).await?)?;
+        children.into_iter().find(|child| child.get_heights().contains(&height)).ok_or(ArchiveError::Damaged(name))
+    }
+
+    async fn fetch_block(&self, volume: &Volume, height: Height) -> ArchiveResult<ArchivedBlock> {
+        let pack = self.find_child(self.find_child(volume.segments, height).await?, height).await?;
+        let name = pack.build_pack_name();
+        let blocks: Vec<Vec<u8>> = decode_object(&name, &self.read_cached(&name, None, &pack.hash).await?)?;
+        let bytes = blocks.get((height - pack.first_height) as usize);
+        let (finalized, batches) =
+            bytes.and_then(|bytes| unpack_block(&self.chain_id, bytes)).ok_or(ArchiveError::Damaged(name))?;
+        Ok(ArchivedBlock { finalized: Arc::new(finalized), batches })
+    }
+
+    /// Returns the first `limit` postings of `ranges` below `node`.
+    async fn search_node(
+        &self,
+        volume: &Volume,
+        node: NodeReference,
+        ranges: &[Range<Posting>],
+        limit: usize,
+    ) -> ArchiveResult<Vec<Posting>> {
+        let name = build_index_part_name(&volume.segments, node.part_index);
+        let bytes = self.read_cached(&name, Some(node.get_byte_range()), &node.hash).await?;
+        let mut postings = Vec::new();
+        if node.level == 0 {
+            let page = decode_index_page(&bytes).ok_or(ArchiveError::Damaged(name))?;
+            let find_index = |bound| page.partition_point(|posting| *posting < bound);
+            postings.extend(ranges.iter().flat_map(|range| &page[find_index(range.start)..find_index(range.end)]));
+        } else {
+            let children = select_children(&decode_object::<Vec<_>>(&name, &bytes)?, ranges);
+            let mut results = stream::iter(children)
+                .map(|(child, ranges)| Box::pin(self.search_node(volume, child, ranges, limit)))
+                .buffered(if node.level == 1 || ranges.len() > 1 { MAX_CONCURRENT_CHILDREN } else { 1 });
+            while postings.len() < limit
+                && let Some(result) = results.next().await
+            {
+                postings.extend(result?);
+            }
+        }
+        postings.truncate(limit);
+        Ok(postings)
+    }
+
+    async fn search_volume(
+        &self,
+        volume: &Volume,
+        ranges: &[Range<Posting>],
+        limit: usize,
+    ) -> ArchiveResult<Vec<(Posting, Position)>> {
+        let Some(root) = volume.index_root else { return Ok(Vec::new()) };
+        let postings = self.search_node(volume, root, ranges, limit).await?;
+        Ok(postings
+            .into_iter()
+            .map(|posting| (posting, decode_position(posting, volume.get_heights().start)))
+            .collect())
+    }
+
+    fn list_volumes(&self, heights: &Range<Height>) -> Vec<Volume> {
+        let mut volumes = self.get_catalog().volumes.clone();
+        volumes.retain(|volume| volume.get_heights().start < heights.end && heights.start < volume.get_heights().end);
+        volumes
+    }
+}
+
+impl RemoteHistory for ArchivedHistory {
+    fn get_volume_heights(&self) -> u64 {
+        self.config.volume_heights
+    }
+
+    fn list_heights(&self) -> RangeSet<Height> {
+        self.get_catalog().list_heights()
+    }
+
+    fn list_released_heights(&self) -> RangeSet<Height> {
+        self.get_catalog().volumes.iter().filter(|volume| volume.is_released).map(Volume::get_heights).collect()
+    }
+
+    fn read_block(&self, height: Height) -> qledger_storage::Result<Option<ArchivedBlock>> {
+        if let Some(block) = self.blocks.lock().get(&height) {
+            return Ok(Some(block));
+        }
+        let Some(volume) = self.list_volumes(&(height..height + 1)).pop() else { return Ok(None) };
+        let block = self.run_read(READ_TIMEOUT, self.fetch_block(&volume, height))?;
+        self.blocks.lock().insert(height, block.clone(), (block.count_bytes() + BLOCK_OVERHEAD_BYTES) as u64);
+        Ok(Some(block))
+    }
+
+    fn find_oldest_positions(
+        &self,
+        range: Range<Posting>,
+        heights: Range<Height>,
+        limit: usize,
+    ) -> qledger_storage::Result<Vec<Position>> {
+        let (volumes, ranges, mut positions) = (self.list_volumes(&heights), [range], Vec::new());
+        if volumes.is_empty() {
+            return Ok(positions);
+        }
+        self.run_read(READ_TIMEOUT, async {
+            let searches = stream::iter(&volumes).map(|volume| self.search_volume(volume, &ranges, limit));
+            let mut results = searches.buffered(MAX_CONCURRENT_REQUESTS);
+            while positions.len() < limit
+                && let Some(result) = results.next().await
+            {
+                let found = result?.into_iter().map(|(_, position)| position);
+                positions.extend(found.filter(|position| heights.contains(&position.height)));
+            }
+            positions.truncate(limit);
+            Ok(positions)
+        })
+    }
+
+    fn search_newest_postings(
+        &self,
+        ranges: &[Range<Posting>],
+        heights: Range<Height>,
+        limit: usize,
+    ) -> (Vec<(Posting, Position)>, Height) {
+        let (volumes, mut found, mut first_height) = (self.list_volumes(&heights), Vec::new(), heights.end);
+        // An error leaves `first_height` above the volume that failed.
+        _ = self.run_read(PAYMENT_SEARCH_TIMEOUT, async {
+            let searches = stream::iter(volumes.iter().rev()).map(|volume| self.search_volume(volume, ranges, limit));
+            let mut results = searches.buffered(MAX_CONCURRENT_REQUESTS.div_ceil(ranges.len().max(1)));
+            for volume_heights in volumes.iter().rev().map(Volume::get_heights) {
+                let postings = results.next().await.expect("each volume has a search")?;
+                if found.len() + postings.len() >= limit {
+                    break;
+                }
+                found.extend(postings.into_iter().filter(|(_, position)| heights.contains(&position.height)));
+                if volume_heights.end >= first_height {
+                    first_height = volume_heights.start;
+                }
+            }
+            Ok(())
+        });
+        (found, first_height)
+    }
+}

@@ -1,0 +1,18 @@
+//! Moves sealed history and checkpoints to a directory or an S3 server, and reads them back (`spec/archive.md`).
+//!
+//! The store is not trusted. A node reaches every byte through hashes that start in its own catalog.
+
+mod catalog;
+mod config;
+mod format;
+mod history;
+mod index_tree;
+mod listing;
+mod store;
+mod uploader;
+
+pub use config::{ArchiveConfig, S3Config};
+pub use history::{ArchiveStatistics, ArchivedHistory};
+pub use listing::ArchiveListing;
+pub use store::ArchiveError;
+pub use uploader::{Uploader, UploaderHandle};

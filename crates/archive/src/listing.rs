@@ -1,0 +1,105 @@
+//! Reads an archive without a catalog, for auditing. Only damage is detected here: the caller verifies certificates.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use qledger_storage::{Head, unpack_block};
+use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+
+use crate::config::ArchiveConfig;
+use crate::format::{
+    CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, build_checkpoint_part_name, build_pack_directory,
+};
+use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, wait_for_future};
+
+pub struct ArchiveListing {
+    store: Store,
+    chain_id: Hash,
+    /// The last listing of a segment's packs.
+    packs: Vec<ObjectReference>,
+    /// The blocks of the last pack read.
+    packed_blocks: BTreeMap<Height, Vec<u8>>,
+}
+
+type BlockWithBatches = (FinalizedBlock, Vec<std::sync::Arc<Batch>>);
+
+impl ArchiveListing {
+    pub fn open(config: &ArchiveConfig, chain_id: Hash) -> Result<Self> {
+        Ok(Self { store: Store::open(config, &chain_id)?, chain_id, packs: Vec::new(), packed_blocks: BTreeMap::new() })
+    }
+
+    fn list_references(&self, directory: &str) -> ArchiveResult<Vec<ObjectReference>> {
+        Ok(self.store.list_names(directory)?.iter().filter_map(|name| ObjectReference::parse_file_name(name)).collect())
+    }
+
+    fn read_value<T: borsh::BorshDeserialize>(&self, name: &str, hash: &Hash) -> ArchiveResult<T> {
+        decode_object(name, &wait_for_future(self.store.read_object(name, None, hash))?)
+    }
+
+    pub fn find_last_height(&self) -> Result<Option<Height>> {
+        for start in self.store.list_names("blocks")?.iter().rev().filter_map(|name| name.parse().ok()) {
+            let packs = self.list_references(&build_pack_directory(start))?;
+            if let Some(height) = packs.iter().map(|pack| pack.last_height).max() {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Ascending.
+    pub fn list_checkpoint_heights(&self) -> Result<Vec<Height>> {
+        let mut heights: Vec<_> =
+            self.list_references(CHECKPOINT_DIRECTORY)?.iter().map(|file| file.first_height).collect();
+        heights.sort_unstable();
+        heights.dedup();
+        Ok(heights)
+    }
+
+    fn unpack_cached(&self, height: Height) -> Option<BlockWithBatches> {
+        unpack_block(&self.chain_id, self.packed_blocks.get(&height)?).filter(|(finalized, batches)| {
+            finalized.block.header.height == height && batches.len() >= finalized.block.body.cut.len()
+        })
+    }
+
+    /// Returns `None` unless some writer stored an intact copy with its batches.
+    pub fn read_block(&mut self, height: Height) -> Result<Option<BlockWithBatches>> {
+        if let Some(block) = self.unpack_cached(height) {
+            return Ok(Some(block));
+        }
+        if !self.packs.iter().any(|pack| pack.get_heights().contains(&height)) {
+            self.packs = self.list_references(&build_pack_directory(height))?;
+        }
+        for pack in self.packs.iter().filter(|pack| pack.get_heights().contains(&height)) {
+            match self.read_value::<Vec<Vec<u8>>>(&pack.build_pack_name(), &pack.hash) {
+                Err(ArchiveError::Damaged(_)) => continue,
+                blocks => self.packed_blocks = pack.get_heights().zip(blocks?).collect(),
+            }
+            if let Some(block) = self.unpack_cached(height) {
+                return Ok(Some(block));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes the checkpoint file of `height` to `path`, and returns its unverified head.
+    pub fn download_checkpoint(&self, height: Height, path: &Path) -> Result<Head> {
+        let download_copy = |reference: &ObjectReference| {
+            let descriptor: CheckpointDescriptor =
+                self.read_value(&reference.build_name(CHECKPOINT_DIRECTORY), &reference.hash)?;
+            let mut file = File::create(path)?;
+            for hash in &descriptor.part_hashes {
+                let name = build_checkpoint_part_name(height, hash);
+                file.write_all(&wait_for_future(self.store.read_object(&name, None, hash))?)?;
+            }
+            anyhow::Ok(descriptor.head)
+        };
+        let mut result = Err(anyhow!("the archive does not list it"));
+        for copy in self.list_references(CHECKPOINT_DIRECTORY)?.iter().filter(|copy| copy.first_height == height) {
+            result = result.or_else(|_| download_copy(copy));
+        }
+        result.with_context(|| format!("cannot download checkpoint {height} to {}", path.display()))
+    }
+}

@@ -1,0 +1,163 @@
+//! The object store: every read is checked against a hash, and every request has a timeout.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use qledger_types::Hash;
+use tokio::runtime::Runtime;
+
+use crate::config::ArchiveConfig;
+use crate::format::{VERSION_DIRECTORY, compute_hash};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_RETRY_COUNT: usize = 4;
+/// Above the size of a pack that ends with the largest block.
+const MAX_OBJECT_BYTES: u64 = 512 << 20;
+const MAX_FILE_THREADS: usize = 8;
+
+/// Separate from the node's runtime, so that a hung mount occupies none of its threads.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).max_blocking_threads(MAX_FILE_THREADS).thread_name("archive-io").enable_all();
+    builder.build().expect("cannot start the archive's runtime")
+});
+
+/// Polls `future` on the calling thread.
+pub fn wait_for_future<T>(future: impl Future<Output = T>) -> T {
+    let _guard = RUNTIME.enter();
+    futures_executor::block_on(tokio::task::unconstrained(future))
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("the archive is unavailable: {0}")]
+    Unavailable(String),
+    #[error("archive object {0} is missing or damaged")]
+    Damaged(String),
+}
+
+pub type ArchiveResult<T> = Result<T, ArchiveError>;
+
+pub fn decode_object<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> ArchiveResult<T> {
+    borsh::from_slice(bytes).map_err(|_| ArchiveError::Damaged(name.into()))
+}
+
+pub async fn limit_duration<T>(timeout: Duration, future: impl Future<Output = ArchiveResult<T>>) -> ArchiveResult<T> {
+    let result = tokio::time::timeout(timeout, future).await;
+    result.unwrap_or_else(|_| Err(ArchiveError::Unavailable(format!("no answer within {timeout:?}"))))
+}
+
+pub struct Store {
+    objects: PrefixStore<Box<dyn ObjectStore>>,
+    prefix: String,
+    directory: Option<PathBuf>,
+    /// Removed from error messages, because servers repeat them.
+    credentials: Vec<String>,
+}
+
+impl Store {
+    /// Sends no request.
+    pub fn open(config: &ArchiveConfig, chain_id: &Hash) -> anyhow::Result<Self> {
+        config.validate_values()?;
+        let prefix = format!("{chain_id}/{VERSION_DIRECTORY}");
+        let Some(s3) = &config.s3 else {
+            let directory = std::path::absolute(config.directory.clone().unwrap_or_default())?;
+            // An object path cannot hold `..`.
+            let ancestor = directory.ancestors().find(|ancestor| ancestor.ends_with(".."));
+            let directory = match ancestor {
+                Some(ancestor) => ancestor.canonicalize()?.join(directory.strip_prefix(ancestor)?),
+                None => directory,
+            };
+            let backend: Box<dyn ObjectStore> = Box::new(LocalFileSystem::new().with_fsync(true));
+            let objects = PrefixStore::new(backend, Path::from_absolute_path(directory.join(&prefix))?);
+            return Ok(Self { objects, prefix, directory: Some(directory), credentials: Vec::new() });
+        };
+        // With both keys set, the client consults neither the environment nor an instance metadata service.
+        let credentials = s3.read_credentials()?;
+        let backend = AmazonS3Builder::new()
+            .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(REQUEST_TIMEOUT))
+            .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
+            .with_endpoint(url::Url::parse(&s3.endpoint)?.as_str().trim_end_matches('/'))
+            .with_region(&s3.region)
+            .with_bucket_name(&s3.bucket)
+            .with_access_key_id(&credentials[0])
+            .with_secret_access_key(&credentials[1])
+            .build()?;
+        let objects = PrefixStore::new(Box::new(backend) as Box<dyn ObjectStore>, prefix.as_str());
+        Ok(Self { objects, prefix, directory: None, credentials: credentials.into() })
+    }
+
+    /// An absent directory is probably an unmounted one, so it is neither created nor taken for lost objects.
+    async fn check_directory(&self) -> ArchiveResult<()> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        let result = tokio::fs::metadata(directory).await;
+        result.map(drop).map_err(|error| ArchiveError::Unavailable(format!("{}: {error}", directory.display())))
+    }
+
+    async fn send_request<T>(
+        &self,
+        name: &str,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> ArchiveResult<T> {
+        let convert_error = |error| match error {
+            object_store::Error::NotFound { .. } => ArchiveError::Damaged(name.into()),
+            error => {
+                let text = format!("{:#}", anyhow::Error::from(error));
+                let text = self.credentials.iter().rev().fold(text, |text, secret| text.replace(secret, "[redacted]"));
+                ArchiveError::Unavailable(text.replace(char::is_control, " "))
+            }
+        };
+        let checked_request = async {
+            self.check_directory().await?;
+            request.await.map_err(convert_error)
+        };
+        limit_duration(REQUEST_TIMEOUT, checked_request).await
+    }
+
+    /// `hash` is that of `range`, or of the whole object.
+    pub async fn read_object(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
+        let request = async {
+            let response = self.objects.get_opts(&name.into(), GetOptions::new().with_range(range)).await?;
+            if response.meta.size > MAX_OBJECT_BYTES { Ok(None) } else { response.bytes().await.map(Some) }
+        };
+        let bytes = self.send_request(name, request).await?;
+        bytes.filter(|bytes| compute_hash(bytes) == *hash).ok_or_else(|| ArchiveError::Damaged(name.into()))
+    }
+
+    /// Bypasses the page cache. Returns the object.
+    pub fn verify_object(&self, name: &str, hash: &Hash) -> ArchiveResult<Bytes> {
+        if let Some(directory) = &self.directory
+            && let Ok(file) = std::fs::File::open(directory.join(&self.prefix).join(name))
+        {
+            qledger_files::evict_pages(&file, 0, MAX_OBJECT_BYTES);
+        }
+        wait_for_future(self.read_object(name, None, hash))
+    }
+
+    /// Returns once the object is durable and has been read back.
+    pub fn write_object(&self, name: &str, bytes: Vec<u8>, hash: &Hash) -> ArchiveResult<()> {
+        match wait_for_future(self.send_request(name, self.objects.put(&name.into(), bytes.into()))) {
+            Err(ArchiveError::Damaged(_)) => Err(ArchiveError::Unavailable("the bucket does not exist".into())),
+            result => result.and_then(|_| self.verify_object(name, hash)).map(drop),
+        }
+    }
+
+    /// The last components of the objects and directories in `directory`, sorted.
+    pub fn list_names(&self, directory: &str) -> ArchiveResult<Vec<String>> {
+        let path = directory.into();
+        let listing = wait_for_future(self.send_request(directory, self.objects.list_with_delimiter(Some(&path))))?;
+        let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
+        let mut names: Vec<_> = paths.filter_map(|path| path.filename().map(String::from)).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+}

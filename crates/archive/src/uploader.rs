@@ -1,0 +1,294 @@
+//! Copies a ledger's sealed history and checkpoints to the archive, and releases verified volumes for pruning.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use qledger_storage::{Ledger, SEGMENT_HEIGHTS, ServedCheckpoint, pack_block, unpack_block};
+use qledger_types::{Hash, Height, encode};
+
+use crate::catalog::Catalog;
+use crate::format::{
+    CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, PART_BYTES, Volume, build_checkpoint_part_name,
+    build_index_part_name, compute_hash,
+};
+use crate::history::ArchivedHistory;
+use crate::index_tree::TreeWriter;
+use crate::store::{ArchiveError, decode_object};
+
+/// The size at which a pack ends. A read of one block fetches its whole pack.
+const PACK_BYTES: usize = 1 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// How long backfill may make no progress before history is archived without the missing blocks and batches.
+const BACKFILL_TIMEOUT: Duration = Duration::from_hours(1);
+const NICE_INCREMENT: i32 = 5;
+
+/// Dropping it stops the uploader's thread after its current request.
+pub struct UploaderHandle(Arc<AtomicBool>);
+
+impl Drop for UploaderHandle {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The state of backfill when the uploader last saw it change.
+struct BackfillWait {
+    missing_counts: (u64, u64),
+    start_time: Instant,
+    ledger_height: Height,
+}
+
+pub struct Uploader {
+    archive: Arc<ArchivedHistory>,
+    /// Weak, so that an idle uploader keeps no replaced ledger in memory.
+    ledger: Weak<Ledger>,
+    /// `None` on a node that must hold the whole history.
+    pub backfill_timeout: Option<Duration>,
+    backfill_wait: Option<BackfillWait>,
+    /// Backfill is no longer awaited up to this height.
+    abandoned_height: Height,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl Uploader {
+    pub fn new(archive: &Arc<ArchivedHistory>, ledger: &Arc<Ledger>, needs_whole_history: bool) -> Self {
+        Self {
+            archive: Arc::clone(archive),
+            ledger: Arc::downgrade(ledger),
+            backfill_timeout: (!needs_whole_history).then_some(BACKFILL_TIMEOUT),
+            backfill_wait: None,
+            abandoned_height: 0,
+            is_stopped: Arc::default(),
+        }
+    }
+
+    pub fn start_thread(mut self) -> Result<UploaderHandle> {
+        let handle = UploaderHandle(Arc::clone(&self.is_stopped));
+        std::thread::Builder::new().name("archive-upload".into()).spawn(move || {
+            qledger_files::lower_thread_priority(NICE_INCREMENT);
+            loop {
+                match self.run_step() {
+                    _ if self.is_stopped.load(Ordering::Relaxed) => break,
+                    Ok(true) => {}
+                    Ok(false) => std::thread::sleep(POLL_INTERVAL),
+                    Err(error) => {
+                        self.archive.report_error(&error);
+                        std::thread::sleep(RETRY_INTERVAL);
+                    }
+                }
+            }
+        })?;
+        Ok(handle)
+    }
+
+    /// Returns whether there was work to do.
+    pub fn run_step(&mut self) -> Result<bool> {
+        let archive = Arc::clone(&self.archive);
+        let _guard = archive.upload_lock.lock();
+        let (ledger, catalog) = (self.ledger.upgrade().context("the ledger is closed")?, archive.get_catalog());
+        Ok(self.upload_checkpoint(&ledger, &catalog)?
+            | self.release_volume(&ledger, &catalog)?
+            | self.extend_volume(&ledger, &archive.get_catalog())?)
+    }
+
+    /// Runs `transfer`, which returns its byte count, and then sleeps as `bytes_per_second` requires.
+    fn pace_transfer(&self, transfer: impl FnOnce() -> Result<usize>) -> Result<()> {
+        ensure!(!self.is_stopped.load(Ordering::Relaxed), "the uploader has stopped");
+        let start_time = Instant::now();
+        let duration = Duration::from_secs_f64(transfer()? as f64 / self.archive.config.bytes_per_second as f64);
+        std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
+        Ok(())
+    }
+
+    fn write_object(&self, name: &str, bytes: Vec<u8>, hash: &Hash) -> Result<()> {
+        self.pace_transfer(|| {
+            let byte_count = bytes.len();
+            self.archive.store.write_object(name, bytes, hash)?;
+            self.archive.uploaded_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+            Ok(byte_count)
+        })
+    }
+
+    fn write_referenced(
+        &self,
+        heights: Range<Height>,
+        bytes: Vec<u8>,
+        build_name: impl FnOnce(&ObjectReference) -> String,
+    ) -> Result<ObjectReference> {
+        let reference = ObjectReference::new(heights, &bytes);
+        self.write_object(&build_name(&reference), bytes, &reference.hash).map(|()| reference)
+    }
+
+    fn write_list(&self, heights: Range<Height>, children: &[ObjectReference]) -> Result<ObjectReference> {
+        self.write_referenced(heights, encode(&children), ObjectReference::build_list_name)
+    }
+
+    /// Whether to stop waiting for the missing block or batches of `height`.
+    fn is_backfill_abandoned(&mut self, ledger: &Ledger, height: Height) -> bool {
+        let Some(timeout) = self.backfill_timeout else { return false };
+        if height > self.abandoned_height {
+            let statistics = ledger.get_statistics();
+            let missing_counts = (statistics.missing_block_count, statistics.incomplete_block_count);
+            self.backfill_wait.take_if(|wait| wait.missing_counts != missing_counts || wait.ledger_height < height);
+            let (start_time, ledger_height) = (Instant::now(), ledger.get_height());
+            let wait = self.backfill_wait.get_or_insert(BackfillWait { missing_counts, start_time, ledger_height });
+            if wait.start_time.elapsed() >= timeout {
+                tracing::warn!(height, "backfill has stalled; archiving without the missing blocks and batches");
+                self.abandoned_height = wait.ledger_height;
+            }
+        }
+        height <= self.abandoned_height
+    }
+
+    /// Uploads the next segment, or the index of a volume that has all of its segments.
+    fn extend_volume(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+        let (mut remaining, uploaded) = (ledger.list_stored_heights(), catalog.list_uploaded_heights());
+        uploaded.iter().for_each(|heights| remaining.remove(heights.clone()));
+        let heights = match catalog.pending_segments.last().map(|segment| segment.last_height) {
+            None => remaining.first(),
+            Some(last_height) => {
+                let next = remaining.get(&(last_height + 1));
+                if last_height.is_multiple_of(self.archive.config.volume_heights)
+                    || uploaded.contains(&(last_height + 1))
+                    || next.is_none()
+                        && last_height < ledger.get_height()
+                        && self.is_backfill_abandoned(ledger, last_height + 1)
+                {
+                    return self.finish_volume(ledger, &catalog.pending_segments);
+                }
+                next
+            }
+        };
+        let Some(heights) = heights else { return Ok(false) };
+        let last_height = heights.start.next_multiple_of(SEGMENT_HEIGHTS);
+        let heights = heights.start..heights.end.min(last_height + 1);
+        let is_whole = heights.end > last_height && !ledger.list_incomplete_heights().overlaps(&heights);
+        if last_height > ledger.get_height() || !is_whole && !self.is_backfill_abandoned(ledger, last_height) {
+            return Ok(false);
+        }
+        let segment = self.upload_segment(ledger, heights)?;
+        self.archive.update_catalog(|catalog| catalog.pending_segments.push(segment)).map(|()| true)
+    }
+
+    fn upload_segment(&self, ledger: &Ledger, heights: Range<Height>) -> Result<ObjectReference> {
+        let (chain_id, mut packs, mut blocks) = (ledger.get_chain_id(), Vec::new(), Vec::new());
+        for height in heights.clone() {
+            let finalized = ledger.get_block(height)?.with_context(|| format!("block {height} is not stored"))?;
+            let batches = (ledger.read_block_batches(height)?)
+                .or_else(|| (height <= self.abandoned_height).then(Vec::new))
+                .with_context(|| format!("a batch of block {height} is not stored"))?;
+            let bytes = pack_block(&chain_id, &finalized, &batches);
+            let is_equal = unpack_block(&chain_id, &bytes)
+                .is_some_and(|(unpacked, unpacked_batches)| unpacked == *finalized && unpacked_batches == batches);
+            ensure!(is_equal, "packed block {height} does not decode to the stored block");
+            blocks.push(bytes);
+            if blocks.iter().map(Vec::len).sum::<usize>() >= PACK_BYTES || height + 1 == heights.end {
+                let pack_heights = height + 1 - blocks.len() as u64..height + 1;
+                let bytes = encode(&std::mem::take(&mut blocks));
+                packs.push(self.write_referenced(pack_heights, bytes, ObjectReference::build_pack_name)?);
+            }
+        }
+        self.write_list(heights, &packs)
+    }
+
+    fn finish_volume(&self, ledger: &Ledger, segments: &[ObjectReference]) -> Result<bool> {
+        let heights = segments[0].first_height..segments[segments.len() - 1].last_height + 1;
+        let Some(export) = ledger.begin_index_export(heights.clone()) else { return Ok(false) };
+        let (segments, mut parts) = (self.write_list(heights.clone(), segments)?, Vec::new());
+        let mut writer = TreeWriter::new(|part_index, bytes| {
+            let part = self.write_referenced(heights.clone(), bytes, |_| build_index_part_name(&segments, part_index));
+            part.map(|part| parts.push(part))
+        });
+        export.visit_pages(|last_posting, bytes| writer.append_page(last_posting, bytes))?;
+        let index_root = writer.finish_tree()?;
+        let volume =
+            Volume { segments, index_parts: self.write_list(heights, &parts)?, index_root, is_released: false };
+        self.archive.update_catalog(|catalog| {
+            catalog.pending_segments.clear();
+            catalog.volumes.push(volume);
+            catalog.volumes.sort_by_key(|volume| volume.segments.first_height);
+        })?;
+        Ok(true)
+    }
+
+    fn verify_volume(&self, volume: &Volume) -> Result<()> {
+        let store = &self.archive.store;
+        let read_list = |list: &ObjectReference| {
+            let name = list.build_list_name();
+            decode_object::<Vec<ObjectReference>>(&name, &store.verify_object(&name, &list.hash)?)
+        };
+        let verify_object =
+            |name: String, hash: &Hash| self.pace_transfer(|| Ok(store.verify_object(&name, hash)?.len()));
+        for segment in read_list(&volume.segments)? {
+            read_list(&segment)?.iter().try_for_each(|pack| verify_object(pack.build_pack_name(), &pack.hash))?;
+        }
+        let mut parts = (0..).zip(read_list(&volume.index_parts)?);
+        parts.try_for_each(|(index, part)| verify_object(build_index_part_name(&volume.segments, index), &part.hash))
+    }
+
+    /// Reads the oldest unreleased volume again, because its upload may be a day old. A damaged one is uploaded again.
+    fn release_volume(&self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+        let Some(index) = catalog.volumes.iter().position(|volume| !volume.is_released) else { return Ok(false) };
+        let heights = catalog.volumes[index].get_heights();
+        // The first block that remains must itself be old enough, or the node would cover less than `local_seconds`.
+        let stored = ledger.list_stored_heights();
+        let kept_height = stored.overlapping(heights.end..Height::MAX).next().map(|kept| kept.start.max(heights.end));
+        let Some(kept) = kept_height.map(|height| ledger.get_block_summary(height)).transpose()?.flatten() else {
+            return Ok(false);
+        };
+        let age_seconds = ledger.get_head().tip.time_ms.saturating_sub(kept.block.header.time_ms) / 1000;
+        // Pruning ends the backfill of every lower height.
+        let is_backfilling = self.backfill_timeout.is_none()
+            && ledger.list_history_gaps().first().is_some_and(|gap| *gap.start() < heights.start);
+        if age_seconds < self.archive.config.local_seconds || is_backfilling {
+            return Ok(false);
+        }
+        if let Err(error) = self.verify_volume(&catalog.volumes[index]) {
+            if !matches!(error.downcast_ref(), Some(ArchiveError::Damaged(_))) {
+                return Err(error);
+            }
+            self.archive.report_error(&error);
+            self.archive.update_catalog(|catalog| {
+                catalog.volumes.remove(index);
+                // Only one volume is uploaded at a time, and this one holds up pruning.
+                catalog.pending_segments.clear();
+            })?;
+            return Ok(true);
+        }
+        let mut backup = Catalog { volumes: catalog.volumes.clone(), ..Catalog::default() };
+        backup.volumes[index].is_released = true;
+        self.write_referenced(heights.clone(), backup.encode_file(), |file| file.build_name("catalogs"))?;
+        self.archive.update_catalog(|catalog| catalog.volumes = backup.volumes)?;
+        tracing::info!(first_height = heights.start, last_height = heights.end - 1, "verified an archived volume");
+        ledger.request_pruning();
+        Ok(true)
+    }
+
+    fn upload_checkpoint(&self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+        let newest = ledger.list_checkpoints().into_iter().next();
+        let Some(ServedCheckpoint { checkpoint, head }) = newest else { return Ok(false) };
+        let (height, time_ms) = (head.tip.height, head.tip.time_ms);
+        let elapsed_seconds = time_ms.saturating_sub(catalog.checkpoint_time_ms) / 1000;
+        if height <= catalog.checkpoint_height || elapsed_seconds < self.archive.config.checkpoint_interval_seconds {
+            return Ok(false);
+        }
+        let (mut pieces, mut part, mut part_hashes) = (checkpoint.stream_bytes().peekable(), Vec::new(), Vec::new());
+        while let Some(piece) = pieces.next() {
+            part.extend(piece?);
+            if part.len() >= PART_BYTES || pieces.peek().is_none() {
+                let hash = compute_hash(&part);
+                self.write_object(&build_checkpoint_part_name(height, &hash), std::mem::take(&mut part), &hash)?;
+                part_hashes.push(hash);
+            }
+        }
+        let descriptor = encode(&CheckpointDescriptor { head: (*head).clone(), part_hashes });
+        self.write_referenced(height..height + 1, descriptor, |file| file.build_name(CHECKPOINT_DIRECTORY))?;
+        let record_checkpoint =
+            |catalog: &mut Catalog| (catalog.checkpoint_height, catalog.checkpoint_time_ms) = (height, time_ms);
+        self.archive.update_catalog(record_checkpoint).map(|()| true)
+    }
+}

@@ -1,0 +1,7 @@
+//! A ledger with an archive in a directory, compared with a ledger that keeps everything.
+
+mod faults;
+mod fixture;
+mod reads;
+#[path = "../../../storage/tests/support/mod.rs"]
+mod support;

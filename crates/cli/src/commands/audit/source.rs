@@ -1,0 +1,108 @@
+//! Where an audit reads blocks and checkpoints.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use qledger_archive::{ArchiveConfig, ArchiveListing};
+use qledger_registry::build_tip;
+use qledger_storage::{Archive, Head};
+use qledger_types::{Batch, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Header, Height};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Other settings are ignored, so a node's configuration can be given.
+#[derive(serde::Deserialize)]
+struct StoreFile {
+    archive_store: ArchiveConfig,
+}
+
+pub enum Source {
+    DataDirectory { archive: Box<Archive>, path: PathBuf, chain_id: Hash },
+    Store(Box<ArchiveListing>),
+}
+
+fn load_store_config(path: &Path) -> Result<ArchiveConfig> {
+    let mut config = toml::from_str::<StoreFile>(&std::fs::read_to_string(path)?)
+        // The full error quotes the file, which could be a credentials file given by mistake.
+        .map_err(|error| anyhow::anyhow!("{}", error.message()))?
+        .archive_store;
+    config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
+    Ok(config)
+}
+
+impl Source {
+    pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
+        let config = if path.is_file() {
+            load_store_config(path).with_context(|| format!("cannot load archive_store from {}", path.display()))?
+        } else if path.join(chain_id.to_string()).is_dir() {
+            ArchiveConfig { directory: Some(path.into()), ..ArchiveConfig::default() }
+        } else {
+            return Ok(Self::DataDirectory {
+                archive: Archive::open(path, chain_id)?.into(),
+                path: path.into(),
+                chain_id,
+            });
+        };
+        Ok(Self::Store(ArchiveListing::open(&config, chain_id)?.into()))
+    }
+
+    pub fn find_last_height(&self) -> Result<Option<Height>> {
+        match self {
+            Self::DataDirectory { archive, .. } => {
+                Ok(archive.list_stored_heights().last().map(|heights| *heights.end()))
+            }
+            Self::Store(listing) => listing.find_last_height(),
+        }
+    }
+
+    pub fn list_checkpoint_heights(&self) -> Result<Vec<Height>> {
+        match self {
+            Self::DataDirectory { .. } => Ok(Vec::new()),
+            Self::Store(listing) => listing.list_checkpoint_heights(),
+        }
+    }
+
+    /// Returns a tip that its block hash and result determine. The next block's header holds both.
+    pub fn download_checkpoint(&self, height: Height, path: &Path) -> Result<ChainTip> {
+        let Self::Store(listing) = self else { bail!("a data directory has no archived checkpoint") };
+        let Head { tip, certified } = listing.download_checkpoint(height, path)?;
+        let is_consistent = certified.is_some_and(|CertifiedHeader { header, certificate }| {
+            header.height == height
+                && *tip == build_tip(&header, certificate.value.result, tip.registry.clone())
+                && tip.registry.membership.compute_hash() == header.next_membership_hash
+                && tip.registry.progress.compute_hash() == header.next_progress_hash
+        });
+        ensure!(is_consistent, "the audit FAILED at height {height}: the checkpoint does not match its header");
+        Ok(Arc::unwrap_or_clone(tip))
+    }
+
+    pub fn read_header(&mut self, height: Height) -> Result<Option<Header>> {
+        let finalized = match self {
+            Self::DataDirectory { archive, .. } => archive.read_block(height)?,
+            Self::Store(listing) => listing.read_block(height)?.map(|(finalized, _)| finalized),
+        };
+        Ok(finalized.map(|finalized| finalized.block.header.clone()))
+    }
+
+    pub fn wait_for_block(&mut self, height: Height, timeout: Duration) -> Result<(FinalizedBlock, Vec<Arc<Batch>>)> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let block = match self {
+                Self::DataDirectory { archive, .. } => {
+                    archive.read_block(height)?.zip(archive.read_block_batches(height)?)
+                }
+                Self::Store(listing) => listing.read_block(height)?,
+            };
+            if let Some(block) = block {
+                return Ok(block);
+            }
+            ensure!(Instant::now() < deadline, "the block or one of its batches is damaged, pruned or not fetched yet");
+            std::thread::sleep(POLL_INTERVAL);
+            if let Self::DataDirectory { archive, path, chain_id } = self {
+                **archive = Archive::open(path, *chain_id)?;
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! `audit` on archives of 64 empty blocks with checkpoints at every 16th height.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qledger_archive::{ArchiveConfig, ArchivedHistory, Uploader};
+use qledger_registry::{build_header, build_tip};
+use qledger_state::testing::ModelState;
+use qledger_storage::{DataDirectory, Head, Ledger, LedgerOptions, StorageSettings};
+use qledger_test_support::poll_blocking;
+use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis};
+use qledger_types::{Account, Block, Body, ChainVerifier, FinalizedBlock, Hash, Outputs, PublicKey, Records, Value};
+use sha2::{Digest, Sha256};
+
+use crate::fixture::Workspace;
+
+struct TestArchive {
+    workspace: Workspace,
+    /// By height, from the chain id on.
+    block_hashes: Vec<Hash>,
+}
+
+impl TestArchive {
+    /// Each `interval_ms` gives another certified history from the same genesis.
+    fn create(interval_ms: u64) -> Self {
+        let (workspace, mut state) = (Workspace::create(), ModelState::new(vec![Account::new(PublicKey([1; 32]), 10)]));
+        let genesis = Arc::new(build_genesis(&DEFAULT_STAKES, state.compute_root(), 1));
+        workspace.write_file("genesis.json", &serde_json::to_string(&*genesis).unwrap());
+        fs::write(workspace.get_path("genesis.checkpoint"), state.encode_checkpoint()).unwrap();
+        fs::create_dir(workspace.get_path("archive")).unwrap();
+        let (chain_id, mut tip) = (genesis.compute_chain_id(), genesis.build_tip());
+        let options = LedgerOptions {
+            directory: DataDirectory::open(&workspace.get_path("data"), chain_id).unwrap(),
+            genesis,
+            genesis_checkpoint: Some(workspace.get_path("genesis.checkpoint")),
+            settings: StorageSettings { checkpoint_interval: 1, ..StorageSettings::default() },
+            on_event: Arc::new(drop),
+        };
+        let (ledger, directory) = (Ledger::open(options).unwrap().unwrap(), Some(workspace.get_path("archive")));
+        let config = ArchiveConfig { directory, checkpoint_interval_seconds: 0, ..ArchiveConfig::default() };
+        let archive = ArchivedHistory::open(&config, chain_id, &workspace.get_path("data")).unwrap();
+        let (mut uploader, mut block_hashes) = (Uploader::new(&archive, &ledger, true), vec![chain_id]);
+        for height in 1..=64 {
+            let (body, verifier) =
+                (Body { cut: Vec::new(), operations: Vec::new(), transaction_count: None }, ChainVerifier(chain_id));
+            let (header, registry) = build_header(&tip, &verifier, 0, height * interval_ms, &body).unwrap();
+            let outputs = Arc::new(Outputs::new(Records::default(), Records::default()));
+            let result = outputs.build_result(state.apply_outputs(&outputs));
+            let value = Value { block_hash: header.compute_hash(), result };
+            let certificate = build_certificate(&chain_id, &tip.registry.membership, height, value);
+            tip = build_tip(&header, result, registry);
+            block_hashes.push(tip.block_hash);
+            let finalized =
+                FinalizedBlock { block: Arc::new(Block { header, body }), certificate, proposal: None, outputs };
+            ledger.queue_commit(Arc::new(finalized), Arc::new(tip.clone())).unwrap();
+            poll_blocking("the checkpoint is archived", Duration::from_secs(60), || {
+                while uploader.run_step().unwrap() {}
+                archive.get_statistics().checkpoint_height == height / 16 * 16
+            });
+        }
+        Self { workspace, block_hashes }
+    }
+
+    fn build_command(&self, trusted_height: usize, options: &str) -> String {
+        let hash = self.block_hashes[trusted_height];
+        format!("audit archive --genesis genesis.json --wait 0 --trusted-header {trusted_height}:{hash} {options}")
+    }
+
+    fn list_objects(&self, directory: &str) -> Vec<PathBuf> {
+        let entries =
+            fs::read_dir(self.workspace.get_path(&format!("archive/{}/v1/{directory}", self.block_hashes[0])));
+        let mut paths: Vec<_> = entries.unwrap().map(|entry| entry.unwrap().path()).collect();
+        paths.sort();
+        paths
+    }
+
+    /// Replaces the descriptor of height 32, under the name that its hash requires.
+    fn replace_checkpoint(&self, descriptor: &[u8]) {
+        let (path, hash) = (&self.list_objects("checkpoints")[1], Hash(Sha256::digest(descriptor).into()));
+        fs::remove_file(path).unwrap();
+        fs::write(path.with_file_name(format!("000000000032-000000000032-{hash}")), descriptor).unwrap();
+    }
+}
+
+#[test]
+fn ranges_pass_in_parallel_and_from_a_checkpoint() {
+    let archive = TestArchive::create(1);
+    let run_audit =
+        |trusted_height, options| archive.workspace.run_command(&archive.build_command(trusted_height, options));
+    assert!(run_audit(0, "--jobs 4").contains("The audit passed: heights 1 to 64,"));
+    for trusted_height in [32, 45, 50, 64] {
+        assert!(run_audit(trusted_height, "--from-height 48 --to-height 50").contains("passed: heights 33 to 50,"));
+    }
+}
+
+#[test]
+fn trusted_header_below_the_checkpoint_confirms_nothing() {
+    let archive = TestArchive::create(1);
+    for trusted_height in [0, 31] {
+        let command = archive.build_command(trusted_height, "--from-height 33");
+        archive.workspace.assert_failure(&command, 1, "block 64 is not confirmed");
+    }
+}
+
+#[test]
+fn audit_resumes_after_a_failure_but_not_under_another_trusted_header() {
+    let mut archive = TestArchive::create(1);
+    let (workspace, command) = (&archive.workspace, archive.build_command(0, "--progress-file progress"));
+    let part_path = &archive.list_objects("state/000000000048")[0];
+    let part = fs::read(part_path).unwrap();
+    fs::write(part_path, "damaged").unwrap();
+    workspace.assert_failure(&command, 1, "cannot download checkpoint 48");
+    fs::write(part_path, part).unwrap();
+    // Only a resumed audit can pass without this checkpoint.
+    fs::remove_file(&archive.list_objects("state/000000000032")[0]).unwrap();
+    assert!(workspace.run_command(&command).contains("The audit passed: heights 1 to 64,"));
+    workspace.assert_failure(&format!("{command} --executor tree"), 1, "with another executor");
+    workspace.assert_failure(
+        &archive.build_command(0, "--progress-file genesis.json"),
+        1,
+        "not an intact progress file",
+    );
+    archive.block_hashes[5] = Hash::ZERO;
+    let command = archive.build_command(5, "--progress-file progress");
+    archive.workspace.assert_failure(&command, 1, "expected the trusted header");
+}
+
+#[test]
+fn ranges_of_two_certified_histories_do_not_form_one() {
+    let (archive, other) = (TestArchive::create(1), TestArchive::create(2));
+    archive.replace_checkpoint(&fs::read(&other.list_objects("checkpoints")[1]).unwrap());
+    let paths = [&archive, &other].map(|archive| archive.list_objects("blocks/000000000001").remove(0));
+    let [first, second] =
+        paths.each_ref().map(|path| borsh::from_slice::<Vec<Vec<u8>>>(&fs::read(path).unwrap()).unwrap());
+    let pack = qledger_types::encode(&[&first[..32], &second[32..]].concat());
+    fs::remove_file(&paths[0]).unwrap();
+    let name = format!("000000000001-000000000064-{}", Hash(Sha256::digest(&pack).into()));
+    fs::write(paths[0].with_file_name(name), pack).unwrap();
+    let command = archive.build_command(0, "--to-height 48 --jobs 3");
+    archive.workspace.assert_failure(
+        &command,
+        1,
+        "height 32: the checkpoint is not the result of the blocks before it",
+    );
+}
+
+#[test]
+fn checkpoint_with_another_membership_fails() {
+    let archive = TestArchive::create(1);
+    let descriptor = fs::read(&archive.list_objects("checkpoints")[1]).unwrap();
+    let (mut head, part_hashes): (Head, Vec<Hash>) = borsh::from_slice(&descriptor).unwrap();
+    Arc::make_mut(&mut Arc::make_mut(&mut head.tip).registry.membership).validators.swap(0, 1);
+    archive.replace_checkpoint(&qledger_types::encode(&(head, part_hashes)));
+    let command = archive.build_command(64, "--from-height 33");
+    archive.workspace.assert_failure(&command, 1, "height 32: the checkpoint does not match its header");
+}

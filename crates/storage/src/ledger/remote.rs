@@ -1,0 +1,228 @@
+//! History that has moved to an archive (`spec/archive.md`).
+//!
+//! Only the view that [`Ledger::attach_archive`] returns reads the archive, so consensus and sync cannot wait for it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use qledger_types::{AccountId, Batch, FinalizedBlock, Height, TransactionId};
+use rangemap::RangeSet;
+
+use super::lookup::compute_lifetime;
+use super::payments::MAX_KEY_RECEIPTS;
+use super::{Ledger, LocatedReceipt, Outcome, Stores};
+use crate::block_log::compute_segment_start;
+use crate::error::{Result, StorageError};
+use crate::index::IndexExport;
+use crate::index::posting::{Position, Posting, build_id_range, build_statement_range};
+
+/// After this time, a lookup starts to read no further block.
+const BLOCK_READS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A statement page ends after blocks of this size, which the archive's cache still holds when their times are read.
+const MAX_PAGE_BLOCK_BYTES: usize = 32 << 20;
+const MAX_PAGE_BLOCKS: usize = 256;
+const MAX_SEARCHED_POSTINGS: usize = 1 << 18;
+
+#[derive(Clone)]
+pub struct ArchivedBlock {
+    pub finalized: Arc<FinalizedBlock>,
+    /// Empty if the node never obtained them.
+    pub batches: Vec<Arc<Batch>>,
+}
+
+impl ArchivedBlock {
+    pub fn count_bytes(&self) -> usize {
+        let batch_bytes: usize = self.batches.iter().map(|batch| size_of_val(batch.get_transactions())).sum();
+        let outputs = &self.finalized.outputs;
+        batch_bytes + size_of_val(outputs.get_receipts()) + size_of_val(outputs.get_changes())
+    }
+
+    fn locate_receipt(&self, Position { height, index }: Position) -> Result<LocatedReceipt> {
+        let receipt = self.finalized.outputs.get_receipts().get(index as usize);
+        Ok(LocatedReceipt { height, index, receipt: *receipt.ok_or(StorageError::ArchiveUnavailable)? })
+    }
+}
+
+/// Returns only verified data. The first three methods do no I/O.
+pub trait RemoteHistory: Send + Sync {
+    /// The number of heights that are released together.
+    fn get_volume_heights(&self) -> u64;
+    fn list_heights(&self) -> RangeSet<Height>;
+    /// The heights that the ledger may delete.
+    fn list_released_heights(&self) -> RangeSet<Height>;
+    fn read_block(&self, height: Height) -> Result<Option<ArchivedBlock>>;
+    fn find_oldest_positions(
+        &self,
+        range: Range<Posting>,
+        heights: Range<Height>,
+        limit: usize,
+    ) -> Result<Vec<Position>>;
+    /// Searches the sorted, disjoint `ranges` from the end of `heights` down, until an error, a timeout or `limit`
+    /// postings. Also returns the height from which every later one was searched.
+    fn search_newest_postings(
+        &self,
+        ranges: &[Range<Posting>],
+        heights: Range<Height>,
+        limit: usize,
+    ) -> (Vec<(Posting, Position)>, Height);
+}
+
+fn require_block(archive: &dyn RemoteHistory, height: Height) -> Result<ArchivedBlock> {
+    archive.read_block(height)?.ok_or(StorageError::ArchiveUnavailable)
+}
+
+impl Stores {
+    /// The first height to keep: pruning stops at a stored block that is not released, and at the older checkpoint.
+    pub(super) fn compute_archive_floor(&self) -> Height {
+        let Some(archive) = self.archive.get() else { return 1 };
+        let (released, mut unreleased) = (archive.list_released_heights(), self.blocks.get_coverage().stored);
+        released.iter().for_each(|heights| unreleased.remove(heights.clone()));
+        let end = released.last().map_or(1, |heights| heights.end).min(self.checkpoints.get_fallback_height() + 1);
+        compute_segment_start(unreleased.first().map_or(end, |heights| heights.start.min(end)))
+    }
+}
+
+impl Ledger {
+    /// Lets the ledger prune what `archive` releases. Returns a view whose reads of pruned heights go to the archive.
+    pub fn attach_archive(self: &Arc<Self>, archive: Arc<dyn RemoteHistory>) -> Arc<Self> {
+        let shared = Arc::clone(&self.shared);
+        assert!(shared.stores.archive.set(archive).is_ok(), "the ledger already has an archive");
+        shared.retention_floor.fetch_max(shared.stores.compute_archive_floor(), Ordering::Relaxed);
+        let (tasks, scrub_stop) = (self.tasks.clone(), self.scrub_stop.clone());
+        Arc::new(Self { shared, tasks, scrub_stop, threads: Default::default(), owner: Some(Arc::clone(self)) })
+    }
+
+    pub fn request_pruning(&self) {
+        self.shared.trigger_maintenance();
+    }
+
+    /// The published heights whose block is on this node's disk.
+    pub fn list_stored_heights(&self) -> RangeSet<Height> {
+        self.shared.list_readable_heights(self.get_height())
+    }
+
+    /// Returns `None` unless all of `heights` are indexed.
+    pub fn begin_index_export(&self, heights: Range<Height>) -> Option<IndexExport> {
+        self.shared.stores.index.begin_export(heights)
+    }
+
+    /// This ledger without access to the archive.
+    pub(super) fn get_local_ledger(&self) -> &Self {
+        self.owner.as_deref().unwrap_or(self)
+    }
+
+    fn get_archive(&self) -> Option<&dyn RemoteHistory> {
+        self.owner.as_ref().and(self.shared.stores.archive.get()).map(Arc::as_ref)
+    }
+
+    /// Read it after a local search: the archive then covers whatever was pruned during that search.
+    fn get_pruned_heights(&self) -> Range<Height> {
+        1..self.shared.get_retained_heights(self.get_height()).start
+    }
+
+    /// The heights whose block this ledger or view can read.
+    pub(super) fn list_available_heights(&self) -> RangeSet<Height> {
+        let stored = self.list_stored_heights();
+        let mut archived = self.get_archive().map(RemoteHistory::list_heights).unwrap_or_default();
+        // Searches use the archive only for pruned heights.
+        archived.remove(self.get_pruned_heights().end..Height::MAX);
+        &stored | &archived
+    }
+
+    /// Returns `local`, or else applies `read` to the archived block of `height`.
+    pub(super) fn fall_back_to_archive<T>(
+        &self,
+        local: Option<T>,
+        height: Height,
+        read: impl FnOnce(ArchivedBlock) -> Option<T>,
+    ) -> Result<Option<T>> {
+        match self.get_archive() {
+            Some(archive) if local.is_none() && height <= self.get_height() => {
+                Ok(archive.read_block(height)?.and_then(read))
+            }
+            _ => Ok(local),
+        }
+    }
+
+    /// Resolves an id for which [`Self::find_outcomes`] returned [`Outcome::Unknown`] at `height`.
+    pub fn find_archived_outcome(&self, id: &TransactionId, height: Height) -> Result<Outcome> {
+        let Some(archive) = self.get_archive() else { return Ok(Outcome::Unknown) };
+        let lifetime = compute_lifetime(id.get_expiry_height(), self.get_longest_lifetime());
+        let lifetime = lifetime.start..lifetime.end.min(height + 1);
+        // The local search is repeated between two checks, because backfill can add a block and damage can remove one.
+        let is_covered = || self.list_available_heights().gaps(&lifetime).next().is_none();
+        let was_covered = is_covered();
+        if let outcome @ Outcome::Executed(located) = self.find_outcomes(&[*id])?.1[0]
+            && located.height <= height
+        {
+            return Ok(outcome);
+        }
+        let heights = lifetime.start..lifetime.end.min(self.get_pruned_heights().end);
+        for position in archive.find_oldest_positions(build_id_range(id), heights, MAX_SEARCHED_POSTINGS)? {
+            let located = require_block(archive, position.height)?.locate_receipt(position)?;
+            if located.receipt.id == *id {
+                return Ok(Outcome::Executed(located));
+            }
+        }
+        let is_expired = id.get_expiry_height() <= height && was_covered && is_covered();
+        Ok(if is_expired { Outcome::Expired } else { Outcome::Unknown })
+    }
+
+    /// The receipts of the account's entries from `first_entry` on in pruned blocks, and whether no more follow there.
+    pub(super) fn read_archived_entries(
+        &self,
+        account: AccountId,
+        first_entry: u64,
+        limit: usize,
+    ) -> Result<(Vec<LocatedReceipt>, bool)> {
+        let Some(archive) = self.get_archive() else { return Ok((Vec::new(), true)) };
+        let range = build_statement_range(account, first_entry);
+        let positions = archive.find_oldest_positions(range, self.get_pruned_heights(), limit)?;
+        let (deadline, mut byte_count, mut receipts) = (Instant::now() + BLOCK_READS_TIMEOUT, 0, Vec::new());
+        for group in positions.chunk_by(|left, right| left.height == right.height).take(MAX_PAGE_BLOCKS) {
+            let block = require_block(archive, group[0].height)?;
+            group.iter().try_for_each(|position| block.locate_receipt(*position).map(|item| receipts.push(item)))?;
+            byte_count += block.count_bytes();
+            if byte_count >= MAX_PAGE_BLOCK_BYTES || Instant::now() >= deadline {
+                break;
+            }
+        }
+        let is_complete = receipts.len() == positions.len() && positions.len() < limit;
+        Ok((receipts, is_complete))
+    }
+
+    /// The pruned receipts that may have one of the payment keys `ids`, each with its index in `ids`, and the heights
+    /// that were searched completely. An archive that fails only narrows those heights.
+    pub(super) fn search_archived_payments(
+        &self,
+        ids: &[TransactionId],
+    ) -> (Vec<(LocatedReceipt, usize)>, Range<Height>) {
+        let (heights, mut receipts) = (self.get_pruned_heights(), Vec::new());
+        let Some(archive) = self.get_archive().filter(|_| !heights.is_empty()) else { return (receipts, 0..0) };
+        let mut keys: Vec<_> = ids.iter().map(build_id_range).zip(0..).collect();
+        keys.sort_unstable_by_key(|(range, _)| range.start);
+        let groups: Vec<_> = keys.chunk_by(|left, right| left.0 == right.0).collect();
+        let ranges: Vec<_> = groups.iter().map(|group| group[0].0.clone()).collect();
+        let (postings, first_height) = archive.search_newest_postings(&ranges, heights.clone(), MAX_SEARCHED_POSTINGS);
+        let find_group = |posting| ranges.partition_point(|range| range.end <= posting);
+        let mut candidates: Vec<_> =
+            postings.into_iter().map(|(posting, position)| (position, find_group(posting))).collect();
+        candidates.sort_unstable();
+        let mut receipt_counts = vec![0; groups.len()];
+        candidates.retain(|(_, group_index)| {
+            receipt_counts[*group_index] += 1;
+            receipt_counts[*group_index] <= MAX_KEY_RECEIPTS
+        });
+        let deadline = Instant::now() + BLOCK_READS_TIMEOUT;
+        for (position, group_index) in candidates.into_iter().rev() {
+            let read_receipt = || require_block(archive, position.height)?.locate_receipt(position);
+            let Some(Ok(located)) = (Instant::now() < deadline).then(read_receipt) else {
+                return (receipts, first_height.max(position.height + 1)..heights.end);
+            };
+            receipts.extend(groups[group_index].iter().map(|(_, id_index)| (located, *id_index)));
+        }
+        (receipts, first_height..heights.end)
+    }
+}
