@@ -68,6 +68,9 @@ The two changes were not timed apart.
 | d329190 | 150, 169 ms | 21% failed, 2,304 ms | 211, 152; 166, 130 µs |
 | New | 38, 17 ms | 36, 37 ms | 91, 88; 78, 73 µs |
 
+On 16 machines in four regions, with 70 ms blocks and 15,000 transfers/s, 45,000 reads/s have p99 11 to 15 ms with `min_height`, and 81 to 108 ms
+without (measured once, 7c0e84e).
+
 Over plain HTTP/1.1 the kernel takes 40% of both profiles and the allocator 10 to 18%, and no function of this project reaches 1% on the read path. One process could
 not send 45,000 reads/s on that machine, with either client.
 
