@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,6 +18,7 @@ from qledger.transactions import CONTINUED
 
 LIGHT_TOKEN, HEAVY_TOKEN = "1" * 32, "2" * 32
 ACCOUNT_COUNT = 100_000
+PROBE_COUNT = 32
 FILE_ROW_COUNT = 1_000_000
 BULK_ARGUMENTS = ["bench", "--rate=1200000", "--bulk=1000"]
 # The heavy member's command and entry nodes. The light member uses only node 0.
@@ -86,15 +88,21 @@ def measure_light_member(devnet: Devnet, seconds: int, overload_name: str | None
     command = build_command(devnet, LIGHT_TOKEN, [0], "bench", "--rate=15000", f"--seconds={seconds}", "--json")
     with create_heavy_client() as client:
         chain_id = bytes.fromhex(client.get(f"{devnet.urls[0]}/v1/status").json()["chain_id"])
-        body = encode_batch(chain_id, [bytes(112) + (b"\1" * 64 if overload_name == "singles" else CONTINUED)] * 1024)
+        body = encode_batch(chain_id, [bytes(112) + (b"\1" * 64 if overload_name == "singles" else CONTINUED)] * 4096)
         initial_count, start, refusal_times_ms = count_admissions(client, devnet), time.monotonic(), []
+
+        def send_probe(name: str, index: int) -> None:
+            time.sleep(index * 0.01)
+            response = client.post(f"{devnet.urls[OVERLOADS[name][1][0]]}/v1/transactions/batch", content=body)
+            if response.status_code == 429:
+                refusal_times_ms.append(response.elapsed.total_seconds() * 1000)
+
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-            while overload_name and time.monotonic() < start + seconds:
-                url = devnet.urls[OVERLOADS[overload_name][1][0]]
-                response = client.post(f"{url}/v1/transactions/batch", content=body)
-                if response.status_code == 429:
-                    refusal_times_ms.append(response.elapsed.total_seconds() * 1000)
-                time.sleep(0.1)
+            if overload_name:
+                time.sleep(seconds / 2)
+                # These fill the flow's queue, also if the heavy client keeps within its share.
+                with ThreadPoolExecutor(PROBE_COUNT) as pool:
+                    list(pool.map(send_probe, [overload_name] * PROBE_COUNT, range(PROBE_COUNT)))
             report = json.loads(process.communicate()[0])
         assert process.returncode == 0, report
         heavy_count = count_admissions(client, devnet) - initial_count - report["sent"]
