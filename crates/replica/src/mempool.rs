@@ -30,8 +30,12 @@ use crate::outbox::Outbox;
 
 /// Steps of a walk through a lane's batches that cost one work unit.
 const WALK_STEPS_PER_UNIT: usize = 64;
-/// The time in which a returning validator reconnects to all others, and they fetch the batches that they missed.
+/// The time in which a returning validator reconnects to all others.
 const RECONNECTION_MS: u64 = 1500;
+/// The others may need this much longer than this node to fetch the batches that they missed, up to the second limit
+/// after the connection.
+const FETCH_SKEW_MS: u64 = 750;
+const MAX_RETURN_MS: u64 = 5000;
 /// What an observer holds while no validator takes it.
 const MAX_OBSERVER_INTAKE: u64 = 65_536;
 
@@ -66,8 +70,8 @@ pub(crate) struct Mempool {
     /// The first proposer of the next height, unless the current block changes a penalty.
     next_proposer: ValidatorId,
     must_send_head: bool,
-    /// For each validator that connected while this node was finalizing blocks, when its [`RECONNECTION_MS`] end.
-    reconnection_ends_ms: BTreeMap<ValidatorId, u64>,
+    /// For each validator that connected while this node was finalizing blocks, the time of that connection.
+    reconnection_times_ms: BTreeMap<ValidatorId, u64>,
 }
 
 /// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
@@ -93,7 +97,7 @@ impl Mempool {
             quota_reports: QuotaReports::default(),
             next_proposer: predict_next_proposer(context),
             must_send_head: false,
-            reconnection_ends_ms: BTreeMap::new(),
+            reconnection_times_ms: BTreeMap::new(),
         }
     }
 
@@ -321,8 +325,12 @@ impl Mempool {
         let Some(ordinal) = ordinal else { return };
         if !self.fetches.record_batch(view, header.lane, &tip) {
             self.load.record_transactions(now_ms, header.transaction_count.into());
-        } else if let Some(end_ms) = self.reconnection_ends_ms.get(&header.lane) {
-            self.lanes.delay_cuts(header.lane, *end_ms);
+        } else if let Some(connection_ms) = self.reconnection_times_ms.get(&header.lane) {
+            let delay_ms = now_ms
+                .saturating_sub(*connection_ms)
+                .saturating_add(FETCH_SKEW_MS)
+                .clamp(RECONNECTION_MS, MAX_RETURN_MS);
+            self.lanes.delay_cuts(header.lane, connection_ms.saturating_add(delay_ms));
         }
         self.forwarder.pending.record_batch(header.lane, tip, batch.get_transactions());
         outbox.push_effect(Effect::StoreBatch { batch, ordinal });
@@ -365,7 +373,7 @@ impl Mempool {
         if let Some(id) =
             context.peers.get_validator_id(&peer).filter(|_| self.sealer.is_caught_up && !context.is_halted())
         {
-            self.reconnection_ends_ms.insert(id, context.now.monotonic_ms.saturating_add(RECONNECTION_MS));
+            self.reconnection_times_ms.insert(id, context.now.monotonic_ms);
             self.forwarder.avoid_lane(context, id, RECONNECTION_MS);
         }
         let report = self.lanes.build_quota_report();

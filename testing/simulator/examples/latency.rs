@@ -35,6 +35,9 @@ struct Arguments {
     no_faulty_stake: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Delays the load. 320 validators need about 7 s more to measure their round trips.
+    #[arg(long, default_value_t = 0)]
+    warm_up_seconds: u64,
 }
 
 fn main() {
@@ -49,6 +52,9 @@ fn main() {
         model.window_bytes = window_bytes;
     }
     let load = scenario.load.as_mut().expect("the scenario is loaded");
+    let warm_up_ms = arguments.warm_up_seconds * 1000;
+    load.period_ms = load.period_ms.start + warm_up_ms..load.period_ms.end + warm_up_ms;
+    scenario.heal_ms += warm_up_ms;
     load.entry_nodes.truncate(arguments.entry_nodes.unwrap_or(usize::MAX));
     if let Some(fault) = arguments.fault {
         let nodes = match fault {

@@ -1,9 +1,12 @@
 //! Fetches and verifies the receipts of every block that is finalized during the run.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use qledger_client::{Client, ClientError, VerifiedHeader};
 use qledger_types::{Hash, Height, Receipt};
 use tokio::sync::mpsc;
@@ -16,6 +19,9 @@ use super::dispatcher::Event;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Small enough that the dispatcher keeps its schedule while it processes a full block.
 const RECEIPTS_PER_EVENT: usize = 8192;
+const MAX_CONCURRENT_BLOCKS: u64 = 16;
+/// Beyond this lag, the next node is used.
+const MAX_LAG: Duration = Duration::from_millis(250);
 const MODEL_QUEUE_LENGTH: usize = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,13 +51,27 @@ pub async fn follow_blocks(
         model
     });
     // Concurrent runs download their blocks from different nodes.
-    run.get_nodes().set_preferred_index(rand::random_range(0..run.get_nodes().count_nodes()));
+    let node_count = run.get_nodes().count_nodes();
+    let mut node_index = rand::random_range(0..node_count);
+    run.get_nodes().set_preferred_index(node_index);
     let mut blocks = Vec::new();
-    for height in first_height + 1.. {
+    let (mut heights, mut downloads) = (first_height + 1..first_height + 1, FuturesOrdered::new());
+    loop {
+        if downloads.is_empty() {
+            // A node that answers within the hedge delay can still be too slow for short blocks.
+            if heights.end - heights.start > run.count_blocks_in(MAX_LAG).min(MAX_CONCURRENT_BLOCKS / 2) {
+                node_index = (node_index + 1) % node_count;
+                run.get_nodes().set_preferred_index(node_index);
+            }
+            let final_count = (run.network_height.load(Ordering::Relaxed) + 1).saturating_sub(heights.end);
+            heights = heights.end..heights.end + final_count.clamp(1, MAX_CONCURRENT_BLOCKS);
+            downloads.extend(heights.clone().map(|height| wait_for_block(&run.client, height)));
+        }
         let (block, receipts) = tokio::select! {
             () = events.closed() => break,
-            fetched = wait_for_block(&run.client, height) => fetched.inspect_err(|_| run.abort_run())?,
+            Some(fetched) = downloads.next() => fetched.inspect_err(|_| run.abort_run())?,
         };
+        let height = block.height;
         for start in (0..receipts.len()).step_by(RECEIPTS_PER_EVENT) {
             let range = start..receipts.len().min(start + RECEIPTS_PER_EVENT);
             let _ = events.send(Event::Receipts { height, receipts: receipts.clone(), range }).await;

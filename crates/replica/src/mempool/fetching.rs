@@ -11,6 +11,7 @@ use qledger_types::{
 use super::View;
 use crate::context::RoundView;
 use crate::outbox::Outbox;
+use crate::snapshot::SYNCING_LAG;
 use crate::{Effect, Timer};
 
 /// About 6 MB per reply.
@@ -359,7 +360,13 @@ impl Fetches {
         if self.active.is_empty() || !outbox.timers.poll_timer(Timer::BatchFetch, self.next_request_ms) {
             return;
         }
+        // The gaps of a node that lags are mostly final already, and the replies would compete with its blocks.
+        let network_height = view.context.peers.compute_network_height(view.context.get_membership());
+        let is_lagging = network_height >= view.context.tip.height.saturating_add(SYNCING_LAG);
         self.active.retain(|&(purpose, lane), fetch| {
+            if is_lagging && purpose == Purpose::Gap {
+                fetch.next_request_ms = view.context.now.monotonic_ms.saturating_add(NEAR_REPLY_MS);
+            }
             if fetch.next_request_ms > view.context.now.monotonic_ms {
                 return true;
             }

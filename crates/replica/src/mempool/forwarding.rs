@@ -217,7 +217,7 @@ impl Forwarder {
     pub fn resubmit_skipped(&mut self, view: View, outbox: &mut Outbox, cut_ms: u64) {
         let View { context, lanes, .. } = view;
         let lane_tips = &context.tip.registry.progress.lane_tips;
-        let free_count = context.tip.registry.get_block_limit().saturating_sub(lanes.count_included(lane_tips));
+        let free_count = lanes.get_cut_limit().saturating_sub(lanes.count_included(lane_tips));
         if free_count < MAX_BATCH_TRANSACTIONS as u64 || context.now.monotonic_ms < self.catch_up_end_ms {
             return;
         }

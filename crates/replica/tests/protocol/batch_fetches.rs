@@ -80,3 +80,16 @@ fn lane_is_reported_once_a_block_has_waited_for_it() {
 fn tip_that_the_proposer_invented_does_not_make_a_lane_suspected() {
     assert_eq!([0, 1].map(|batch_count| report_late_batches(500, batch_count)), [None, None]);
 }
+
+#[test]
+fn lagging_node_fetches_no_gap_until_it_has_caught_up() {
+    let mut fixture = Fixture::boot_validator(3, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_height_claim(0, 3);
+    fixture.deliver_lane_head(1, MISSING_BATCH);
+    fixture.advance_time(1000);
+    assert_eq!(take_requests(&mut fixture), []);
+    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, Body::default()));
+    fixture.advance_time(100);
+    assert_ne!(take_requests(&mut fixture), []);
+}

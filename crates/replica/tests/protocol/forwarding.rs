@@ -6,7 +6,8 @@ use std::sync::Arc;
 use qledger_replica::{Effect, Event, Settings};
 use qledger_types::testing::{build_genesis, derive_validator_key};
 use qledger_types::{
-    Batch, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Probe, PublicKey, Records, Transaction, ValidatorId,
+    Batch, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Probe, PublicKey, Records, Registry, Rules, Transaction,
+    ValidatorId,
 };
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block, get_validator_key};
@@ -25,8 +26,13 @@ fn find_id(fixture: &Fixture, key: &PublicKey) -> ValidatorId {
 
 /// Boots validator 0 at a time when its own lane is not active, and answers its probes.
 fn boot_entry_node(validator_count: u16) -> Fixture {
+    boot_entry_node_with_registry(validator_count, |_| {})
+}
+
+fn boot_entry_node_with_registry(validator_count: u16, edit_registry: impl FnOnce(&mut Registry)) -> Fixture {
     let stakes: Vec<_> = (0..validator_count).map(|id| ((id % 4) as u8, 1)).collect();
-    let tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
+    let mut tip = build_genesis(&stakes, Hash::ZERO, 1).build_tip();
+    edit_registry(&mut tip.registry);
     let unix_ms = u64::from(validator_count) * 1_000_000 + 1000;
     let mut fixture = Fixture::boot_validator(0, Options { tip, unix_ms, ..Options::default() });
     let pings = fixture.take_effects(|effect| match effect {
@@ -287,4 +293,27 @@ fn forwards_are_limited_for_each_sender() {
         capacity - fixture.get_status().intake_capacity
     };
     assert_eq!([1, 1, 1, 2].map(&mut count_accepted), [300, 300, 0, 300]);
+}
+
+/// Otherwise every entry node would repeat its forwards just when the network is at its limit.
+#[test]
+fn block_that_waits_for_the_burst_pool_causes_no_resubmission() {
+    let mut fixture = boot_entry_node_with_registry(VALIDATOR_COUNT, |registry| {
+        let membership = Arc::make_mut(&mut registry.membership);
+        membership.rules = Some(Rules { window_limit: 4096 * 1024, ..Rules::default() });
+        registry.progress.burst_usage = Some(membership.get_burst_capacity());
+    });
+    // The first block is due at the start, so an earlier one sets the time.
+    let body = Body { transaction_count: Some(2048), ..Body::default() };
+    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, body));
+    let lane = submit_and_forward(&mut fixture);
+    deliver_sealed_forward(&mut fixture, lane);
+    // The pool allows 2,048 transactions in the first block, which is less than a full batch, and 4,096 in the second.
+    for expected_count in [0, 1] {
+        fixture.advance_time(1000);
+        let body = Body { transaction_count: Some(0), ..Body::default() };
+        fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, body));
+        let is_resubmission = |effect| matches!(effect, Effect::ResubmitTransactions { .. }).then_some(());
+        assert_eq!(fixture.take_effects(is_resubmission).len(), expected_count);
+    }
 }
