@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Batch, BatchHeader, LaneTip, TransactionId, ValidatorId};
 
-pub const MAX_REQUESTED_BATCHES: usize = 32;
+pub const MAX_REQUESTED_BATCHES: usize = 256;
 pub const MAX_REQUESTED_HEADERS: usize = 1024;
 
 /// Asks for these batches, in this order.

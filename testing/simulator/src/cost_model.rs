@@ -71,7 +71,7 @@ impl MessageCost {
 #[derive(Debug, Clone, Default)]
 pub struct Resources {
     /// Replaces the model's `link_bytes_per_second`.
-    pub link_bytes_per_second: Option<u64>,
+    link_bytes_per_second: Option<u64>,
     pub extra_delay_ms: u64,
     uplink_us: u64,
     bulk_connections_us: rustc_hash::FxHashMap<NodeIndex, u64>,
@@ -95,6 +95,15 @@ fn reserve_time(free_us: &mut u64, start_us: u64, duration_us: u64) -> u64 {
 }
 
 impl CostModel {
+    /// The bytes that are already queued also move at the new rate.
+    pub fn set_link_rate(&self, resources: &mut Resources, now_ms: u64, bytes_per_second: Option<u64>) {
+        let previous = std::mem::replace(&mut resources.link_bytes_per_second, bytes_per_second);
+        let [old_rate, new_rate] = [previous, bytes_per_second].map(|rate| rate.unwrap_or(self.link_bytes_per_second));
+        for free_us in [&mut resources.uplink_us, &mut resources.downlink_us] {
+            *free_us = now_ms * 1000 + free_us.saturating_sub(now_ms * 1000) * old_rate / new_rate;
+        }
+    }
+
     fn compute_transfer_us(&self, resources: &Resources, cost: MessageCost) -> u64 {
         cost.byte_count * 1_000_000 / resources.link_bytes_per_second.unwrap_or(self.link_bytes_per_second)
     }

@@ -16,6 +16,8 @@ use crate::{Effect, Timer};
 
 /// About 6 MB per reply.
 const MAX_REQUESTED_TRANSACTIONS: u64 = 8 * MAX_BATCH_TRANSACTIONS as u64;
+/// The batches in the first request, and in one after a timeout, whose replies may pile up on a slow link.
+const INITIAL_WINDOW_COUNT: usize = 16;
 /// A reply's timeout allows for this rate, about 9 MB/s.
 const MIN_TRANSACTIONS_PER_MS: u64 = 50;
 /// The time in which a near peer supplies what a relay dropped.
@@ -53,6 +55,8 @@ struct Fetch {
     is_linked: bool,
     /// The payloads of the latest request that are still missing.
     requested: Vec<LaneTip>,
+    /// The most batches in the next request. Each complete reply quadruples it.
+    window_count: usize,
     next_request_ms: u64,
     /// The requests since the last complete reply.
     unanswered_count: u32,
@@ -97,7 +101,7 @@ impl Fetch {
             return (Message::Lane(LaneMessage::HeaderRequest { lane: id, tip: oldest, header_count }), 0);
         }
         let mut transaction_count = 0_u64;
-        for (batch, count) in self.chain.iter().rev().take(MAX_REQUESTED_BATCHES) {
+        for (batch, count) in self.chain.iter().rev().take(self.window_count) {
             if transaction_count < credit.clamp(1, MAX_REQUESTED_TRANSACTIONS) && !lane.is_held(batch) {
                 transaction_count = transaction_count.saturating_add(u64::from(*count));
                 self.requested.push(*batch);
@@ -163,6 +167,9 @@ impl Fetch {
         if self.unanswered_count % 4 == 3 {
             self.chain.clear();
         }
+        if self.unanswered_count > 0 {
+            self.window_count = INITIAL_WINDOW_COUNT;
+        }
         let oldest = self.update_chain(lane)?;
         let (likely_holders, max_timeout_ms, credit) = match purpose {
             Purpose::Block if self.count_transactions(lane) > view.context.tip.registry.get_block_limit() => {
@@ -198,6 +205,7 @@ impl Fetch {
     fn complete_request(&mut self, view: View, lane: &Lane) -> u64 {
         let walk_length = lane.count_detached_batches().saturating_add(self.chain.len() / 16) as u64;
         self.unanswered_count = 0;
+        self.window_count = self.window_count.saturating_mul(4).min(MAX_REQUESTED_BATCHES);
         self.next_request_ms = view.context.now.monotonic_ms.saturating_add(walk_length / WALK_STEPS_PER_DELAY_MS);
         self.next_request_ms
     }
@@ -241,6 +249,7 @@ impl Fetches {
             chain: Vec::new(),
             is_linked: false,
             requested: Vec::new(),
+            window_count: INITIAL_WINDOW_COUNT,
             next_request_ms: start_ms,
             unanswered_count: 0,
             asked_peer: None,
