@@ -374,6 +374,7 @@ impl Mempool {
             context.peers.get_validator_id(&peer).filter(|_| self.sealer.is_caught_up && !context.is_halted())
         {
             self.reconnection_times_ms.insert(id, context.now.monotonic_ms);
+            self.lanes.delay_cuts(id, context.now.monotonic_ms.saturating_add(FETCH_SKEW_MS));
             self.forwarder.avoid_lane(context, id, RECONNECTION_MS);
         }
         let report = self.lanes.build_quota_report();

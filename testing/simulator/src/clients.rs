@@ -72,12 +72,13 @@ impl World {
         self.clients.pending.retain(|_, pending| self.checker.find_receipt_height(&pending.id).is_none());
 
         let node = self.rng.usize(..self.nodes.len());
-        let accepts_intake = self.nodes[node].is_responsive()
-            && self.get_status(node).is_some_and(|status| status.is_caught_up && status.intake_capacity > 0);
-        if !accepts_intake {
+        let status = self.get_status(node).filter(|status| status.is_caught_up && self.nodes[node].is_responsive());
+        let Some(status) = status else { return Ok(()) };
+        if status.intake_capacity == 0 {
+            self.coverage.add_count(crate::Counter::IntakeRefused, !self.nodes[node].is_byzantine);
             return Ok(());
         }
-        let is_at_observer = self.get_status(node).is_some_and(|status| status.validator.is_none());
+        let is_at_observer = status.validator.is_none();
         let retries = self.clients.pending.values().filter(|pending| self.needs_retry(pending));
         let mut transactions: Vec<Transaction> = retries.map(|pending| pending.transaction).collect();
         if self.now_ms < self.scenario.heal_ms + TRAILING_LOAD_MS {

@@ -26,7 +26,7 @@ define_counters! {
     ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated, RulesUpgraded,
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
-    WithheldCutProposed, FutureRoundFlood, LaneFlood, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
+    WithheldCutProposed, FutureRoundFlood, LaneFlood, IntakeRefused, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
     WithheldCertificate, ForgedCertificate,
     // Vote collectors.
     VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed, EarlyProposal,

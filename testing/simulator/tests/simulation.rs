@@ -57,7 +57,9 @@ fn assert_flood_is_limited(seed: u64) {
     let flood_count = get_count(Counter::FinalizedFloodTransactions);
     // The flood must exceed what its lane alone allows. Receivers may refuse any forward, so no more is certain.
     assert!((lane_quota_count + 1..quota_count).contains(&flood_count), "{flood_count} of {quota_count}");
-    assert!(get_count(Counter::FinalizedTransactions) > 800, "{:?}", outcome.coverage);
+    // The honest nodes are offered 900 transfers, with a standard deviation of 40, in about 360 submissions.
+    assert!(get_count(Counter::IntakeRefused) <= 10, "{:?}", outcome.coverage);
+    assert!(get_count(Counter::FinalizedTransactions) > 700, "{:?}", outcome.coverage);
 }
 
 #[test]

@@ -104,3 +104,13 @@ fn schedule_continues_through_a_halt_and_a_full_backlog() {
     assert!(report.check.passed && report.settled == report.sent && report.resolved_from_blocks > 0, "{report:?}");
     assert!(output.transfers[0].latency_ms > 900.0, "latency includes the halt");
 }
+
+/// With two serial requests per block, the 60 blocks of this run would take 24 s.
+#[test]
+fn block_follower_keeps_up_through_a_long_round_trip() {
+    let runtime = Runtime::new().unwrap();
+    let (network, target) = Network::start(&runtime);
+    network.chain.lock().faults = [Fault::AnswersLate; 4];
+    let report = start_bench(target, Some(3.0)).wait_for_output().unwrap().report;
+    assert!(report.check.passed && report.latency.p99_ms < 5000.0, "{report:?}");
+}

@@ -27,6 +27,8 @@ pub enum Fault {
     #[default]
     None,
     NeverAnswers,
+    /// By 200 ms, which is four block intervals.
+    AnswersLate,
     RefusesSubmissions,
     /// Answers `pending` and forgets the transactions.
     DropsSubmissions,
@@ -151,7 +153,7 @@ impl Network {
         let chain_id = self.genesis.compute_chain_id();
         let transactions = decode_records::<Transaction>(&chain_id, body).unwrap().1;
         let ids: Vec<_> = transactions.iter().map(|transaction| transaction.body.compute_id(&chain_id)).collect();
-        if matches!(fault, Fault::None | Fault::ReportsWrongIndexes) {
+        if matches!(fault, Fault::None | Fault::AnswersLate | Fault::ReportsWrongIndexes) {
             let mut next_block = {
                 let chain = &mut *self.chain.lock();
                 for (id, transaction) in ids.iter().zip(transactions) {
@@ -226,6 +228,9 @@ async fn answer_request(
     let fault = network.chain.lock().faults[node_index];
     if fault == Fault::NeverAnswers {
         return std::future::pending().await;
+    }
+    if fault == Fault::AnswersLate {
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
     let get_parameter = |prefix: &str| {
         let mut pairs = uri.query().unwrap_or_default().split('&');
