@@ -74,3 +74,53 @@ Measured once each, with one-second blocks. Blocks hold at most 131,072 transact
 `cargo run --release -p qledger-simulator --example latency` adds region delays, bandwidth, a window per connection and CPU time per message and
 signature. Its values are estimates. It omits the commit, and executors do not compete with verification, so it is optimistic under heavy
 load: it gave p99 1.6 s for the 40 validators at 200,000/s. Its load starts before 320 validators have measured their round trips well, so it shows fetches there.
+
+## One path, and slow machines
+
+The sections above describe d329190, whose settings are retired. It had a direct path up to 16 validators, so small tests never ran relays.
+A slow relay delayed its group in every rotation, and a returning region raised the other regions' p99 to 5.9 s at 320 validators (measured).
+
+Simulated, one seed: 64 validators, 100 ms blocks, 15,000/s. Five faulty machines, or the fourth region, hold no stake, so none of them proposes.
+Each figure is the worst 5 s window's p99 for the other machines' clients, in ms. "Spread" is the p99 until two thirds hold the batch; the longest
+flight is 40 ms. "After" is 21ded09 together with the consensus changes of 480c18c, which explain 4 ms of the first row, and is before the last two changes below.
+
+| Fault | Before (8bc805c): p99; spread | After |
+|---|---|---|
+| None | 266; 57 | 251; 47 |
+| Crash | 533; 64 | 447; 47 |
+| Pause, then resume | 677; 98 | 498; 49 |
+| 10 Mbit/s | 856; 140 | 362; 48 |
+| 200 ms more delay | 575; 240 | 258; 48 |
+| Slow disk | 368; 61 | 251; 48 |
+| 10% CPU | 416; 209 | 259; 48 |
+| A region is cut off for 13 s | 1,003; 59 | 251; 47 |
+
+At 320 validators without a fault, the spread is 41 ms at the median and 59 at p99 (simulated). Each node also makes three needless fetches a second there.
+
+| Change | Its own gain, simulated | Rejected |
+|---|---|---|
+| One lane per region, sealed every 4 to 9 ms | Spread at 64 validators: median 43 to 37 ms, p99 57 to 47. At 16 it equals the direct path | A slower interval between proposals: sender and owner disagreed about it, which caused 241 duplicates without a fault |
+| Relays acknowledge, and slow ones are skipped | Not isolated from the next row. With it, spread p99 under a delay fell from 240 to 47 ms | A fixed threshold: an overload would exclude every relay. Probes: a pass takes 200 s at 320 validators |
+| Two groups per region, and two near peers asked | 16 validators, one delayed: 939 to 238 ms. One slow link: 602 to 257 | One group per region, which was never committed: no near peer had the batch |
+| A returning lane stays out of cuts | 16 validators: a returning region 609 to 250 ms, a resumed node 452 to 284 | Suspicion alone, which first costs a block that waits 0.4 s |
+| An isolated validator defers its intake, and blocks take back nothing for 5 s after a halt | Duplicates after a region's return at 64 validators: 34,294 to 15, and p99 1,003 to 629 ms | Pacing fetches: every validator would still fetch everything from a few owners |
+| A fetch window of 16 to 256 batches | After a 16 s isolation, a block waited 424 ms for its batches, and now under 100 | Always 256: replies piled up on a slow link |
+| Every reconnected lane waits 0.75 s | Not isolated. On real machines, a block had waited 133 ms for batches sent during a partial reconnection | |
+
+One deadline replaced two timeouts, three tries after a refusal, and the guess whether the lane or the proposer was slow. A withholding owner now stays
+within the test's 2.3 s with one-second blocks, against 2.34 to 2.44 s.
+
+Measured once on 7c0e84e, before the last two changes: 16 machines, 70 ms blocks, a quiet p99 of 270 to 330 ms. In the other regions, the worst window was
+unchanged with a delayed machine, at most 343 ms with a slow disk, 485 with a 10 Mbit/s link, 396 when a paused node resumed, and 622 when a region returned after 25 s.
+The last three each came from one or two blocks that waited 130 to 240 ms for batches.
+
+**Still open.** An owner whose link turns slow reaches near peers first, so one block can wait 0.2 s before its lane is suspected. The direct path had no such
+dependence on other validators' lanes: at 16 validators it simulated up to 16 ms better with a slow link.
+
+### The 15.9 s case was the benchmark
+
+With 200 ms more delay on one entry node, one run had p99 15.9 s in its region, and another 1.0 s. The simulator gave 0.6 s for that node's clients in four seeds,
+so the first guesses, a suspected lane and block sync, were wrong. `qledger bench` followed blocks at a random node, with two serial requests per block.
+At the slow node that took 400 ms for each 100 ms block, which is under the hedge delay. Four intervals without a block also count as a halt, in which
+requests do not wait, so every result came from the lagging follower. With a 200 ms proxy before one of two APIs, d329190 gave 0.37 s in five runs and 23.9 s in one (measured).
+The original run's logs were not available, so this is a reproduction, not a trace. The follower now fetches up to 16 final blocks at once, and leaves a node at which it lags.
