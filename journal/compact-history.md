@@ -37,7 +37,7 @@ files that are deleted before their writeback (74 to 80 before, 5 after). Other 
 | Delta-encoded transactions, and one write per sync | 183 → 107 | 207 → 132-137 | 2.9-3.1 → 2.2-2.7 |
 | Derived receipts and changes, and varint manifests | 159 → 30 | 162 → 33 | 2.3-2.4 → 2.7-2.8 |
 | Delta-encoded index, and runs of one height in memory | 67 → 23 | 190 → 43 | 1.2-1.3 → 0.8-1.0 |
-| The scrub, which now decodes and hashes each block | | | 0.6 → 1.0-1.2 |
+| The scrub, while it decoded and hashed each block | | | 0.6 → 1.0-1.2 |
 | Record files written page by page | | 16 → 8 | |
 | Total | 409 → 160 | 575 → 216-221 | 7.0-7.3 → 7.1-7.5 |
 
@@ -46,7 +46,8 @@ the combined filters, add about 60 written bytes (extrapolated).
 
 On 16 machines with 40M accounts and 70 ms blocks (7c0e84e, one run of 720,000 transfers), history took 186 bytes, and a node wrote 345 to 356
 with its checkpoints. An aged node would write about 410 (extrapolated). The batch writer fell from 6.2-6.6 to 1.9-2.8 µs, and the index from 1.5
-to 0.7. The commit took 6.1 ms, against 5.1 and 7.7 in two earlier runs. Applying the write set takes 2.7 ms of CPU beside the sync, so it probably sets that time.
+to 0.7. The commit took 6.1 ms, and 4.8 to 7.3 in four later runs, against 5.1 and 7.7 in two earlier ones.
+Applying the write set takes 2.7 ms of CPU beside the sync, so it probably sets that time.
 
 The cost is in reads of blocks that are not cached. Best of 30 over HTTP, with a warm page cache:
 
@@ -72,6 +73,8 @@ probes of those runs (computed). Filters that do not fit in memory still cost on
   disk itself was not measured, and may have received only the changed blocks.
 - **Encoding is nearly free.** On tmpfs at 40,000/s, it added 0.45 µs per transfer to the commit thread, mostly in a hash table of 40-byte entries
   and in hashing ids. The table now holds indexes.
+- **The scrub can decode every block.** On 16 machines it then took 2.8 to 4.7 µs per transfer, against 2 to 3. It now verifies checksums, and decodes
+  a sixteenth of the blocks and each one with a damaged batch. The gain was not measured.
 
 ## What remains
 

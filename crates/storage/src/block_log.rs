@@ -353,6 +353,11 @@ impl BlockLog {
         self.read_record(height, |slot| &mut slot.manifest, read_manifest)
     }
 
+    /// Verifies the checksums of the block's own record, and returns its length.
+    pub fn verify_record(&self, height: Height) -> Result<Option<u64>> {
+        self.read_record(height, |slot| &mut slot.block, |file, extent, _| Ok(file.read_payload(extent)?.len() as u64))
+    }
+
     pub fn read_encoded_block(&self, height: Height) -> Result<Option<Vec<u8>>> {
         Ok(self.read_block(height)?.as_ref().map(encode))
     }

@@ -40,6 +40,22 @@ fn the_scrub_lists_damaged_blocks_and_batches_as_missing() {
 }
 
 #[test]
+fn the_scrub_lists_a_block_as_missing_whose_receipts_derive_from_a_damaged_batch() {
+    let (mut chain, mut node) = (Chain::new(0), Node::new());
+    (0..3).for_each(|_| chain.append_payment_block(9, Vec::new()));
+    node.settings.scrub_interval_ms = 5;
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=3);
+    for height in [1, 2] {
+        damage_pattern(
+            &node.list_files("batches")[0],
+            &chain.get_block(height).batches[0].get_transactions()[0].signature.0,
+        );
+    }
+    wait_until("the blocks are missing", || ledger.list_history_gaps() == [1..=2]);
+}
+
+#[test]
 fn the_scrub_restores_index_runs_heads_and_evidence() {
     let (chain, node, ledger) = start_scrubbed_ledger();
     let find_run =
