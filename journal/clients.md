@@ -85,7 +85,7 @@ lock between cores. An event loop in the calling thread would avoid that, and wa
 
 ## Hedging by measured latency
 
-The figures from here on are single runs at a load average of 120 to 230, so only large differences, counts and CPU time mean anything.
+The figures from here on are single runs at a load average of 80 to 230, so only large differences, counts and CPU time mean anything.
 With 100 ms blocks, the fixed delays of 750 ms and more were three receipts long.
 
 | Option | Result |
@@ -103,6 +103,13 @@ With 100 ms blocks, the fixed delays of 750 ms and more were three receipts long
 | d329190 | 240, 258, 2,283, 1,488, 331, 242 |
 | This policy | 215, 218, 377, 355, 210, 209 |
 
+The worst window's p99 in `client-failover --short` at 500/s, in ms. Measured:
+
+| Block interval | Without the fault | Paused | Throttled | Killed | Next proposer paused | Rolling restart |
+|---|---|---|---|---|---|---|
+| 100 ms | 145-195 | 269 | 256 | 169 | 271 | 176 |
+| 1 s, the worse of two runs | 1,111-1,696 | 1,166 | 1,469 | 1,242 | 1,260 | 1,972 |
+
 Shorter delays would send more copies during a halt, so a node that reports no recent block gets almost none (K11).
 
 ## One payment per call
@@ -115,7 +122,8 @@ At first every call had its own submission, header download, proof request, head
 | Proofs in the answer, and one shared search for the height of a creation time | 173 µs, at 9,050/s |
 | The head file is read per batch, and a key in memory signs on the caller's thread | 55-73 µs |
 
-`bench --unique` costs 19-21 µs. The machine could not resolve the difference in latency: `--unique` itself had a p99 of 0.4 to 2.5 s.
+`bench --unique` costs 19-21 µs. At a load average of 180, `--single` fell seconds behind. At 80 to 95, alternating runs of 8 s with 100 ms
+blocks had a p99 of 165 and 162 ms for `--single`, and 170 ms for `--unique`.
 
 - The first guess was that shared submissions suffice. But on a chain younger than 60 s, every call searched for the height of its creation time.
 - Calls are not signed as one bulk, because a node refuses a bulk whole, and one caller's mistake would fail the others.
