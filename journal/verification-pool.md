@@ -25,7 +25,8 @@ CPU per transfer of one node's threads, from `/proc`, in one 5-second run at eac
 | 15,000/s | 11.2 µs | 8.0 µs | 2.7 µs | 23.7 µs |
 | 150,000/s | 4.3 µs | 1.3 µs | 0.2 µs | 6.7 µs |
 
-The pool spends CPU on latency while it has CPU to spare, and gets cheaper as load grows.
+The pool spends CPU on latency while it has CPU to spare, and gets cheaper as load grows. A timer was added later, for the batches
+that no proposal depends on (`rate.md`).
 
 ## Invalid signatures
 
