@@ -28,7 +28,7 @@ before these changes (measured, 100 ms blocks), so that model is too pessimistic
 On the 16 machines, with 70 ms blocks, the median time between blocks fell to 79 ms, and a quiet window's p99 is 270 to 320 ms (measured, with other changes).
 That is little better than the quiet windows before: an early cut is up to 40 ms older when the voters execute it.
 
-**A loser: proposing half-way to the parent's expected finality,** on the own prevote instead of the lock (MIDPOINT_HASH). The guess was that the lock's time varies
+**A loser: proposing half-way to the parent's expected finality,** on the own prevote instead of the lock (06fac5c). The guess was that the lock's time varies
 too much between regions. p99 went from 206 to 208 ms at 16 validators and stayed 224 at 40, and fell by at most 3 ms with noisier executors.
 
 **Not built: executing the early proposal before its parent is final.** It would remove 8 to 15 ms from each cycle (measured stage times). But an executor

@@ -77,3 +77,23 @@ fn reports_survive_the_wrap_of_their_32_bit_sequence() {
     let (registry, lanes) = build_lanes(finalized_sequence, [5, 0, 0, 0]);
     assert_eq!(build_cut(&registry, &lanes, &[(0, finalized_sequence + 4)]), (vec![finalized_sequence + 4], false));
 }
+
+#[test]
+fn cut_above_the_target_size_is_due_and_takes_the_whole_backlog() {
+    for (batch_count, is_due) in [(8, false), (9, true), (50, true)] {
+        let (registry, lanes) = build_lanes(0, [batch_count, 0, 0, 0]);
+        assert_eq!((build_cut(&registry, &lanes, &[]), lanes.may_fill_block()), ((vec![batch_count], is_due), is_due));
+    }
+}
+
+#[test]
+fn nothing_is_cut_until_the_burst_pool_allows_a_full_batch() {
+    let (mut registry, _) = build_lanes(0, [0; 4]);
+    let rules = qledger_types::Rules { window_limit: 1 << 22, ..Default::default() };
+    std::sync::Arc::make_mut(&mut registry.membership).rules = Some(rules);
+    // Each height adds 2,048 to the pool.
+    for (credit, expected_limit) in [(0, 0), (2047, 0), (2048, 4096)] {
+        registry.progress.burst_usage = Some((1 << 21) - credit);
+        assert_eq!(Lanes::new(&registry, 1, &[]).get_cut_limit(), expected_limit);
+    }
+}

@@ -20,3 +20,4 @@ mod restarts;
 mod rounds;
 mod status;
 mod stored_evidence;
+mod transaction_counts;
