@@ -26,10 +26,12 @@ At 320 validators the model's one message core saturates, and p99 rose from 446 
 before these changes (measured, 100 ms blocks), so that model is too pessimistic there. With 30 µs per message, p99 at 320 is 246 ms, and the worst window through a region's loss 327 ms.
 
 On the 16 machines, with 70 ms blocks, the median time between blocks fell to 79 ms, and a quiet window's p99 is 270 to 320 ms (measured, with other changes).
-That is little better than the quiet windows before: an early cut is up to 40 ms older when the voters execute it.
+That is no better than the quiet windows before. Those machines had every validator of the two smallest implementations in one edge region, so Q2 put that
+region into every quorum. With that layout and 50 ms blocks, early proposals take the simulated p99 only from 244 to 239 ms, against 223 to 206 ms with the
+implementations spread.
 
 **A loser: proposing half-way to the parent's expected finality,** on the own prevote instead of the lock (06fac5c). The guess was that the lock's time varies
-too much between regions. p99 went from 206 to 208 ms at 16 validators and stayed 224 at 40, and fell by at most 3 ms with noisier executors.
+too much between regions. p99 went from 206 to 208 ms at 16 validators and stayed 224 at 40, and fell by at most 3 ms with noisier executors or in the layout above.
 
 **Not built: executing the early proposal before its parent is final.** It would remove 8 to 15 ms from each cycle (measured stage times). But an executor
 has one pending result, so it would have to commit a locked value. If another value won, every locked validator would import the state again, and 7% of
