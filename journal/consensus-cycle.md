@@ -60,5 +60,5 @@ The worst 5 s window's p99 in ms, for 40 validators, of which five fail for 6 s 
   changed all coming proposers, and their announcements were useless. Their gain was not isolated.
 
 **Collectors at every size** gave the same latency at 4 and 16 validators if all of them collect (204 against 207 ms, 207 against 208), but 83% and 24%
-more control messages. With three collectors, the p99 of the time between blocks was 154 ms and its mean 91 on 16 machines, although the
-clients' p99 was about the same (measured). So `max_direct_voters` stays.
+more control messages. With five collectors on the 16 machines and 50 ms blocks, p99 was 286 to 325 ms, against 264 to 304 with direct votes
+(measured, one run each). So `max_direct_voters` stays.

@@ -17,6 +17,9 @@ struct Arguments {
     /// What one connection carries per round trip.
     #[arg(long)]
     window_bytes: Option<u64>,
+    /// The time of one core for one message, on each side.
+    #[arg(long)]
+    message_us: Option<u64>,
     /// Submit only to this many validators.
     #[arg(long)]
     entry_nodes: Option<usize>,
@@ -50,6 +53,9 @@ fn main() {
     }
     if let Some((model, window_bytes)) = scenario.cost_model.as_mut().zip(arguments.window_bytes) {
         model.window_bytes = window_bytes;
+    }
+    if let Some((model, message_us)) = scenario.cost_model.as_mut().zip(arguments.message_us) {
+        model.message_us = message_us;
     }
     let load = scenario.load.as_mut().expect("the scenario is loaded");
     let warm_up_ms = arguments.warm_up_seconds * 1000;
