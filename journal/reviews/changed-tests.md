@@ -1,0 +1,70 @@
+# Review of the changed tests
+
+Model-written, by an instance that wrote none of the changes. It covers d329190 to 59eac50, by reading only: nothing was built or run.
+It judges every existing test, checker, simulator rule, chaos scenario, fixture and defect patch that changed, and the exemptions
+in new checks. Of the committed binary fixtures, only the tests that open them were read.
+
+## Weaker
+
+| # | Test | Loss | Smallest restoration |
+|---|---|---|---|
+| 1 | `lane_latency.rs`, the seven new fault tests | 21ded09 dropped `max_ms < 1000` without a reason. Its two new bounds leave 1% of the transfers unbounded | Assert all four bounds |
+| 2 | `expired_row_is_signed_again` | Deleted with signing under rule version 1. No test has `pay` finish a version 2 row that was refused and then expired | Port it to a short window |
+| 3 | `fair_share/tests.rs` | defdb86 relaxed three new bounds inside a code change. The heavy rate fell from 50,000 to 45,000, although the journal reports 60,000. A sole client's refusals rose from 0 to 105,000 at any time, although the comment allows only the first 0.3 s. Its 10 s pause was dropped | Restore 50,000. Assert when refusals may occur: D2 allows them at a step and behind a backlog, and D5 forbids them in a halt |
+| 4 | `request_behind_a_stalled_admission_is_refused` | Deleted with its file, but the timeout that it tested remains | Move it to `budget.rs` |
+| 5 | `a_damaged_checkpoint_falls_back_to_the_previous_one`, and the scrub's test of an older checkpoint | They damage the manifest instead of account data, because shared files no longer have a fallback. The new test that damages every file always has the genesis state and the whole log | Damage a shared part under a pruned log ([the finding](early-proposals-and-compact-storage.md)) |
+| 6 | `MAX_BYTES_PER_HASH` | Still 64, as ede89fc raised it from 40. Executors take 41 to 43 | Lower it to 44, and report the miss of 40 |
+| 7 | `test_resent_transfer_counts_as_one_pending` | Unchanged, but 2c14e42 deleted the counter that it tests, so it cannot pass | Restore the counter, or state on the page and in the test that copies count |
+
+## Justified by a specified change
+
+| Test | Reason |
+|---|---|
+| The flood test's lower bound, 4,760 to 4,061 | It shows only that the flood was real, and is now derived: above the lane's own quota. The upper bound, which is the promise, is unchanged, and five seeds run instead of one |
+| Its honest transfers, 800 to 700 | The count is random, with mean 900 and standard deviation 40. The run already fails on any lost transfer, and the new limit of 10 refusals tests starvation directly |
+| Three rejection-budget tests | The budgets are gone (D1 to D6), and a new test asserts the opposite. The forgery test now covers openings |
+| `forwarding.rs`: no retry at three lanes, and a burst uses the own lane | C27. Counts are still exact |
+| `rate_quota.rs`, `batch_fetches.rs`, `relay_tree.rs` | C32 charges at admission with a stated slack, C29 needs the owner's signature for a suspicion, and C28 skips slow relays |
+| The state's overlay halves at each checkpoint | Checkpoints are incremental. The overlay must still reach 0, and a new test bounds it over 24 checkpoints |
+| Read barrier: the tests of the fallback, and readiness | L3 has no fallback, and no minority may confirm. L6 separates readiness; isolation has its own test. The chaos scenario now waits for the reported isolation before it asks for readiness, but not before it reads |
+| Consensus: a timeout for an absent proposer; the sync before the prevote; the disputed cut | C13, C9 and C7. `durable_prevotes.rs` covers both phases |
+| The signer's early proposal, and the simulator's rule for it | G7 closes the round after a restart. A second proposal is refused before and after it |
+| Collector counts | K1. 11 of 36 validators are still Byzantine |
+| Version 1 cases of `pay`, of its journal's syncs and of the upgrade; `expiry_confirmation_count`; the batch marker | K20 signs nothing under version 1, and the option is gone. Old journals, references and markers have new tests |
+| `rule_changes.rs` at 50 ms; `node check` without its signer; `after_entry` of 2^63; exit statuses of `receipt`; halt texts | Each asserts the new behaviour exactly |
+
+## As strict or stricter
+
+- The three older `lane_latency.rs` tests keep their bounds.
+- Power-loss tests keep every assertion, and a third of their blocks now derive receipts from batches.
+- Block, batch and index damage tests aim at the same records in the compact formats. The writeback test keeps its bound.
+- Nine defect patches follow moved code. `prevote-before-batch-sync` replaces the precommit patch. Every seed's scenario changed, so only a full run of `check_defects.py` shows that they are still detected.
+- The tests of audit checks, peer budgets and upgrade readiness moved with their code. The page's mocked hold states became tests on real nodes.
+- The history checker only learns the new body encoding. `bench` keeps its checks of results, and flags a receipt for a retired row.
+- A missing program now skips its tests, by name. CI sets `QLEDGER_TEST_NO_SKIPS`, which makes that a failure.
+
+## Exemptions in new checks
+
+| Exemption | Verdict |
+|---|---|
+| C9 skips a prevote at a height that the node has already finalized | Sound: that height is decided. Precommits are never exempt |
+| `LockedBlockDestroyed` excuses progress | Narrow: a mass restore destroyed a batch of the highest lock at the next height, and no disk has it. Safety checks still apply. Nothing bounds its count |
+| Reads are unchecked when a Byzantine implementation holds a third of the stake | Outside the fault model for reads, as before |
+| Simulated latency omits the faulty machines' own clients | Reasonable, because these clients do not fail over. `faulty_p99_ms` has no bound |
+| `lost-batches` accepts either block in `lost-log` | Correct with one small validator locked. Finality must resume |
+| `client-failover` bounds no latency, and `test_api_overload.py` only the median, at twice the usual | They check results. Neither shows a p99 target |
+| `bench` ignores `duplicate` receipts for single calls with retries | Sound: they have no effect, and balances are still replayed |
+| `bench` adds a failed group's legs to the next receipt's amount | Slightly wide: the next receipt need not be a leg of that group |
+
+No new test is without an assertion.
+
+## Tests that earlier commits weakened
+
+| Commit | State |
+|---|---|
+| c225d5f, c93c08d: slow reads were exempt | Restored |
+| c616cb3: no seed ran the defaults | Restored: over 300 of 600 seeds must |
+| 25f8c75: a blocked lane was expected | Restored: it must recover without a block |
+| c983d81, b1b487a: state installation was exempt | Restored: required in the subset, and in 40 of 40 scripted runs |
+| ede89fc: 64 bytes per hash | Not restored (6) |
+| 44b290e: benchmark reads skip the barrier | `bench` measures both kinds. The README does not say which its figure is |
