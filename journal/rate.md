@@ -59,11 +59,12 @@ which is too short for any target.
 - 6c7647e runs the windows, the named accounts and the log's encoding beside the account tree, not before or after it.
 - 1aac5fd publishes a block before its deltas are merged into the shards. It was not timed alone.
 
-| All changes, also of blocks and logs | d329190 | 1aac5fd |
+| All changes, also of blocks and logs | d329190 | 1aac5fd (before its rebase, except in the last row) |
 |---|---|---|
 | 140,000/s, 1 s interval: p99; µs | 1.42-1.77 s; 25.1-26.8 | 0.65-1.04 s; **26.4-28.4** |
 | There, `flat`'s check; the commit, ms | 103-135; 44-84 | 30-40; 13-17 |
 | Bulks at 400,000/s, 200 ms interval: p99; µs | 0.54-2.24 s; 8.2-8.9 | 0.33-1.16 s; **8.7-9.3** |
+| Bulks at 480,000/s, which neither sustains: p99; µs | 4.1-9.7 s; 8.6-11.0 | 3.8-5.3 s; 8.9-9.5 |
 
 **The total rose.** Blocks now close early, after 275 ms in the first row, which also explains most of the second. A smaller block shares fewer Merkle paths: executors
 and state take about 0.7 µs more. The compact log's encoding costs 0.4 µs and the I/O threads 0.5 more, against 0.3 saved in hashing and on the replica thread.
