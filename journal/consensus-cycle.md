@@ -28,7 +28,7 @@ before these changes (measured, 100 ms blocks), so that model is too pessimistic
 On the 16 machines, with 70 ms blocks, the median time between blocks fell to 79 ms, and a quiet window's p99 is 270 to 320 ms (measured, with other changes).
 That is no better than the quiet windows before. Those machines had every validator of the two smallest implementations in one edge region, so Q2 put that
 region into every quorum. With that layout and 50 ms blocks, early proposals take the simulated p99 only from 244 to 239 ms, against 223 to 206 ms with the
-implementations spread.
+implementations spread. Spread over the real machines, they gave 253 to 276 ms instead of 264 to 304 (measured, one run each).
 
 **A loser: proposing half-way to the parent's expected finality,** on the own prevote instead of the lock (06fac5c). The guess was that the lock's time varies
 too much between regions. p99 went from 206 to 208 ms at 16 validators and stayed 224 at 40, and fell by at most 3 ms with noisier executors or in the layout above.
@@ -54,6 +54,8 @@ The worst 5 s window's p99 in ms, for 40 validators, of which five fail for 6 s 
   skipped round costs about 50 ms. Each node receives about five more messages per block.
 - **A wrong guess:** that an earlier timeout is always cheap. When a proposal was just late, some nodes saw a supermajority of timeouts and left the round.
   Others received the same validators' precommits first, stopped counting their timeouts, and waited 500 ms.
+- **Another:** that an early proposal need not count as a claim of any height. With collectors, a node that was two blocks behind then heard of none
+  until its status repeated after 1.5 s.
 - **Timeouts signed ahead of their slot** would make a skipped round free. They were rejected on paper: a round certificate could then exist for a height
   that no peer has entered, and a signer that lost its record closes only round 0 there (G9).
 - **Penalties** now last four turns of an average validator. The draw is repeated instead of made over the remaining stake, since otherwise each penalty

@@ -73,8 +73,8 @@ impl Replica {
             }
             // C7: a proposal of round 0 may precede its parent's finality.
             let may_be_early = round == 0 && matches!(message, Message::Proposal { .. });
-            if !may_be_early && sender.is_none_or(|sender| sender == signer) {
-                self.record_claim(peer, height.saturating_sub(1), round, None);
+            if sender.is_none_or(|sender| sender == signer) {
+                self.record_claim(peer, height.saturating_sub(if may_be_early { 2 } else { 1 }), round, None);
             }
             // C4: nothing is allocated for a slot that this node may never reach.
             if self.consensus.is_future_slot(height, round) {
@@ -191,6 +191,7 @@ impl Replica {
                 if let Some(state) = self.context.peers.get_mut(&peer) {
                     state.proposer_ready_height = height;
                 }
+                self.record_claim(peer, height.saturating_sub(1), 0, None);
             }
             (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, timeout)?,
             (Message::RoundCertificate(certificate), _) => {

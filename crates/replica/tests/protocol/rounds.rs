@@ -145,3 +145,26 @@ fn rounds_that_fail_at_once_are_paced() {
     fixture.advance_time(1);
     assert_eq!(fixture.get_status().round, 9);
 }
+
+/// C25: with collectors, a node that is behind receives no votes, so only these messages show the network's height.
+#[test]
+fn later_proposal_or_announcement_prompts_block_requests() {
+    for is_proposal in [true, false] {
+        let mut fixture = boot_in_round_two();
+        if is_proposal {
+            fixture.deliver_proposal(&build_empty_block(
+                &ChainTip { height: 3, ..fixture.tip.clone() },
+                0,
+                BOOT_UNIX_MS,
+            ));
+        } else {
+            fixture
+                .deliver_message(0, Message::Collector(qledger_types::CollectorMessage::ProposerReady { height: 3 }));
+        }
+        let heights = fixture.take_effects(|effect| match effect {
+            Effect::FetchBlock { height, .. } => Some(height),
+            _ => None,
+        });
+        assert_eq!(heights, [1, 2], "is_proposal is {is_proposal}");
+    }
+}
