@@ -73,7 +73,10 @@ fn assert_fault_does_not_delay_batches(fault: MachineFault, nodes: &[usize]) {
     let Outcome { violation, load_report: report, .. } = run_scenario(&scenario, false);
     assert_eq!(violation, None);
     assert!(
-        report.spread_p99_ms < MAX_SPREAD_MS && report.max_batch_wait_ms < 100 && report.window_p99_ms < 500,
+        report.spread_p99_ms < MAX_SPREAD_MS
+            && report.max_batch_wait_ms < 100
+            && report.window_p99_ms < 500
+            && report.max_ms < 1000,
         "{report:?}"
     );
 }
