@@ -1,0 +1,45 @@
+# Moving history to an archive
+
+A clearing network keeps seven years of history. Every node kept all of it on its own disk, and `audit` could start only at genesis.
+The rules are in [spec/archive.md](../spec/archive.md).
+
+## Options
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What to upload | Packed blocks with their batches | The log files: a block record refers to offsets in one node's batch log |
+| The index | One hash tree per volume, read by byte range | A local index grows by 22 bytes per transfer, or 28 GB a day at 15,000/s (extrapolated). Run files have only CRCs, and gaps leave them unmerged |
+| Names | The content's hash | The height alone: nodes hold different certificates, so one would overwrite what another had verified |
+| Who reads | A view of the ledger that only the API holds | A fallback in every read would let consensus and sync wait for the store |
+| When to verify | After the upload, and again before pruning | After the upload alone: a day passes until the local copy is deleted |
+| Credentials | One file | The library's default ends at an instance metadata address |
+| Resuming an audit | At archived checkpoints | Saving the audit's own state would duplicate them |
+
+## Measurements
+
+Four nodes and the load ran on one 32-core machine, whose load average was above 100 from other work. One node archived to a directory in memory.
+A second, with `retain_heights`, was the control. Transfers had payment ids, among 100,000 accounts, at a block interval of 200 ms.
+
+| | 30,000/s for 10 min | 100,000/s in bulks for 7 min |
+|---|---|---|
+| `local_seconds`, `volume_heights` | 60, 256 | 30, 128 |
+| Uploaded, with a checkpoint a minute | 5.2 GB | 3.8 GB |
+| The uploader's CPU per transfer | 3.2 µs | 2.0 µs |
+| Local index after 2 min | 42 to 121 MiB | 86 to 295 MiB |
+| Data directory after 2 min | 594 to 1,567 MiB | 558 to 754 MiB until 4 min, then up to 1,383 |
+| Anonymous memory above the control's | 78 to 264 MiB | 47 to 267 MiB |
+
+In the first run, blocks took 127 bytes per transfer in the archive, and the index 22. An account's first statement entry took 51 to 118 ms.
+Auditing 700 heights took 106 s with one job and 46 s with four. After the second run, a receipt of pruned height 33 verified.
+
+Neither run shows a flat disk for 30 minutes. The first was expected to, but its replay window of 1,024 s was still filling: checkpoints had reached 831 MiB,
+and 833 on the control. The second had a window of 60 s, and was flat from minute 2 to minute 4, at about 860 MiB of memory. Then blocks slowed down
+and grew, and memory rose on both nodes. Volumes and lifetimes count heights, so their size follows that of the blocks.
+
+## Known costs
+
+- A lookup of a new reference searches the archive for up to 2 s. Filters in the archive would shorten that.
+- A store that is slow but answers occupies the API's history workers, which also serve recent blocks.
+- The uploader packs each block and decodes it again, on one thread: at most about 300,000 transfers/s (extrapolated).
