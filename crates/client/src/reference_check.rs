@@ -6,13 +6,19 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_schema::{MAX_PAYMENT_LOOKUPS, ReceiptView};
 use qledger_types::{AccountId, Action, Height, PaymentId};
 
-use crate::payment_lookup::PaymentResults;
+use crate::payment_lookup::{IndexSearch, PaymentResults};
 use crate::{Client, ClientError, Payment, SentPayments, TransactionOutcome};
 
 const MAX_CONCURRENT_STATEMENTS: usize = 16;
 
-/// Finds a settlement of the same order under another reference.
-pub type AliasSearch<'a> = &'a (dyn Fn(PaymentId, &SentPayments) -> Option<ReceiptView> + Sync);
+/// Describes orders that take a new reference after each rejection (K22).
+#[derive(Clone, Copy)]
+pub struct AliasSearch<'a> {
+    /// Finds a settlement of the same order under another reference.
+    pub find_receipt: &'a (dyn Fn(PaymentId, &SentPayments) -> Option<ReceiptView> + Sync),
+    /// A proved height through which no reference of these orders has a result.
+    pub unused_through: Option<Height>,
+}
 
 /// What a caller requires in addition to K17. No value weakens it.
 #[derive(Clone, Copy, Default)]
@@ -45,7 +51,7 @@ impl Client {
     }
 
     /// Returns the outcome of each payment that has a result. Gives each other one the `unused_through` with which it
-    /// can be signed, or fails.
+    /// can be signed, or fails. With both `options`, a payment that may have a hidden rejection keeps its bound.
     pub async fn check_payments(
         &self,
         payments: &mut [Payment],
@@ -82,9 +88,22 @@ impl Client {
         }
         for chunk in uncovered.chunks_mut(MAX_PAYMENT_LOOKUPS) {
             let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
-            receipts.extend(Box::pin(self.search_history(&queries, window.height, find_alias)).await?);
+            let search = Box::pin(self.search_indexes_and_statements(&queries, window.height, find_alias)).await?;
+            receipts.extend(search.receipts);
+            // A statement omits rejections. A rejected reference that is signed again can settle beside its successor.
+            let bound = match find_alias.filter(|_| !search.missing_urls.is_empty()) {
+                Some(aliases) => aliases.unused_through.filter(|height| window.covers_height(*height)),
+                None => Some(window.height),
+            };
             for payment in chunk.iter_mut().filter(|payment| !receipts.contains_key(&payment.id)) {
-                payment.unused_through = Some(window.height);
+                if bound.is_none() && lookup_through.is_none() {
+                    return Err(ClientError::UnverifiedReference(format!(
+                        "no answer with the whole history came from {}, and an unpaid row of a batch that is older \
+                         than the payment window needs one from every listed node",
+                        search.missing_urls.join(", ")
+                    )));
+                }
+                payment.unused_through = bound.or(payment.unused_through);
             }
         }
         Ok(receipts)
@@ -97,9 +116,18 @@ impl Client {
         height: Height,
         find_alias: Option<AliasSearch<'_>>,
     ) -> Result<PaymentResults, ClientError> {
+        Ok(self.search_indexes_and_statements(payments, height, find_alias).await?.receipts)
+    }
+
+    async fn search_indexes_and_statements(
+        &self,
+        payments: &[Payment],
+        height: Height,
+        find_alias: Option<AliasSearch<'_>>,
+    ) -> Result<IndexSearch, ClientError> {
         let mut search = Box::pin(self.search_indexes(payments)).await.map_err(|error| mark_unverified(error, &[]))?;
         if search.missing_urls.is_empty() {
-            return Ok(search.receipts);
+            return Ok(search);
         }
         let mut payments_by_sender = BTreeMap::<AccountId, Vec<Payment>>::new();
         for payment in payments.iter().filter(|payment| !search.receipts.contains_key(&payment.id)) {
@@ -110,7 +138,7 @@ impl Client {
         );
         let settled = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_STATEMENTS).try_concat().await;
         search.receipts.extend(settled.map_err(|error| mark_unverified(error, &search.missing_urls))?);
-        Ok(search.receipts)
+        Ok(search)
     }
 
     /// `payments` is not empty, and has one sender.
@@ -123,7 +151,8 @@ impl Client {
         let (sender, timeout) = (payments[0].id.from, self.node_set.options.timeout);
         let bound = payments.iter().map(|payment| payment.unused_through.unwrap_or(0)).fold(height, Height::min);
         let list_results = |sent: &SentPayments| {
-            let find_receipt = |id: PaymentId| sent.find_receipt(&id.reference).or_else(|| find_alias?(id, sent));
+            let find_receipt =
+                |id: PaymentId| sent.find_receipt(&id.reference).or_else(|| (find_alias?.find_receipt)(id, sent));
             payments.iter().filter_map(|payment| Some((payment.id, find_receipt(payment.id)?))).collect()
         };
         let result = tokio::time::timeout(timeout, self.read_sent_payments(sender, bound, height, list_results)).await;

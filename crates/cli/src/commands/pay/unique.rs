@@ -1,9 +1,10 @@
 //! Pays rows as unique payments, so that the ledger prevents a second payment from any copy of the file.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use qledger_client::{CheckOptions, Payment, TransactionOutcome};
+use qledger_client::{AliasSearch, CheckOptions, Payment, TransactionOutcome};
 use qledger_types::Height;
 
 use super::attempt::Attempt;
@@ -17,6 +18,7 @@ use crate::sending::{SenderKeys, mark_unknown};
 
 /// Each lookup goes to every listed node.
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
+const MARKER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A row's next order, and the index of the attempt that it would replace.
 pub type Candidate = (Order, Option<usize>);
@@ -42,6 +44,9 @@ impl Sender {
         // Each copy of a journal of version 1 has the same markers, and may lack transactions of another copy.
         if !is_known_file || has_version_1_rows {
             mark_unknown(self.check_version_1_history(&candidates).await)?;
+        }
+        if is_registered && !(candidates.is_empty() && self.list_unresolved(Attempt::get_order).is_empty()) {
+            self.load_marker_height(&registration, bound).await;
         }
         if candidates.iter().any(|(_, index)| index.is_none()) && !self.journal.lock().get_attempts().is_empty() {
             mark_unknown(self.close_removed_rows().await)?;
@@ -73,6 +78,14 @@ impl Sender {
         Ok(())
     }
 
+    /// A failure is not an error: `marker_height` is needed only while a listed node supplies no denial.
+    async fn load_marker_height(&self, registration: &Registration, unused_through: Option<Height>) {
+        let markers = registration.list_markers(&self.batch_id).into_iter().take(1);
+        let mut markers = Vec::from_iter(markers.map(|marker| Payment { unused_through, ..marker }));
+        let lookup = self.remove_recorded_markers(registration, &mut markers);
+        let _ = tokio::time::timeout(MARKER_LOOKUP_TIMEOUT, lookup).await;
+    }
+
     /// Returns whether the ledger has any of `markers`.
     async fn remove_recorded_markers(&self, registration: &Registration, markers: &mut Vec<Payment>) -> Result<bool> {
         let outcomes = self.client.check_payments(markers, CheckOptions::default()).await?;
@@ -93,7 +106,7 @@ impl Sender {
 
     fn check_marker(&self, registration: &Registration, outcome: &TransactionOutcome) -> Result<()> {
         match outcome {
-            TransactionOutcome::Cancelled(_) => {}
+            TransactionOutcome::Cancelled(receipt) => _ = self.marker_height.set(receipt.height),
             TransactionOutcome::Executed(receipt) if registration.matches_transfer_marker(receipt) => {}
             TransactionOutcome::Unknown { reason } => drop(self.stop_reason.set(reason.clone())),
             _ => bail!(self.describe_used_batch_id()),
@@ -199,8 +212,9 @@ impl Sender {
     ) -> Result<(Vec<Candidate>, Vec<Candidate>)> {
         let orders = Vec::from_iter(candidates.iter().map(|(order, _)| *order));
         let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
-        let find_alias = build_alias_search(&orders, &self.batch_id, is_known_file);
-        let options = CheckOptions { lookup_through: Some(0), find_alias: Some(&find_alias) };
+        let find_receipt = &build_alias_search(&orders, &self.batch_id, is_known_file);
+        let aliases = AliasSearch { find_receipt, unused_through: self.marker_height.get().copied() };
+        let options = CheckOptions { lookup_through: Some(0), find_alias: Some(aliases) };
         let outcomes = self.client.check_payments(&mut payments, options).await?;
         let (mut unused, mut found) = (Vec::new(), Vec::new());
         for (((order, index), payment), outcome) in candidates.into_iter().zip(payments).zip(outcomes) {
@@ -272,8 +286,9 @@ impl Sender {
         keys: &SenderKeys,
         build_request: fn(Payment) -> Payment,
     ) -> Vec<TransactionOutcome> {
-        let find_alias = build_alias_search(orders, &self.batch_id, true);
-        let options = CheckOptions { lookup_through: None, find_alias: Some(&find_alias) };
+        let find_receipt = &build_alias_search(orders, &self.batch_id, true);
+        let aliases = AliasSearch { find_receipt, unused_through: self.marker_height.get().copied() };
+        let options = CheckOptions { lookup_through: None, find_alias: Some(aliases) };
         self.client.decide_payments(payments, &|from| keys.get_key(from), build_request, options).await
     }
 }

@@ -1,0 +1,95 @@
+"""Loopback proxies that present a devnet's nodes as lying, pruned, slow or dead, and record their requests."""
+
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection, HTTPException
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from json import dumps, loads
+
+from api_node import is_ready, is_running
+from devnet_process import read_node_entry, run_process, wait_until
+from qledger.devnet import Devnet
+
+PRUNED_INDEX = 3
+LOOKUP_PATH, SUBMISSION_PATH = "/v1/payments/lookup", "/v1/transactions"
+
+
+@contextmanager
+def run_pruned_node(devnet: Devnet) -> Iterator[None]:
+    """Restart node PRUNED_INDEX with the shortest retention."""
+    node, path = read_node_entry(devnet, PRUNED_INDEX), devnet.directory / f"nodes/{PRUNED_INDEX}/node.toml"
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: not is_running(node["pid"]))
+    path.write_text(path.read_text().replace("[storage]\n", "[storage]\nretain_heights = 32\n"))
+    with run_process(*node["command"]):
+        wait_until(lambda: is_ready(node["api"]))
+        yield
+
+
+class FaultyNode(ThreadingHTTPServer):
+    """`behavior` is one of:
+
+    - honest: node 0, which has the whole history.
+    - lying: denies every receipt. It submits through the pruned node, so no entry lookup masks a client's error.
+    - withholding: like lying, and serves no statement.
+    - pruned: the pruned node.
+    - slow: answers no lookup before it is closed.
+    - dead: closes each connection without a response.
+    - read_only: like dead for submissions, and otherwise honest.
+    """
+
+    request_queue_size = 128
+
+    def __init__(self, devnet: Devnet, behavior: str, on_submission: Callable[[], object]) -> None:
+        super().__init__(("127.0.0.1", 0), RequestHandler)
+        self.devnet, self.behavior, self.on_submission = devnet, behavior, on_submission
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.requests: list[tuple[str, bytes]] = []
+        self.closed = threading.Event()
+        threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
+
+    def close(self) -> None:
+        self.closed.set()
+        self.shutdown()
+        self.server_close()
+
+
+class RequestHandler(BaseHTTPRequestHandler):
+    server: FaultyNode
+
+    def handle(self) -> None:
+        with suppress(OSError, HTTPException):
+            super().handle()
+
+    def log_message(self, format: str, *arguments: object) -> None:
+        pass
+
+    def forward_request(self) -> None:
+        node, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        node.requests.append((self.path, body))
+        is_lookup, is_submission = self.path.startswith(LOOKUP_PATH), bool(body) and SUBMISSION_PATH in self.path
+        is_lying = node.behavior in ("lying", "withholding")
+        if node.behavior == "slow" and is_lookup:
+            node.closed.wait()
+        if {"dead": True, "read_only": is_submission, "withholding": "statement" in self.path}.get(node.behavior):
+            return
+        if is_submission:
+            node.on_submission()
+        url = node.devnet.urls[PRUNED_INDEX if node.behavior == "pruned" or (is_lying and is_submission) else 0]
+        headers = {name: self.headers[name] for name in ("Content-Type", "Accept") if name in self.headers}
+        with closing(HTTPConnection(url.removeprefix("http://"), timeout=60)) as connection:
+            connection.request(self.command, self.path, body or None, headers)
+            response = connection.getresponse()
+            content = response.read()
+        if is_lying and is_lookup and response.status == 200:
+            content = dumps({"payments": [item | {"receipt": None} for item in loads(content)["payments"]]}).encode()
+        self.send_response(response.status)
+        self.send_header("Content-Type", response.getheader("Content-Type", ""))
+        self.send_header("Content-Length", str(len(content)))
+        self.end_headers()
+        self.wfile.write(content)
+
+    do_GET = do_POST = forward_request

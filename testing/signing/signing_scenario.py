@@ -1,0 +1,94 @@
+"""Runs attempts through faulty nodes, and records what each one sent and got."""
+
+import json
+import tempfile
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from devnet_keys import GenesisAccountKey
+from faulty_nodes import LOOKUP_PATH, SUBMISSION_PATH, FaultyNode
+from qledger import Client, OpenAccount, Receipt, SecretKey, Settled, UnavailableError
+from qledger.actions import Action, encode_action
+from qledger.devnet import Devnet
+from qledger.transactions import BODY, sign_bulk
+from signing_paths import AMOUNT, Attempt, Order, SigningPath
+
+
+@dataclass
+class Record:
+    order: str
+    nodes: str
+    created_at: str | None
+    status: str
+    lookup_count: int
+    # Request bodies, in hexadecimal.
+    submissions: list[str]
+    request_paths: list[str]
+    outputs: list[str]
+
+
+class Scenario:
+    def __init__(self, devnet: Devnet, client: Client, output_directory: Path) -> None:
+        self.devnet, self.client, self.output_directory = devnet, client, output_directory
+        self._lock = threading.Lock()
+
+    def create_directory(self) -> Path:
+        return Path(tempfile.mkdtemp(dir=self.output_directory))
+
+    def settle_version_1(self, action: Action, order: Order | None = None) -> Receipt:
+        """Settle a body of version 1, which both rule versions execute. Without `order`, account 0 sends it."""
+        order = order or Order("setup", 0, GenesisAccountKey(0))
+        (kind, value, target, _), expiry_height = encode_action(action), self.client.compute_expiry_height()
+        body = BODY.pack(
+            1, kind, 0, order.sender, value, expiry_height, 0, order.reference, order.key.public_key, target
+        )
+        outcome = self.client.submit_transaction(sign_bulk(self.client.chain_id, order.key, [body])[0])
+        assert isinstance(outcome, Settled), outcome
+        return outcome.receipt
+
+    def create_order(self, name: str, balance: int = 1000) -> Order:
+        key = SecretKey.generate_key()
+        sender = self.settle_version_1(OpenAccount(key.public_key, balance)).recipient
+        assert sender is not None
+        return Order(name, sender, key)
+
+    def count_debits(self, order: Order) -> int:
+        self.client.get_latest_header()
+        entries = self.client.iterate_statement(order.sender)
+        return sum(entry.direction == "debit" and entry.receipt.amount == AMOUNT for entry in entries)
+
+    def run_attempt(
+        self,
+        path: SigningPath,
+        order: Order,
+        nodes: str = "honest",
+        *,
+        has_creation_time: bool = False,
+        directory: Path | None = None,
+        timeout_s: int = 60,
+        on_submission: Callable[[], object] = lambda: None,
+    ) -> Record:
+        """`nodes` lists behaviors of FaultyNode. Without `directory`, the client has no state and no journal."""
+        with ExitStack() as stack:
+            proxies = [
+                stack.enter_context(closing(FaultyNode(self.devnet, behavior, on_submission)))
+                for behavior in nodes.split(",")
+            ]
+            urls, created_at = [proxy.url for proxy in proxies], order.created_at if has_creation_time else None
+            attempt = Attempt(self.devnet, order, urls, directory or self.create_directory(), created_at, timeout_s)
+            try:
+                status = path(attempt)
+            except UnavailableError as error:
+                status = "OutcomeUnknown"
+                attempt.outputs.append(str(error))
+        requests = [request for proxy in proxies for request in proxy.requests]
+        submissions = [body.hex() for target, body in requests if body and target.startswith(SUBMISSION_PATH)]
+        paths = [target for target, _ in requests]
+        lookup_count = sum(target.startswith(LOOKUP_PATH) for target in paths)
+        record = Record(order.name, nodes, created_at, status, lookup_count, submissions, paths, attempt.outputs)
+        with self._lock, (self.output_directory / "attempts.jsonl").open("a") as file:
+            print(json.dumps(asdict(record)), file=file)
+        return record
