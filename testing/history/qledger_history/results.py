@@ -33,12 +33,12 @@ class Refusal(IntEnum):
     UNKNOWN_SENDER = 4
     WRONG_KEY = 5
     BACKLOG_FULL = 6
-    REJECTION_BUDGET = 7
     OPENING_BUDGET = 8
     RULE_VERSION = 9
+    HISTORY_INCOMPLETE = 11
 
 
-RETRYABLE_REFUSALS = [Refusal.BACKLOG_FULL, Refusal.REJECTION_BUDGET, Refusal.OPENING_BUDGET]
+RETRYABLE_REFUSALS = [Refusal.BACKLOG_FULL, Refusal.OPENING_BUDGET, Refusal.HISTORY_INCOMPLETE]
 
 
 class Executions(NamedTuple):
@@ -220,9 +220,9 @@ class ResultChecker:
                 Refusal.UNKNOWN_SENDER: None in keys,
                 Refusal.WRONG_KEY: any(key not in (None, body.key) for key in keys),
                 Refusal.BACKLOG_FULL: True,
-                Refusal.REJECTION_BUDGET: True,
                 Refusal.OPENING_BUDGET: body.kind in (Kind.OPEN_ACCOUNT, Kind.OPEN_MEMBER_ACCOUNT),
                 Refusal.RULE_VERSION: body.is_unique and settings is None,
+                Refusal.HISTORY_INCOMPLETE: body.is_unique and self._history.may_lack_history(answer.exchange),
             }
             is_justified = conditions.get(reason, False) and not 0 < executed_height <= first_height
         if not is_justified:

@@ -26,6 +26,7 @@ from qledger_history.history import (
 from qledger_history.report import PROMISE_BY_CHECK
 from qledger_history.results import RESULT, Outcome, Refusal
 from qledger_model.records import Status
+from qledger_model.version2.records import Body
 
 OTHER_HASH = "ab" * 32
 ORDER_REFERENCE_PREFIX = 2
@@ -92,6 +93,18 @@ def edit_result(original_outcome: Outcome, **fields: int) -> Doctor:
         raise AssertionError(f"the history has no result with outcome {original_outcome.name}")
 
     return doctor_history
+
+
+def refuse_payment_for_incomplete_history(history: History) -> None:
+    """Node 0, which never loses its disk, refuses a pending unique payment."""
+    for exchange in list_exchanges(history, "transactions/batch"):
+        results = np.frombuffer(exchange.body, RESULT, offset=LIST_HEADER.size).copy()
+        body = Body.decode(history.transactions["body"][expand_ranges(exchange.sent or [])[0]].tobytes())
+        if exchange.node == 0 and body.is_unique and results["outcome"][0] == Outcome.PENDING:
+            results[0] = (Outcome.REFUSED, Refusal.HISTORY_INCOMPLETE, 0, 0, 0)
+            exchange.body = exchange.body[: LIST_HEADER.size] + results.tobytes()
+            return
+    raise AssertionError("node 0 gave no pending result for a unique payment")
 
 
 def get_finalized_index(history: History) -> int:
@@ -328,6 +341,7 @@ DOCTORS: list[tuple[str, Doctor]] = [
     ("signature", forge_bulks),
     ("refusal", edit_result(Outcome.PENDING, outcome=Outcome.REFUSED, reason=Refusal.RULE_VERSION)),
     ("refusal", edit_result(Outcome.EXPIRED, outcome=Outcome.REFUSED, reason=Refusal.OPENING_BUDGET)),
+    ("refusal", refuse_payment_for_incomplete_history),
 ]
 
 
@@ -413,6 +427,13 @@ def test_doctored_clearing_day_fails(directory: Path, expected_checks: set[str],
     history = load_history(directory)
     doctor_history(history)
     assert set(check_history(history, 2).violation_counts) == expected_checks
+
+
+def test_incomplete_history_is_a_valid_refusal_after_a_lost_disk(directory: Path) -> None:
+    history = load_history(directory)
+    refuse_payment_for_incomplete_history(history)
+    history.events.insert(0, Event("lose_disk", 0, 0))
+    assert check_history(history, 2).list_violations() == []
 
 
 def test_every_check_has_a_doctored_history() -> None:
