@@ -16,9 +16,10 @@ from pathlib import Path
 
 import httpx
 
+from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from faulty_nodes import PRUNED_INDEX, SUBMISSION_PATH, run_pruned_node
-from qledger import Client, JoinMember, Payment, Transfer
+from qledger import Client, JoinMember, Payment, RotateKey, SecretKey, Transfer
 from signing_paths import (
     AMOUNT,
     CANCELLING_PATHS,
@@ -135,6 +136,25 @@ def resend_stored_bytes(scenario: Scenario) -> Case:
     assert scenario.count_debits(order) == 1, order
 
 
+def pay_refused_and_expired_row(scenario: Scenario) -> Case:
+    order, directory = Order("refused and expired row", 26, SecretKey.generate_key()), scenario.create_directory()
+    scenario.settle_version_1(RotateKey(order.key.public_key), replace(order, key=GenesisAccountKey(order.sender)))
+    # Only the highest sender's test key is checked in advance, and only the 16 lowest send a marker.
+    # So account 26's row is signed with its replaced key, and nodes refuse it.
+    senders = range(10, 28)
+    rows = "".join(f"{sender},{RECIPIENT},{AMOUNT}\n" for sender in senders)
+    (directory / "rows.csv").write_text(f"from,to,amount\n{rows}")
+    command_line = f"pay rows.csv --batch-id=b --total={len(senders) * AMOUNT} --devnet={scenario.devnet.directory}"
+    run_attempt = partial(scenario.run_attempt, order=order, directory=directory)
+    yield
+    record = run_attempt(partial(Attempt.run_command, command_line=command_line))
+    assert record.status == "OutcomeUnknown" and "17 settled, 1 unknown;" in record.outputs[0], record.outputs
+    yield
+    record = run_attempt(partial(Attempt.run_command, command_line=f"{command_line} {{key}}"))
+    assert "18 settled;" in record.outputs[0], record.outputs
+    assert {scenario.count_debits(replace(order, sender=sender)) for sender in senders} == {1}, order
+
+
 def race_rejected_row(scenario: Scenario, variant: str) -> Case:
     """One machine journals a row's rejection, and a lying node hides it from another machine."""
     order = scenario.create_order(f"rejected row, {variant}", balance=1)
@@ -197,6 +217,7 @@ def test_no_path_debits_an_order_twice(tmp_path: Path) -> None:
         names = "transfer", "send_payment", "sign_transaction", *CANCELLING_PATHS
         lookup_cases += [retry_after_upgrade(scenario, name) for name in names]
         lookup_cases += [repeat_member_commands(scenario), resend_stored_bytes(scenario)]
+        signing_cases.append(pay_refused_and_expired_row(scenario))
         if program := os.environ.get("QLEDGER_PREVIOUS_PROGRAM"):
             lookup_cases.append(retry_previous_client(scenario, program))
         failures = advance_cases(signing_cases + lookup_cases, 16)
