@@ -355,3 +355,13 @@ because two choices shared the modulus 5. None ran rule version 2, and coverage 
 Pruning found a defect at once, in 3 of 4,300 seeds (simulated). A node returned after most of its peers had rotated their keys. Both triggers of a
 state sync needed a third of the stake under the old keys, and block sync could not reach the rotations, so the node stayed behind for ever. Counting
 every peer's claim at once would let one liar start a sync at each height. Any peer now starts one, but only if the node still lacks the block 5 s later (C25).
+
+## A simulated state sync that missed the only peer
+
+Seed 40,020,502, on 1aac5fd, left a removed validator at height 2. The cause was in the simulator. Every other key in that node's membership had been rotated,
+so its only peer was its seed address. The replica correctly started 16 state syncs. The model drew each source from all 6 nodes, connected or not, and missed
+that peer every time, which has a probability of 5%. The real node asks every connected peer (Y6).
+
+After the heal, the model now does too. Before it, attempts still fail at random, which exercises the retry. No check or timeout changed. On 1aac5fd with only
+this change, the trace is identical until the first sync's result at 42.6 s, and the seed passes at 43 s (simulated).
+`state_sync_after_the_heal_finds_the_only_connected_peer` fails without the change. Seeds 40,020,000 to 40,020,999 pass with it (one run).
