@@ -114,8 +114,10 @@ Measured once on 7c0e84e, before the last two changes: 16 machines, 70 ms blocks
 unchanged with a delayed machine, at most 343 ms with a slow disk, 485 with a 10 Mbit/s link, 396 when a paused node resumed, and 622 when a region returned after 25 s.
 The last three each came from one or two blocks that waited 130 to 240 ms for batches.
 
-**Still open.** On 9693acd, the crash and pause rows were 628 and 832 ms. One or two healthy nodes stayed at one height for up to 1.9 s without waiting
-for batches, perhaps because block sync had asked a silent peer (not traced). An owner whose link turns slow reaches near peers first, so one block can wait 0.2 s before its lane is suspected. The direct path had no such
+On 9693acd, the crash and pause rows were 628 and 832 ms: one or two healthy nodes stayed at one height for up to 1.9 s, without waiting
+for batches. A block sync hedge of 150 ms instead of 1 s gave 248 and 304 ms, but was not kept, because 7de0dd6 fixed the cause in consensus.
+
+**Still open.** An owner whose link turns slow reaches near peers first, so one block can wait 0.2 s before its lane is suspected. The direct path had no such
 dependence on other validators' lanes: at 16 validators it simulated up to 16 ms better with a slow link.
 
 ### The 15.9 s case was the benchmark

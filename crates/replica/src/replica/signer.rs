@@ -1,7 +1,7 @@
 //! Routes the signer's responses, and moves the signer to the current slot.
 
 use qledger_signer::{Output, Request, Response};
-use qledger_types::{Phase, Signed, SignerRecord, Vote};
+use qledger_types::{Choice, Phase, Signed, SignerRecord, Vote};
 
 use super::Replica;
 use crate::signing::Purpose;
@@ -18,6 +18,11 @@ impl Replica {
                     self.evidence.record_own_proposal(context, &proposal);
                 }
             }
+            // C9: another block became final while the signer synced, and may have orphaned this one's batches.
+            Some((_, Output::Vote(vote)))
+                if vote.phase == Phase::Precommit
+                    && vote.height <= context.tip.height
+                    && matches!(vote.choice, Choice::Value(value) if value.block_hash != context.tip.block_hash) => {}
             Some((_, Output::Vote(vote))) => {
                 let proposal =
                     (vote.phase == Phase::Prevote).then(|| self.evidence.attach_proposal(vote.height, vote.round));

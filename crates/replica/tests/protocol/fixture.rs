@@ -146,6 +146,8 @@ pub struct Fixture {
     pub peer_ids: Vec<ValidatorId>,
     /// While set, a block is not durable until the test delivers its `Event::Committed`.
     pub is_commit_deferred: bool,
+    /// While set, it collects the signer's responses from the first precommit on, for the test to deliver.
+    pub deferred_responses: Option<Vec<Event>>,
     effects: Vec<Effect>,
     verifier: Arc<CountingVerifier>,
 }
@@ -186,6 +188,7 @@ impl Fixture {
             now,
             peer_ids: peer_ids.clone(),
             is_commit_deferred: false,
+            deferred_responses: None,
             effects: Vec::new(),
             verifier,
         };
@@ -210,7 +213,14 @@ impl Fixture {
 
     fn run_effect(&mut self, effect: Effect) -> Option<Event> {
         match effect {
-            Effect::Sign(request) => Some(Event::Signer(Box::new(self.call_signer(*request)))),
+            Effect::Sign(request) => {
+                let is_precommit = matches!(*request, Request::SignPrecommit { .. });
+                let event = Event::Signer(Box::new(self.call_signer(*request)));
+                let deferred = self.deferred_responses.as_mut().filter(|events| is_precommit || !events.is_empty());
+                let Some(events) = deferred else { return Some(event) };
+                events.push(event);
+                None
+            }
             Effect::SealBatch(request) => Some(request.seal_batch(&CHAIN_ID, &derive_validator_key(request.lane))),
             Effect::StartExecutor { executor, .. } => Some(Event::ExecutorReady(executor)),
             Effect::Execute { executor, request, with_outputs } => {

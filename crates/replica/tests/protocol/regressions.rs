@@ -93,3 +93,25 @@ fn conflicting_votes_become_evidence() {
     });
     assert_eq!(offenders, [3]);
 }
+
+/// The finalized block may have orphaned the batches that the precommit would promise (C9).
+#[test]
+fn precommit_that_is_signed_after_another_block_became_final_is_not_sent() {
+    for (is_other_block_final, expected_count) in [(false, 1), (true, 0)] {
+        let mut fixture = Fixture::boot_validator(3, Options::default());
+        fixture.complete_recovery();
+        fixture.deferred_responses = Some(Vec::new());
+        let block = build_empty_block(&fixture.tip, 2, fixture.now.unix_ms);
+        fixture.deliver_proposal(&block);
+        fixture.deliver_message(0, Message::Valid(build_valid_block(&block, 2, &[0, 1, 2])));
+        if is_other_block_final {
+            fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+        }
+        fixture.take_votes();
+        let responses = fixture.deferred_responses.take().unwrap();
+        assert!(!responses.is_empty());
+        responses.into_iter().for_each(|event| fixture.deliver_event(event));
+        let late_count = fixture.take_votes().iter().filter(|vote| vote.height == 1).count();
+        assert_eq!(late_count, expected_count, "is_other_block_final is {is_other_block_final}");
+    }
+}

@@ -181,7 +181,18 @@ impl Harness {
         let (client, chain_id) = (self.get_client(node_index), self.devnet.get_genesis().compute_chain_id());
         let transactions = Arc::clone(&self.history.lock().submissions[submission_index].transactions);
         let client = client.with_min_height(height);
-        let answer = self.runtime.block_on(client.submit_batch(&chain_id, &transactions, Duration::ZERO))?;
+        let deadline = std::time::Instant::now() + Duration::from_secs(30);
+        let answer = loop {
+            match self.runtime.block_on(client.submit_batch(&chain_id, &transactions, Duration::ZERO)) {
+                Err(error)
+                    if error.get_code() == Some(qledger_schema::ErrorCode::RateLimited)
+                        && std::time::Instant::now() < deadline =>
+                {
+                    std::thread::sleep(error.get_retry_after())
+                }
+                result => break result?,
+            }
+        };
         self.history.lock().record_outcomes(submission_index, node_index, &answer);
         Ok(answer.outcomes)
     }

@@ -89,7 +89,12 @@ async fn send_request(
     let answer = match client.submit_batch(&chain_id, &transactions, Duration::ZERO).await {
         Ok(answer) if answer.outcomes.contains(&Outcome::Refused(Refusal::BacklogFull)) => Answer::Refused,
         Ok(_) => Answer::Admitted,
-        Err(error) if matches!(error.get_code(), Some(ErrorCode::Overloaded | ErrorCode::BacklogFull)) => {
+        Err(error)
+            if matches!(
+                error.get_code(),
+                Some(ErrorCode::Overloaded | ErrorCode::BacklogFull | ErrorCode::RateLimited)
+            ) =>
+        {
             ensure!(!error.get_retry_after().is_zero(), "a refusal has no retry hint: {error}");
             Answer::Refused
         }
