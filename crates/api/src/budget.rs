@@ -94,3 +94,17 @@ pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
     }
     Bytes::from_owner(Owner { bytes, _guard: guard })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn request_behind_a_stalled_one_is_refused() {
+        let (budget, timeout) = (Budget::new("max_units", 1024), Duration::from_millis(50));
+        let reservation = budget.reserve_units(1024);
+        assert!(reservation.is_ok() && budget.reserve_within(1, timeout).await.is_err());
+        drop(reservation);
+        assert!(budget.reserve_within(1024, timeout).await.is_ok());
+    }
+}

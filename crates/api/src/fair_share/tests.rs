@@ -26,6 +26,7 @@ struct Report {
     latencies_ms: Vec<usize>,
     settled_count: usize,
     refused_count: usize,
+    refusal_times_ms: Vec<usize>,
 }
 
 impl Report {
@@ -70,6 +71,7 @@ fn run_with_block_limit(clients: &[Client], pause_ms: Range<usize>, block_limit:
             if member != "remote" {
                 let Some(grant) = fair_share.request_grant(&member.into(), class, size, now) else {
                     reports[index].refused_count += size;
+                    reports[index].refusal_times_ms.push(now_ms);
                     continue;
                 };
                 release_time = grant.get_release_time(0).unwrap_or(now);
@@ -106,7 +108,7 @@ fn overload_raises_a_light_p99_by_under_30_percent() {
         let mut reports = run_model(&[(member, Small, 75, 5), heavy_client], 0..0);
         let (p99_ms, heavy_rate) = (reports[0].compute_p99_ms(), reports[1].settled_count * 1000 / DURATION_MS);
         println!("{member:?} beside {heavy_client:?}: {p99_ms} ms, usually {usual_ms} ms; {heavy_rate}/s");
-        assert!(10 * p99_ms <= 13 * usual_ms && heavy_rate > 45_000, "the heavy client gets a tenth of the capacity");
+        assert!(10 * p99_ms <= 13 * usual_ms && heavy_rate > 50_000);
         assert!(reports[0].refused_count == 0 && reports[1].refused_count > 0);
     }
 }
@@ -129,7 +131,7 @@ fn queue_before_full_blocks_stays_near_one_block() {
 fn sole_client_gets_the_whole_capacity_with_a_bounded_queue() {
     for class in [Small, Large, Bulk] {
         // Only the first 0.3 s of a step to 350,000 per second exceed the initial window.
-        assert!(run_model(&[("sole", class, 700, 2)], 0..0)[0].refused_count < 105_000);
+        assert!(run_model(&[("sole", class, 700, 2)], 0..0)[0].refusal_times_ms.iter().all(|time_ms| *time_ms < 300));
         let mut report = run_model(&[("sole", class, 1350, 1)], 0..0).remove(0);
         let (p99_ms, rate) = (report.compute_p99_ms(), report.settled_count * 1000 / DURATION_MS);
         assert!(rate > 420_000 && p99_ms < 3000 && report.refused_count > 0, "{rate}/s, {p99_ms} ms");
@@ -146,4 +148,10 @@ fn pause_refuses_no_sustainable_load() {
             assert!(reports.iter().all(|report| report.refused_count == 0), "{clients:?}, {pause_ms} ms");
         }
     }
+}
+
+#[test]
+fn long_pause_refuses_a_heavy_client_only_while_its_backlog_drains() {
+    let report = run_model(&[("sole", Small, 500, 5)], 10_000..20_000).remove(0);
+    assert_eq!(report.refusal_times_ms.iter().find(|time_ms| !(20_000..25_000).contains(*time_ms)), None);
 }
