@@ -46,6 +46,37 @@ fn a_running_node_replaces_a_changed_and_then_a_truncated_checkpoint() {
     assert!(workspace.run_command("node check --config devnet/nodes/3/node.toml").contains("warning"));
 }
 
+#[test]
+fn a_node_replays_a_long_log_when_no_peer_has_an_intact_checkpoint() {
+    let workspace = Workspace::create();
+    let options = NetworkOptions { account_count: 100, cores_per_node: Some(1), ..Default::default() };
+    let mut devnet = Devnet::create(&workspace.get_path("devnet"), &options, LaunchOptions::new(PROGRAM)).unwrap();
+    for index in 0..4 {
+        devnet.get_layout().edit_config(index, |config| config.storage.checkpoint_interval = 1).unwrap();
+    }
+    devnet.start_all().unwrap();
+    // With checkpoint_interval = 1, a start prefers a state sync to replaying more than 256 heights.
+    for height in (20..=300).step_by(20) {
+        wait_until(|| (0..4).all(|index| read_newest_header(&devnet, index).is_some_and(|tip| tip.height >= height)));
+    }
+    (0..4).for_each(|index| devnet.kill_node(index).unwrap());
+    for index in 0..4 {
+        for entry in fs::read_dir(devnet.get_layout().get_data_dir(index).join("checkpoints")).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "manifest") {
+                fs::write(path, "damage").unwrap();
+            }
+        }
+    }
+    devnet.start_all().unwrap();
+    // Each node first waits 30 s for a peer's state.
+    devnet.wait_until_ready(TIMEOUT + std::time::Duration::from_secs(30)).unwrap();
+    send_transfer(&workspace, &devnet, 0, 1);
+    assert!((0..4).any(|index| read_log(&devnet, index).contains("no peer supplied a state")));
+    let log = read_log(&devnet, 0);
+    assert!(log.lines().any(|line| line.contains("keeping its files") && line.contains(".manifest")), "{log}");
+}
+
 /// Starts a network with the genesis and the validator keys of `devnet`, on other ports.
 fn start_second_network(workspace: &Workspace, devnet: &Devnet) -> Devnet {
     let options = NetworkOptions { account_count: 100, cores_per_node: Some(1), ..Default::default() };

@@ -22,6 +22,9 @@ use crate::node::Node;
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STATE_THREAD_COUNT: usize = 4;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A node without a state tries its own files again after this time without a verified chunk from a peer.
+const PEER_STATE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_LOCAL_RECOVERY_INTERVAL: Duration = Duration::from_secs(600);
 
 /// The replica's state sync effects. At most two are queued.
 pub enum SyncCommand {
@@ -60,17 +63,55 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
 
 /// Returns only with a fatal error.
 pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
+    let mut opened = open_ledger(node).await?;
     // Repeats whenever the state is damaged.
     loop {
-        let ledger = establish_trust(node, open_ledger(node).await?).await?;
+        let ledger = establish_trust(node, opened).await?;
         let starting_point = StartingPoint::new(ledger.as_deref());
         let mut ledger = match ledger {
             Some(ledger) => ledger,
-            None => install_snapshot(node, fetch_first_snapshot(node).await?).await?,
+            None => match fetch_or_recover(node, fetch_first_snapshot(node)).await? {
+                FetchOutcome::Fetched(snapshot) => install_snapshot(node, snapshot?).await?,
+                FetchOutcome::Recovered(ledger) => {
+                    opened = Some(ledger);
+                    continue;
+                }
+            },
         };
         while let Some(snapshot) = run_until_replaced(node, ledger, &starting_point).await? {
             ledger = install_snapshot(node, snapshot).await?;
         }
+        opened = open_ledger(node).await?;
+    }
+}
+
+enum FetchOutcome<T> {
+    Fetched(T),
+    /// The ledger opened from local files first.
+    Recovered(Arc<Ledger>),
+}
+
+/// Awaits `fetch`, and tries a full replay of the local log whenever it stalls. No ledger may be open.
+async fn fetch_or_recover<T>(node: &Arc<Node>, fetch: impl Future<Output = T>) -> Result<FetchOutcome<T>> {
+    let count_chunks =
+        || node.sync_progress.lock().as_ref().map_or(0, |progress| progress.borrow().verified_chunk_count);
+    let (mut fetch, mut timeout) = (std::pin::pin!(fetch), PEER_STATE_TIMEOUT);
+    loop {
+        let chunk_count = count_chunks();
+        if let Ok(fetched) = tokio::time::timeout(timeout, &mut fetch).await {
+            return Ok(FetchOutcome::Fetched(fetched));
+        }
+        if count_chunks() != chunk_count {
+            continue;
+        }
+        tracing::warn!(?timeout, "no peer supplied a state; trying the local checkpoints and the whole block log");
+        let options = build_ledger_options(node);
+        let opened = spawn_blocking(|| Ledger::open_with_full_replay(options)).await?;
+        if let Some(ledger) = opened.context("cannot open the ledger")? {
+            *node.sync_progress.lock() = None;
+            return Ok(FetchOutcome::Recovered(ledger));
+        }
+        timeout = (timeout * 2).min(MAX_LOCAL_RECOVERY_INTERVAL);
     }
 }
 

@@ -83,6 +83,8 @@ struct Catalog {
     entries: BTreeMap<Height, Entry>,
     /// Newest first.
     served: Vec<ServedCheckpoint>,
+    /// The files of checkpoints that failed verification. They may be the only copy of the state.
+    damaged_files: Vec<PathBuf>,
 }
 
 impl Catalog {
@@ -90,10 +92,16 @@ impl Catalog {
         self.entries.insert(height, Entry { files, mapping: Weak::new() });
     }
 
+    /// Returns the checkpoint's files.
+    fn remove_entry(&mut self, height: Height) -> Vec<PathBuf> {
+        self.served.retain(|served| served.head.tip.height != height);
+        self.entries.remove(&height).map(|entry| entry.files).unwrap_or_default()
+    }
+
     /// Those of `paths` that no checkpoint needs.
     fn select_unused(&self, mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
-        let used: BTreeSet<_> =
-            self.entries.values().flat_map(|entry| &entry.files).map(|path| path.file_name()).collect();
+        let files = self.entries.values().flat_map(|entry| &entry.files).chain(&self.damaged_files);
+        let used: BTreeSet<_> = files.map(|path| path.file_name()).collect();
         paths.retain(|path| !used.contains(&path.file_name()));
         paths
     }
@@ -105,14 +113,13 @@ pub struct CheckpointStore {
 }
 
 impl CheckpointStore {
-    /// Deletes what interrupted writes left behind.
+    /// Deletes nothing, because the files of a damaged manifest are unknown.
     pub fn open(directory: PathBuf) -> Result<Self> {
         let store = Self { directory, catalog: Mutex::default() };
         let mut catalog = store.catalog.lock();
         for height in list_numbers(&store.directory, HEAD_EXTENSION)? {
             let path = store.locate_checkpoint(height)?;
             if !path.try_exists().map_read_error(&path)? {
-                remove_file(&store.build_head_path(height))?;
                 continue;
             }
             match list_checkpoint_files(&path) {
@@ -121,12 +128,35 @@ impl CheckpointStore {
                 files => catalog.insert_closed(height, files?),
             }
         }
-        let mut paths = list_paths(&store.directory)?;
-        let extensions = ["tmp", STATE_EXTENSION, MANIFEST_EXTENSION, PART_EXTENSION];
-        paths.retain(|path| extensions.iter().any(|extension| path.extension() == Some(extension.as_ref())));
-        catalog.select_unused(paths).iter().try_for_each(|path| remove_file(path))?;
         drop(catalog);
         Ok(store)
+    }
+
+    /// Removes a damaged checkpoint from the catalog. Its files stay until [`Self::remove_unlisted_files`].
+    pub fn withdraw_checkpoint(&self, height: Height) {
+        let mut catalog = self.catalog.lock();
+        let files = catalog.remove_entry(height);
+        catalog.damaged_files.extend(files);
+    }
+
+    /// Whether a withdrawn checkpoint refers to `path`.
+    pub fn is_file_withdrawn(&self, path: &Path) -> bool {
+        self.catalog.lock().damaged_files.iter().any(|file| file == path)
+    }
+
+    /// Deletes withdrawn checkpoints and the files of interrupted writes. Requires a verified state, and no writer.
+    pub fn remove_unlisted_files(&self) -> Result<()> {
+        let mut catalog = self.catalog.lock();
+        catalog.damaged_files.clear();
+        for height in list_numbers(&self.directory, HEAD_EXTENSION)? {
+            if !catalog.entries.contains_key(&height) {
+                remove_file(&self.build_head_path(height))?;
+            }
+        }
+        let mut paths = list_paths(&self.directory)?;
+        let extensions = ["tmp", STATE_EXTENSION, MANIFEST_EXTENSION, PART_EXTENSION];
+        paths.retain(|path| extensions.iter().any(|extension| path.extension() == Some(extension.as_ref())));
+        catalog.select_unused(paths).iter().try_for_each(|path| remove_file(path))
     }
 
     /// The height's manifest if it has one, and else its E18 file.
@@ -197,7 +227,15 @@ impl CheckpointStore {
 
     pub fn write_checkpoint(&self, job: CheckpointJob, head: Arc<Head>, pacing: &Pacing) -> Result<()> {
         self.write_head(&head)?;
-        let checkpoint = job.write_checkpoint(&self.build_manifest_path(head.tip.height), pacing)?;
+        let manifest_path = self.build_manifest_path(head.tip.height);
+        // A replay can reach the height of a withdrawn or interrupted checkpoint, whose parts have the same names.
+        let mut stale_paths = list_paths(&self.directory)?;
+        stale_paths.retain(|path| {
+            path.extension() == Some(PART_EXTENSION.as_ref())
+                && path.with_extension("").file_stem() == manifest_path.file_stem()
+        });
+        stale_paths.iter().try_for_each(|path| remove_file(path))?;
+        let checkpoint = job.write_checkpoint(&manifest_path, pacing)?;
         self.publish_checkpoint(checkpoint, head);
         Ok(())
     }
@@ -205,8 +243,7 @@ impl CheckpointStore {
     /// Deletes the checkpoint's head, and the files that no other checkpoint needs.
     pub fn remove_files(&self, height: Height) -> Result<()> {
         let mut catalog = self.catalog.lock();
-        let files = catalog.entries.remove(&height).map(|entry| entry.files).unwrap_or_default();
-        catalog.served.retain(|served| served.head.tip.height != height);
+        let files = catalog.remove_entry(height);
         let unused = catalog.select_unused(files);
         drop(catalog);
         [self.build_head_path(height)].iter().chain(&unused).try_for_each(|path| remove_file(path))

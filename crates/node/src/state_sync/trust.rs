@@ -9,7 +9,7 @@ use qledger_storage::{Archive, Ledger};
 use qledger_sync::{Conflict, ConflictKind, Transport, TrustedPeers};
 use qledger_types::{ChainVerifier, Header, Height, TrustedHeader};
 
-use super::{fetch_snapshot, install_snapshot, open_ledger, wait_for_state_damage};
+use super::{FetchOutcome, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger, wait_for_state_damage};
 use crate::node::Node;
 
 /// The last `trusted_header` that the data directory was found to contain. Its block may be pruned since.
@@ -59,13 +59,27 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
             || height <= node.config.replica.resolved_fork_height;
         ensure!(is_resolved, "this node saw a conflicting certified history at height {height}; {INSTRUCTION}");
     }
-    let is_exempt = is_known_validator(node, ledger.as_deref());
-    if let Some(trusted) = select_header(node, ledger.as_deref(), is_exempt)? {
+    loop {
+        let is_exempt = is_known_validator(node, ledger.as_deref());
+        let Some(trusted) = select_header(node, ledger.as_deref(), is_exempt)? else { break };
         let peers = Arc::new(TrustedPeers::new(node.clone(), trusted));
+        let find_peer = async {
+            tokio::select! {
+                _ = wait_for_trusted_header(&peers, trusted) => {}
+                never = peers.run_discovery() => match never {},
+            }
+        };
+        if ledger.is_none()
+            && let FetchOutcome::Recovered(recovered) = fetch_or_recover(node, find_peer).await?
+        {
+            ledger = Some(recovered);
+            continue;
+        }
         ledger = Some(tokio::select! {
             ledger = reach_header(node, &peers, trusted, ledger, is_exempt) => ledger?,
             never = peers.run_discovery() => match never {},
         });
+        break;
     }
     configured.iter().try_for_each(|trusted| write_marker(node, CONFIRMED_FILE_NAME, trusted))?;
     if conflict.is_some() {
@@ -129,6 +143,17 @@ fn read_newest_header(node: &Node) -> Result<Option<Header>> {
     Ok(archive.read_block(*heights.end())?.map(|finalized| finalized.block.header.clone()))
 }
 
+async fn wait_for_trusted_header(peers: &TrustedPeers<Node>, trusted: TrustedHeader) -> &Header {
+    loop {
+        match tokio::time::timeout(WARNING_INTERVAL, peers.wait_for_header()).await {
+            Ok(header) => return header,
+            Err(_) => {
+                tracing::error!(%trusted, "no connected peer holds the trusted header; check it and network.seeds")
+            }
+        }
+    }
+}
+
 async fn reach_header(
     node: &Arc<Node>,
     peers: &Arc<TrustedPeers<Node>>,
@@ -137,14 +162,7 @@ async fn reach_header(
     is_exempt: bool,
 ) -> Result<Arc<Ledger>> {
     ledger.iter().for_each(|ledger| node.connect_validators(&ledger.get_head().tip.registry.membership));
-    let header = loop {
-        match tokio::time::timeout(WARNING_INTERVAL, peers.wait_for_header()).await {
-            Ok(header) => break header,
-            Err(_) => {
-                tracing::error!(%trusted, "no connected peer holds the trusted header; check it and network.seeds")
-            }
-        }
-    };
+    let header = wait_for_trusted_header(peers, trusted).await;
     let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
     ensure!(is_exempt || is_recent(node, header.time_ms.max(head_time_ms)), build_age_error(node, header.height));
     let verifier = Arc::new(ChainVerifier(node.chain_id));

@@ -64,6 +64,9 @@ impl Stores {
         let head = Head { tip: Arc::new(snapshot.tip), certified: snapshot.certified };
         self.memberships.append_transitions(&snapshot.transitions)?;
         self.checkpoints.import_file(&snapshot.path, &head)?;
+        // A later checkpoint exists only if it is damaged.
+        let later_heights = self.checkpoints.list_heights().into_iter().filter(|height| *height > head.tip.height);
+        later_heights.for_each(|height| self.checkpoints.withdraw_checkpoint(height));
         Ok(Arc::new(head))
     }
 
@@ -78,7 +81,7 @@ impl Stores {
         Ok(())
     }
 
-    /// Deletes each damaged checkpoint that it tries.
+    /// Withdraws each damaged checkpoint that it tries.
     fn recover_newest_checkpoint(&self, min_height: Height) -> Result<Option<Recovered>> {
         while let Some(&height) = self.checkpoints.list_heights().first().filter(|height| **height >= min_height) {
             let recovered = match self.checkpoints.read_head(height)? {
@@ -87,25 +90,38 @@ impl Stores {
             };
             match self.monitor.filter_damage(recovered)? {
                 Some(recovered) => return Ok(Some(recovered)),
-                None => self.checkpoints.remove_files(height)?,
+                None => self.checkpoints.withdraw_checkpoint(height),
             }
         }
         Ok(None)
     }
 
-    fn recover_state(&self) -> Result<Option<Recovered>> {
-        // Checkpoints share files, so one damaged byte can leave only the genesis. The damaged ones are deleted, so the
-        // next start replays the whole log if no peer had a state.
+    /// Returns a state at or above the newest checkpoint, starting at most `max_replayed_periods` before it.
+    fn recover_state(&self, max_replayed_periods: u64) -> Result<Option<Recovered>> {
         let period = self.options.settings.checkpoint_interval.saturating_mul(MAX_IDLE_INTERVALS);
         let newest_height = self.checkpoints.list_heights().first().copied().unwrap_or(0);
-        let min_height = newest_height.saturating_sub(period.saturating_mul(MAX_REPLAYED_PERIODS));
-        if let Some(recovered) = self.recover_newest_checkpoint(min_height)? {
-            return Ok(Some(recovered));
-        }
-        let Some(path) = self.options.genesis_checkpoint.as_ref().filter(|_| min_height == 0) else { return Ok(None) };
-        if !matches!(path.try_exists(), Ok(false)) {
-            let head = Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None };
-            self.checkpoints.import_copy(path, &head)?;
+        let last_missing_height =
+            self.blocks.get_coverage().stored.gaps(&(1..newest_height + 1)).last().map_or(0, |gap| gap.end - 1);
+        let min_height =
+            newest_height.saturating_sub(period.saturating_mul(max_replayed_periods)).max(last_missing_height);
+        let recovered = match self.recover_newest_checkpoint(min_height)? {
+            None if min_height == 0 => self.recover_from_genesis()?,
+            recovered => recovered,
+        };
+        // A damaged block ends the replay early.
+        Ok(recovered.filter(|recovered| recovered.head.tip.height >= newest_height))
+    }
+
+    fn import_genesis(&self, path: &Path) -> Result<()> {
+        self.checkpoints.import_copy(path, &Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None })
+    }
+
+    fn recover_from_genesis(&self) -> Result<Option<Recovered>> {
+        let Some(path) = &self.options.genesis_checkpoint else { return Ok(None) };
+        // An unverified file must not replace a copy that damaged checkpoints refer to.
+        let is_first_copy = matches!(self.checkpoints.locate_checkpoint(0)?.try_exists(), Ok(false));
+        if !matches!(path.try_exists(), Ok(false)) && (is_first_copy || self.has_genesis_state(path)) {
+            self.import_genesis(path)?;
         }
         let recovered = self.recover_newest_checkpoint(0)?;
         if recovered.is_none() {
@@ -115,10 +131,28 @@ impl Stores {
         Ok(recovered)
     }
 
+    fn has_genesis_state(&self, path: &Path) -> bool {
+        Checkpoint::open(path, &self.options.genesis.state_root, self.options.settings.state_thread_count).is_ok()
+    }
+
+    /// Returns whether it replaced a damaged copy of the genesis file that a withdrawn checkpoint refers to.
+    fn repair_genesis_copy(&self) -> Result<bool> {
+        let Some(path) = &self.options.genesis_checkpoint else { return Ok(false) };
+        let copy_path = self.checkpoints.locate_checkpoint(0)?;
+        let is_repairable = self.checkpoints.is_file_withdrawn(&copy_path)
+            && !self.has_genesis_state(&copy_path)
+            && self.has_genesis_state(path);
+        if is_repairable {
+            tracing::warn!(path = %copy_path.display(), "replacing a damaged copy of the genesis checkpoint");
+            self.import_genesis(path)?;
+        }
+        Ok(is_repairable)
+    }
+
     fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
         match CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count) {
             Err(error) if error.is_damage() || matches!(path.try_exists(), Ok(false)) => {
-                tracing::warn!(%error, "a checkpoint failed verification");
+                tracing::warn!(%error, "a checkpoint failed verification; keeping its files until a state has opened");
                 Err(StorageError::Damaged { path: path.into(), offset: 0 })
             }
             result => Ok(Arc::new(result?)),
@@ -240,20 +274,39 @@ impl Ledger {
     /// Returns `None` if there is neither a usable checkpoint nor a genesis checkpoint: the node needs a state sync
     /// and then [`Self::open_snapshot`]. A damaged block ends the replay, and the node fetches it again.
     pub fn open(options: LedgerOptions) -> Result<Option<Arc<Self>>> {
-        let stores = Stores::open(options)?;
-        stores.recover_state()?.map(|recovered| Self::start_threads(stores, recovered)).transpose()
+        Self::open_with_replay_limit(options, MAX_REPLAYED_PERIODS)
+    }
+
+    /// Like [`Self::open`], but replays a log of any length after damage. For when no peer supplies a state.
+    pub fn open_with_full_replay(options: LedgerOptions) -> Result<Option<Arc<Self>>> {
+        Self::open_with_replay_limit(options, u64::MAX)
+    }
+
+    fn open_with_replay_limit(options: LedgerOptions, max_replayed_periods: u64) -> Result<Option<Arc<Self>>> {
+        let mut stores = Stores::open(options)?;
+        let mut recovered = stores.recover_state(max_replayed_periods)?;
+        if recovered.is_none() && stores.repair_genesis_copy()? {
+            stores.checkpoints = CheckpointStore::open(stores.options.directory.get_path().join(CHECKPOINT_DIRECTORY))?;
+            recovered = stores.recover_state(max_replayed_periods)?;
+        }
+        recovered.map(|recovered| Self::start_threads(stores, recovered)).transpose()
     }
 
     /// Opens the ledger at the result of a state sync. Stored history is kept.
     pub fn open_snapshot(options: LedgerOptions, snapshot: Snapshot) -> Result<Arc<Self>> {
         let stores = Stores::open(options)?;
         let head = stores.import_snapshot(snapshot)?;
-        let recovered = stores.recover_from_checkpoint(head.tip.height, head)?;
-        Self::start_threads(stores, recovered)
+        let recovered = stores.recover_from_checkpoint(head.tip.height, Arc::clone(&head));
+        if let Err(StorageError::Damaged { .. }) = recovered {
+            // Peers hold this state, and keeping it would prevent the older local one from opening.
+            stores.checkpoints.remove_files(head.tip.height)?;
+        }
+        Self::start_threads(stores, recovered?)
     }
 
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
         let Recovered { head, state, checkpointer, unexpired_ids } = recovered;
+        stores.checkpoints.remove_unlisted_files()?;
         let (tip, monitor, options) = (&head.tip, Arc::clone(&stores.monitor), &stores.options);
         let (directory, first_segment) =
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);

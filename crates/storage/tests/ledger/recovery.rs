@@ -73,6 +73,12 @@ fn a_torn_tail_or_a_flipped_bit_anywhere_leaves_a_correct_prefix() {
 
 #[test]
 fn a_damaged_checkpoint_falls_back_to_the_previous_one() {
+    check_fallback("checkpoints/000000000048.manifest", 50);
+    // The account records that changed after height 32.
+    check_fallback("checkpoints/000000000048.1.part", 5);
+}
+
+fn check_fallback(damaged_path: &str, offset: usize) {
     let (chain, mut node) = (Chain::new(50), Node::new());
     node.settings.checkpoint_interval = 1;
     let ledger = node.open_ledger(&chain);
@@ -89,7 +95,7 @@ fn a_damaged_checkpoint_falls_back_to_the_previous_one() {
 
     let open_without_genesis =
         || Ledger::open(LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) }).unwrap();
-    flip_bit(&node.build_path("checkpoints/000000000048.manifest"), 50);
+    flip_bit(&node.build_path(damaged_path), offset);
     let ledger = open_without_genesis().unwrap();
     assert_eq!((&ledger.get_head().tip, ledger.get_statistics().checkpoint_height), (&chain.tip, 32));
     drop(ledger);
@@ -135,7 +141,51 @@ fn damage_to_a_shared_file_asks_for_a_state_sync_instead_of_replaying_a_long_his
     flip_bit(&node.build_path("checkpoints/000000000288.1.part"), 5);
     _ = fs::remove_file(node.build_path("checkpoints/000000000272.head"));
     assert!(Ledger::open(node.build_options(&chain)).unwrap().is_none());
-    assert_eq!(node.open_ledger(&chain).get_height(), 304, "the next start needs no peer");
+    let ledger = Ledger::open_with_full_replay(node.build_options(&chain)).unwrap().unwrap();
+    assert_eq!(ledger.get_height(), 304, "a full replay needs no peer");
+}
+
+/// The node has checkpoints at heights 16 and 32, and no block to replay.
+fn create_node_without_blocks(chain: &Chain) -> Node {
+    let mut node = Node::new();
+    node.settings.checkpoint_interval = 1;
+    node.commit_through_checkpoint(&node.open_ledger(chain), chain, 32);
+    node.list_files("blocks").iter().for_each(|path| fs::remove_file(path).unwrap());
+    node
+}
+
+#[test]
+fn the_only_copy_of_the_state_is_kept_and_opens_after_a_repair() {
+    let chain = Chain::new(32);
+    for file_index in 0.. {
+        let node = create_node_without_blocks(&chain);
+        let expected_paths = node.list_files("checkpoints");
+        let Some(path) = expected_paths.get(file_index) else { return assert!(file_index > 8) };
+        for genesis_checkpoint in [None, Some(node.root.path().join("genesis.state"))] {
+            let original = fs::read(path).unwrap();
+            fs::write(path, "damage").unwrap();
+            match Ledger::open(LedgerOptions { genesis_checkpoint, ..node.build_options(&chain) }).unwrap() {
+                Some(ledger) => assert_eq!(ledger.get_head().tip, chain.tip),
+                None => assert_eq!(node.list_files("checkpoints"), expected_paths, "damaged {}", path.display()),
+            }
+            fs::write(path, original).unwrap();
+            assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
+        }
+    }
+}
+
+#[test]
+fn only_an_intact_genesis_file_replaces_its_damaged_copy_under_later_checkpoints() {
+    let chain = Chain::new(32);
+    let node = create_node_without_blocks(&chain);
+    let copy_path = node.build_path("checkpoints/000000000000.state");
+    flip_bit(&copy_path, 4100);
+    let (expected_bytes, wrong_path) = (fs::read(&copy_path).unwrap(), node.root.path().join("wrong.state"));
+    fs::write(&wrong_path, "damage").unwrap();
+    let options = LedgerOptions { genesis_checkpoint: Some(wrong_path), ..node.build_options(&chain) };
+    assert!(Ledger::open(options).unwrap().is_none());
+    assert!(fs::read(&copy_path).is_ok_and(|bytes| bytes == expected_bytes), "the damaged copy was not kept");
+    assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
 }
 
 #[test]
