@@ -78,7 +78,11 @@ The column titles are an inference from the order of the runs. The executors' ow
 Importing the old base and applying all later changes was rejected without a build: up to 2.8 GB would pass through a pipe.
 
 **Two checkpoints are no longer two copies.** One damaged byte usually invalidates both. The first version then replayed the whole history from the genesis.
-A node now asks its peers if that is more than 16,384 heights.
+A node now asks its peers if that is more than 16,384 heights, and replays after 30 s without a verified chunk. Recovery at first deleted
+each damaged checkpoint, and so the only copy of the state. It now deletes them only after a state has opened.
+
+Without a peer and the whole log, only the copy of the genesis file can be repaired. One parity block for every 32 would repair a damaged
+block of any file for about 3% of its size (calculated). It is not built: it needs a new stored format, and its writes need measuring on a cluster.
 
 ## Wrong guesses
 

@@ -17,6 +17,8 @@ A peer with a state repairs either case.
 `a_damaged_checkpoint_falls_back_to_the_previous_one` used to damage account data. It now damages the manifest, which is not
 shared, so it no longer shows a fallback after damage to the state itself.
 
+Both smallest fixes were made after this review, and that test damages account data again. No parity was added.
+
 A related cost is documented in `docs/storage.md`: damage to a batch now also drops the block whose receipts derive from it.
 
 ## Traced without a finding
