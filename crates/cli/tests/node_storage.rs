@@ -49,7 +49,8 @@ fn a_running_node_replaces_a_changed_and_then_a_truncated_checkpoint() {
 #[test]
 fn a_node_replays_a_long_log_when_no_peer_has_an_intact_checkpoint() {
     let workspace = Workspace::create();
-    let options = NetworkOptions { account_count: 100, cores_per_node: Some(1), ..Default::default() };
+    let mut options = NetworkOptions { account_count: 100, cores_per_node: Some(1), ..Default::default() };
+    options.parameters.block_interval_ms = 70;
     let mut devnet = Devnet::create(&workspace.get_path("devnet"), &options, LaunchOptions::new(PROGRAM)).unwrap();
     for index in 0..4 {
         devnet.get_layout().edit_config(index, |config| config.storage.checkpoint_interval = 1).unwrap();
