@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use qledger_schema::{ErrorCode, Refusal};
 use qledger_storage::{Ledger, Outcome};
@@ -11,7 +11,6 @@ use qledger_types::{
     Height, MAX_LIFETIME, Records, Transaction, TransactionBody, TransactionId, UnusableKey, check_unit, split_units,
 };
 
-use crate::budget::QUEUE_TIMEOUT;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::fair_share::{Grant, RETRY_DELAY, RequestClass};
@@ -20,6 +19,9 @@ use crate::member::{Caller, Member};
 
 /// A paced request enters the lane this many signatures at a time, because later batches wait for their verification.
 const PACED_SLICE_UNIT_COUNT: usize = 128;
+
+/// How long a request waits for `max_admitting_transactions` before it is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// `Ok(Outcome::Unexpired)` is `pending`. A receipt with another id is the first result of the transaction's reference.
 pub type Verdict = Result<Outcome, Refusal>;
@@ -59,9 +61,13 @@ pub async fn admit_transactions(
         true => (&context.submission_workers, 0),
         false => (&context.heavy_submission_workers, transaction_count),
     };
+    let queued_at = Instant::now();
     let mut reservations = Some([
         context.heavy_admitting_transactions.reserve_within(heavy_count, QUEUE_TIMEOUT).await?,
-        context.admitting_transactions.reserve_within(transaction_count, QUEUE_TIMEOUT).await?,
+        context
+            .admitting_transactions
+            .reserve_within(transaction_count, QUEUE_TIMEOUT.saturating_sub(queued_at.elapsed()))
+            .await?,
     ]);
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
