@@ -69,6 +69,7 @@ pub async fn admit_transactions(
             .reserve_within(transaction_count, QUEUE_TIMEOUT.saturating_sub(queued_at.elapsed()))
             .await?,
     ]);
+    let started_at = Instant::now();
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
         let max_unit_count = grant.get_release_time(0).map_or(usize::MAX, |_| PACED_SLICE_UNIT_COUNT);
@@ -84,8 +85,13 @@ pub async fn admit_transactions(
     let (mut released_count, mut admitted_count, mut last_index) = (0, 0, None);
     for candidates in slices {
         wait_for_release(&grant, released_count).await;
+        let released_at = grant.get_release_time(released_count).map_or(started_at, |time| time.max(started_at));
         released_count += candidates.indexes.len();
-        if !caller.signature_check.confirm_signatures(&*context.node, &candidates.transactions).await {
+        let is_confirmed = caller.signature_check.confirm_signatures(&*context.node, &candidates.transactions).await;
+        if !grant.is_light {
+            context.heavy_admitting_transactions.record_duration(released_at.elapsed());
+        }
+        if !is_confirmed {
             drop(reservations.take());
             let (indexes, refusal) =
                 match caller.signature_check.find_invalid_signatures(&*context.node, &candidates.transactions).await {
