@@ -12,7 +12,7 @@ fn start_arbiter(handshake_timeout_ms: u64) -> (Network, SecretKey) {
 #[test]
 fn the_hello_encoding_is_frozen() {
     let fields: [&[u8]; 5] = [
-        b"QLNW\x02\0\x3d\0\0\0",
+        b"QLNW\x03\0\x3d\0\0\0",
         &[1; 32],
         b"\x07\0\0\0\0\0\0\0\x09\0",
         b"\xb8\x0b\0\0\0\0\0\0",
