@@ -1,8 +1,9 @@
 # Review of the changed tests
 
-Model-written, by an instance that wrote none of the changes. It covers d329190 to 59eac50, by reading only: nothing was built or run.
+Model-written, by an instance that wrote none of the changes. It covers d329190 to 82b1597, by reading only: nothing was built or run.
 It judges every existing test, checker, simulator rule, chaos scenario, fixture and defect patch that changed, and the exemptions
-in new checks. Of the committed binary fixtures, only the tests that open them were read.
+in new checks. Of the committed binary fixtures, only the tests that open them were read. The last section covers the commits after 59eac50,
+and says which findings remain.
 
 ## Weaker
 
@@ -68,3 +69,30 @@ No new test is without an assertion.
 | c983d81, b1b487a: state installation was exempt | Restored: required in the subset, and in 40 of 40 scripted runs |
 | ede89fc: 64 bytes per hash | Not restored (6) |
 | 44b290e: benchmark reads skip the barrier | `bench` measures both kinds. The README does not say which its figure is |
+
+## From 59eac50 to 82b1597
+
+| # | State |
+|---|---|
+| 1, 2, 3 | Restored: be3e8f0, e76e3f9, c02e3eb |
+| 4 | Restored in `budget.rs`. The deleted file's 1 s timeout and adaptive window had been lost too. The `overload` scenario found that, and both are back |
+| 5 | Restored for a checkpoint's own account records, and every file is now damaged without a log. The guarantee stays weaker than in d329190: with pruned history, damage to a shared file needs a peer or a backup. `docs/storage.md` says so |
+| 6 | **Open** |
+| 7 | The page and the test now count copies, as `docs/api.md` specifies |
+
+The README still does not say that its 45,000 reads/s used `min_height`.
+
+| Change | Verdict |
+|---|---|
+| The simulator's state sync asks every connected peer after the heal, which made seed 40,020,502 pass | Justified: the model was wrong. Y6 and the node ask every connected peer. No check or timeout changed |
+| Seed 40,092,996 failed C9 | The product was fixed, and the exemption was not widened |
+| The history checker accepts refusal 11 | Justified: the recorder sends no waiver, and the refusal is valid only for a unique body at a node that lost its disk. A doctored history tests each side. Without a fault log, any node may give it. Refusal 7 is now a violation |
+| `overload` counts `rate_limited` as a refusal, and a resend retries it for 30 s | Justified by D6. A refusal still needs a retry hint and a p99 of 3 s, and every admitted transfer must execute. The retry applies to every scenario's resends |
+| The frozen hello has wire version 3 | Justified. Only the version byte changed |
+| The shared-file test calls `open_with_full_replay` | As strict: a new test on real nodes shows the replay without an operator. Its shorter blocks change no assertion |
+| `random-faults` derives its rules from the block interval | As strict |
+| `test_signing_paths.py` expects two debits when every listed node lies | A positive control outside the fault model. Its case for the previous client runs only with `QLEDGER_PREVIOUS_PROGRAM` |
+| `sdk_gateways.py` accepts unknown outcomes | Sound for safety. It requires some settled payment and streamed block, and bounds no unknown share |
+
+The admission window's adaptation has no test but `overload`, as before. A paced request holds its reservation until its last slice, and at the smallest
+window 1,536 transactions take all of it. Another heavy flow may then wait 1 s and be refused. No test covers that case.
