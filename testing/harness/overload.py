@@ -55,9 +55,13 @@ def build_command(devnet: Devnet, token: str, node_indexes: list[int], *argument
     return [str(find_program("qledger")), *arguments, *connection]
 
 
-def count_admissions(client: httpx.Client, devnet: Devnet) -> int:
-    name = "\nqledger_api_admitted_transactions_total "
+def sum_counter(client: httpx.Client, devnet: Devnet, counter: str) -> int:
+    name = f"\nqledger_api_{counter}_total "
     return sum(int(client.get(f"{url}/metrics").text.split(name)[1].split()[0]) for url in devnet.urls)
+
+
+def count_admissions(client: httpx.Client, devnet: Devnet) -> int:
+    return sum_counter(client, devnet, "admitted_transactions")
 
 
 def create_heavy_client() -> httpx.Client:
@@ -83,9 +87,11 @@ def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[None]:
             yield
 
 
-def measure_light_member(devnet: Devnet, seconds: int, overload_name: str | None = None) -> Measurement:
-    """Sends 15,000 transfers/s. Also times the refusals of requests that join the flow of `overload_name`."""
-    command = build_command(devnet, LIGHT_TOKEN, [0], "bench", "--rate=15000", f"--seconds={seconds}", "--json")
+def measure_light_member(
+    devnet: Devnet, seconds: int, overload_name: str | None = None, rate: int = 15_000
+) -> Measurement:
+    """Sends `rate` transfers/s. Also times the refusals of requests that join the flow of `overload_name`."""
+    command = build_command(devnet, LIGHT_TOKEN, [0], "bench", f"--rate={rate}", f"--seconds={seconds}", "--json")
     with create_heavy_client() as client:
         chain_id = bytes.fromhex(client.get(f"{devnet.urls[0]}/v1/status").json()["chain_id"])
         body = encode_batch(chain_id, [bytes(112) + (b"\1" * 64 if overload_name == "singles" else CONTINUED)] * 4096)
