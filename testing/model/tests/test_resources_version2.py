@@ -54,7 +54,7 @@ MAX_MANY_BUCKETS_HASHED_BYTES = 4_000_000
 
 # A window fills for MAX_LIFETIME blocks of this size, to 4.2M hashes.
 WINDOW_BLOCK_SIZE = 4096
-MAX_BYTES_PER_HASH = 64
+MAX_BYTES_PER_HASH = 44
 # Memory that does not grow with the hash count: allocator arenas, huge pages and preallocated tables.
 MAX_FIXED_BYTES = 32 << 20
 # A block's CPU time over the median. One pass over the window visits 1,024 times the hashes of a block.
