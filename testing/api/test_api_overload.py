@@ -4,25 +4,48 @@ Latency depends on the other tests that share the machine. The model in crates/a
 and benchmarks/api_fairness.py measures it.
 """
 
+import statistics
 from pathlib import Path
 
 import pytest
 
-from overload import create_heavy_client, measure_light_member, run_member_devnet, run_overload, sum_counter
+from overload import (
+    OVERLOADS,
+    TRANSACTIONS_PER_PROBE,
+    create_heavy_client,
+    measure_light_member,
+    read_node_counters,
+    run_member_devnet,
+    run_overload,
+)
 
 SECONDS = 6
 # Two cores sustain this rate.
 LIGHT_RATE = 200
+# `pay` first sends this many batch markers, which are a light flow (D1).
+MARKER_COUNT = 16
 
 
 @pytest.mark.parametrize("name", ["payment-file", "bulks", "bulks-at-other-nodes"])
 def test_overload_is_paced_and_refused_beside_a_light_member(tmp_path: Path, name: str) -> None:
     with run_member_devnet(tmp_path) as devnet, create_heavy_client() as client:
-        measure_light_member(devnet, 2, rate=LIGHT_RATE)
-        assert sum_counter(client, devnet, "paced_transactions") == 0
+        usual = measure_light_member(devnet, 2, rate=LIGHT_RATE)
+        assert not any(read_node_counters(client, devnet, "paced_transactions"))
         with run_overload(devnet, name, SECONDS):
             loaded = measure_light_member(devnet, SECONDS, name, LIGHT_RATE)
-        assert sum_counter(client, devnet, "paced_transactions") > 0
-    assert loaded.failed_request_count == 0 and loaded.heavy_rate > 0
+        # A node counts a transaction as paced before it admits it, so the admissions are read first.
+        admitted_counts = read_node_counters(client, devnet, "admitted_transactions")
+        paced_counts = read_node_counters(client, devnet, "paced_transactions")
+
+    _, entry_indexes = OVERLOADS[name]
+    # Only the heavy flow's transactions remain. Probes are malformed: paced, but never admitted.
+    admitted_counts[0] -= usual.sent_count + loaded.sent_count + (MARKER_COUNT if name == "payment-file" else 0)
+    paced_counts[entry_indexes[0]] -= loaded.accepted_probe_count * TRANSACTIONS_PER_PROBE
+    # D3: the lookups of `pay` may outlast the 5 s for which the other nodes protect a remote flow.
+    for index in [0] if name == "payment-file" else entry_indexes:
+        assert paced_counts[index] >= admitted_counts[index] > 0, (index, paced_counts, admitted_counts)
+    if 0 not in entry_indexes:
+        assert paced_counts[0] == 0, "node 0 paced the light member"
+    assert loaded.failed_request_count == 0 and loaded.heavy_rate > 8000, loaded
     if name != "payment-file":
-        assert loaded.refusal_times_ms
+        assert statistics.median(loaded.refusal_times_ms) < 50

@@ -19,6 +19,7 @@ from qledger.transactions import CONTINUED
 LIGHT_TOKEN, HEAVY_TOKEN = "1" * 32, "2" * 32
 ACCOUNT_COUNT = 100_000
 PROBE_COUNT = 32
+TRANSACTIONS_PER_PROBE = 4096
 FILE_ROW_COUNT = 1_000_000
 BULK_ARGUMENTS = ["bench", "--rate=1200000", "--bulk=1000"]
 # The heavy member's command and entry nodes. The light member uses only node 0.
@@ -35,7 +36,9 @@ class Measurement:
     p50_ms: float
     p99_ms: float
     failed_request_count: int
+    sent_count: int
     heavy_rate: int
+    accepted_probe_count: int
     refusal_times_ms: list[float] = field(repr=False)
 
 
@@ -55,13 +58,13 @@ def build_command(devnet: Devnet, token: str, node_indexes: list[int], *argument
     return [str(find_program("qledger")), *arguments, *connection]
 
 
-def sum_counter(client: httpx.Client, devnet: Devnet, counter: str) -> int:
+def read_node_counters(client: httpx.Client, devnet: Devnet, counter: str) -> list[int]:
     name = f"\nqledger_api_{counter}_total "
-    return sum(int(client.get(f"{url}/metrics").text.split(name)[1].split()[0]) for url in devnet.urls)
+    return [int(client.get(f"{url}/metrics").text.split(name)[1].split()[0]) for url in devnet.urls]
 
 
 def count_admissions(client: httpx.Client, devnet: Devnet) -> int:
-    return sum_counter(client, devnet, "admitted_transactions")
+    return sum(read_node_counters(client, devnet, "admitted_transactions"))
 
 
 def create_heavy_client() -> httpx.Client:
@@ -94,23 +97,34 @@ def measure_light_member(
     command = build_command(devnet, LIGHT_TOKEN, [0], "bench", f"--rate={rate}", f"--seconds={seconds}", "--json")
     with create_heavy_client() as client:
         chain_id = bytes.fromhex(client.get(f"{devnet.urls[0]}/v1/status").json()["chain_id"])
-        body = encode_batch(chain_id, [bytes(112) + (b"\1" * 64 if overload_name == "singles" else CONTINUED)] * 4096)
+        transaction = bytes(112) + (b"\1" * 64 if overload_name == "singles" else CONTINUED)
+        body = encode_batch(chain_id, [transaction] * TRANSACTIONS_PER_PROBE)
+        accepted_probe_count = 0
         initial_count, start, refusal_times_ms = count_admissions(client, devnet), time.monotonic(), []
 
-        def send_probe(name: str, index: int) -> None:
+        def send_probe(name: str, index: int) -> bool:
             time.sleep(index * 0.01)
             response = client.post(f"{devnet.urls[OVERLOADS[name][1][0]]}/v1/transactions/batch", content=body)
             if response.status_code == 429:
                 refusal_times_ms.append(response.elapsed.total_seconds() * 1000)
+            return response.is_success
 
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             if overload_name:
                 time.sleep(seconds / 2)
                 # These fill the flow's queue, also if the heavy client keeps within its share.
                 with ThreadPoolExecutor(PROBE_COUNT) as pool:
-                    list(pool.map(send_probe, [overload_name] * PROBE_COUNT, range(PROBE_COUNT)))
+                    accepted_probe_count = sum(pool.map(send_probe, [overload_name] * PROBE_COUNT, range(PROBE_COUNT)))
             report = json.loads(process.communicate()[0])
         assert process.returncode == 0, report
         heavy_count = count_admissions(client, devnet) - initial_count - report["sent"]
     heavy_rate = round(heavy_count / (time.monotonic() - start))
-    return Measurement(report["p50_ms"], report["p99_ms"], report["failed_requests"], heavy_rate, refusal_times_ms)
+    return Measurement(
+        report["p50_ms"],
+        report["p99_ms"],
+        report["failed_requests"],
+        report["sent"],
+        heavy_rate,
+        accepted_probe_count,
+        refusal_times_ms,
+    )
