@@ -96,3 +96,32 @@ The README still does not say that its 45,000 reads/s used `min_height`.
 
 The admission window's adaptation has no test but `overload`, as before. A paced request holds its reservation until its last slice, and at the smallest
 window 1,536 transactions take all of it. Another heavy flow may then wait 1 s and be refused. No test covers that case.
+
+## The latency ratio in `test_api_overload.py`
+
+1caf297 removed the bound of twice the usual median, which had failed at 2.04 and 2.10 in the parallel suite. A model that wrote neither version checked the change.
+
+**The bound was wrong: it measured CPU contention too.** As a control, a second devnet without an overload ran on the same cores at the same time.
+On two cores its light member also exceeded the bound, which no admission rule can prevent. The table gives latency beside bulks over the usual latency
+(measured, four runs per row, on a machine that ran other tests).
+
+| Cores; light rate | Overloaded devnet: p50; p99 | Control devnet: p50; p99 |
+|---|---|---|
+| 2; 200/s | 3.2-5.8; 3.0-9.0 | 2.2-3.5; 1.9-4.2 |
+| 6; 3,000/s | 1.47-1.58; 1.42-1.49 | 1.10-1.18; 1.08-1.22 |
+
+Contention does not explain everything: the overloaded devnet was slower than the control in all eight runs. None shows the target of 1.3 times the usual p99 on one machine.
+
+**The replacement was weaker, and is now corrected.**
+
+| In 1caf297 | Now |
+|---|---|
+| Some transaction is paced, which one probe satisfies | Without the probes, each entry node paced at least as many heavy transactions as it admitted. For `pay`, only the light member's node is checked (D3). A node with only the light member paces none |
+| The heavy rate is above 0 | Above 8,000/s again. Two cores give over 34,000/s |
+| Some probe is refused | The median refusal takes under 50 ms again. Two cores give 2 to 6 ms |
+
+With the overload started 2 s before any light flow, 42% and 54% of the first entry node's admissions were not paced. The assertions of 1caf297 held, and the new one failed.
+No product code was mutated. The test passed four of four runs on two cores. It assumes no halt of 3.4 s, which ends pacing (D5).
+
+No test now bounds the light member's latency on real nodes. `fair_share/tests.rs` bounds its p99 at 1.3 times, but applies the release times itself,
+so it does not cover the waits, slices and separate threads of `admission.rs`.
