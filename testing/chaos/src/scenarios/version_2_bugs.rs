@@ -67,7 +67,8 @@ fn trigger_bug(harness: &mut Harness, bug: &Bug) -> Result<Option<usize>> {
         submission_index = (!bodies.is_empty()).then(|| {
             harness.load.submit_edited_bodies(bodies, |bodies| match TransactionKind::from_code(bodies[0].kind) {
                 _ if bug.name == "duplicate-payment" && submission_index.is_some() => {
-                    bodies[0].reference = earlier_reference
+                    // With a later `unused_through`, the entry node would answer, and no executor would see it.
+                    (bodies[0].reference, bodies[0].expiry_height) = (earlier_reference, context.expiry_height.into())
                 }
                 Some(TransactionKind::Hold | TransactionKind::Transfer) => earlier_reference = bodies[0].reference,
                 Some(TransactionKind::Post) => bodies[0].target[..16].copy_from_slice(&earlier_reference.0),
