@@ -365,3 +365,9 @@ that peer every time, which has a probability of 5%. The real node asks every co
 After the heal, the model now does too. Before it, attempts still fail at random, which exercises the retry. No check or timeout changed. On 1aac5fd with only
 this change, the trace is identical until the first sync's result at 42.6 s, and the seed passes at 43 s (simulated).
 `state_sync_after_the_heal_finds_the_only_connected_peer` fails without the change. Seeds 40,020,000 to 40,020,999 pass with it (one run).
+
+## The sweep of 82b1597
+
+231,600 new seeds pass, 29 of them with 320 validators. Those take up to 18 minutes and 6 GB each. Three further ranges of 6,000 were stopped without a result.
+An earlier sweep of about 140,000 on 1aac5fd failed twice: the seed above, and 40,092,996, in which a slow signer released a precommit for a block that had
+already lost (fixed in 7d1fdd7).

@@ -125,3 +125,8 @@ No product code was mutated. The test passed four of four runs on two cores. It 
 
 No test now bounds the light member's latency on real nodes. `fair_share/tests.rs` bounds its p99 at 1.3 times, but applies the release times itself,
 so it does not cover the waits, slices and separate threads of `admission.rs`.
+
+## After 82b1597
+
+Another model reviewer read the later test changes. c6e3798 is as strict, and 6be94d7 stricter. **The overload test is not as strict as its first version:** its light member
+sends 200/s instead of 15,000/s, and no test bounds that member's latency on real nodes.

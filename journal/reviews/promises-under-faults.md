@@ -59,3 +59,8 @@ Earlier, on 59eac50 (seeds 730111 and 730112) and on a development build from th
 
 No run had a Byzantine validator (P5), a power loss, TLS or HTTP/2, an archive store, a damaged checkpoint, or more than 100,000 accounts.
 The recorder never causes binary outcome 6, and the checker accepts every `backlog_full`.
+
+## On separate machines
+
+The author of some of the code ran the independent recorder and checker on 82b1597: 16 machines in four regions, TLS, 100 ms blocks, 20,000 accounts, and 170 s at 15,000/s.
+Three machines lost power, a region was cut off for 12 s, and then all 16 lost power. The check passed, with 2,568,339 transactions and 21,127 linearizable reads.

@@ -1,0 +1,47 @@
+# Latency with short blocks, on separate machines
+
+All figures are measured, in single runs, at 15,000 unique payments/s over 40M accounts. Each is the worst region's, in ms. The set-ups are those of
+[docs/performance.md](../docs/performance.md). The other journal files give each change's own gain, mostly simulated. These runs show what the sum did.
+
+## Against d329190
+
+Alternately on the same 16 machines, for 120 s each. d329190 ran 100 ms blocks, which it cannot sustain anyway (108 ms apart), and 59eac50 ran 50 ms blocks.
+
+| Shape | d329190: p99; worst 5 s window | 59eac50 |
+|---|---|---|
+| `zipf` | 446; 757 | 307; 381 |
+| `moving-hot-set` | 303; 688 | 253; 285 |
+| `one-entry` | 288; 576 | 258; 382 |
+
+Bytes written per transfer fell from about 3,600 to 375. Most of the latency gain is the loss of the checkpoint's slow windows.
+
+## On the way
+
+These runs lasted 25 to 60 s.
+
+| Commit | Interval | Change | p99 |
+|---|---|---|---|
+| 6891159 | 100 | Durable prevotes and the trace, with full checkpoints | 485 |
+| 7c0e84e | 70 | Incremental checkpoints, one dissemination path and early proposals, with collectors | 320 |
+| 4b49c3a | 50 | Direct votes | 304 |
+| 1aac5fd | 50 | Collectors | 325 |
+| 1aac5fd | 50 | Direct votes, with the implementations spread over the regions | 276 |
+
+**A wrong set-up.** Assigning validators to regions round-robin put all of `paged` and `tree` into one edge region. Q2 then needs that region in every
+quorum, which cost about 30 ms, and cutting it off halted the chain, as it must. Collectors cost about 20 ms at 16 validators, so small networks keep direct votes.
+
+**A returning region is not solved.** Its worst window in the other regions was 622 (7c0e84e, region 2), 1,043 (59eac50, region 1) and 1,406 on Full. The simulator
+shows 251, so it lacks the cause.
+
+## What got worse
+
+Three alternations on Local, at 140,000/s for 120 s without AVX-512 IFMA:
+
+| | d329190 | e299ee1 |
+|---|---|---|
+| p99 | 4,998; 1,535; 2,364 | 5,495; 1,239; 750 |
+| CPU per transfer, µs | 28.4; 26.2; 25.5 | 28.6; 27.9; 26.9 |
+| The node's peak memory, MiB | 2,185; 1,918; 2,151 | 1,424; 1,140; 1,059 |
+
+Members' exports are about five times slower ([the check](reviews/promises-under-faults.md)). Replacing the adaptive admission window by a fixed one made the `overload`
+scenario's requests time out on a starved processor, so 91f3017 restored it for heavy flows.
