@@ -368,6 +368,6 @@ this change, the trace is identical until the first sync's result at 42.6 s, and
 
 ## The sweep of 82b1597
 
-231,600 new seeds pass, 29 of them with 320 validators. Those take up to 18 minutes and 6 GB each. Three further ranges of 6,000 were stopped without a result.
+231,600 new seeds pass, 29 of them with 320 validators. Those take up to 18 minutes and 6 GB each. Two further ranges of 6,000 were stopped without a result.
 An earlier sweep of about 140,000 on 1aac5fd failed twice: the seed above, and 40,092,996, in which a slow signer released a precommit for a block that had
 already lost (fixed in 7d1fdd7).
