@@ -21,6 +21,7 @@ from devnet_process import (
     delay_disk_syncs,
     find_program,
     read_node_entry,
+    require_program,
     run_command,
     run_devnet,
     run_process,
@@ -83,7 +84,7 @@ def move_key_to_token(devnet: Devnet, node_index: int) -> Path:
         ["--init-token", "--free", "--label=bank", "--so-pin=5678"],
         [f"--import={pem_path}", "--token=bank", "--label=key", "--id=01"],
     ):
-        subprocess.run(["softhsm2-util", "--pin=1234", *arguments], check=True)
+        subprocess.run([require_program("softhsm2-util"), "--pin=1234", *arguments], check=True)
     uri = f"pkcs11:token=bank;object=key?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source={pin_path}"
     replace_key_setting(get_config_path(devnet, node_index), f"key_path = {json.dumps(uri)}")
     return token_directory
