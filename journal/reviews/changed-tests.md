@@ -30,7 +30,7 @@ and says which findings remain.
 | Read barrier: the tests of the fallback, and readiness | L3 has no fallback, and no minority may confirm. L6 separates readiness; isolation has its own test. The chaos scenario now waits for the reported isolation before it asks for readiness, but not before it reads |
 | Consensus: a timeout for an absent proposer; the sync before the prevote; the disputed cut | C13, C9 and C7. `durable_prevotes.rs` covers both phases |
 | The signer's early proposal, and the simulator's rule for it | G7 closes the round after a restart. A second proposal is refused before and after it |
-| Collector counts | K1. 11 of 36 validators are still Byzantine |
+| Collector counts | R1. 11 of 36 validators are still Byzantine |
 | Version 1 cases of `pay`, of its journal's syncs and of the upgrade; `expiry_confirmation_count`; the batch marker | K20 signs nothing under version 1, and the option is gone. Old journals, references and markers have new tests |
 | `rule_changes.rs` at 50 ms; `node check` without its signer; `after_entry` of 2^63; exit statuses of `receipt`; halt texts | Each asserts the new behaviour exactly |
 

@@ -12,8 +12,8 @@ The review changed no code: each finding was open when it was written.
 | High | **One owner can use every relay's share at the targets that it chooses** (`mempool/src/relay_tree.rs`, `node/src/verification/queue.rs`). Each relay admits 2,334 rows/s for 17 fixed targets, or 39,321 for one (measured). A target charges them to the relay, and verifies them before any lane quota applies. With 300 relays that is 700,000 or 12 million signatures/s (extrapolated), queued before honest batches. The silence of 7% of the stake halts finality | At the target, limit the queued relayed batches per signer, and drop the excess |
 | Medium | **An owner can disable the resubmission of forwards** (`resubmit_skipped`). It sends one block limit of rows to one entry node only, so that `may_fill_block` stays true there (measured with 129 batches). Forwards that it seals for that node only are not resubmitted, and wait until that node proposes | Test whether the finalized block was full |
 | Low | The status takes `supply` from the state, which is one height ahead of `height` while a block is syncing | Publish the supply with the head |
-| Low | SW2 reads the reported prevotes, which include a collector's unsigned list (K7). After a decision, a lying collector can start a standing swap. SW1 still decides which votes count | Ignore prevotes after a decision |
-| Low | K2 sends every vote with a declaration to everyone, but the code sends standing votes to the collectors | Correct K2 |
+| Low | SW2 reads the reported prevotes, which include a collector's unsigned list (R7). After a decision, a lying collector can start a standing swap. SW1 still decides which votes count | Ignore prevotes after a decision |
+| Low | R2 sends every vote with a declaration to everyone, but the code sends standing votes to the collectors | Correct R2 |
 
 ## Checked without a finding
 

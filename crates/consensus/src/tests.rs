@@ -314,7 +314,7 @@ fn c12_vote_is_not_repeated_after_a_quorum_for_another_value() {
 }
 
 #[test]
-fn k7_claimed_prevoters_appear_only_in_reports() {
+fn r7_claimed_prevoters_appear_only_in_reports() {
     let mut votes = Fixture::new().votes;
     votes.add_certificate(&Certificate {
         height: 1,

@@ -169,7 +169,7 @@ impl VoteKeeper {
     }
 
     /// The reported prevotes of the current round, which include those that await verification. There are none
-    /// after a decision, because the reports may then hold unsigned claims (K7).
+    /// after a decision, because the reports may then hold unsigned claims (R7).
     pub fn list_current_prevotes(&self) -> impl Iterator<Item = &Vote> {
         let votes = self.rounds.get(&self.get_round()).filter(|_| self.decision.is_none());
         votes.into_iter().flat_map(|votes| votes.reported_prevotes.values())

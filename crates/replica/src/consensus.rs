@@ -372,7 +372,7 @@ impl Consensus {
         let (block, justification) = (Arc::clone(block), justification.clone());
         self.votes.add_proposal(proposal.clone(), Some(Arc::clone(&block)), justification.clone());
         let message = Message::Proposal { proposal: proposal.clone(), block, justification };
-        // K4: the collectors relay it while the broadcast is still being sent.
+        // R4: the collectors relay it while the broadcast is still being sent.
         self.routing.send_to_collectors(context, outbox, &message);
         outbox.broadcast_message(message.clone());
         outbox.report_stage(proposal.height, Stage::ProposalReceived);

@@ -1,4 +1,4 @@
-//! The collectors of a height, and the order in which this node subscribes to them (K1, K3).
+//! The collectors of a height, and the order in which this node subscribes to them (R1, R3).
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ const DRAWS_PER_COLLECTOR: usize = 4;
 /// The fractional part of the square root of 2, times 2^64. Its multiples spread evenly, and differ from the proposers'.
 const DRAW_STEP: u64 = 0x6A09_E667_F3BC_C909;
 
-/// K1.
+/// R1.
 pub fn list_collectors(membership: &Membership, height: Height) -> Vec<ValidatorId> {
     let mut total_stake = 0_u64;
     let unjailed = membership.list_active().filter(|(_, validator)| !validator.is_jailed());

@@ -1,4 +1,4 @@
-//! Sends proposals and certificates to the validators that subscribe to this node (K4).
+//! Sends proposals and certificates to the validators that subscribe to this node (R4).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

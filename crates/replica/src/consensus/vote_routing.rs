@@ -1,4 +1,4 @@
-//! Sends this node's votes to the collectors or to everyone, and obtains the certificates (K2, K3, K5, K6).
+//! Sends this node's votes to the collectors or to everyone, and obtains the certificates (R2, R3, R5, R6).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -100,7 +100,7 @@ impl VoteRouting {
         }
     }
 
-    /// K5: further collectors, and then other validators, to which a collector may have sent the certificate.
+    /// R5: further collectors, and then other validators, to which a collector may have sent the certificate.
     fn retry_subscriptions(&mut self, context: &Context, outbox: &mut Outbox) {
         self.current.retry_time_ms = Some(context.now.monotonic_ms);
         let max_count = self.ranking.list_collectors().len().saturating_add(MAX_EXTRA_SUBSCRIPTIONS);
@@ -118,7 +118,7 @@ impl VoteRouting {
         self.ranking.list_collectors().for_each(|id| outbox.send_message(context.get_key(id), message.clone()));
     }
 
-    /// K6: sends everyone the votes that only the collectors were sent.
+    /// R6: sends everyone the votes that only the collectors were sent.
     pub fn broadcast_collected_votes(&mut self, outbox: &mut Outbox) {
         for message in std::mem::take(&mut self.collected_votes).into_values() {
             self.is_direct = true;
@@ -152,7 +152,7 @@ impl Consensus {
         })
     }
 
-    /// K2. `message` carries the own `vote`.
+    /// R2. `message` carries the own `vote`.
     pub(super) fn route_own_vote(&mut self, context: &Context, outbox: &mut Outbox, vote: &Vote, message: Message) {
         let is_current = (vote.height, vote.round) == (self.votes.get_height(), self.get_round());
         let awaits_certificate = is_current && matches!(vote.choice, Choice::Value(_));
@@ -173,7 +173,7 @@ impl Consensus {
         }
     }
 
-    /// K6: a vote that the finalized value contradicts must reach every node's reports.
+    /// R6: a vote that the finalized value contradicts must reach every node's reports.
     pub(super) fn broadcast_dissenting_votes(&mut self, outbox: &mut Outbox) {
         let mut messages = self.routing.collected_votes.values();
         if messages.any(|message| matches!(message, Message::Vote { vote, .. } if !self.is_decided(vote))) {
@@ -181,7 +181,7 @@ impl Consensus {
         }
     }
 
-    /// K5 and K6, while the latest own vote has no certificate. `work_ms` is the proposed block's work allowance.
+    /// R5 and R6, while the latest own vote has no certificate. `work_ms` is the proposed block's work allowance.
     pub(super) fn await_certificate(&mut self, context: &Context, outbox: &mut Outbox, work_ms: u64) {
         let Some((phase, vote_time_ms)) = self.routing.awaited.filter(|_| context.uses_collectors()) else { return };
         if self.votes.get_latest_certificate().is_some_and(|certificate| certificate.phase >= phase) {

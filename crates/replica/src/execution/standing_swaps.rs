@@ -83,7 +83,7 @@ impl Execution {
         if self.get_own_declaration(context).is_some() {
             self.standing.active = None;
         } else if let Some(proposal) = votes.get_proposal(votes.get_round())
-            // After a decision, the reported prevotes include a collector's unsigned claims (K7).
+            // After a decision, the reported prevotes include a collector's unsigned claims (R7).
             && votes.get_decision().is_none()
         {
             if self.standing.active.is_none() {

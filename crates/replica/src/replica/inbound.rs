@@ -121,7 +121,7 @@ impl Replica {
         }
         self.block_sync.record_claim(finalized_height);
         self.consensus.inspect_claim(&self.context, &peer);
-        // K8: without the other validators' votes, only their answers to a status show the network's height.
+        // R8: without the other validators' votes, only their answers to a status show the network's height.
         if self.context.uses_collectors()
             && finalized_height >= self.context.tip.height.saturating_add(SYNCING_LAG)
             && self.context.now.monotonic_ms >= self.next_lag_status_ms

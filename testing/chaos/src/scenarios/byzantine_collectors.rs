@@ -23,9 +23,9 @@ pub const SCENARIO: Scenario = Scenario {
     run,
 };
 
-/// These heights have the same collectors (K1).
+/// These heights have the same collectors (R1).
 const ATTACKED_HEIGHTS: Range<Height> = 32..48;
-/// What a height takes if its votes are broadcast only after a timeout (K6).
+/// What a height takes if its votes are broadcast only after a timeout (R6).
 const FALLBACK_MS: u64 = 500;
 
 fn run(harness: &mut Harness, _: &str) -> Result<()> {
