@@ -16,6 +16,33 @@ from any node. A release receipt lacks the hold's expiry, so past holds are list
 Completeness needs every leaf (1.9 GB), or the count from the member's own books. A count per member in the state root would remove that download,
 but is a rule change in all four executors.
 
+## Reading only the member's receipts
+
+The node's export first decoded every receipt after the cut-off. Once receipts were [derived from batches](compact-history.md), that read each batch
+in small pieces and hashed each transaction, and the 240 serial exports of `clearing-day` no longer kept up with 15,000/s.
+
+| Option | Result |
+|---|---|
+| Share one reversal among the exports of a cut-off | Rejected: up to 1 GB for each cut-off (computed), and no gain for a statement or for a member's own node |
+| Find each account's entries in the index | Rejected: a page of a run has no height bounds, so a large member decodes the whole run for each step. Joins and holds need new postings |
+| **Select by the block's account changes** | Chosen. Their attributes name the member, and are in the block's own record |
+
+A block that changed no account of the member needs no batch. In the others, only the member's receipts are hashed, and each batch takes one read.
+The changes also say which accounts were the member's in that block, so a statement or stream needs no opening snapshot.
+
+Measured CPU of the node in µs per receipt of the period, with 2M accounts and 600,000 receipts in 100 ms blocks. Each is the mean of five exports in one run,
+at a load average of 120 to 310. A snapshot's figure includes the scan of the state, which is about 0.14 to 0.2.
+
+| Export | d329190 | 604e341 | Selected | And an inlined varint decoder, and reused buffers |
+|---|---|---|---|---|
+| Balances, 33,334 accounts | 0.24 | 0.86 | 0.43 | 0.39 |
+| Statement, 33,334 accounts | 0.36 | 1.67 | 0.35 | 0.29 |
+| Balances, no account | 0.14 | 0.79 | 0.13 | 0.13 |
+| Statement, no account | 0.16 | 1.41 | 0.02 | 0.03 |
+
+The cut-off of `clearing-day --seed 730112 --block-interval-ms 50 --rate 15000` took 10.5 s, against 25 s in d329190. A member with an entry in every block still pays
+0.22 µs per receipt for a snapshot, where d329190 paid 0.10: only a transaction says whose receipt it is, so every batch of the block is decoded.
+
 ## Measured
 
 `benchmarks/cutoff.py`: 600,000 evenly spread accounts among 40M. Four nodes and all clients shared one 32-core machine with other work, at a

@@ -1,7 +1,7 @@
 # Promises under faults
 
 A model-written check of [the promises](../../docs/promises.md) against [recorded histories](../../testing/history/README.md), by a model that wrote
-none of the product. It found no wrong answer, lost result or second payment. **One run fails on a timeout: member exports are slower than in d329190.**
+none of the product. It found no wrong answer, lost result or second payment. One run failed on a timeout, because member exports were slower than in d329190.
 
 ## Runs
 
@@ -38,7 +38,7 @@ Earlier, on 59eac50 (seeds 730111 and 730112) and on a development build from th
 
 ## Findings
 
-1. **Open: member exports are about five times slower.** An export reverts every block after its height, so each of the scenario's 240 serial
+1. **[Fixed](../cutoff-reads.md): member exports were about five times slower.** An export reverts every block after its height, so each of the scenario's 240 serial
    exports makes the next one longer. The probable cause, not profiled, is that receipts are now [derived from the batches](../compact-history.md).
    The checker also reports `supply`, and once `reconciliation`, because the remaining members' exports are missing. Every member with all its exports reconciled.
    Each row is one run, and the machine's load differed between them.

@@ -64,7 +64,8 @@ pub struct Limits {
     pub max_response_bytes: u32,
     /// Admitted ids that are remembered, at about 16 bytes each, to keep resends out of the lane.
     pub max_recent_admissions: u32,
-    /// Blocking threads for each kind of work: light and heavy submissions, history reads, statements and streams.
+    /// Blocking threads for each kind of work: light and heavy submissions, history reads, statements, streams and
+    /// reads of the archive store.
     pub worker_count: u32,
     /// The cap on `wait_ms`. With the other waits of a request, the default stays below a proxy's usual 60 s timeout.
     pub max_wait_ms: u32,

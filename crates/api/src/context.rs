@@ -54,6 +54,8 @@ pub struct Context {
     pub stream_workers: Budget,
     /// Scans of whole tables share one thread.
     pub export_worker: Budget,
+    /// The only threads that wait for the archive store.
+    archive_workers: Budget,
     pub intake_log: Mutex<IntakeLog>,
     pub opening_budgets: Mutex<OpeningBudgets>,
     pub id_indexes: BlockCache<IdIndex>,
@@ -91,6 +93,7 @@ impl Context {
             statement_workers: Budget::new("worker_count", limits.worker_count),
             stream_workers: Budget::new("worker_count", limits.worker_count),
             export_worker: Budget::new("export threads", 1),
+            archive_workers: Budget::new("worker_count", limits.worker_count),
             intake_log: Mutex::new(IntakeLog::new(limits.max_recent_admissions as usize)),
             opening_budgets: Mutex::new(OpeningBudgets::new(limits)),
             id_indexes: BlockCache::default(),
@@ -160,6 +163,22 @@ impl Context {
             Err(_) if ledger.get_height() < caught_up_height => Err(build_error()),
             result => result.map(|()| ledger),
         }
+    }
+
+    /// Runs `read` on one of `workers`, and again on an archive worker if it needs the archive store. While those are
+    /// busy, the answer is the first one, as during an outage of the store.
+    pub async fn read_history<T: Send + 'static>(
+        &self,
+        workers: &Budget,
+        ledger: Arc<Ledger>,
+        read: impl Fn(&Ledger) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let read_locally = move || Ok((ledger.read_without_archive(&read), ledger, read));
+        let ((local_result, needs_archive), ledger, read) = workers.run_blocking(read_locally).await?;
+        if !needs_archive {
+            return local_result;
+        }
+        self.archive_workers.run_blocking(move || Ok(read(&ledger))).await.unwrap_or(local_result)
     }
 
     /// For answers that need no ledger unless the client asks for a height.

@@ -122,8 +122,9 @@ impl SnapshotBuilder {
         }
     }
 
-    pub fn revert_block(&mut self, receipts: &[Receipt]) {
-        for receipt in receipts.iter().filter(|receipt| receipt.is_settled()) {
+    /// `receipts` may omit those without an entry of an account that belongs to the member after the block.
+    pub fn revert_block<'a>(&mut self, receipts: impl IntoIterator<Item = &'a Receipt>) {
+        for receipt in receipts.into_iter().filter(|receipt| receipt.is_settled()) {
             for entry in receipt.list_entries() {
                 if let Some((row, is_reverted @ false)) = self.balances.get_mut(&entry.account) {
                     ((row.balance, row.entry_count), *is_reverted) = (revert_entry(&entry), true);
@@ -185,9 +186,33 @@ impl MemberCursor {
 
     /// Advances over the next block, and returns the member's entries in it.
     pub fn apply_block(&mut self, time_ms: u64, receipts: &[Receipt]) -> Vec<MemberEntry> {
+        self.apply_receipts(time_ms, (0..).zip(receipts))
+    }
+
+    /// The member's entries in the block at `height`, without a snapshot. `accounts` are the member's after the block,
+    /// or at least the changed ones, and `receipts` those with an entry of one of them, each with its index.
+    pub fn list_block_entries(
+        member: MemberId,
+        height: Height,
+        time_ms: u64,
+        accounts: &[AccountId],
+        receipts: &[(u32, Receipt)],
+    ) -> Vec<MemberEntry> {
+        let mut cursor = Self::new(member, height - 1, accounts.iter().copied());
+        for account in receipts.iter().filter_map(|(_, receipt)| find_added_account(member, receipt)) {
+            cursor.accounts.remove(&account);
+        }
+        cursor.apply_receipts(time_ms, receipts.iter().map(|(index, receipt)| (*index, receipt)))
+    }
+
+    fn apply_receipts<'a>(
+        &mut self,
+        time_ms: u64,
+        receipts: impl Iterator<Item = (u32, &'a Receipt)>,
+    ) -> Vec<MemberEntry> {
         self.height += 1;
         let mut entries = Vec::new();
-        for (index, receipt) in (0..).zip(receipts) {
+        for (index, receipt) in receipts {
             self.accounts.extend(find_added_account(self.member, receipt));
             for Entry { account, .. } in receipt.list_entries().filter(|entry| self.accounts.contains(&entry.account)) {
                 let entry = StatementEntry::new(account, self.height, index, time_ms, receipt);
@@ -195,5 +220,25 @@ impl MemberCursor {
             }
         }
         entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    #[test]
+    fn block_entries_of_a_joining_account_start_with_its_join() {
+        let build_receipt = |kind: TransactionKind, from: AccountId, to: AccountId| {
+            let (kind, from, to) = (kind as u8, from.into(), to.into());
+            Receipt { kind, from, to, detail: 3.into(), ..Receipt::new_zeroed() }
+        };
+        let transfer = build_receipt(TransactionKind::Transfer, 7, 8);
+        let join = build_receipt(TransactionKind::JoinMember, 8, qledger_types::NO_ACCOUNT);
+        let entries = MemberCursor::list_block_entries(3, 20, 0, &[7, 8], &[(1, transfer), (4, join), (6, transfer)]);
+        let positions = Vec::from_iter(entries.iter().map(|row| (row.entry.height, row.entry.index, row.account)));
+        assert_eq!(positions, [(20, 1, 7), (20, 4, 8), (20, 6, 7), (20, 6, 8)]);
     }
 }

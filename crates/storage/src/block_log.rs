@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLockReadGuard};
 use qledger_files::rename_durably;
-use qledger_types::{FinalizedBlock, Hash, Height, Receipt, Records, Salt, encode};
+use qledger_types::{FinalizedBlock, Hash, Height, MemberId, Receipt, Salt, encode};
 use rangemap::RangeSet;
 
 use crate::block_record::{self, BlockReader, BlockSummary, Layout};
@@ -20,6 +20,7 @@ use crate::error::{IoContext, Result};
 use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
 use crate::manifest::Manifest;
+use crate::member_outputs::MemberOutputs;
 use crate::monitor::Monitor;
 
 pub const SEGMENT_HEIGHTS: u64 = 64;
@@ -376,11 +377,17 @@ impl BlockLog {
     }
 
     /// `indexes` is clamped to the block's receipt count.
-    pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Records<Receipt>>> {
+    pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Vec<Receipt>>> {
         let read_receipts = |file: &LogFile, extent, layout: Layout| {
             self.reader.read_receipts(file, extent, layout, clamp_indexes(indexes, layout.receipt_count as usize))
         };
         self.read_record(height, |slot| &mut slot.block, read_receipts)
+    }
+
+    pub fn read_member_outputs(&self, height: Height, member: MemberId) -> Result<Option<MemberOutputs>> {
+        let read_outputs =
+            |file: &LogFile, extent, layout| self.reader.read_member_outputs(file, extent, layout, member);
+        self.read_record(height, |slot| &mut slot.block, read_outputs)
     }
 
     /// The inner value is `None` under rule version 1.

@@ -6,15 +6,17 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{
-    Block, Certificate, ExecutionResult, FinalizedBlock, Hash, OutputSummary, Outputs, Proposal, Receipt, Records,
+    Block, Certificate, ExecutionResult, FinalizedBlock, Hash, MemberId, OutputSummary, Outputs, Proposal, Receipt,
     Salt, Signed, encode,
 };
+use zerocopy::FromBytes;
 
 use crate::batch_log::segment::RowReader;
 use crate::batch_log::{BatchLocation, BatchLog};
 use crate::codec;
 use crate::error::Result;
 use crate::log_file::{Extent, LogFile};
+use crate::member_outputs::MemberOutputs;
 
 /// A finalized block without its outputs.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -114,14 +116,18 @@ pub fn read_salt(file: &LogFile, extent: Extent, layout: Layout) -> Result<Optio
     Ok(read_prefix(file, extent, layout)?.1.map(|summary| summary.salt))
 }
 
+fn read_encoded_outputs(file: &LogFile, extent: Extent, layout: Layout) -> Result<Vec<u8>> {
+    file.read_range(extent, layout.receipts_offset as usize..extent.payload_length as usize)
+}
+
 impl BlockReader {
     pub fn read_block(&self, file: &LogFile, extent: Extent, layout: Layout) -> Result<FinalizedBlock> {
         let finalized = if layout.is_plain {
             file.read_value(extent)?
         } else {
             let (BlockSummary { block, certificate, proposal, .. }, summary) = read_prefix(file, extent, layout)?;
-            let bytes = file.read_range(extent, layout.receipts_offset as usize..extent.payload_length as usize)?;
-            let mut rows = RowReader::new(&self.batch_directory);
+            let bytes = read_encoded_outputs(file, extent, layout)?;
+            let mut rows = RowReader::new(&self.batch_directory, true);
             let outputs =
                 codec::decode_outputs(&self.chain_id, &bytes, layout.receipt_count as usize, summary, &mut rows);
             FinalizedBlock { block, certificate, proposal, outputs: Arc::new(file.map_decode_error(extent, outputs)?) }
@@ -136,15 +142,34 @@ impl BlockReader {
         extent: Extent,
         layout: Layout,
         indexes: Range<usize>,
-    ) -> Result<Records<Receipt>> {
+    ) -> Result<Vec<Receipt>> {
         let start = layout.receipts_offset as usize;
         let read_range = |range: Range<usize>| file.read_range(extent, start + range.start..start + range.end);
         if layout.is_plain {
             let bytes = read_range(indexes.start * size_of::<Receipt>()..indexes.end * size_of::<Receipt>())?;
-            return Records::from_bytes(bytes).map_err(|_| file.build_damage_error(extent.offset));
+            let receipts = <[Receipt]>::ref_from_bytes(&bytes).map_err(|_| file.build_damage_error(extent.offset))?;
+            return Ok(receipts.to_vec());
         }
-        let mut rows = RowReader::new(&self.batch_directory);
-        let decoded = codec::read_receipts(&self.chain_id, |range| Ok(read_range(range)?), indexes, &mut rows);
-        Ok(file.map_decode_error(extent, decoded)?.0)
+        let mut rows = RowReader::new(&self.batch_directory, indexes.len() == layout.receipt_count as usize);
+        let decoded =
+            codec::read_receipts(&self.chain_id, |range| Ok(read_range(range)?.into()), indexes, &mut rows, |_| true);
+        Ok(file.map_decode_error(extent, decoded)?.receipts)
+    }
+
+    pub fn read_member_outputs(
+        &self,
+        file: &LogFile,
+        extent: Extent,
+        layout: Layout,
+        member: MemberId,
+    ) -> Result<MemberOutputs> {
+        if layout.is_plain {
+            return Ok(MemberOutputs::from_outputs(&file.read_value::<FinalizedBlock>(extent)?.outputs, member));
+        }
+        let (bytes, mut rows) =
+            (read_encoded_outputs(file, extent, layout)?, RowReader::new(&self.batch_directory, true));
+        let decoded =
+            codec::decode_member_outputs(&self.chain_id, &bytes, layout.receipt_count as usize, member, &mut rows);
+        file.map_decode_error(extent, decoded)
     }
 }

@@ -17,6 +17,7 @@ mod index;
 mod ledger;
 mod log_file;
 mod manifest;
+mod member_outputs;
 mod membership_log;
 mod monitor;
 mod record_file;
@@ -40,6 +41,7 @@ pub use ledger::{
     StorageStatistics,
 };
 pub use manifest::MissingBatches;
+pub use member_outputs::MemberOutputs;
 pub use membership_log::RecordedEvidence;
 pub use monitor::StorageEvent;
 pub use record_file::RecordFile;

@@ -257,15 +257,24 @@ impl LogFile {
         let start = pages.start * PAGE_BYTES;
         let end = (pages.end * PAGE_BYTES).min(extent.payload_length as usize);
         let table_offset = extent.get_table_offset() + 4 * pages.start as u64;
-        let table = read_replaceable_bytes(&self.file, &self.path, table_offset, 4 * pages.len())?;
-        let mut bytes =
-            read_replaceable_bytes(&self.file, &self.path, extent.get_payload_offset() + start as u64, end - start)?;
-        if !bytes.chunks(PAGE_BYTES).zip(table.chunks(4)).all(|(page, checksum)| compute_checksum(&[page]) == checksum)
-        {
+        let read_span = |offset, length| read_replaceable_bytes(&self.file, &self.path, offset, length);
+        // The first pages follow the table of checksums, so one system call reads both.
+        let gap = (extent.get_payload_offset() - table_offset) as usize + start;
+        let (mut bytes, separate_table) = match gap <= PAGE_BYTES {
+            true => (read_span(table_offset, gap + end - start)?, None),
+            false => {
+                let table = read_span(table_offset, 4 * pages.len())?;
+                (read_span(extent.get_payload_offset() + start as u64, end - start)?, Some(table))
+            }
+        };
+        let first_page_offset = bytes.len() - (end - start);
+        let checksums = separate_table.as_deref().unwrap_or(&bytes).chunks(4);
+        let mut checked_pages = bytes[first_page_offset..].chunks(PAGE_BYTES).zip(checksums);
+        if !checked_pages.all(|(page, checksum)| compute_checksum(&[page]) == checksum) {
             return Err(self.build_damage_error(extent.offset));
         }
-        bytes.truncate(range.end - start);
-        bytes.drain(..range.start - start);
+        bytes.truncate(first_page_offset + range.end - start);
+        bytes.drain(..first_page_offset + range.start - start);
         Ok(bytes)
     }
 

@@ -28,22 +28,30 @@ impl Encoder for Vec<u8> {
 
 /// Each method returns `None` if the input is truncated or out of range.
 pub trait Decoder {
-    fn read_varint<T: VarInt>(&mut self) -> Option<T>;
+    fn read_varint<T: TryFrom<u64>>(&mut self) -> Option<T>;
 
     fn read_fixed<T: FromBytes>(&mut self) -> Option<T>;
 
     #[inline]
     fn read_delta(&mut self, base: u64) -> Option<u64> {
-        Some(base.wrapping_add_signed(self.read_varint()?))
+        let code: u64 = self.read_varint()?;
+        Some(base.wrapping_add((code >> 1) ^ (code & 1).wrapping_neg()))
     }
 }
 
 impl Decoder for &[u8] {
+    /// The library's decoder is not inlined, and took a fifth of the time to decode a receipt.
     #[inline]
-    fn read_varint<T: VarInt>(&mut self) -> Option<T> {
-        let (value, length) = T::decode_var(self)?;
-        *self = &self[length..];
-        Some(value)
+    fn read_varint<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        let mut value = 0;
+        for (index, byte) in self.iter().take(MAX_VARINT_BYTES).enumerate() {
+            value |= u64::from(byte & 0x7F) << (7 * index);
+            if byte & 0x80 == 0 {
+                *self = &self[index + 1..];
+                return T::try_from(value).ok().filter(|_| index < MAX_VARINT_BYTES - 1 || *byte < 2);
+            }
+        }
+        None
     }
 
     #[inline]

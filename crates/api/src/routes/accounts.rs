@@ -130,14 +130,14 @@ pub async fn get_statement(
     }
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     let account = read_account(&context, &ledger, id, false).await?;
-    let build_response = move || {
-        let page = read_statement(&ledger, &account, query.after_entry, limit)?;
+    let build_response = move |ledger: &Ledger| {
+        let page = read_statement(ledger, &account, query.after_entry, limit)?;
         match query.format {
             StatementFormat::Json => Ok(Json(page).into_response()),
             StatementFormat::Csv => build_csv_response(&page),
         }
     };
-    context.statement_workers.run_blocking(build_response).await
+    context.read_history(&context.statement_workers, ledger, build_response).await
 }
 
 fn read_statement(ledger: &Ledger, account: &AccountView, after_entry: u64, limit: usize) -> ApiResult<StatementPage> {

@@ -30,7 +30,7 @@ async fn read_height<T: Send + 'static>(
         let message = format!("block {height} is not finalized yet; the node's height is {latest_height}");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
-    context.history_workers.run_blocking(move || read(&ledger, height)).await
+    context.read_history(&context.history_workers, ledger, move |ledger| read(ledger, height)).await
 }
 
 /// Get a finalized block with its certificate

@@ -58,8 +58,8 @@ pub async fn find_height(
     Query(TimeQuery { min_height, time_ms }): Query<TimeQuery>,
 ) -> ApiResult<Json<HeightView>> {
     let ledger = context.get_ledger_for_read(min_height).await?;
-    let search = move || {
-        let read_time = |height| read_block(&ledger, height).map(|block| block.time_ms);
+    let search = move |ledger: &Ledger| {
+        let read_time = |height| read_block(ledger, height).map(|block| block.time_ms);
         let (genesis_time_ms, latest_height) = (read_time(0)?, ledger.get_height());
         if time_ms < genesis_time_ms {
             let message = format!("time_ms is {time_ms}, before the genesis time {genesis_time_ms}");
@@ -76,7 +76,7 @@ pub async fn find_height(
         }
         Ok(Json(HeightView { height, time_ms: read_time(height)?, next_time_ms: read_time(height + 1)? }))
     };
-    context.statement_workers.run_blocking(search).await
+    context.read_history(&context.statement_workers, ledger, search).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -98,17 +98,17 @@ pub async fn get_balance(
 ) -> ApiResult<Json<BalanceView>> {
     let ledger = context.get_ledger_for_read(min_height.max(Some(height))).await?;
     let current = read_account(&context, &ledger, id, false).await?;
-    let search = move || {
+    let search = move |ledger: &Ledger| {
         let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
         let is_before = |number| Ok(read_entry(number)?.is_some_and(|entry| entry.located.height <= height));
         let next = read_entry(find_partition_point(1..current.entry_count + 1, is_before)?)?;
         // Checked last, because a block can be pruned or found damaged during the search.
-        require_history_after(&ledger, height)?;
+        require_history_after(ledger, height)?;
         let next = next.and_then(|entry| entry.located.receipt.find_entry(id));
         let (balance, entry_count) = next.as_ref().map_or((current.balance, current.entry_count), revert_entry);
         Ok(Json(BalanceView { account: id, height, balance, entry_count }))
     };
-    context.statement_workers.run_blocking(search).await
+    context.read_history(&context.statement_workers, ledger, search).await
 }
 
 /// Get the supply

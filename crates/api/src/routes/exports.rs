@@ -1,7 +1,8 @@
 //! A member's balances, holds, statement and stream, each as one response.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::body::Body;
@@ -12,8 +13,8 @@ use qledger_schema::{
     ErrorCode, ExportFormat, ExportRow, MemberBalance, MemberCursor, MemberEntry, MemberSnapshot, OpenHold,
     PAGE_SEGMENTS, SEGMENT_RECORDS, SnapshotBuilder, StateTable,
 };
-use qledger_storage::Ledger;
-use qledger_types::{Height, MemberId, Receipt};
+use qledger_storage::{Ledger, MemberOutputs};
+use qledger_types::{Height, MemberId};
 use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -29,6 +30,8 @@ use crate::extract::{Path, Query};
 use crate::member::Caller;
 
 const CHUNK_ROWS: usize = 2048;
+/// After this time, a step reads no further block.
+const STEP_DURATION: Duration = Duration::from_millis(5);
 /// Below nginx's default read timeout of 60 s.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -96,8 +99,8 @@ pub async fn get_export(
     }
     query.check_parameters(kind)?;
     let height = height.unwrap_or_else(|| ledger.get_height());
-    let snapshot_height = after_height.unwrap_or(height);
-    require_history_after(&ledger, snapshot_height)?;
+    let after_height = after_height.unwrap_or(height);
+    require_history_after(&ledger, after_height)?;
     let reservation = caller.member.resources.exports.reserve_units(1)?;
     let (sender, receiver) = mpsc::channel(1);
     let shutdown = context.shutdown.clone();
@@ -105,7 +108,7 @@ pub async fn get_export(
     tokio::spawn(async move {
         let _reservation = reservation;
         let reason = tokio::select! {
-            result = export.send_export(kind, snapshot_height, height) => match result {
+            result = export.send_export(kind, after_height, height) => match result {
                 Ok(()) => return,
                 Err(error) => error.0.error.message,
             },
@@ -134,12 +137,29 @@ struct Export {
     sender: mpsc::Sender<Result<Vec<u8>, String>>,
 }
 
-fn read_receipts(ledger: &Ledger, height: Height) -> ApiResult<Vec<Receipt>> {
-    ledger.read_receipts(height, 0..u32::MAX)?.ok_or_else(|| build_history_error("receipts", height))
+/// Reads `heights`, or as many as fit one step. Returns the first unread height, and the converted blocks.
+fn read_member_blocks<T>(
+    ledger: &Ledger,
+    member: MemberId,
+    heights: RangeInclusive<Height>,
+    convert_block: impl Fn(Height, MemberOutputs) -> ApiResult<Vec<T>>,
+) -> ApiResult<(Height, Vec<T>)> {
+    let (deadline, mut height, mut items) = (Instant::now() + STEP_DURATION, *heights.start(), Vec::new());
+    loop {
+        let outputs = ledger.read_member_outputs(height, member)?;
+        let outputs = outputs.ok_or_else(|| build_history_error("receipts", height))?;
+        if !outputs.receipts.is_empty() {
+            items.extend(convert_block(height, outputs)?);
+        }
+        if height >= ledger.get_height().min(*heights.end()) || Instant::now() >= deadline {
+            return Ok((height + 1, items));
+        }
+        height += 1;
+    }
 }
 
 impl Export {
-    async fn send_export(&mut self, kind: ExportKind, snapshot_height: Height, height: Height) -> ApiResult<()> {
+    async fn send_export(&mut self, kind: ExportKind, after_height: Height, height: Height) -> ApiResult<()> {
         let format = self.format;
         let (header, trailer) = match kind {
             ExportKind::Balances => {
@@ -149,12 +169,11 @@ impl Export {
             _ => (format.encode_header::<MemberEntry>(), format.encode_trailer::<MemberEntry>(height)),
         };
         self.send_chunk(header).await;
-        let snapshot = self.read_snapshot(snapshot_height).await?;
         match kind {
-            ExportKind::Balances => self.send_rows(snapshot.balances).await?,
-            ExportKind::Holds => self.send_rows(snapshot.holds).await?,
-            ExportKind::Statement => self.send_entries(snapshot, height).await?,
-            ExportKind::Stream => self.send_entries(snapshot, Height::MAX).await?,
+            ExportKind::Balances => self.send_rows(self.read_snapshot(height).await?.balances).await?,
+            ExportKind::Holds => self.send_rows(self.read_snapshot(height).await?.holds).await?,
+            ExportKind::Statement => self.send_entries(after_height, height).await?,
+            ExportKind::Stream => self.send_entries(after_height, Height::MAX).await?,
         }
         self.send_chunk(trailer).await;
         Ok(())
@@ -165,59 +184,70 @@ impl Export {
         _ = self.sender.send(Ok(chunk)).await;
     }
 
-    /// Steps are short, so that all exports share one thread fairly. No ledger is held between them, because state sync
-    /// replaces it.
-    async fn run_step<T: Send + 'static>(
-        &self,
-        min_height: Height,
-        step: impl FnOnce(&Ledger) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        let ledger = loop {
+    /// No ledger is held between steps, because state sync replaces it.
+    async fn wait_for_ledger(&self, min_height: Height) -> ApiResult<Arc<Ledger>> {
+        loop {
             let ledger = self.context.get_ready_ledger(0).await?;
             let deadline = tokio::time::Instant::now() + Duration::from_secs(1);
             if self.context.wait_for_height(&ledger, min_height, deadline).await {
-                break ledger;
+                return Ok(ledger);
             }
             drop(ledger);
             tokio::time::sleep_until(deadline).await;
-        };
-        self.context.export_worker.run_blocking(move || step(&ledger)).await
+        }
+    }
+
+    /// Steps are short, so that all exports share one thread fairly.
+    async fn run_step<T: Send + 'static>(&self, step: impl FnOnce() -> ApiResult<T> + Send + 'static) -> ApiResult<T> {
+        self.context.export_worker.run_blocking(step).await
     }
 
     async fn read_snapshot(&self, height: Height) -> ApiResult<MemberSnapshot> {
-        let (member, mut last_height) = (self.member, height);
+        let (context, member, mut last_height) = (&self.context, self.member, height);
         let mut builder = SnapshotBuilder::new(member, height);
         for table in [StateTable::Accounts, StateTable::Holds] {
             let (mut page, mut record_count) = (0, 1);
             while page * PAGE_SEGMENTS * SEGMENT_RECORDS < record_count {
-                let add_page = move |ledger: &Ledger| {
-                    let segments = read_page(ledger, table, page, Some(member))?;
+                let ledger = self.wait_for_ledger(last_height).await?;
+                let add_page = move || {
+                    let segments = read_page(&ledger, table, page, Some(member))?;
                     segments.iter().for_each(|segment| builder.add_segment(table, segment));
                     let last = &segments[segments.len() - 1];
                     Ok((builder, last.height, last.record_count))
                 };
-                (builder, last_height, record_count) = self.run_step(last_height, add_page).await?;
+                (builder, last_height, record_count) = self.run_step(add_page).await?;
                 page += 1;
             }
         }
-        for later_height in height + 1..=last_height {
-            let revert_block = move |ledger: &Ledger| {
-                builder.revert_block(&read_receipts(ledger, later_height)?);
+        let mut next_height = height + 1;
+        while next_height <= last_height {
+            let read_receipts = move |ledger: &Ledger| {
+                read_member_blocks(ledger, member, next_height..=last_height, |_, outputs| Ok(outputs.receipts))
+            };
+            let ledger = self.wait_for_ledger(next_height).await?;
+            let receipts;
+            (next_height, receipts) = context.read_history(&context.export_worker, ledger, read_receipts).await?;
+            let revert_receipts = move || {
+                builder.revert_block(receipts.iter().map(|(_, receipt)| receipt));
                 Ok(builder)
             };
-            builder = self.run_step(later_height, revert_block).await?;
+            builder = self.run_step(revert_receipts).await?;
         }
-        self.run_step(0, |_| Ok(builder.build_snapshot())).await
+        self.run_step(|| Ok(builder.build_snapshot())).await
     }
 
-    async fn send_entries(&mut self, opening: MemberSnapshot, last_height: Height) -> ApiResult<()> {
-        let mut cursor = self.run_step(0, move |_| Ok(MemberCursor::from(&opening))).await?;
-        for height in cursor.get_height() + 1..=last_height {
-            let apply_block = move |ledger: &Ledger| {
-                Ok((cursor.apply_block(read_block(ledger, height)?.time_ms, &read_receipts(ledger, height)?), cursor))
+    async fn send_entries(&mut self, after_height: Height, last_height: Height) -> ApiResult<()> {
+        let (context, member, mut next_height) = (Arc::clone(&self.context), self.member, after_height + 1);
+        while next_height <= last_height {
+            let read_entries = move |ledger: &Ledger| {
+                read_member_blocks(ledger, member, next_height..=last_height, |height, outputs| {
+                    let time_ms = read_block(ledger, height)?.time_ms;
+                    Ok(MemberCursor::list_block_entries(member, height, time_ms, &outputs.accounts, &outputs.receipts))
+                })
             };
+            let ledger = self.wait_for_ledger(next_height).await?;
             let entries;
-            (entries, cursor) = self.run_step(height, apply_block).await?;
+            (next_height, entries) = context.read_history(&context.export_worker, ledger, read_entries).await?;
             self.send_rows(entries).await?;
         }
         Ok(())
@@ -228,7 +258,7 @@ impl Export {
         self.skip_count -= skipped_count;
         for chunk in rows[skipped_count..].chunks(CHUNK_ROWS) {
             let chunk = chunk.to_vec();
-            self.send_chunk(self.run_step(0, move |_| Ok(format.encode_rows(&chunk))).await?).await;
+            self.send_chunk(self.run_step(move || Ok(format.encode_rows(&chunk))).await?).await;
         }
         Ok(())
     }

@@ -69,13 +69,13 @@ pub async fn get_payment(
 ) -> ApiResult<Json<PaymentStatus>> {
     let reference = Reference::parse_text(&reference).map_err(ApiError::from_request)?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
-    let read = move || {
-        let mut status = read_payments(&ledger, &[PaymentId { from, reference }], query.proof)?.remove(0);
+    let read = move |ledger: &Ledger| {
+        let mut status = read_payments(ledger, &[PaymentId { from, reference }], query.proof)?.remove(0);
         let receipt = status.receipt.as_ref().filter(|_| !query.proof);
-        status.view = receipt.map(|receipt| read_view(&ledger, receipt, status.height)).transpose()?;
+        status.view = receipt.map(|receipt| read_view(ledger, receipt, status.height)).transpose()?;
         Ok(Json(status))
     };
-    context.history_workers.run_blocking(read).await
+    context.read_history(&context.history_workers, ledger, read).await
 }
 
 /// Find up to 4,096 unique payments
@@ -99,6 +99,7 @@ pub async fn find_payments(
     caller.member.charge_transactions(keys.len())?;
     let payments: Vec<_> = keys.iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
     let ledger = context.get_ledger_for_read(query.min_height).await?;
-    let payments = context.statement_workers.run_blocking(move || read_payments(&ledger, &payments, false)).await?;
+    let read = move |ledger: &Ledger| read_payments(ledger, &payments, false);
+    let payments = context.read_history(&context.statement_workers, ledger, read).await?;
     Ok(Json(PaymentList { payments }))
 }

@@ -187,14 +187,14 @@ impl Subscriber {
             true => None,
             false => self.context.account_indexes.get_index(&ledger, workers, cursor.height).await?,
         };
-        let encode_next_page = move || {
-            let page = match account_index {
+        let encode_next_page = move |ledger: &Ledger| {
+            let page = match &account_index {
                 Some(index) => cut_page(index.select_receipts(&accounts, cursor.index, MAX_PAGE_EVENTS + 1), None),
-                None => scan_page(&ledger, &accounts, cursor)?,
+                None => scan_page(ledger, &accounts, cursor)?,
             };
             Ok(encode_page(cursor.height, page))
         };
-        let (chunk, next_cursor) = workers.run_blocking(encode_next_page).await?;
+        let (chunk, next_cursor) = self.context.read_history(workers, ledger, encode_next_page).await?;
         self.cursor = next_cursor;
         Ok(chunk)
     }

@@ -133,8 +133,8 @@ pub async fn submit_transaction(
     if let LedgerOutcome::Executed(first) = outcome
         && first.receipt.id != lookup.ids[0]
     {
-        let ledger = Arc::clone(&ledger);
-        context.history_workers.run_blocking(move || check_same_order(&ledger, &transaction.body, &first)).await?;
+        let check_order = move |ledger: &Ledger| check_same_order(ledger, &transaction.body, &first);
+        context.read_history(&context.history_workers, Arc::clone(&ledger), check_order).await?;
     }
     build_status(&context, ledger, &lookup, outcome, query.proof).await.map(Json)
 }
@@ -162,7 +162,8 @@ pub async fn submit_batch(
     let mut list = BinaryList::new(&context.chain_id, lookup.height, &results);
     if with_proof {
         // The results stand without proofs, so busy workers must not turn them into an error.
-        let proofs = context.history_workers.run_blocking(move || Ok(prove_results(&ledger, &results))).await;
+        let prove = move |ledger: &Ledger| Ok(prove_results(ledger, &results));
+        let proofs = context.read_history(&context.history_workers, ledger, prove).await;
         list.0.extend(proofs.unwrap_or_default());
     }
     Ok((retry_after, list).into_response())
@@ -204,8 +205,8 @@ pub async fn get_transaction(
     wait.wait_for_results(&context, &ledger, &mut lookup).await;
     let mut outcome = lookup.verdicts[0].map_err(ApiError::from_internal)?;
     if outcome == LedgerOutcome::Unknown {
-        let (reader, height) = (Arc::clone(&ledger), lookup.height);
-        outcome = context.history_workers.run_blocking(move || Ok(reader.find_archived_outcome(&id, height)?)).await?;
+        let find_outcome = move |ledger: &Ledger| Ok(ledger.find_archived_outcome(&id, lookup.height)?);
+        outcome = context.read_history(&context.history_workers, Arc::clone(&ledger), find_outcome).await?;
     }
     let answer = build_status(&context, ledger, &lookup, outcome, query.proof).await?;
     let was_received = || context.intake_log.lock().has_received(&id);
@@ -246,13 +247,15 @@ async fn build_status(
     if let LedgerOutcome::Executed(LocatedReceipt { height, index, receipt }) = outcome {
         answer.status = answer.receipt.insert(ReceiptView::new(height, index, &receipt)).status;
         if with_proof {
-            let proof = context.history_workers.run_blocking(move || Ok(ledger.prove_receipt(height, index)?)).await?;
+            let prove = move |ledger: &Ledger| Ok(ledger.prove_receipt(height, index)?);
+            let proof = context.read_history(&context.history_workers, ledger, prove).await?;
             answer.proof = Some(proof.ok_or_else(|| build_history_error("receipts", height))?.into());
         }
     }
     if let Some(receipt) = answer.receipt.clone().filter(|_| !with_proof) {
         answer.view = Some(if receipt.is_duplicate() || receipt.locate_related().is_some() {
-            context.history_workers.run_blocking(move || read_view(&reader, &receipt, height)).await?
+            let read = move |ledger: &Ledger| read_view(ledger, &receipt, height);
+            context.read_history(&context.history_workers, reader, read).await?
         } else {
             PaymentView::new(&receipt, None)
         });

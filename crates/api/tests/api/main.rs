@@ -13,6 +13,7 @@ mod limits;
 mod lookups;
 mod lying_node;
 mod reads;
+mod slow_archive;
 mod snapshots;
 mod stream;
 mod submission;

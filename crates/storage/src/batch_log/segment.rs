@@ -18,6 +18,8 @@ pub const EXTENSION: &str = "log";
 /// Follows the header in a record's key. Format version 1 had none, and its payload is the Borsh encoding of the batch.
 const RECORD_VERSION: u8 = 2;
 const KEY_BYTES: usize = 111;
+/// Reading one group of a payload up to this size costs as much as reading all of it.
+const SMALL_PAYLOAD_BYTES: u64 = 12 << 10;
 
 /// The key of a record of either version.
 struct RecordKey(BatchHeader);
@@ -84,33 +86,42 @@ pub fn read_batch(directory: &Path, location: BatchLocation, hash: &Hash) -> Res
     batch.filter(|batch| batch.compute_hash() == *hash).ok_or_else(|| file.build_damage_error(extent.offset))
 }
 
-/// Reads single groups of transactions, and keeps the last file and group.
+/// Reads single groups of transactions, and keeps the last file, payload and group.
 pub struct RowReader<'a> {
     directory: &'a Path,
+    /// Whether the caller needs most rows of each batch, so that one read of the payload is cheaper.
+    is_sequential: bool,
     file: Option<(u64, LogFile)>,
+    payload: Option<(BatchAddress, Vec<u8>)>,
     /// The address of the batch, and the index in it, of `group`.
     group_key: Option<(BatchAddress, usize)>,
     group: Vec<Transaction>,
 }
 
 impl<'a> RowReader<'a> {
-    pub fn new(directory: &'a Path) -> Self {
-        Self { directory, file: None, group_key: None, group: Vec::new() }
+    pub fn new(directory: &'a Path, is_sequential: bool) -> Self {
+        Self { directory, is_sequential, file: None, payload: None, group_key: None, group: Vec::new() }
     }
 
-    fn read_group(
-        &mut self,
-        [segment, offset, payload_length]: BatchAddress,
-        row_index: usize,
-    ) -> Result<Vec<Transaction>> {
+    fn load_group(&mut self, address: BatchAddress, row_index: usize) -> Result<()> {
+        let [segment, offset, payload_length] = address;
         let extent = Extent::new(offset, KEY_BYTES, payload_length as usize);
         let file = match &self.file {
             Some((open_segment, file)) if *open_segment == segment => file,
             _ => &self.file.insert((segment, open_segment(self.directory, BatchLocation { segment, extent })?)).1,
         };
-        let start = size_of::<Signature>();
-        let read_range = |range: Range<usize>| Ok(file.read_range(extent, start + range.start..start + range.end)?);
-        file.map_decode_error(extent, codec::read_transaction_group(read_range, row_index))
+        self.payload.take_if(|(other_address, _)| *other_address != address);
+        if self.payload.is_none() && (self.is_sequential || payload_length <= SMALL_PAYLOAD_BYTES) {
+            self.payload = Some((address, file.read_payload(extent)?));
+        }
+        let read_range = |range: Range<usize>| {
+            let range = size_of::<Signature>() + range.start..size_of::<Signature>() + range.end;
+            match &self.payload {
+                Some((_, payload)) => codec::build_slice_reader(payload)(range),
+                None => Ok(file.read_range(extent, range)?.into()),
+            }
+        };
+        file.map_decode_error(extent, codec::read_transaction_group(read_range, row_index, &mut self.group))
     }
 }
 
@@ -118,15 +129,19 @@ impl TransactionSource for RowReader<'_> {
     fn read_rows(
         &mut self,
         address: BatchAddress,
-        rows: Range<usize>,
+        mut rows: Range<usize>,
         output: &mut Vec<Transaction>,
     ) -> DecodeResult<()> {
-        for row_index in rows {
-            let group_key = Some((address, row_index / GROUP_ROWS));
-            if self.group_key != group_key {
-                (self.group, self.group_key) = (self.read_group(address, row_index)?, group_key);
+        while !rows.is_empty() {
+            let group_key = Some((address, rows.start / GROUP_ROWS));
+            if self.group_key.take() != group_key {
+                self.load_group(address, rows.start)?;
             }
-            output.push(*self.group.get(row_index % GROUP_ROWS).ok_or(DecodeError::Malformed)?);
+            self.group_key = group_key;
+            let offset = rows.start % GROUP_ROWS;
+            let row_count = rows.len().min(GROUP_ROWS - offset);
+            output.extend_from_slice(self.group.get(offset..offset + row_count).ok_or(DecodeError::Malformed)?);
+            rows.start += row_count;
         }
         Ok(())
     }

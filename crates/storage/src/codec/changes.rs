@@ -1,7 +1,7 @@
 //! Account changes, predicted from the block's receipts and its senders' keys.
 
 use hashbrown::HashMap;
-use qledger_types::{Account, AccountChange, AccountId, PublicKey, Receipt, Records};
+use qledger_types::{Account, AccountChange, AccountId, MemberId, PublicKey, Receipt, Records};
 
 use super::groups::RowDelta;
 use crate::varint::{Decoder, Encoder};
@@ -65,27 +65,49 @@ pub fn encode_changes(
     }
 }
 
-pub fn decode_changes(
+/// Passes each change's id, stored key and stored row to `visit`.
+fn visit_changes(
     mut bytes: &[u8],
-    receipts: &[Receipt],
-    sender_keys: &[Option<PublicKey>],
-) -> Option<Records<AccountChange>> {
-    let (predict_account, mut changes, mut id) = (build_predictor(receipts, sender_keys), Records::default(), 0u32);
+    mut visit: impl FnMut(AccountId, Option<PublicKey>, Option<RowDelta<3>>) -> Option<()>,
+) -> Option<()> {
+    let mut id = 0u32;
     while !bytes.is_empty() {
         let code: u64 = bytes.read_varint()?;
         id = id.wrapping_add((code >> FLAG_BITS) as u32);
-        let Prediction { mut words, key } = predict_account(id);
-        let key = if code & HAS_KEY == 0 { *key? } else { bytes.read_fixed()? };
-        if code & HAS_WORDS != 0 {
-            words = RowDelta::read_from(&mut bytes)?.apply_to(&words);
-        }
-        let account = Account {
-            key,
-            balance: words[0].into(),
-            entry_count: words[1].into(),
-            attributes: (words[2] as u16).into(),
-        };
-        changes.extend_from_slice(&[AccountChange { id: id.into(), account }]);
+        let key = if code & HAS_KEY == 0 { None } else { Some(bytes.read_fixed()?) };
+        let delta = if code & HAS_WORDS == 0 { None } else { Some(RowDelta::read_from(&mut bytes)?) };
+        visit(id, key, delta)?;
     }
+    Some(())
+}
+
+fn build_account(key: PublicKey, words: [u64; 3]) -> Account {
+    Account { key, balance: words[0].into(), entry_count: words[1].into(), attributes: (words[2] as u16).into() }
+}
+
+pub fn decode_changes(
+    bytes: &[u8],
+    receipts: &[Receipt],
+    sender_keys: &[Option<PublicKey>],
+) -> Option<Records<AccountChange>> {
+    let (predict_account, mut changes) = (build_predictor(receipts, sender_keys), Records::default());
+    visit_changes(bytes, |id, key, delta| {
+        let prediction = predict_account(id);
+        let words = delta.map_or(prediction.words, |delta| delta.apply_to(&prediction.words));
+        let account = build_account(key.or(prediction.key.copied())?, words);
+        changes.extend_from_slice(&[AccountChange { id: id.into(), account }]);
+        Some(())
+    })?;
     Some(changes)
+}
+
+/// The changed accounts of `member`. Needs no receipt, because the attributes are always predicted as 0.
+pub fn list_member_accounts(bytes: &[u8], member: MemberId) -> Option<Vec<AccountId>> {
+    let mut accounts = Vec::new();
+    visit_changes(bytes, |id, _, delta| {
+        let words = delta.map_or([0; 3], |delta| delta.apply_to(&[0; 3]));
+        accounts.extend((build_account(PublicKey([0; 32]), words).get_member() == Some(member)).then_some(id));
+        Some(())
+    })?;
+    Some(accounts)
 }

@@ -1,5 +1,6 @@
 //! A section: rows in groups that decode independently, after a table of their offsets.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use zerocopy::FromBytes;
@@ -11,6 +12,11 @@ use crate::varint::{Decoder, Encoder};
 /// Reading one row decodes this many.
 pub const GROUP_ROWS: usize = 64;
 const OFFSET_BYTES: usize = size_of::<U32>();
+
+/// Returns a range of a section's bytes.
+pub trait RangeReader<'a>: Fn(Range<usize>) -> DecodeResult<Cow<'a, [u8]>> {}
+
+impl<'a, F: Fn(Range<usize>) -> DecodeResult<Cow<'a, [u8]>>> RangeReader<'a> for F {}
 
 /// `encode_group` appends the rows at the given indexes.
 pub fn encode_section(
@@ -32,8 +38,8 @@ pub fn encode_section(
 }
 
 /// Passes the index of the first row and the bytes of each group that overlaps `rows` to `decode_group`.
-pub fn visit_groups(
-    read_range: impl Fn(Range<usize>) -> DecodeResult<Vec<u8>>,
+pub fn visit_groups<'a>(
+    read_range: impl RangeReader<'a>,
     rows: Range<usize>,
     mut decode_group: impl FnMut(usize, &[u8]) -> DecodeResult<()>,
 ) -> DecodeResult<()> {
@@ -52,8 +58,8 @@ pub fn visit_groups(
     })
 }
 
-pub fn build_slice_reader(bytes: &[u8]) -> impl Fn(Range<usize>) -> DecodeResult<Vec<u8>> {
-    |range| bytes.get(range).map(<[u8]>::to_vec).ok_or(DecodeError::Malformed)
+pub fn build_slice_reader(bytes: &[u8]) -> impl RangeReader<'_> {
+    |range| bytes.get(range).map(Cow::Borrowed).ok_or(DecodeError::Malformed)
 }
 
 /// Returns what follows the section at the start of `bytes`.
@@ -81,8 +87,10 @@ impl<const N: usize> RowDelta<N> {
     #[inline]
     pub fn read_from(bytes: &mut &[u8]) -> Option<Self> {
         let (code, mut differences): (u64, _) = (bytes.read_varint()?, [0; N]);
-        for index in (0..N).filter(|index| code >> (index + 2) & 1 == 1) {
-            differences[index] = bytes.read_delta(0)?;
+        let mut mask = code >> 2;
+        while mask != 0 {
+            *differences.get_mut(mask.trailing_zeros() as usize)? = bytes.read_delta(0)?;
+            mask &= mask - 1;
         }
         Some(Self { flags: [code & 1 != 0, code & 2 != 0], differences })
     }

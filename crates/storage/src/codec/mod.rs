@@ -12,13 +12,17 @@ mod transactions;
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
-use qledger_types::{Hash, OutputExtension, OutputSummary, Outputs, Records, Transaction, encode};
+use qledger_types::{
+    Hash, HoldChange, MemberId, OutputExtension, OutputSummary, Outputs, Records, Transaction, encode,
+};
 
-pub use self::groups::GROUP_ROWS;
+pub use self::groups::{GROUP_ROWS, build_slice_reader};
 pub use self::packed_block::{pack_block, unpack_block};
+use self::receipts::DecodedReceipts;
 pub use self::receipts::read_receipts;
 pub use self::transactions::{decode_transactions, encode_transactions, read_transaction_group};
 use crate::error::StorageError;
+use crate::member_outputs::{MemberOutputs, build_receipt_filter};
 
 #[derive(Debug)]
 pub enum DecodeError {
@@ -56,6 +60,12 @@ pub fn encode_outputs(chain_id: &Hash, outputs: &Outputs, batches: &[(BatchAddre
     bytes
 }
 
+/// Returns the hold changes, and the encoded account changes.
+fn split_changes(bytes: &[u8], receipt_count: usize) -> Option<(Records<HoldChange>, &[u8])> {
+    let mut rest = groups::skip_section(bytes, receipt_count)?;
+    Some((Records::deserialize(&mut rest).ok()?, rest))
+}
+
 pub fn decode_outputs(
     chain_id: &Hash,
     bytes: &[u8],
@@ -63,9 +73,27 @@ pub fn decode_outputs(
     summary: Option<OutputSummary>,
     source: &mut impl TransactionSource,
 ) -> DecodeResult<Outputs> {
-    let (receipts, sender_keys) = read_receipts(chain_id, groups::build_slice_reader(bytes), 0..receipt_count, source)?;
-    let mut rest = groups::skip_section(bytes, receipt_count).ok_or(DecodeError::Malformed)?;
-    let hold_changes = Records::deserialize(&mut rest).map_err(|_| DecodeError::Malformed)?;
+    let DecodedReceipts { receipts, sender_keys, .. } =
+        read_receipts(chain_id, build_slice_reader(bytes), 0..receipt_count, source, |_| true)?;
+    let (hold_changes, rest) = split_changes(bytes, receipt_count).ok_or(DecodeError::Malformed)?;
     let changes = changes::decode_changes(rest, &receipts, &sender_keys).ok_or(DecodeError::Malformed)?;
-    Ok(Outputs::with_extension(receipts, changes, summary.map(|summary| OutputExtension { summary, hold_changes })))
+    let extension = summary.map(|summary| OutputExtension { summary, hold_changes });
+    Ok(Outputs::with_extension(receipts.as_slice().into(), changes, extension))
+}
+
+/// Reads no transaction unless the block changed an account of `member`.
+pub fn decode_member_outputs(
+    chain_id: &Hash,
+    bytes: &[u8],
+    receipt_count: usize,
+    member: MemberId,
+    source: &mut impl TransactionSource,
+) -> DecodeResult<MemberOutputs> {
+    let accounts =
+        split_changes(bytes, receipt_count).and_then(|(_, rest)| changes::list_member_accounts(rest, member));
+    let accounts = accounts.ok_or(DecodeError::Malformed)?;
+    let indexes = 0..if accounts.is_empty() { 0 } else { receipt_count };
+    let is_selected = build_receipt_filter(&accounts);
+    let decoded = read_receipts(chain_id, build_slice_reader(bytes), indexes, source, is_selected)?;
+    Ok(MemberOutputs { accounts, receipts: decoded.indexes.into_iter().zip(decoded.receipts).collect() })
 }

@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use hashbrown::HashMap;
 use qledger_types::{
-    Hash, PublicKey, Receipt, Records, Reference, Transaction, TransactionBody, TransactionHash, TransactionId,
+    Hash, PublicKey, Receipt, Reference, Transaction, TransactionBody, TransactionHash, TransactionId,
     compute_transaction_ids,
 };
 use zerocopy::{IntoBytes, transmute};
 
-use super::groups::{GROUP_ROWS, RowDelta, encode_section, split_words, visit_groups};
+use super::groups::{GROUP_ROWS, RangeReader, RowDelta, encode_section, split_words, visit_groups};
 use super::{BatchAddress, DecodeError, DecodeResult, TransactionSource};
 use crate::files::compute_checksum;
 use crate::varint::{Decoder, Encoder};
@@ -149,8 +149,11 @@ fn write_spans(bytes: &mut Vec<u8>, rows: &[(usize, usize)], batches: &[(BatchAd
     }
 }
 
-fn parse_group(mut bytes: &[u8]) -> Option<(Vec<Span>, Vec<Row>)> {
-    let (mut spans, mut rows, mut address) = (Vec::new(), Vec::with_capacity(GROUP_ROWS), BatchAddress::default());
+/// Replaces the content of `spans` and `rows`.
+fn parse_group(mut bytes: &[u8], spans: &mut Vec<Span>, rows: &mut Vec<Row>) -> Option<()> {
+    let mut address = BatchAddress::default();
+    spans.clear();
+    rows.clear();
     for _ in 0..bytes.read_varint::<u8>()? {
         for word in &mut address {
             *word = bytes.read_delta(*word)?;
@@ -171,28 +174,65 @@ fn parse_group(mut bytes: &[u8]) -> Option<(Vec<Span>, Vec<Row>)> {
         }
         rows.push(row);
     }
-    bytes.is_empty().then_some((spans, rows))
+    bytes.is_empty().then_some(())
 }
 
-/// Reads only the groups that hold `indexes`, and only the spans that those receipts need.
-pub fn read_receipts(
+/// Receipts in ascending order.
+#[derive(Default)]
+pub struct DecodedReceipts {
+    pub indexes: Vec<u32>,
+    pub receipts: Vec<Receipt>,
+    pub sender_keys: SenderKeys,
+    /// The transactions of the derived receipts whose hash is still zero, and the offsets of those receipts.
+    unhashed: (Vec<Transaction>, Vec<usize>),
+}
+
+impl DecodedReceipts {
+    fn append_receipt(&mut self, index: usize, receipt: Receipt, transaction: Option<&Transaction>) {
+        self.unhashed.0.extend(transaction);
+        self.unhashed.1.extend(transaction.map(|_| self.receipts.len()));
+        self.indexes.push(index as u32);
+        self.receipts.push(receipt);
+        self.sender_keys.push(transaction.map(|transaction| transaction.body.key));
+    }
+
+    fn compute_ids(&mut self, chain_id: &Hash) {
+        let (transactions, offsets) = &mut self.unhashed;
+        for (offset, id) in offsets.drain(..).zip(compute_transaction_ids(chain_id, transactions)) {
+            let receipt = &mut self.receipts[offset];
+            receipt.id = TransactionId::new(receipt.id.get_expiry_height(), id.get_hash());
+        }
+        transactions.clear();
+    }
+}
+
+/// Returns the receipts at `indexes` for which `is_selected` is true. It sees a derived receipt with a zero hash,
+/// because only the selected ones are hashed. Reads only the groups and spans that `indexes` need.
+pub fn read_receipts<'a>(
     chain_id: &Hash,
-    read_range: impl Fn(Range<usize>) -> DecodeResult<Vec<u8>>,
+    read_range: impl RangeReader<'a>,
     indexes: Range<usize>,
     source: &mut impl TransactionSource,
-) -> DecodeResult<(Records<Receipt>, SenderKeys)> {
-    let (mut receipts, mut sender_keys, mut transactions) = (Records::default(), Vec::new(), Vec::new());
+    is_selected: impl Fn(&Receipt) -> bool,
+) -> DecodeResult<DecodedReceipts> {
+    let (mut decoded, mut transactions, mut visited_count) = (DecodedReceipts::default(), Vec::new(), 0);
+    let (mut spans, mut rows) = (Vec::new(), Vec::new());
     visit_groups(read_range, indexes.clone(), |first_index, bytes| {
-        let (spans, rows) = parse_group(bytes).ok_or(DecodeError::Malformed)?;
+        parse_group(bytes, &mut spans, &mut rows).ok_or(DecodeError::Malformed)?;
         let mut span_rows =
             spans.iter().enumerate().flat_map(|(index, span)| (0..span.rows.len()).map(move |offset| (index, offset)));
         let (mut previous_words, mut loaded_span_index) = ([0; WORD_COUNT], None);
+        let mut visit_receipt = |index, receipt, transaction: Option<&Transaction>| {
+            visited_count += 1;
+            if is_selected(&receipt) {
+                decoded.append_receipt(index, receipt, transaction);
+            }
+        };
         for (index, row) in (first_index..indexes.end).zip(&rows) {
             if let Some(hash) = &row.hash {
                 previous_words = row.delta.apply_to(&previous_words);
                 if index >= indexes.start {
-                    receipts.extend_from_slice(&[build_receipt(previous_words, hash, row)]);
-                    sender_keys.push(None);
+                    visit_receipt(index, build_receipt(previous_words, hash, row), None);
                 }
                 continue;
             }
@@ -210,12 +250,15 @@ pub fn read_receipts(
                     return Err(DecodeError::Malformed);
                 }
             }
-            let body = &transactions[offset].body;
-            let words = row.delta.apply_to(&predict_words(body));
-            receipts.extend_from_slice(&[build_receipt(words, body.compute_id(chain_id).get_hash(), row)]);
-            sender_keys.push(Some(body.key));
+            let transaction = &transactions[offset];
+            let words = row.delta.apply_to(&predict_words(&transaction.body));
+            visit_receipt(index, build_receipt(words, &TransactionHash::default(), row), Some(transaction));
+        }
+        if decoded.unhashed.0.len() >= GROUP_ROWS {
+            decoded.compute_ids(chain_id);
         }
         Ok(())
     })?;
-    if receipts.len() == indexes.len() { Ok((receipts, sender_keys)) } else { Err(DecodeError::Malformed) }
+    decoded.compute_ids(chain_id);
+    if visited_count == indexes.len() { Ok(decoded) } else { Err(DecodeError::Malformed) }
 }

@@ -1,11 +1,9 @@
 //! Signed transactions, each predicted from the earlier rows of its group.
 
-use std::ops::Range;
-
 use qledger_types::{PublicKey, Records, Reference, Signature, Transaction, TransactionBody};
 use zerocopy::transmute;
 
-use super::groups::{GROUP_ROWS, RowDelta, build_slice_reader, encode_section, split_words, visit_groups};
+use super::groups::{GROUP_ROWS, RangeReader, RowDelta, build_slice_reader, encode_section, split_words, visit_groups};
 use super::{DecodeError, DecodeResult};
 use crate::varint::Decoder;
 
@@ -84,36 +82,36 @@ pub fn encode_transactions(transactions: &[Transaction]) -> Vec<u8> {
     })
 }
 
-fn decode_group(mut bytes: &[u8]) -> Option<Vec<Transaction>> {
-    let (mut group, mut words) = (Vec::with_capacity(GROUP_ROWS), [0; WORD_COUNT]);
+/// Replaces the content of `group`.
+fn decode_group(mut bytes: &[u8], group: &mut Vec<Transaction>) -> Option<()> {
+    let mut words = [0; WORD_COUNT];
+    group.clear();
     while !bytes.is_empty() && group.len() < GROUP_ROWS {
         let delta = RowDelta::read_from(&mut bytes)?;
         let [has_key, has_signature] = delta.flags;
         words = delta.apply_to(&words);
-        let key = if has_key { bytes.read_fixed()? } else { *predict_key(&group, words[0] as u32)? };
+        let key = if has_key { bytes.read_fixed()? } else { *predict_key(group, words[0] as u32)? };
         let signature = if has_signature { bytes.read_fixed()? } else { Signature::CONTINUED };
         group.push(Transaction { body: build_body(words, key), signature });
     }
-    bytes.is_empty().then_some(group)
+    bytes.is_empty().then_some(())
 }
 
-/// Returns the transactions of the group that holds `row_index`.
-pub fn read_transaction_group(
-    read_range: impl Fn(Range<usize>) -> DecodeResult<Vec<u8>>,
+/// Replaces the content of `group` with the transactions of the group that holds `row_index`.
+pub fn read_transaction_group<'a>(
+    read_range: impl RangeReader<'a>,
     row_index: usize,
-) -> DecodeResult<Vec<Transaction>> {
-    let mut group = None;
+    group: &mut Vec<Transaction>,
+) -> DecodeResult<()> {
     visit_groups(read_range, row_index..row_index + 1, |_, bytes| {
-        group = decode_group(bytes);
-        Ok(())
-    })?;
-    group.ok_or(DecodeError::Malformed)
+        decode_group(bytes, group).ok_or(DecodeError::Malformed)
+    })
 }
 
 pub fn decode_transactions(bytes: &[u8], transaction_count: usize) -> DecodeResult<Records<Transaction>> {
-    let mut transactions = Records::default();
+    let (mut transactions, mut group) = (Records::default(), Vec::new());
     visit_groups(build_slice_reader(bytes), 0..transaction_count, |_, bytes| {
-        decode_group(bytes).map(|group| transactions.extend_from_slice(&group)).ok_or(DecodeError::Malformed)
+        decode_group(bytes, &mut group).map(|()| transactions.extend_from_slice(&group)).ok_or(DecodeError::Malformed)
     })?;
     Ok(transactions)
 }

@@ -64,7 +64,7 @@ impl Ledger {
         let retained = self.shared.get_retained_heights(self.get_height());
         let available = self.list_available_heights();
         // A view also covers the archived heights.
-        let oldest = available.first().filter(|_| self.owner.is_some());
+        let oldest = available.first().filter(|_| self.view.is_some());
         let first_height = oldest.map_or(retained.start, |oldest| oldest.start.min(retained.start));
         available.gaps(&(first_height..retained.end)).map(|gap| gap.start..=gap.end - 1).collect()
     }

@@ -20,7 +20,7 @@ use crossbeam_channel::Sender;
 use parking_lot::{Condvar, Mutex};
 use qledger_state::{AccountRead, CertifiedState};
 use qledger_types::{
-    Account, AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height,
+    Account, AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height, MemberId,
     Membership, MembershipTransition, Receipt, ReceiptPath, ReceiptTree, Salt,
 };
 use rangemap::RangeSet;
@@ -40,6 +40,7 @@ use crate::checkpoints::{CheckpointStore, Head, ServedCheckpoint};
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::index::{Index, UnexpiredIds, count_heights};
+use crate::member_outputs::MemberOutputs;
 use crate::membership_log::{MembershipLog, RecordedEvidence};
 use crate::monitor::{Monitor, StorageEvent};
 use crate::settings::StorageSettings;
@@ -186,13 +187,13 @@ pub struct Ledger {
     scrub_stop: Sender<()>,
     /// The commit thread first.
     threads: Mutex<Vec<JoinHandle<()>>>,
-    /// Set in the view that [`Self::attach_archive`] returns.
-    owner: Option<Arc<Self>>,
+    /// Set in the view that [`Self::attach_archive`] returns: the ledger itself, and its archive.
+    view: Option<(Arc<Self>, Arc<dyn RemoteHistory>)>,
 }
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        if self.owner.is_none() {
+        if self.view.is_none() {
             self.flush_and_stop();
         }
     }
@@ -296,9 +297,16 @@ impl Ledger {
             let receipts = cached.finalized.outputs.get_receipts();
             receipts[clamp_indexes(indexes.clone(), receipts.len())].to_vec()
         };
-        let read_stored =
-            |blocks: &BlockLog| Ok(blocks.read_receipts(height, indexes.clone())?.map(|list| list.to_vec()));
-        let local = self.shared.read_height(height, read_cached, read_stored)?;
+        let local =
+            self.shared.read_height(height, read_cached, |blocks| blocks.read_receipts(height, indexes.clone()))?;
+        self.fall_back_to_archive(local, height, |block| Some(read_cached(CachedBlock::new(block.finalized))))
+    }
+
+    /// May read the disk, but the block's batches only if it changed an account of `member`.
+    pub fn read_member_outputs(&self, height: Height, member: MemberId) -> Result<Option<MemberOutputs>> {
+        let read_cached = |cached: Arc<CachedBlock>| MemberOutputs::from_outputs(&cached.finalized.outputs, member);
+        let local =
+            self.shared.read_height(height, read_cached, |blocks| blocks.read_member_outputs(height, member))?;
         self.fall_back_to_archive(local, height, |block| Some(read_cached(CachedBlock::new(block.finalized))))
     }
 

@@ -334,7 +334,7 @@ impl Ledger {
         shared.index_newest_blocks()?;
         shared.trigger_maintenance();
         let committer = Committer::new(Arc::clone(&shared), checkpointer)?;
-        let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default(), owner: None };
+        let ledger = Self { shared: Arc::clone(&shared), tasks, scrub_stop, threads: Mutex::default(), view: None };
         let spawn_thread = |name, task: ThreadTask| {
             let shared = Arc::clone(&shared);
             monitor.spawn_thread(name, move || task(&shared)).map(|handle| ledger.threads.lock().push(handle))

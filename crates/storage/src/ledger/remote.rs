@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use qledger_types::{AccountId, Batch, FinalizedBlock, Height, TransactionId};
@@ -69,6 +69,54 @@ pub trait RemoteHistory: Send + Sync {
     ) -> (Vec<(Posting, Position)>, Height);
 }
 
+/// Refuses every read of archived heights.
+struct OfflineHistory {
+    archive: Arc<dyn RemoteHistory>,
+    was_needed: AtomicBool,
+}
+
+impl OfflineHistory {
+    fn refuse_heights(&self, heights: Range<Height>) -> Result<()> {
+        if heights.is_empty() || !self.list_heights().overlaps(&heights) {
+            return Ok(());
+        }
+        self.was_needed.store(true, Ordering::Relaxed);
+        Err(StorageError::ArchiveUnavailable)
+    }
+}
+
+impl RemoteHistory for OfflineHistory {
+    fn get_volume_heights(&self) -> u64 {
+        self.archive.get_volume_heights()
+    }
+
+    fn list_heights(&self) -> RangeSet<Height> {
+        self.archive.list_heights()
+    }
+
+    fn list_released_heights(&self) -> RangeSet<Height> {
+        self.archive.list_released_heights()
+    }
+
+    fn read_block(&self, height: Height) -> Result<Option<ArchivedBlock>> {
+        self.refuse_heights(height..height + 1).map(|()| None)
+    }
+
+    fn find_oldest_positions(&self, _: Range<Posting>, heights: Range<Height>, _: usize) -> Result<Vec<Position>> {
+        self.refuse_heights(heights).map(|()| Vec::new())
+    }
+
+    fn search_newest_postings(
+        &self,
+        _: &[Range<Posting>],
+        heights: Range<Height>,
+        _: usize,
+    ) -> (Vec<(Posting, Position)>, Height) {
+        _ = self.refuse_heights(heights.clone());
+        (Vec::new(), heights.end)
+    }
+}
+
 fn require_block(archive: &dyn RemoteHistory, height: Height) -> Result<ArchivedBlock> {
     archive.read_block(height)?.ok_or(StorageError::ArchiveUnavailable)
 }
@@ -88,10 +136,21 @@ impl Ledger {
     /// Lets the ledger prune what `archive` releases. Returns a view whose reads of pruned heights go to the archive.
     pub fn attach_archive(self: &Arc<Self>, archive: Arc<dyn RemoteHistory>) -> Arc<Self> {
         let shared = Arc::clone(&self.shared);
-        assert!(shared.stores.archive.set(archive).is_ok(), "the ledger already has an archive");
+        assert!(shared.stores.archive.set(Arc::clone(&archive)).is_ok(), "the ledger already has an archive");
         shared.retention_floor.fetch_max(shared.stores.compute_archive_floor(), Ordering::Relaxed);
-        let (tasks, scrub_stop) = (self.tasks.clone(), self.scrub_stop.clone());
-        Arc::new(Self { shared, tasks, scrub_stop, threads: Default::default(), owner: Some(Arc::clone(self)) })
+        Arc::new(self.build_view(archive))
+    }
+
+    fn build_view(self: &Arc<Self>, archive: Arc<dyn RemoteHistory>) -> Self {
+        let (shared, tasks, scrub_stop) = (Arc::clone(&self.shared), self.tasks.clone(), self.scrub_stop.clone());
+        Self { shared, tasks, scrub_stop, threads: Default::default(), view: Some((Arc::clone(self), archive)) }
+    }
+
+    /// Runs `read` as during an outage of the archive, but without any wait. Also returns whether it needed the archive.
+    pub fn read_without_archive<T>(&self, read: impl FnOnce(&Self) -> T) -> (T, bool) {
+        let Some((owner, archive)) = &self.view else { return (read(self), false) };
+        let offline = Arc::new(OfflineHistory { archive: Arc::clone(archive), was_needed: false.into() });
+        (read(&owner.build_view(offline.clone())), offline.was_needed.load(Ordering::Relaxed))
     }
 
     pub fn request_pruning(&self) {
@@ -110,11 +169,11 @@ impl Ledger {
 
     /// This ledger without access to the archive.
     pub(super) fn get_local_ledger(&self) -> &Self {
-        self.owner.as_deref().unwrap_or(self)
+        self.view.as_ref().map_or(self, |(owner, _)| owner)
     }
 
     fn get_archive(&self) -> Option<&dyn RemoteHistory> {
-        self.owner.as_ref().and(self.shared.stores.archive.get()).map(Arc::as_ref)
+        self.view.as_ref().map(|(_, archive)| &**archive)
     }
 
     /// Read it after a local search: the archive then covers whatever was pruned during that search.

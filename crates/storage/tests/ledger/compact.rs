@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use qledger_storage::{Ledger, Outcome, StorageEvent, pack_block, unpack_block};
+use qledger_storage::{Ledger, MemberOutputs, Outcome, StorageEvent, pack_block, unpack_block};
 use qledger_types::testing::derive_validator_key;
 use qledger_types::*;
 use zerocopy::FromBytes;
@@ -40,6 +40,29 @@ fn a_block_reads_back_exactly_with_all_some_or_none_of_its_batches() {
         let ledger = node.open_ledger(&chain);
         (1..=4).for_each(|height| check_block(&ledger, &chain, height));
     }
+}
+
+#[test]
+fn member_outputs_need_batches_only_if_the_member_has_a_changed_account() {
+    let (mut chain, node) = (Chain::new(0), Node::new());
+    // The high bits of account 9 are flags.
+    for (account, attributes) in [(3, 5), (9, 0xD005), (4, 6)] {
+        chain.state.accounts[account].attributes = u16::into(attributes);
+    }
+    [400, 3].into_iter().for_each(|count| chain.append_payment_block(count, Vec::new()));
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=2);
+    // Only block 2 is cached.
+    for height in [1, 2] {
+        let receipts = (0..).zip(chain.get_receipts(height).iter().copied());
+        let receipts = receipts.filter(|(_, receipt)| receipt.is_settled() && [3, 9].contains(&receipt.to.get()));
+        let expected = MemberOutputs { accounts: vec![3, 9], receipts: receipts.collect() };
+        assert!(height == 2 || expected.receipts.len() > 20);
+        assert_eq!(ledger.read_member_outputs(height, 5).unwrap(), Some(expected));
+    }
+    fs::remove_file(&node.list_files("batches")[0]).unwrap();
+    assert_eq!(ledger.read_member_outputs(1, 7).unwrap(), Some(MemberOutputs::default()));
+    assert_eq!(ledger.read_member_outputs(1, 5).unwrap(), None);
 }
 
 #[test]
