@@ -1,14 +1,19 @@
-//! A proposer's choice of lane tips: what it holds, unless a third of the stake has reported lacking it (C29).
+//! A proposer's choice of lane tips: what it holds, and a supermajority probably does (C29).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{Height, HeldTip, LaneCut, LaneTip, Membership, ValidatorId};
+use qledger_types::{Height, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, ValidatorId};
 
 use crate::{BatchEntry, Lane, Lanes};
 
 /// About 50 ms of execution. A larger block does not wait for its due time (C7).
 pub const TARGET_BLOCK_TRANSACTIONS: u64 = 32_768;
+/// What a block takes from all returning lanes together, per millisecond of the block interval.
+const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
+/// A tenth of the reporting stake may lack a returning lane's batch. A third could be a whole region, whose clients
+/// would wait for it.
+const RETURNING_LACKING_DIVISOR: u64 = 10;
 
 /// Each validator's latest report, with the height at which it arrived. It lists only the lanes that it suspects.
 #[derive(Debug, Default)]
@@ -17,11 +22,13 @@ pub struct TipReports {
 }
 
 #[derive(Debug, Clone, Copy)]
-pub struct CutLimits {
+pub struct CutLimits<'a> {
     /// Later batches may not have reached the voters.
     pub max_arrival_ms: u64,
     /// The last batch that the proposer has sent of its own lane.
     pub own_head: LaneCut,
+    /// The lanes of which a validator holds nothing, unless it reports otherwise.
+    pub returning_lanes: &'a BTreeSet<ValidatorId>,
 }
 
 pub struct Cut {
@@ -38,6 +45,7 @@ struct OpenLane<'a> {
     /// The highest sequence number of the preferred branch that a supermajority may hold.
     last_sequence: u64,
     max_arrival_ms: u64,
+    is_returning: bool,
 }
 
 impl OpenLane<'_> {
@@ -63,6 +71,10 @@ impl TipReports {
         // With more lanes than full batches in a block, a fixed order would starve the last ones.
         open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
         let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), lanes.get_cut_limit(), false);
+        // A large block would delay the live transfers in it.
+        let mut returning_capacity = RETURNING_TRANSACTIONS_PER_MS
+            .saturating_mul(membership.parameters.block_interval_ms.into())
+            .max(MAX_BATCH_TRANSACTIONS as u64);
         while !open_lanes.is_empty() {
             open_lanes.retain_mut(|open| {
                 let Some((batch, entry)) = open.get_next_batch() else { return false };
@@ -70,6 +82,10 @@ impl TipReports {
                 if count > capacity {
                     is_full = true;
                     return false;
+                }
+                if open.is_returning {
+                    let Some(remaining) = returning_capacity.checked_sub(count) else { return false };
+                    returning_capacity = remaining;
                 }
                 capacity = capacity.saturating_sub(count);
                 open.next_sequence = batch.sequence.saturating_add(1);
@@ -94,21 +110,31 @@ impl TipReports {
             }
         }
         let total_stake = membership.sum_stake();
+        let proposer_stake = membership.get_active(limits.own_head.lane).map_or(0, |proposer| proposer.stake);
         let open_lane = |(id, mut reports): (ValidatorId, Vec<(u64, u64)>)| {
+            let is_returning = limits.returning_lanes.contains(&id);
+            let (mut holder_stake, mut max_lacking_stake) = (total_stake, total_stake);
+            if is_returning {
+                holder_stake = reports.iter().map(|(_, stake)| *stake).chain([proposer_stake]).sum();
+                max_lacking_stake = holder_stake / RETURNING_LACKING_DIVISOR;
+            }
+            let min_holder_stake = holder_stake.saturating_sub(max_lacking_stake);
+            // The first entry tests the stake that holds anything.
+            reports.push((0, 0));
             reports.sort_unstable();
-            let mut holder_stake = total_stake;
             let limiting_report = reports.into_iter().find(|(_, stake)| {
                 holder_stake = holder_stake.saturating_sub(*stake);
-                !is_supermajority(holder_stake, total_stake)
+                holder_stake < min_holder_stake || !is_supermajority(holder_stake, total_stake)
             });
             let sent_sequence = if id == limits.own_head.lane { limits.own_head.tip.sequence } else { u64::MAX };
-            let lane = lanes.get_lane(id).filter(|lane| lane.next_cut_ms <= limits.max_arrival_ms)?;
+            let lane = lanes.get_lane(id)?;
             Some(OpenLane {
                 id,
                 lane,
                 next_sequence: lane.get_finalized().sequence.saturating_add(1),
                 last_sequence: limiting_report.map_or(sent_sequence, |(sequence, _)| sequence.min(sent_sequence)),
                 max_arrival_ms: limits.max_arrival_ms,
+                is_returning,
             })
         };
         (0..).zip(reports_by_lane).filter_map(open_lane).collect()

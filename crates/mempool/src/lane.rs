@@ -49,7 +49,6 @@ pub struct Lane {
     /// With their ordinals. They stay in the log, because a block that this node has not seen may include them.
     evicted: BTreeMap<LaneTip, u64>,
     pub(crate) next_eviction_ms: u64,
-    pub(crate) next_cut_ms: u64,
     /// Charged for every admitted transaction (C32).
     pub(crate) bucket: TokenBucket,
 }
@@ -67,7 +66,6 @@ impl Lane {
             proposed_tips: BTreeSet::new(),
             evicted: BTreeMap::new(),
             next_eviction_ms: 0,
-            next_cut_ms: 0,
             bucket: TokenBucket::default(),
         }
     }

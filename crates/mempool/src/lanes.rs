@@ -306,13 +306,6 @@ impl Lanes {
         })
     }
 
-    /// No cut takes batches of `lane` before the monotonic time `end_ms`.
-    pub fn delay_cuts(&mut self, lane: ValidatorId, end_ms: u64) {
-        if let Some(lane) = self.lanes.get_mut(usize::from(lane)) {
-            lane.next_cut_ms = end_ms;
-        }
-    }
-
     /// Protects the batches of a proposed `cut` from eviction until the height is final.
     pub fn pin_cut(&mut self, cut: &[LaneCut]) {
         for LaneCut { lane, tip } in cut {

@@ -1,5 +1,7 @@
 //! Which batches a proposer includes (C29).
 
+use std::collections::BTreeSet;
+
 use qledger_mempool::{BatchSource, CutLimits, Lanes, TipReports};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis};
 use qledger_types::{BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Registry, ValidatorId};
@@ -22,16 +24,29 @@ fn build_lanes(finalized_sequence: u64, batch_counts: [u64; 4]) -> (Registry, La
     (registry, lanes)
 }
 
-const NO_LIMITS: CutLimits = CutLimits { max_arrival_ms: 0, own_head: LaneCut { lane: 9, tip: LaneTip::EMPTY } };
+const NO_LIMITS: CutLimits = CutLimits {
+    max_arrival_ms: 0,
+    own_head: LaneCut { lane: 9, tip: LaneTip::EMPTY },
+    returning_lanes: &BTreeSet::new(),
+};
 
 /// The sequence number of each lane's cut and whether the block is full. Each report is a validator and the sequence
 /// number that it holds of lane 0.
 fn build_cut(registry: &Registry, lanes: &Lanes, held_sequences: &[(ValidatorId, u64)]) -> (Vec<u64>, bool) {
+    build_limited_cut(registry, lanes, held_sequences, NO_LIMITS)
+}
+
+fn build_limited_cut(
+    registry: &Registry,
+    lanes: &Lanes,
+    held_sequences: &[(ValidatorId, u64)],
+    limits: CutLimits,
+) -> (Vec<u64>, bool) {
     let mut reports = TipReports::default();
     for (reporter, sequence) in held_sequences {
         reports.set_report(*reporter, 0, vec![HeldTip { lane: 0, sequence: *sequence as u32, fingerprint: None }]);
     }
-    let cut = reports.build_cut(&registry.membership, lanes, NO_LIMITS);
+    let cut = reports.build_cut(&registry.membership, lanes, limits);
     (cut.lanes.iter().map(|cut| cut.tip.sequence).collect(), cut.is_full)
 }
 
@@ -50,6 +65,20 @@ fn batch_is_left_out_only_if_a_third_of_the_stake_lacks_it() {
 }
 
 #[test]
+fn returning_lane_is_cut_only_as_far_as_nearly_all_reports_hold_it_and_at_a_limited_rate() {
+    let (registry, lanes) = build_lanes(0, [30, 2, 0, 0]);
+    let own_head = LaneCut { lane: 3, tip: LaneTip::EMPTY };
+    let limits = CutLimits { own_head, returning_lanes: &BTreeSet::from([0]), ..NO_LIMITS };
+    let build_cut = |held_sequences: &[_]| build_limited_cut(&registry, &lanes, held_sequences, limits).0;
+    assert_eq!(build_cut(&[]), [2]);
+    assert_eq!(build_cut(&[(1, 30), (2, 30)]), [2]);
+    // With the proposer's stake, validator 0 is a supermajority.
+    assert_eq!(build_cut(&[(0, 3)]), [3, 2]);
+    assert_eq!(build_cut(&[(0, 3), (1, 1)]), [1, 2]);
+    assert_eq!(build_cut(&[(0, 30)]), [7, 2]);
+}
+
+#[test]
 fn recent_and_unsent_batches_are_left_out() {
     let (registry, mut lanes) = build_lanes(0, [3, 0, 0, 0]);
     let signer = registry.membership.validators[1].key;
@@ -65,7 +94,9 @@ fn recent_and_unsent_batches_are_left_out() {
     lanes.admit_batch(&header, BatchSource::Owner).unwrap();
     let own_head = LaneCut { lane: 0, tip: lanes.get_lane(0).unwrap().get_preferred(2).unwrap() };
     let build_cut = |max_arrival_ms| {
-        TipReports::default().build_cut(&registry.membership, &lanes, CutLimits { max_arrival_ms, own_head }).lanes
+        TipReports::default()
+            .build_cut(&registry.membership, &lanes, CutLimits { max_arrival_ms, own_head, ..NO_LIMITS })
+            .lanes
     };
     assert_eq!(build_cut(9), [own_head]);
     assert_eq!(build_cut(10).len(), 2);

@@ -68,8 +68,11 @@ impl Fixture {
 
     /// Finalizes an honest proposer's cut, and returns its transaction count.
     fn finalize_block(&mut self) -> u64 {
-        let limits =
-            CutLimits { max_arrival_ms: self.now_ms, own_head: LaneCut { lane: u16::MAX, tip: LaneTip::EMPTY } };
+        let limits = CutLimits {
+            max_arrival_ms: self.now_ms,
+            own_head: LaneCut { lane: u16::MAX, tip: LaneTip::EMPTY },
+            returning_lanes: &Default::default(),
+        };
         let cut = TipReports::default().build_cut(&self.registry.membership, &self.lanes, limits).lanes;
         let transaction_count = self.lanes.resolve_cut(&cut).unwrap().transaction_count;
         cut.iter().for_each(|cut| self.registry.progress.lane_tips[usize::from(cut.lane)] = cut.tip);

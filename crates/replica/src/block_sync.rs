@@ -23,6 +23,12 @@ const MAX_REQUESTS_PER_HEIGHT: usize = 3;
 const UNAVAILABLE_BACKOFF_MS: u64 = 40;
 const STALE_CLAIM_BACKOFF_MS: u64 = 1000;
 const INVALID_BACKOFF_MS: u64 = 10_000;
+/// The first request to a peer needs a connection, a handshake and a slow start. An estimate above that keeps the
+/// requests on connections that are open.
+const FIRST_REPLY_ROUND_TRIP_COUNT: u64 = 8;
+const MIN_ROUND_TRIP_MS: u64 = 5;
+/// It keeps the estimate for an untried peer below the time of a stalled one.
+const MAX_ROUND_TRIP_MS: u64 = 80;
 
 #[derive(Default)]
 pub(crate) struct BlockSync {
@@ -38,8 +44,8 @@ pub(crate) struct BlockSync {
     unavailable: BTreeSet<PublicKey>,
     /// When any peer far ahead first failed to serve it.
     unavailable_since_ms: Option<u64>,
-    /// Validators that were `HEDGE_DELAY_MS` late and have sent no block since. They are asked after the others.
-    stalled: BTreeSet<PublicKey>,
+    /// How long each connected peer took to send its latest block, or has failed to.
+    reply_times_ms: BTreeMap<PublicKey, u64>,
     /// No block is requested from a connected peer before this time.
     backoff_ends_ms: BTreeMap<PublicKey, u64>,
     /// The earliest time of the next state sync. `u64::MAX` during one.
@@ -62,12 +68,28 @@ impl BlockSync {
     /// The connection to `peer` has opened or closed.
     pub fn reset_peer(&mut self, peer: &PublicKey) {
         self.backoff_ends_ms.remove(peer);
+        self.reply_times_ms.remove(peer);
     }
 
     fn start_fetch_backoff(&mut self, context: &Context, peer: &PublicKey, delay_ms: u64) {
         if context.peers.get_peer(peer).is_some() {
             self.backoff_ends_ms.insert(*peer, context.now.monotonic_ms.saturating_add(delay_ms));
         }
+    }
+
+    fn record_reply_time(&mut self, context: &Context, peer: PublicKey, request_ms: u64) {
+        if context.peers.get_peer(&peer).is_some() {
+            self.reply_times_ms.insert(peer, context.now.monotonic_ms.saturating_sub(request_ms));
+        }
+    }
+
+    /// A peer's latest reply includes its queue, so a busy one loses requests to the others.
+    fn estimate_reply_ms(&self, context: &Context, peer: &PublicKey) -> u64 {
+        let reply_ms = self.reply_times_ms.get(peer).copied().unwrap_or_else(|| {
+            let round_trip_ms = context.peers.get_peer(peer).and_then(|peer| peer.round_trip_ms).unwrap_or(u64::MAX);
+            round_trip_ms.clamp(MIN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS).saturating_mul(FIRST_REPLY_ROUND_TRIP_COUNT)
+        });
+        reply_ms.max(MIN_ROUND_TRIP_MS)
     }
 
     pub fn receive_fetched_block(
@@ -77,12 +99,12 @@ impl BlockSync {
         height: Height,
         reply: Option<Box<FinalizedBlock>>,
     ) {
-        if self.requests.get_mut(&height).and_then(|requests| requests.remove(&peer)).is_none() {
+        let Some(request_ms) = self.requests.get_mut(&height).and_then(|requests| requests.remove(&peer)) else {
             return;
-        }
+        };
         match reply {
             Some(finalized) => {
-                self.stalled.remove(&peer);
+                self.record_reply_time(context, peer, request_ms);
                 self.fetched.entry(height).or_insert((peer, finalized));
             }
             None if context
@@ -171,10 +193,14 @@ impl BlockSync {
         {
             return;
         }
-        self.stalled.extend(requests.keys().filter(|key| context.peers.get_validator_id(key).is_some()));
         // A later height's reply is buffered unverified, at up to 128 MiB.
         let may_ask_observer = requests.keys().all(|key| context.peers.get_validator_id(key).is_some())
             && (context.validator.is_none() || height == context.tip.height.saturating_add(1));
+        for (peer, request_ms) in requests.clone() {
+            if context.now.monotonic_ms >= request_ms.saturating_add(HEDGE_DELAY_MS) {
+                self.record_reply_time(context, peer, request_ms);
+            }
+        }
         let (holders, are_validators) = self.poll_preferred_holders(context, outbox, decision, height);
         if let Some(peer) = outbox.select_peer(&holders).filter(|_| are_validators || may_ask_observer) {
             self.requests.entry(height).or_default().insert(peer, context.now.monotonic_ms);
@@ -216,9 +242,9 @@ impl BlockSync {
         // Anyone can connect as an observer and claim a height, so observers are asked only when no validator can be.
         let are_validators = !validators.is_empty();
         let mut holders = if are_validators { validators } else { observers };
-        if holders.iter().any(|key| !self.stalled.contains(key)) {
-            holders.retain(|key| !self.stalled.contains(key));
-        }
+        // Peers of one region differ little, and many returning nodes must not all select the same one.
+        let min_reply_ms = holders.iter().map(|key| self.estimate_reply_ms(context, key)).min().unwrap_or(0);
+        holders.retain(|key| self.estimate_reply_ms(context, key) <= min_reply_ms.saturating_mul(5) / 4);
         (holders, are_validators)
     }
 }

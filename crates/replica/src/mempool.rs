@@ -2,14 +2,14 @@
 
 mod bodies;
 mod cuts;
-mod deferred_intake;
 mod fetching;
 mod forwarding;
+mod isolation;
 mod pacing;
 mod relaying;
 mod sealing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qledger_mempool::{BatchSource, CutError, Lane, Lanes, LoadMeter, Orphans, QuotaReports, ResolvedCut};
@@ -22,6 +22,7 @@ use qledger_types::{
 use self::cuts::Cuts;
 use self::fetching::{Fetches, HeadOrigin};
 use self::forwarding::Forwarder;
+use self::isolation::{Isolation, MAX_RETURN_MS};
 use self::pacing::Pacing;
 use self::sealing::Sealer;
 use crate::Effect;
@@ -32,10 +33,6 @@ use crate::outbox::Outbox;
 const WALK_STEPS_PER_UNIT: usize = 64;
 /// The time in which a returning validator reconnects to all others.
 const RECONNECTION_MS: u64 = 1500;
-/// The others may need this much longer than this node to fetch the batches that they missed, up to the second limit
-/// after the connection.
-const FETCH_SKEW_MS: u64 = 750;
-const MAX_RETURN_MS: u64 = 5000;
 /// What an observer holds while no validator takes it.
 const MAX_OBSERVER_INTAKE: u64 = 65_536;
 
@@ -63,6 +60,7 @@ pub(crate) struct Mempool {
     lanes: Lanes,
     load: LoadMeter,
     forwarder: Forwarder,
+    isolation: Isolation,
     sealer: Sealer,
     fetches: Fetches,
     cuts: Cuts,
@@ -70,8 +68,6 @@ pub(crate) struct Mempool {
     /// The first proposer of the next height, unless the current block changes a penalty.
     next_proposer: ValidatorId,
     must_send_head: bool,
-    /// For each validator that connected while this node was finalizing blocks, the time of that connection.
-    reconnection_times_ms: BTreeMap<ValidatorId, u64>,
 }
 
 /// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
@@ -87,22 +83,23 @@ fn predict_next_proposer(context: &Context) -> ValidatorId {
 impl Mempool {
     /// `batches` are the stored ones beyond the tip.
     pub fn new(context: &Context, batches: &[BatchHeader]) -> Self {
+        let own_batches = batches.iter().filter(|batch| batch.signer == context.public_key);
         Self {
             lanes: Lanes::new(&context.tip.registry, context.settings.backlog_limit, batches),
             load: LoadMeter::default(),
             forwarder: Forwarder::default(),
+            isolation: Isolation::new(own_batches.map(|batch| u64::from(batch.transaction_count)).sum()),
             sealer: Sealer::default(),
             fetches: Fetches::default(),
             cuts: Cuts::default(),
             quota_reports: QuotaReports::default(),
             next_proposer: predict_next_proposer(context),
             must_send_head: false,
-            reconnection_times_ms: BTreeMap::new(),
         }
     }
 
     pub fn get_backlog_count(&self) -> u64 {
-        self.lanes.get_backlog_count().saturating_add(self.forwarder.deferred.get_count())
+        self.lanes.get_backlog_count().saturating_add(self.isolation.count_deferred())
     }
 
     /// Grows with every stored batch.
@@ -122,7 +119,12 @@ impl Mempool {
     }
 
     fn count_unsealed(&self) -> u64 {
-        self.forwarder.count_unsealed().saturating_add(self.sealer.count_queued())
+        self.count_unrouted().saturating_add(self.sealer.count_queued())
+    }
+
+    /// The intake that the own lane may yet have to take.
+    fn count_unrouted(&self) -> u64 {
+        self.forwarder.count_unsealed().saturating_add(self.isolation.count_deferred())
     }
 
     /// The own lane must be able to take every forward that fails.
@@ -154,8 +156,10 @@ impl Mempool {
         estimate_walk_cost(self.lanes.get_lane(header.lane), header.get_parent_tip())
     }
 
-    pub fn add_intake(&mut self, transactions: &[Transaction]) {
-        self.forwarder.add_intake(transactions);
+    pub fn add_intake(&mut self, context: &Context, transactions: &[Transaction]) {
+        if !self.isolation.try_defer_intake(context, transactions) {
+            self.forwarder.add_intake(transactions);
+        }
     }
 
     /// Takes back forwarded transactions that their lane did not get finalized.
@@ -215,6 +219,11 @@ impl Mempool {
             LaneMessage::RelayAck(sequence) => {
                 self.sealer.relays.record_acknowledgement(context.now.monotonic_ms, sender, sequence)
             }
+            LaneMessage::Returning { duration_ms } => {
+                let duration_ms = MAX_RETURN_MS.min(duration_ms.into());
+                self.cuts.record_return(context, sender, duration_ms);
+                self.forwarder.avoid_lane(context, sender, duration_ms);
+            }
             LaneMessage::ForwardRefusal(first_id) => {
                 self.forwarder.receive_refusal(context, &mut self.sealer, sender, first_id)
             }
@@ -233,8 +242,8 @@ impl Mempool {
         let Some(first) = forward.first() else { return };
         match context.peers.get_validator_id(&peer) {
             Some(sender) if self.sealer.try_accept_forward(view, sender, forward) => {}
-            None if self.sealer.has_forward_capacity(view, self.forwarder.count_unsealed(), forward) => {
-                self.forwarder.add_intake(forward)
+            None if self.sealer.has_forward_capacity(view, self.count_unrouted(), forward) => {
+                self.add_intake(context, forward)
             }
             _ => {
                 let first_id = first.body.compute_id(&context.chain_id);
@@ -325,12 +334,6 @@ impl Mempool {
         let Some(ordinal) = ordinal else { return };
         if !self.fetches.record_batch(view, header.lane, &tip) {
             self.load.record_transactions(now_ms, header.transaction_count.into());
-        } else if let Some(connection_ms) = self.reconnection_times_ms.get(&header.lane) {
-            let delay_ms = now_ms
-                .saturating_sub(*connection_ms)
-                .saturating_add(FETCH_SKEW_MS)
-                .clamp(RECONNECTION_MS, MAX_RETURN_MS);
-            self.lanes.delay_cuts(header.lane, connection_ms.saturating_add(delay_ms));
         }
         self.forwarder.pending.record_batch(header.lane, tip, batch.get_transactions());
         outbox.push_effect(Effect::StoreBatch { batch, ordinal });
@@ -373,14 +376,24 @@ impl Mempool {
         if let Some(id) =
             context.peers.get_validator_id(&peer).filter(|_| self.sealer.is_caught_up && !context.is_halted())
         {
-            self.reconnection_times_ms.insert(id, context.now.monotonic_ms);
-            self.lanes.delay_cuts(id, context.now.monotonic_ms.saturating_add(FETCH_SKEW_MS));
             self.forwarder.avoid_lane(context, id, RECONNECTION_MS);
+        }
+        if let Some((duration_ms, lane)) =
+            self.isolation.record_connection(context, outbox, peer).zip(context.validator)
+        {
+            self.cuts.record_return(context, lane, duration_ms);
+            // Live intake passes the backlog in other lanes, and blocks may omit what is in returning ones.
+            let end_ms = context.now.monotonic_ms.saturating_add(duration_ms);
+            (self.sealer.avoidance_end_ms, self.forwarder.catch_up_end_ms) = (end_ms, end_ms);
         }
         let report = self.lanes.build_quota_report();
         if !report.is_empty() {
             outbox.send_message(peer, Message::Lane(LaneMessage::QuotaReport(report)));
         }
+    }
+
+    pub fn record_disconnection(&mut self, context: &Context) {
+        self.isolation.record_disconnection(context);
     }
 
     /// A round or a connection has started, so the proposers may lack the own head and report.
@@ -400,6 +413,7 @@ impl Mempool {
         self.set_clock(context);
         self.sealer.is_caught_up = is_caught_up;
         let view = View::new(context, &self.lanes, &self.load);
+        self.isolation.release_intake(context, outbox, &mut self.sealer);
         if is_caught_up || context.validator.is_none() {
             self.forwarder.advance_forwards(view, outbox, &mut self.sealer);
         }

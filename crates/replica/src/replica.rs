@@ -185,6 +185,7 @@ impl Replica {
             Event::PeerDisconnected(peer) => {
                 context.peers.disconnect_peer(&peer);
                 self.upgrades.forget_peer(&peer);
+                self.mempool.record_disconnection(context);
                 self.block_sync.reset_peer(&peer);
             }
             Event::Message { peer, message } if message.is_bulk() => {
@@ -194,7 +195,7 @@ impl Replica {
             Event::Message { peer, message } | Event::Bulk { peer, message: VerifiedBulk(message) } => {
                 self.receive_message(peer, message)
             }
-            Event::Intake(transactions) => self.mempool.add_intake(&transactions),
+            Event::Intake(transactions) => self.mempool.add_intake(context, &transactions),
             Event::Resubmitted(transactions) => self.mempool.add_resubmitted(&transactions),
             Event::BatchSealed(batch) => self.mempool.store_own_batch(context, outbox, batch),
             Event::Stopping => {

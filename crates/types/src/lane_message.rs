@@ -42,6 +42,8 @@ pub enum LaneMessage {
     ),
     /// The sender has relayed and verified the receiver's batch with this sequence number.
     RelayAck(u64),
+    /// The sender has reconnected after an isolation. For this long, cuts of its lane need the validators' reports.
+    Returning { duration_ms: u32 },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -115,3 +115,16 @@ fn slow_cpu_does_not_delay_other_batches() {
 fn returning_region_does_not_delay_other_batches() {
     assert_fault_does_not_delay_batches(MachineFault::Isolation, &[3, 7, 11, 15]);
 }
+
+/// The nearest region then holds the returning lanes' batches long before the others do.
+#[test]
+fn returning_region_with_small_windows_does_not_delay_blocks() {
+    let (mut scenario, nodes) = (Scenario::build_loaded(0, 16, 15_000, 30_000), [3, 7, 11, 15]);
+    scenario.block_interval_ms = 100;
+    scenario.cost_model.as_mut().unwrap().window_bytes = 120_000;
+    scenario.add_machine_fault(MachineFault::Isolation, &nodes, 1000..17_000);
+    nodes.iter().for_each(|node| scenario.stakes[*node].1 = 1);
+    let Outcome { violation, load_report: report, .. } = run_scenario(&scenario, false);
+    assert_eq!(violation, None);
+    assert!(report.max_batch_wait_ms < 100 && report.window_p99_ms < 500, "{report:?}");
+}

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use qledger_types::ValidatorId;
-use qledger_types::testing::DEFAULT_STAKES;
+use qledger_types::testing::{DEFAULT_STAKES, build_block, build_certificate};
+use qledger_types::{Outputs, Records, ValidatorId, Value};
 
 use super::*;
 use crate::test_context::{build_context, collect_effects};
@@ -48,6 +48,50 @@ fn next_block_is_requested_after_the_own_wait_and_then_from_another_peer() {
     let [(1, first_peer)] = fixture.request_blocks(250)[..] else { panic!("expected one request") };
     assert_eq!(fixture.request_blocks(249 + HEDGE_DELAY_MS), []);
     assert!(matches!(fixture.request_blocks(250 + HEDGE_DELAY_MS)[..], [(1, peer)] if peer != first_peer));
+}
+
+/// Blocks are verified only when they are taken.
+fn build_unverified_block(context: &Context) -> Box<FinalizedBlock> {
+    let parent = Value { block_hash: context.tip.block_hash, result: context.tip.result };
+    let (block, value) = build_block(context.get_membership(), 1, parent, 1);
+    let certificate = build_certificate(&context.chain_id, context.get_membership(), 1, value);
+    let outputs = Arc::new(Outputs::new(Records::default(), Records::default()));
+    Box::new(FinalizedBlock { block, certificate, proposal: None, outputs })
+}
+
+/// Returns how many of 200 blocks each of validators 0 to 2 is asked for, if they reply after `reply_times_ms`.
+fn count_requests(round_trips_ms: [u64; 3], reply_times_ms: [u64; 3]) -> [usize; 3] {
+    let mut fixture = Fixture::new(&[0, 1, 2], 200);
+    let keys = [0, 1, 2].map(|id| fixture.context.get_key(id));
+    for (key, round_trip_ms) in keys.iter().zip(round_trips_ms) {
+        fixture.context.peers.get_mut(key).unwrap().round_trip_ms = Some(round_trip_ms);
+    }
+    let (block, mut counts, mut replies) = (build_unverified_block(&fixture.context), [0; 3], BTreeSet::new());
+    for time_ms in 0.. {
+        for (height, peer) in fixture.request_blocks(time_ms) {
+            let index = keys.iter().position(|key| *key == peer).unwrap();
+            counts[index] += 1;
+            replies.insert((time_ms + reply_times_ms[index], height, peer));
+        }
+        for (_, height, peer) in Vec::from_iter(replies.extract_if(.., |(reply_ms, ..)| *reply_ms <= time_ms)) {
+            fixture.block_sync.receive_fetched_block(&fixture.context, peer, height, Some(block.clone()));
+        }
+        while fixture.block_sync.fetched.contains_key(&fixture.context.get_height()) {
+            Arc::make_mut(&mut fixture.context.tip).height += 1;
+            fixture.block_sync.start_height(fixture.context.get_height());
+        }
+        if fixture.context.tip.height == 200 {
+            break;
+        }
+    }
+    counts
+}
+
+#[test]
+fn blocks_are_requested_from_the_peers_that_reply_soonest() {
+    assert!(count_requests([20, 60, 80], [25, 65, 85])[0] > 180);
+    // The nearest peer stays just below the hedge delay.
+    assert!(count_requests([20, 60, 80], [HEDGE_DELAY_MS - 1, 65, 85])[0] <= FETCH_WINDOW as usize);
 }
 
 #[test]

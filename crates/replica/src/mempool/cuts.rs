@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_mempool::{Cut, CutLimits, TipReports};
+use qledger_quorum::is_at_least_one_third;
 use qledger_types::{Height, HeldTip, LaneCut, MAX_VALIDATORS, Message, ValidatorId};
 
 use super::View;
@@ -20,6 +21,8 @@ const OMISSION_MARGIN_MS: u64 = 150;
 /// A suspicion lasts twice as long as the previous one, unless that ended [`MAX_SUSPICION_MS`] ago.
 const MIN_SUSPICION_MS: u64 = 30_000;
 const MAX_SUSPICION_MS: u64 = 3_600_000;
+/// A lane is reported for this long after its return, so that every proposer that needs a report gets one.
+const RETURN_REPORT_MARGIN_MS: u64 = 1000;
 
 #[derive(Default)]
 struct Suspicion {
@@ -30,6 +33,8 @@ struct Suspicion {
 #[derive(Default)]
 pub(super) struct Cuts {
     reports: TipReports,
+    /// When the return that each validator has announced ends, this one's included.
+    return_ends_ms: BTreeMap<ValidatorId, u64>,
     suspicions: BTreeMap<ValidatorId, Suspicion>,
     /// The latest end of any suspicion.
     suspicion_end_ms: u64,
@@ -85,28 +90,39 @@ impl Cuts {
     }
 
     pub fn build_cut(&mut self, view: View, own_head: LaneCut) -> Cut {
-        let View { context, lanes, pacing } = view;
+        let View { context, pacing, .. } = view;
         // A proposer is sent reports from one height ahead.
         self.reports.remove_reports_below(context.tip.height);
         let max_arrival_ms = context.now.monotonic_ms.saturating_sub(pacing.min_batch_age_ms);
-        self.reports.build_cut(context.get_membership(), lanes, CutLimits { max_arrival_ms, own_head })
+        self.build_cut_before(view, own_head, max_arrival_ms)
+    }
+
+    fn build_cut_before(&self, view: View, own_head: LaneCut, max_arrival_ms: u64) -> Cut {
+        let membership = view.context.get_membership();
+        let returns = self.return_ends_ms.iter().filter(|(_, end_ms)| view.context.now.monotonic_ms < **end_ms);
+        let mut returning_lanes: BTreeSet<_> = returns.map(|(lane, _)| *lane).collect();
+        // Without a third of the stake the chain was halted, and its whole backlog is due.
+        if is_at_least_one_third(
+            membership.sum_validator_stakes(returning_lanes.iter().copied()),
+            membership.sum_stake(),
+        ) {
+            returning_lanes.clear();
+        }
+        let limits = CutLimits { max_arrival_ms, own_head, returning_lanes: &returning_lanes };
+        self.reports.build_cut(membership, view.lanes, limits)
     }
 
     /// C7: whether the parent omitted batches that this node held well before the parent's time. Checks once per height.
     fn has_omitted_batches(&mut self, view: View, round: &RoundView, own_head: LaneCut) -> bool {
-        let View { context, lanes, pacing } = view;
+        let View { context, pacing, .. } = view;
         if round.is_parent_early
             || std::mem::replace(&mut self.omission_check_height, context.get_height()) == context.get_height()
         {
             return false;
         }
         let margin_ms = OMISSION_MARGIN_MS.saturating_add(pacing.fetch_delay_ms);
-        let limits = CutLimits { max_arrival_ms: compute_tip_time_ms(context).saturating_sub(margin_ms), own_head };
-        self.reports
-            .build_cut(context.get_membership(), lanes, limits)
-            .lanes
-            .iter()
-            .any(|cut| cut.lane != own_head.lane)
+        let cut = self.build_cut_before(view, own_head, compute_tip_time_ms(context).saturating_sub(margin_ms));
+        cut.lanes.iter().any(|cut| cut.lane != own_head.lane)
     }
 
     /// A block needed batches of `lane` that neither this node nor a near peer had.
@@ -116,9 +132,24 @@ impl Cuts {
             let is_repeated = now_ms < suspicion.end_ms.saturating_add(MAX_SUSPICION_MS);
             let doubled_ms = if is_repeated { suspicion.duration_ms.saturating_mul(2) } else { 0 };
             suspicion.duration_ms = doubled_ms.clamp(MIN_SUSPICION_MS, MAX_SUSPICION_MS);
-            suspicion.end_ms = now_ms.saturating_add(suspicion.duration_ms);
-            self.suspicion_end_ms = self.suspicion_end_ms.max(suspicion.end_ms);
-            self.require_report();
+            let duration_ms = suspicion.duration_ms;
+            self.report_lane(context, lane, duration_ms);
+        }
+    }
+
+    pub fn record_return(&mut self, context: &Context, lane: ValidatorId, duration_ms: u64) {
+        self.return_ends_ms.insert(lane, context.now.monotonic_ms.saturating_add(duration_ms));
+        self.report_lane(context, lane, duration_ms.saturating_add(RETURN_REPORT_MARGIN_MS));
+    }
+
+    /// Reports the held tip of `lane` for at least `duration_ms`.
+    fn report_lane(&mut self, context: &Context, lane: ValidatorId, duration_ms: u64) {
+        let end_ms = &mut self.suspicions.entry(lane).or_default().end_ms;
+        *end_ms = context.now.monotonic_ms.saturating_add(duration_ms).max(*end_ms);
+        self.suspicion_end_ms = self.suspicion_end_ms.max(*end_ms);
+        // Like a new batch, it is reported at a limited rate, because any owner can cause it.
+        if let Some((ordinal, _)) = &mut self.sent_report {
+            *ordinal = u64::MAX;
         }
     }
 

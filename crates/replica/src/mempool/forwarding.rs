@@ -10,7 +10,6 @@ use qledger_types::{
 };
 
 use super::View;
-use super::deferred_intake::DeferredIntake;
 use super::pacing::{MAX_ROUND_TRIP_MS, MAX_SEAL_INTERVAL_MS};
 use super::sealing::{Sealer, build_bandwidth_quota};
 use crate::context::Context;
@@ -34,7 +33,7 @@ const DEADLINE_MARGIN_MS: u64 = 40;
 /// Repeated misses double the margin, so that an overloaded network is not sent everything twice.
 const MAX_BACKOFF_EXPONENT: u64 = 6;
 const BACKOFF_HALF_LIFE_MS: u64 = 4000;
-/// After a halt or an isolation, blocks may omit batches for this long, while the other validators fetch them.
+/// After a halt, blocks may omit batches for this long, while the other validators fetch them.
 const CATCH_UP_MS: u64 = 5000;
 /// Bounds the duplicates that a proposer causes by leaving lanes out.
 const MAX_RESUBMITTED_PER_BLOCK: usize = 4 * MAX_BATCH_TRANSACTIONS;
@@ -50,13 +49,12 @@ struct Receiver {
 pub(super) struct Forwarder {
     intake: Vec<Transaction>,
     intake_load: LoadMeter,
-    pub deferred: DeferredIntake,
     pub pending: PendingForwards,
     receivers: BTreeMap<ValidatorId, Receiver>,
     next_forward_ms: u64,
     /// The margin is doubled for each full [`BACKOFF_HALF_LIFE_MS`] until this time, so not after one faulty lane.
     backoff_end_ms: u64,
-    catch_up_end_ms: u64,
+    pub catch_up_end_ms: u64,
 }
 
 fn resubmit_forward(outbox: &mut Outbox, forward: SealedForward) {
@@ -69,7 +67,7 @@ impl Forwarder {
     }
 
     pub fn count_unsealed(&self) -> u64 {
-        self.pending.count_unsealed().saturating_add(self.intake.len() as u64).saturating_add(self.deferred.get_count())
+        self.pending.count_unsealed().saturating_add(self.intake.len() as u64)
     }
 
     fn is_avoided(&self, context: &Context, lane: ValidatorId) -> bool {
@@ -108,7 +106,7 @@ impl Forwarder {
     pub fn advance_forwards(&mut self, view: View, outbox: &mut Outbox, sealer: &mut Sealer) {
         let (context, now_ms) = (view.context, view.context.now.monotonic_ms);
         if context.is_halted() {
-            self.catch_up_end_ms = now_ms.saturating_add(CATCH_UP_MS);
+            self.catch_up_end_ms = now_ms.saturating_add(CATCH_UP_MS).max(self.catch_up_end_ms);
         }
         while let Some((deadline_ms, lane)) = self.pending.find_next_deadline()
             && outbox.timers.poll_timer(Timer::ForwardTimeout, deadline_ms)
@@ -122,11 +120,6 @@ impl Forwarder {
         }
         if context.validator.is_none() {
             self.intake.extend(sealer.take_queued());
-        }
-        if sealer.is_stopping || context.validator.is_none() {
-            self.deferred.release_intake(u64::MAX, &mut self.intake);
-        } else {
-            self.deferred.exchange_intake(context, outbox, &mut self.intake);
         }
         if !self.intake.is_empty() && outbox.timers.poll_timer(Timer::Forward, self.next_forward_ms) {
             self.next_forward_ms = now_ms.saturating_add(FORWARD_INTERVAL_MS);

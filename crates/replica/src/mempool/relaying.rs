@@ -52,9 +52,6 @@ impl Relays {
             header.sequence.wrapping_add(header.lane.into()),
             |relay| self.estimate_delay_ms(now_ms, relay),
         );
-        if proposer != header.lane {
-            outbox.send_message(view.context.get_key(proposer), Message::Batch(Arc::clone(batch)));
-        }
         // The farthest group is first, because it decides when the batch has arrived everywhere.
         for RelayGroup { relay, targets } in groups.into_iter().rev() {
             if !targets.is_empty() {
@@ -65,6 +62,10 @@ impl Relays {
             }
             let relayed = RelayedBatch { targets, batch: Arc::clone(batch) };
             outbox.send_message(view.context.get_key(relay), Message::RelayedBatch(relayed));
+        }
+        // The proposer is last, so that a slow link does not let it cut a batch that the relays lack.
+        if proposer != header.lane {
+            outbox.send_message(view.context.get_key(proposer), Message::Batch(Arc::clone(batch)));
         }
     }
 }

@@ -1,0 +1,113 @@
+//! An isolated validator holds its intake. On its return it announces that, and seals the intake gradually (C27).
+//!
+//! Near peers receive such a backlog seconds before far ones, because a new connection starts with a small window.
+//! Only the owner can tell its return from the loss of one connection.
+
+use qledger_mempool::SealQueue;
+use qledger_quorum::is_at_least_one_third;
+use qledger_types::{LaneMessage, MAX_BATCH_TRANSACTIONS, Message, PublicKey, Transaction};
+
+use super::sealing::Sealer;
+use crate::Timer;
+use crate::context::Context;
+use crate::outbox::Outbox;
+
+/// 46 MB. Further intake is sealed.
+const MAX_DEFERRED_COUNT: u64 = 1 << 18;
+/// The time in which the remaining peers reconnect.
+const RELEASE_DELAY_MS: u64 = 1000;
+/// Keeps the batches few, although a whole region seals at once.
+const RELEASE_INTERVAL_MS: u64 = 200;
+/// The intake leaves this many times faster than it arrived, however many validators return together.
+const RELEASE_SPEEDUP: u64 = 4;
+const MAX_RELEASE_MS: u64 = 60_000;
+/// A return lasts this long after the release, so that the others can fetch the lane.
+const FETCH_ALLOWANCE_MS: u64 = 8000;
+pub(super) const MAX_RETURN_MS: u64 = RELEASE_DELAY_MS + MAX_RELEASE_MS + FETCH_ALLOWANCE_MS;
+
+/// Whether the validators that this one does not reach may be finalizing blocks.
+fn is_isolated(context: &Context) -> bool {
+    let membership = context.get_membership();
+    let connected_ids = context.peers.list_validators().map(|(_, id, _)| id).chain(context.validator);
+    context.validator.is_some()
+        && !is_at_least_one_third(membership.sum_validator_stakes(connected_ids), membership.sum_stake())
+}
+
+#[derive(Default)]
+pub(super) struct Isolation {
+    is_isolated: bool,
+    deferred: SealQueue,
+    /// When `deferred` was last empty.
+    deferral_start_ms: u64,
+    next_release_ms: u64,
+    release_end_ms: u64,
+    return_end_ms: u64,
+}
+
+impl Isolation {
+    /// `stored_count` transactions of the own lane are not final, and a restart may have ended an isolation.
+    pub fn new(stored_count: u64) -> Self {
+        Self { is_isolated: stored_count >= MAX_BATCH_TRANSACTIONS as u64, ..Self::default() }
+    }
+
+    pub fn count_deferred(&self) -> u64 {
+        self.deferred.get_count()
+    }
+
+    pub fn record_disconnection(&mut self, context: &Context) {
+        self.is_isolated = is_isolated(context);
+    }
+
+    /// Tells `peer` of this validator's return, and returns its remaining duration, if one is in progress.
+    pub fn record_connection(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey) -> Option<u64> {
+        let (now_ms, was_isolated) = (context.now.monotonic_ms, self.is_isolated);
+        if was_isolated {
+            let deferral_ms = if self.count_deferred() > 0 { now_ms.saturating_sub(self.deferral_start_ms) } else { 0 };
+            self.next_release_ms = now_ms.saturating_add(RELEASE_DELAY_MS);
+            self.release_end_ms =
+                self.next_release_ms.saturating_add(MAX_RELEASE_MS.min(deferral_ms / RELEASE_SPEEDUP));
+            self.return_end_ms = self.release_end_ms.saturating_add(FETCH_ALLOWANCE_MS);
+            self.is_isolated = is_isolated(context);
+        }
+        let duration_ms = self.return_end_ms.checked_sub(now_ms).filter(|duration_ms| *duration_ms > 0)?;
+        let message = Message::Lane(LaneMessage::Returning { duration_ms: duration_ms as u32 });
+        if was_isolated && !self.is_isolated {
+            // The own region was never disconnected.
+            outbox.broadcast_message(message);
+        } else {
+            outbox.send_message(peer, message);
+        }
+        Some(duration_ms)
+    }
+
+    /// Returns whether it has taken `transactions`.
+    pub fn try_defer_intake(&mut self, context: &Context, transactions: &[Transaction]) -> bool {
+        let is_deferred = self.is_isolated && self.count_deferred() < MAX_DEFERRED_COUNT;
+        if is_deferred {
+            if self.count_deferred() == 0 {
+                self.deferral_start_ms = context.now.monotonic_ms;
+            }
+            self.deferred.push_transactions(transactions);
+        }
+        is_deferred
+    }
+
+    /// Moves the intake that is due into the own lane. In another, it would delay that lane's live batches.
+    pub fn release_intake(&mut self, context: &Context, outbox: &mut Outbox, sealer: &mut Sealer) {
+        let mut release_count = self.count_deferred();
+        if release_count > 0 && !sealer.is_stopping && context.validator.is_some() {
+            if self.is_isolated || !outbox.timers.poll_timer(Timer::Forward, self.next_release_ms) {
+                return;
+            }
+            self.next_release_ms = outbox.timers.start_timer(Timer::Forward, RELEASE_INTERVAL_MS);
+            let step_count = self.release_end_ms.saturating_sub(context.now.monotonic_ms) / RELEASE_INTERVAL_MS;
+            release_count = release_count.div_ceil(step_count.max(1));
+        }
+        while release_count > 0
+            && let Some(payload) = self.deferred.pop_payload(release_count as usize)
+        {
+            release_count = release_count.saturating_sub(payload.len() as u64);
+            sealer.push_transactions(&payload);
+        }
+    }
+}
