@@ -24,6 +24,11 @@ pub struct Ledger<'a> {
     pub receipts: &'a mut Vec<Receipt>,
 }
 
+#[inline(always)]
+fn encode_entry([balance, entry_count]: [u64; 2]) -> Entry {
+    Entry { balance: U64::new(balance), entry_count: U64::new(entry_count) }
+}
+
 impl Ledger<'_> {
     #[inline(always)]
     pub fn get_view(&self) -> LedgerView<'_> {
@@ -43,7 +48,7 @@ impl Ledger<'_> {
     pub fn apply_decision(&mut self, transaction: &Transaction, decision: &Decision) -> Result<()> {
         let Transaction { id, body, action, .. } = *transaction;
         let mut to = action.get_recipient_id().unwrap_or(NO_ACCOUNT);
-        let [mut sender_entry, mut recipient_entry] = [Entry::zeroed(); 2];
+        let [mut sender_entry, mut recipient_entry] = [[0; 2]; 2];
         for posting in decision.as_deref().unwrap_or_default() {
             match *posting {
                 Posting::Sender(handle, effect) => sender_entry = self.apply_effect(handle, effect)?,
@@ -66,33 +71,33 @@ impl Ledger<'_> {
                 Posting::Supply(supply) => self.totals.supply = supply.into(),
             }
         }
-        self.receipts.push(Receipt {
-            transaction_id: *id,
-            reference: body.reference,
-            kind: body.kind,
-            status: decision.as_ref().err().map_or(0, |&rejection| rejection as u8),
-            is_unique: body.is_unique().into(),
-            detail: U16::new(action.get_detail()),
-            from: body.from,
-            to: U32::new(to),
-            amount: U64::new(action.get_amount()),
-            entries: [sender_entry, recipient_entry],
-            ..Receipt::zeroed()
-        });
+        // Assigning the fields in place avoids store-forwarding stalls on an unaligned temporary.
+        let receipt = self.receipts.push_mut(Receipt::zeroed());
+        receipt.transaction_id = *id;
+        receipt.reference = body.reference;
+        receipt.kind = body.kind;
+        receipt.status = decision.as_ref().err().map_or(0, |&rejection| rejection as u8);
+        receipt.is_unique = body.is_unique().into();
+        receipt.detail = U16::new(action.get_detail());
+        receipt.from = body.from;
+        receipt.to = U32::new(to);
+        receipt.amount = U64::new(action.get_amount());
+        receipt.entries = [sender_entry, recipient_entry].map(encode_entry);
         Ok(())
     }
 
     /// V16. Returns the hold's `to`. The receipt's id is left for `fill_release_ids`, which hashes in parallel.
     pub fn release_hold(&mut self, slot_index: u32, owner: AccountHandle, cause: ReleaseCause) -> Result<u32> {
         let Hold { from, to, reference, amount, .. } = self.holds.remove_hold(slot_index);
-        let entries = [self.apply_effect(owner, Effect::Credit(amount.get()))?, Entry::zeroed()];
+        let entries = [self.apply_effect(owner, Effect::Credit(amount.get()))?, [0; 2]].map(encode_entry);
         let (kind, detail) = (RELEASE_KIND, U16::new(cause as u16));
         self.receipts.push(Receipt { reference, kind, detail, from, to, amount, entries, ..Receipt::zeroed() });
         Ok(to.get())
     }
 
+    /// Returns the new balance and entry count.
     #[inline(always)]
-    fn apply_effect(&mut self, handle: AccountHandle, effect: Effect) -> Result<Entry> {
+    fn apply_effect(&mut self, handle: AccountHandle, effect: Effect) -> Result<[u64; 2]> {
         let account = self.accounts.modify_account(handle);
         let (mut balance, previous_attributes) = (account.balance.get(), account.get_attributes());
         match effect {
@@ -110,6 +115,6 @@ impl Ledger<'_> {
         account.entry_word = U64::new((entry_word & !count_mask) | entry_count);
         // Under rule version 1, the increment can carry into the bits that an upgrade reads as attributes.
         self.totals.replace_attributes(previous_attributes, account.get_attributes());
-        Ok(Entry { balance: U64::new(balance), entry_count: U64::new(entry_count) })
+        Ok([balance, entry_count])
     }
 }

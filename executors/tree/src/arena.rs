@@ -13,6 +13,8 @@ pub type NodeId = u32;
 pub const NULL_NODE: NodeId = 0;
 
 const NODES_PER_MAPPING: usize = 1 << 16;
+/// Divides `NODES_PER_MAPPING`.
+pub const RUN_NODES: usize = 512;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -21,6 +23,13 @@ pub enum WriteMode {
     CopyOnWrite,
     /// Overwrites the node; valid only when no previous version is retained.
     InPlace,
+}
+
+/// A node before an update, and the node that replaces it.
+#[derive(Clone, Copy)]
+pub struct NodeWrite {
+    pub source: NodeId,
+    pub target: NodeId,
 }
 
 #[derive(Default)]
@@ -96,24 +105,32 @@ impl<T: Pod + Send + Sync> Arena<T> {
         Ok(())
     }
 
-    /// Returns the node to write for each of `sources`: an unreferenced one, or in place the source itself.
-    pub fn allocate_targets(&self, sources: impl Iterator<Item = NodeId>, mode: WriteMode) -> Vec<NodeId> {
-        let allocator = &mut *self.lock_allocator();
-        let allocate_target = |source| {
-            if mode == WriteMode::InPlace && source != NULL_NODE {
-                return source;
-            }
-            let target = allocator.free_nodes.pop().unwrap_or_else(|| {
-                allocator.node_count += 1;
-                (allocator.node_count - 1) as NodeId
-            });
-            if mode == WriteMode::CopyOnWrite {
-                allocator.created_nodes.push(target);
-                allocator.replaced_nodes.extend((source != NULL_NODE).then_some(source));
-            }
-            target
-        };
-        sources.map(allocate_target).collect()
+    /// Allocates `node_count` nodes with consecutive ids, and returns the first. Each `RUN_NODES` of them are
+    /// contiguous in memory. Their pages are faulted on first use.
+    pub fn allocate_runs(&mut self, node_count: usize) -> Result<NodeId> {
+        let first_id = self.lock_allocator().node_count.next_multiple_of(RUN_NODES);
+        self.lock_allocator().node_count = first_id + node_count;
+        self.reserve_nodes(0, WriteMode::CopyOnWrite)?;
+        Ok(first_id as NodeId)
+    }
+
+    /// Sets the `target` of each of `writes`: an unreferenced node, or in place the source itself.
+    pub fn allocate_targets(&self, writes: &mut [NodeWrite], mode: WriteMode) {
+        let Allocator { node_count, free_nodes, created_nodes, replaced_nodes } = &mut *self.lock_allocator();
+        for NodeWrite { source, target } in &mut *writes {
+            *target = if mode == WriteMode::InPlace && *source != NULL_NODE {
+                *source
+            } else {
+                free_nodes.pop().unwrap_or_else(|| {
+                    *node_count += 1;
+                    (*node_count - 1) as NodeId
+                })
+            };
+        }
+        if mode == WriteMode::CopyOnWrite {
+            created_nodes.extend(writes.iter().map(|write| write.target));
+            replaced_nodes.extend(writes.iter().map(|write| write.source).filter(|&source| source != NULL_NODE));
+        }
     }
 
     /// Frees the nodes that only the previous version references.

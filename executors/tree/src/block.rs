@@ -111,10 +111,14 @@ impl BlockExecutor {
             working_set.load_accounts(account_tree, committed.accounts);
         };
         let insert_ids = || replay_window.insert_ids(prepared.get_ids(), block.height);
-        let resolve_payments = || payment_window.resolve_payments(&prepared.list_payment_hashes());
+        let resolve_payments = || payment_window.resolve_payments(prepared.list_payment_hashes());
         let ((), ((payment_handles, mut payments), (is_executed, additions))) =
             join_tasks(block.body_count, load_accounts, || join_tasks(block.body_count, resolve_payments, insert_ids));
 
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        if is_oversized(block) {
+            crate::heap::trim_heap();
+        }
         receipts.clear();
         receipts.reserve(block.body_count);
         let mut ledger = Ledger { block, accounts: working_set, holds, payments: &mut payments, totals, receipts };

@@ -1,14 +1,16 @@
 //! The incremental commitment to a window's buckets (E16, V21). It stores no hashes.
 
-use crate::hashing::{Digest, LANE_COUNT, Tag, hash_chunks, start_hash};
-use crate::merkle::{commit_records, hash_commitment, hash_pair};
+use crate::hashing::{Digest, LANE_COUNT, Tag, hash_batch, start_hash};
+use crate::merkle::{hash_commitment, hash_pair};
 use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
-use crate::records::{ShortHash, U64};
-use bytemuck::{Pod, Zeroable, cast_slice};
+use crate::records::ShortHash;
+use crate::window_records::WindowRecords;
 use graviola::hashing::sha2::Sha256Context;
 use std::collections::BTreeMap;
 
 const HASHES_PER_LEAF: usize = 256;
+
+type LeafHashes = [ShortHash; HASHES_PER_LEAF];
 
 /// What extending one bucket's commitment requires. It is a small value, so each version has its own copy.
 #[derive(Clone)]
@@ -26,22 +28,25 @@ impl Frontier {
         Self { hash_count: 0, peaks: Vec::new(), partial_leaf: start_hash(Tag::Leaf), bucket_root: [0; 32] }
     }
 
-    fn append_hashes(&mut self, hashes: &[ShortHash]) {
+    /// Splits `hashes` into those that continue the partial leaf, whole leaves, and the rest.
+    fn split_hashes<'a>(&self, hashes: &'a [ShortHash]) -> (&'a [ShortHash], &'a [LeafHashes], &'a [ShortHash]) {
         let vacant_count = self.hash_count.next_multiple_of(HASHES_PER_LEAF) - self.hash_count;
         let (head, rest) = hashes.split_at(vacant_count.min(hashes.len()));
+        let (groups, tail) = rest.as_chunks();
+        (head, groups, tail)
+    }
+
+    /// Takes the digests of the whole leaves of `split_hashes` from `leaves`.
+    fn append_hashes(&mut self, hashes: &[ShortHash], leaves: impl Iterator<Item = Digest>) {
+        let (head, groups, tail) = self.split_hashes(hashes);
         self.partial_leaf.update(head.as_flattened());
         self.hash_count += head.len();
-        if vacant_count > 0 && head.len() == vacant_count {
+        if !head.is_empty() && self.hash_count.is_multiple_of(HASHES_PER_LEAF) {
             let leaf = std::mem::replace(&mut self.partial_leaf, start_hash(Tag::Leaf));
             self.push_leaf(leaf.finish());
         }
 
-        let (groups, tail) = rest.as_chunks::<HASHES_PER_LEAF>();
-        let mut leaves = vec![[0; 32]; groups.len()];
-        process_chunks(&mut leaves, LANE_COUNT, true, |start_index, leaves| {
-            hash_chunks(Tag::Leaf, cast_slice(&groups[start_index..][..leaves.len()]), size_of_val(&groups[0]), leaves);
-        });
-        for leaf in leaves {
+        for leaf in leaves.take(groups.len()) {
             self.hash_count += HASHES_PER_LEAF;
             self.push_leaf(leaf);
         }
@@ -63,13 +68,6 @@ impl Frontier {
     }
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct WindowRecord {
-    key: U64,
-    bucket_root: Digest,
-}
-
 /// Non-empty `hashes` to append to the bucket `key`.
 pub struct Addition {
     pub key: u64,
@@ -83,11 +81,10 @@ pub fn count_hashes(additions: &[Addition]) -> usize {
 #[derive(Default)]
 pub struct BucketRoots {
     frontiers: BTreeMap<u64, Box<Frontier>>,
-    /// By ascending key, and contiguous, so that an untouched bucket costs no cache miss.
-    records: Vec<WindowRecord>,
     /// The buckets that the pending version extends.
     pending_frontiers: BTreeMap<u64, Box<Frontier>>,
-    pending_records: Vec<WindowRecord>,
+    /// Includes the pending version once `finish_version` has run.
+    records: WindowRecords,
 }
 
 impl BucketRoots {
@@ -99,9 +96,21 @@ impl BucketRoots {
         };
         let mut frontiers: Vec<_> = additions.iter().map(take_frontier).collect();
         let is_parallel = count_hashes(additions) >= MIN_PARALLEL_RECORDS;
-        process_chunks(&mut frontiers, additions.len() / 16 + 1, is_parallel, |start_index, frontiers| {
-            for ((_, frontier), addition) in frontiers.iter_mut().zip(&additions[start_index..]) {
-                frontier.append_hashes(&addition.hashes);
+        process_chunks(&mut frontiers, additions.len() / 8 + 1, is_parallel, |start_index, frontiers| {
+            // The whole leaves of several buckets share a batch.
+            let additions = &additions[start_index..];
+            let groups = frontiers
+                .iter()
+                .zip(additions)
+                .flat_map(|((_, frontier), addition)| frontier.split_hashes(&addition.hashes).1);
+            let payloads: Vec<_> = groups.map(|group| group.as_flattened()).collect();
+            let mut leaves = vec![[0; 32]; payloads.len()];
+            process_chunks(&mut leaves, LANE_COUNT, true, |start_index, leaves| {
+                hash_batch(Tag::Leaf, &payloads[start_index..][..leaves.len()], leaves);
+            });
+            let mut leaves = leaves.into_iter();
+            for ((_, frontier), addition) in frontiers.iter_mut().zip(additions) {
+                frontier.append_hashes(&addition.hashes, &mut leaves);
             }
         });
         self.pending_frontiers.extend(frontiers);
@@ -109,27 +118,20 @@ impl BucketRoots {
 
     /// Completes the pending version without the buckets up to `removed_through`, and returns its root.
     pub fn finish_version(&mut self, removed_through: u64) -> Digest {
-        let count_through = |records: &[WindowRecord], key| records.partition_point(|record| record.key.get() <= key);
-        let mut remaining = &self.records[count_through(&self.records, removed_through)..];
-        self.pending_records.clear();
-        for (&key, frontier) in self.pending_frontiers.range(removed_through + 1..) {
-            let (lower, rest) = remaining.split_at(count_through(remaining, key - 1));
-            self.pending_records.extend_from_slice(lower);
-            self.pending_records.push(WindowRecord { key: U64::new(key), bucket_root: frontier.bucket_root });
-            remaining = &rest[usize::from(rest.first().is_some_and(|record| record.key.get() == key))..];
-        }
-        self.pending_records.extend_from_slice(remaining);
-        commit_records(Tag::Window, &self.pending_records)
+        self.records
+            .write_roots(self.pending_frontiers.iter().map(|(&key, frontier)| (key, Some(frontier.bucket_root))));
+        self.records.compute_window_root(removed_through)
     }
 
     /// Must follow `finish_version` with the same `removed_through`.
     pub fn commit_version(&mut self, removed_through: u64) {
-        std::mem::swap(&mut self.records, &mut self.pending_records);
+        self.records.remove_prefix(removed_through);
         self.frontiers.extend(std::mem::take(&mut self.pending_frontiers));
         self.frontiers.extract_if(..=removed_through, |_, _| true).for_each(drop);
     }
 
     pub fn discard_version(&mut self) {
-        self.pending_frontiers.clear();
+        let get_committed_root = |key| (key, self.frontiers.get(&key).map(|frontier| frontier.bucket_root));
+        self.records.write_roots(std::mem::take(&mut self.pending_frontiers).into_keys().map(get_committed_root));
     }
 }

@@ -3,7 +3,6 @@
 use crate::bucket_roots::Addition;
 use crate::hashing::Digest;
 use crate::holds::HoldTable;
-use crate::parallel::join_tasks;
 use crate::payment_window::PaymentWindow;
 use crate::record_tree::{RecordTree, Version};
 use crate::records::{
@@ -19,6 +18,7 @@ use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
+use std::sync::{Mutex, PoisonError};
 
 const MAGIC: [u8; 8] = *b"QLEDGERC";
 const BUCKET_HEADER_BYTES: u64 = 16;
@@ -62,28 +62,26 @@ pub fn import_checkpoint(path: &str, max_version: RuleVersion) -> Result<(State,
     let (header, version) = read_header(&file, max_version)?;
     let layout = read_layout(&file, &header, version)?;
 
-    let (mut account_tree, mut totals) = (RecordTree::new()?, Totals::new());
+    // The accounts follow the windows: a thread that waits for a window's subtask could steal half of them.
     let mut replay_window = ReplayWindow::default();
     let mut payment_window = PaymentWindow::new(layout.payment_buckets.iter().map(|extent| extent.hash_count).sum());
-    let (accounts, (payment_result, replay_result)) = rayon::join(
-        || read_accounts(&file, header.account_count.get() as usize, &mut account_tree, &mut totals),
-        || {
-            rayon::join(
-                || read_buckets(&file, &layout.payment_buckets, |additions| payment_window.append_hashes(additions)),
-                || read_buckets(&file, &layout.replay_buckets, |additions| replay_window.append_hashes(additions)),
-            )
-        },
+    let (payment_result, replay_result) = rayon::join(
+        || read_buckets(&file, &layout.payment_buckets, |additions| payment_window.append_hashes(additions)),
+        || read_buckets(&file, &layout.replay_buckets, |additions| replay_window.append_hashes(additions)),
     );
-    let accounts = payment_result.and(replay_result).and(accounts)?;
+    payment_result.and(replay_result)?;
+    let (account_tree, accounts, mut totals) = read_accounts(&file, header.account_count.get() as u32)?;
 
-    let (mut slot_tree, mut slots, mut holds) = (RecordTree::new()?, Version::default(), HoldTable::new());
+    let (slot_tree, slots) = RecordTree::build_tree(header.slot_count.get(), |first_index, slots: &mut [Hold]| {
+        read_records_at(&file, layout.slots_offset, first_index, slots)
+    })?;
+    let (mut holds, mut slot_indexes) = (HoldTable::new(), 0..);
     (&file).seek(SeekFrom::Start(layout.slots_offset))?;
-    process_stream(&mut &file, header.slot_count.get() as usize, "slots", |batch: &[Hold]| {
-        for (slot_index, &hold) in (slots.record_count..).zip(batch) {
+    process_stream(&mut &file, slots.record_count as usize, "slots", |batch: &[Hold]| {
+        for (&hold, slot_index) in batch.iter().zip(&mut slot_indexes) {
             holds.load_slot(slot_index, hold, accounts.record_count)?;
             totals.supply += u128::from(hold.amount.get());
         }
-        slots = slot_tree.append_records(slots, batch)?;
         Ok(())
     })?;
     let supply = header.supply.get();
@@ -175,19 +173,23 @@ fn locate_buckets(
     Ok(extents)
 }
 
-fn read_accounts(
-    mut file: &File,
-    account_count: usize,
-    tree: &mut RecordTree<Account>,
-    totals: &mut Totals,
-) -> Result<Version> {
-    let mut accounts = Version::default();
-    process_stream(&mut file, account_count, "accounts", |batch: &[Account]| {
-        let add_totals = || batch.iter().for_each(|account| totals.add_account(account));
-        accounts = join_tasks(batch.len(), || tree.append_records(accounts, batch), add_totals).0?;
+/// Fills `records` from index `first_index` of the list at `list_offset`.
+fn read_records_at<T: Pod>(file: &File, list_offset: u64, first_index: u32, records: &mut [T]) -> Result<()> {
+    let offset = list_offset + u64::from(first_index) * size_of::<T>() as u64;
+    file.read_exact_at(bytemuck::cast_slice_mut(records), offset)
+        .with_context(|| format!("cannot read offset {offset}"))
+}
+
+fn read_accounts(file: &File, account_count: u32) -> Result<(RecordTree<Account>, Version, Totals)> {
+    let totals = Mutex::new(Totals::new());
+    let (tree, accounts) = RecordTree::build_tree(account_count, |first_id, accounts| {
+        read_records_at(file, size_of::<Header>() as u64, first_id, accounts)?;
+        let mut run_totals = Totals::new();
+        accounts.iter().for_each(|account| run_totals.add_account(account));
+        totals.lock().unwrap_or_else(PoisonError::into_inner).add_totals(&run_totals);
         Ok(())
     })?;
-    Ok(accounts)
+    Ok((tree, accounts, totals.into_inner().unwrap_or_else(PoisonError::into_inner)))
 }
 
 /// Passes the buckets to `append` in batches, each of which has distinct keys.

@@ -1,109 +1,243 @@
-//! A hash index from fingerprints to 36-bit values. The keys are stored elsewhere, and callers compare them.
+//! A bucketized cuckoo index from fingerprints to 32-bit values. The keys are stored elsewhere, and callers compare
+//! them. An insertion overwrites expired entries, so an index with a constant number of live entries is never rebuilt.
 
+use crate::parallel::process_chunks;
 use crate::prefetch::prefetch_line;
+use bytemuck::{Pod, Zeroable, cast};
 use std::hash::{BuildHasher, Hasher};
+use std::ops::Range;
 use std::sync::LazyLock;
 
-pub const VALUE_MASK: u64 = (1 << VALUE_BITS) - 1;
-const VALUE_BITS: u32 = 36;
-const FINGERPRINT_BITS: u32 = 64 - VALUE_BITS;
+const GROUP_ENTRIES: usize = 8;
+const MAX_LOAD_PERCENT: usize = 85;
+/// Load factors of the first shard. Those of the others are lower, so that shards grow in different blocks.
+const INITIAL_LOAD_PERCENT: usize = 78;
+const GROWN_LOAD_PERCENT: usize = 68;
+const LOAD_SPREAD_PERCENT: usize = 12;
+/// Entries are prefetched this many operations before their use.
+pub const PREFETCH_DISTANCE: usize = 24;
+const MIN_PARALLEL_INSERTIONS: usize = 8192;
 
 /// Seeded by the operating system, so that senders cannot choose colliding keys.
 static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
 
-/// The keyed hash of a key. The low bits select the shard, and the high bits the probe start.
+/// The keyed hash of a key. The low bits select the shard, and the high half is the tag, which selects two groups.
 #[derive(Clone, Copy, Default)]
 pub struct Fingerprint(u64);
 
 impl Fingerprint {
     #[inline]
-    pub fn new(key: &[u8]) -> Self {
+    pub fn new(key: &[u8; 24]) -> Self {
         let mut hasher = HASHER.build_hasher();
-        hasher.write(key);
-        Self(hasher.finish() | 1 << VALUE_BITS) // The set bit keeps every entry nonzero.
+        cast::<_, [u64; 3]>(*key).into_iter().for_each(|word| hasher.write_u64(word));
+        Self(hasher.finish() | 1 << 32) // The set bit keeps every tag nonzero.
     }
 
-    fn encode_entry(self, value: u64) -> u64 {
-        (self.0 & !VALUE_MASK) | (value & VALUE_MASK)
+    fn get_tag(self) -> u32 {
+        (self.0 >> 32) as u32
     }
 }
 
-/// A linear-probing table in which 0 marks a vacant entry.
-#[derive(Clone)]
-struct Shard {
-    entries: Vec<u64>,
+/// The values that an insertion must keep, and how many entries the index must have room for.
+#[derive(Clone, Copy)]
+pub struct LiveValues {
+    first: u32,
+    max_offset: u32,
     entry_count: usize,
 }
 
+impl LiveValues {
+    /// Every value is live.
+    pub fn from_count(entry_count: usize) -> Self {
+        Self { first: 0, max_offset: u32::MAX, entry_count }
+    }
+
+    /// The low 32 bits of each of `positions` are live.
+    pub fn from_positions(positions: Range<u64>) -> Self {
+        let count = positions.end - positions.start;
+        let max_offset = count.saturating_sub(1).min(u32::MAX.into()) as u32;
+        Self { first: positions.start as u32, max_offset, entry_count: count as usize }
+    }
+
+    fn contains_value(self, value: u32) -> bool {
+        value.wrapping_sub(self.first) <= self.max_offset
+    }
+}
+
+/// One cache line. A tag of 0 marks a vacant entry.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Group {
+    tags: [u32; GROUP_ENTRIES],
+    values: [u32; GROUP_ENTRIES],
+}
+
+impl Group {
+    /// Returns the bit mask of the entries with `tag`.
+    #[inline(always)]
+    fn match_tag(&self, tag: u32) -> u8 {
+        match_range(&self.tags, tag, 0)
+    }
+
+    /// Returns the bit mask of the vacant and the expired entries.
+    #[inline(always)]
+    fn match_reusable(&self, live: LiveValues) -> u8 {
+        self.match_tag(0) | !match_range(&self.values, live.first, live.max_offset)
+    }
+}
+
+/// Returns the bit mask of the `words` that are at most `max_offset` above `first`, modulo 2^32.
+#[inline(always)]
+fn match_range(words: &[u32; GROUP_ENTRIES], first: u32, max_offset: u32) -> u8 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE2 is part of the x86_64 baseline.
+    unsafe {
+        use std::arch::x86_64::*;
+        // Inverting the sign bits makes the signed comparison unsigned.
+        let [first, max_offset] = [first, max_offset].map(|word| _mm_set1_epi32(word as i32 ^ i32::MIN));
+        let [low, high] =
+            cast::<_, [__m128i; 2]>(*words).map(|half| _mm_cmpgt_epi32(_mm_sub_epi32(half, first), max_offset));
+        !_mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(low, high), _mm_setzero_si128())) as u8
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    words.iter().rev().fold(0, |mask, word| mask << 1 | u8::from(word.wrapping_sub(first) <= max_offset))
+}
+
+fn iterate_bits(mut mask: u16) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then_some(mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        index
+    })
+}
+
+struct Shard {
+    groups: Box<[Group]>,
+    /// The tag and the value of each of the rare entries that fit in neither of their groups.
+    stash: Vec<(u32, u32)>,
+}
+
 impl Shard {
-    fn new(capacity: usize) -> Self {
-        // `resize` writes each page first; reading a lazily zeroed page before writing it would fault twice.
-        let mut entries = Vec::new();
-        entries.resize(capacity + 4, std::hint::black_box(0));
-        Self { entries, entry_count: 0 }
+    fn new(entry_count: usize, load_percent: usize) -> Self {
+        let group_count = entry_count * 100 / (load_percent * GROUP_ENTRIES) + 1;
+        Self { groups: vec![Group::zeroed(); group_count].into(), stash: Vec::new() }
     }
 
-    /// Monotonic in the high bits of `entry`, so that a rebuild reads and writes sequentially.
-    fn get_probe_start(&self, entry: u64) -> usize {
-        ((entry >> VALUE_BITS).wrapping_mul(self.entries.len() as u64) >> FINGERPRINT_BITS) as usize
+    #[inline(always)]
+    fn select_groups(&self, tag: u32) -> [usize; 2] {
+        let scale_hash = |hash: u32| (u64::from(hash).wrapping_mul(self.groups.len() as u64) >> 32) as usize;
+        [scale_hash(tag), scale_hash(tag.wrapping_mul(0x9E37_79B1))]
     }
 
-    fn get_next_index(&self, index: usize) -> usize {
-        if index + 1 == self.entries.len() { 0 } else { index + 1 }
-    }
-
-    /// Returns the index of the first entry in the probe sequence of `entry` that is vacant or matches.
-    #[inline]
-    fn find_entry(&self, entry: u64, is_match: impl Fn(u64) -> bool) -> usize {
-        let mut index = self.get_probe_start(entry);
-        loop {
-            let candidate = self.entries[index];
-            if candidate == 0 || ((candidate ^ entry) >> VALUE_BITS == 0 && is_match(candidate & VALUE_MASK)) {
-                return index;
-            }
-            index = self.get_next_index(index);
+    #[inline(always)]
+    fn prefetch_groups(&self, tag: u32) {
+        for group_index in self.select_groups(tag) {
+            prefetch_line(self.groups.as_ptr().wrapping_add(group_index));
         }
     }
 
-    /// Keeps only the live values. A resize chooses a random load factor, so that shards fill up in different blocks.
+    #[inline(always)]
+    fn find_value(&self, tag: u32, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        let [first, second] = self.select_groups(tag);
+        let groups = [&self.groups[first], &self.groups[second]];
+        for index in iterate_bits(u16::from_le_bytes(groups.map(|group| group.match_tag(tag)))) {
+            let value = groups[index / GROUP_ENTRIES].values[index % GROUP_ENTRIES];
+            if is_match(value) {
+                return Some(value);
+            }
+        }
+        self.stash.iter().find(|entry| entry.0 == tag && is_match(entry.1)).map(|entry| entry.1)
+    }
+
+    /// Stores the entry in the emptier of its groups. Returns false if both are full.
+    #[inline(always)]
+    fn try_insert_entry(&mut self, tag: u32, value: u32, live: LiveValues) -> bool {
+        /// The x86_64 baseline has no population count instruction.
+        static BIT_COUNTS: [u8; 256] = {
+            let (mut counts, mut mask) = ([0; 256], 1);
+            while mask < 256 {
+                counts[mask] = mask.count_ones() as u8;
+                mask += 1;
+            }
+            counts
+        };
+        let [first, second] = self.select_groups(tag);
+        let masks = [self.groups[first].match_reusable(live), self.groups[second].match_reusable(live)];
+        let prefers_first = BIT_COUNTS[usize::from(masks[0])] >= BIT_COUNTS[usize::from(masks[1])];
+        let (group_index, mask) = std::hint::select_unpredictable(prefers_first, (first, masks[0]), (second, masks[1]));
+        if mask != 0 {
+            let (group, index) = (&mut self.groups[group_index], mask.trailing_zeros() as usize);
+            (group.tags[index], group.values[index]) = (tag, value);
+        }
+        mask != 0
+    }
+
+    #[inline(always)]
+    fn insert_entry(&mut self, tag: u32, value: u32, live: LiveValues) {
+        if !self.try_insert_entry(tag, value, live) {
+            self.displace_entry(tag, value, live);
+        }
+    }
+
+    /// Replaces an entry that can move to its other group, or else uses the stash.
     #[cold]
-    fn rebuild_table(&mut self, reserved_count: usize, random_bits: u64, is_live: impl Fn(u64) -> bool) {
-        let mut live_count = 0;
-        for index in 0..self.entries.len() {
-            let entry = self.entries[index];
-            self.entries[live_count] = entry;
-            live_count += usize::from((entry != 0) & is_live(entry & VALUE_MASK));
+    fn displace_entry(&mut self, tag: u32, value: u32, live: LiveValues) {
+        for group_index in self.select_groups(tag) {
+            let Group { tags, values } = self.groups[group_index];
+            for index in 0..GROUP_ENTRIES {
+                if self.try_insert_entry(tags[index], values[index], live) {
+                    let group = &mut self.groups[group_index];
+                    (group.tags[index], group.values[index]) = (tag, value);
+                    return;
+                }
+            }
         }
-        let live_entries = self.entries[..live_count].to_vec();
-        if (620..770).contains(&((live_count + reserved_count.max(1)) * 1000 / self.entries.len())) {
-            self.entries.fill(0);
-        } else {
-            *self = Self::new((live_count + reserved_count) * 1000 / (640 + random_bits as usize % 110));
+        if self.stash.len() == self.stash.capacity() {
+            self.stash.retain(|entry| live.contains_value(entry.1));
         }
-        self.entry_count = live_count;
-        for entry in live_entries {
-            let index = self.find_entry(entry, |_| false);
-            self.entries[index] = entry;
+        self.stash.push((tag, value));
+    }
+
+    /// Grows the shard at `shard_index` if its share of the live entries exceeds the maximum load.
+    #[inline(always)]
+    fn reserve_entries(&mut self, shard_index: usize, shard_count: usize, live: LiveValues) {
+        let entry_count = live.entry_count >> shard_count.trailing_zeros();
+        if entry_count.wrapping_mul(100) > self.groups.len().wrapping_mul(GROUP_ENTRIES * MAX_LOAD_PERCENT) {
+            self.grow_table(entry_count, GROWN_LOAD_PERCENT - LOAD_SPREAD_PERCENT * shard_index / shard_count, live);
         }
     }
 
-    /// Removes `entry`, if present, by backward-shift deletion.
-    fn remove_entry(&mut self, entry: u64) {
-        let mut vacant_index = self.find_entry(entry, |value| value == entry & VALUE_MASK);
-        if self.entries[vacant_index] == 0 {
-            return;
-        }
-        let mut index = self.get_next_index(vacant_index);
-        while self.entries[index] != 0 {
-            // Wrapping subtraction preserves the cyclic order of distances.
-            if index.wrapping_sub(self.get_probe_start(self.entries[index])) >= index.wrapping_sub(vacant_index) {
-                self.entries[vacant_index] = self.entries[index];
-                vacant_index = index;
+    #[cold]
+    fn grow_table(&mut self, entry_count: usize, load_percent: usize, live: LiveValues) {
+        let previous = std::mem::replace(self, Self::new(entry_count, load_percent));
+        // Consecutive entries of one group would go to the same group, and each load would wait for the last store.
+        for groups in previous.groups.chunks(32) {
+            let mut entries = [(0, 0); 32 * GROUP_ENTRIES];
+            let mut live_count = 0;
+            for index in 0..GROUP_ENTRIES {
+                for group in groups {
+                    entries[live_count] = (group.tags[index], group.values[index]);
+                    live_count += usize::from((group.tags[index] != 0) & live.contains_value(group.values[index]));
+                }
             }
-            index = self.get_next_index(index);
+            entries[..live_count].iter().for_each(|&(tag, value)| self.insert_entry(tag, value, live));
         }
-        self.entries[vacant_index] = 0;
-        self.entry_count -= 1;
+        for (tag, value) in previous.stash.into_iter().filter(|entry| live.contains_value(entry.1)) {
+            self.insert_entry(tag, value, live);
+        }
+    }
+
+    fn remove_entry(&mut self, tag: u32, value: u32) {
+        for group_index in self.select_groups(tag) {
+            let group = &mut self.groups[group_index];
+            if let Some(index) = iterate_bits(group.match_tag(tag).into()).find(|&index| group.values[index] == value) {
+                group.tags[index] = 0;
+                return;
+            }
+        }
+        if let Some(index) = self.stash.iter().position(|&entry| entry == (tag, value)) {
+            self.stash.swap_remove(index);
+        }
     }
 }
 
@@ -112,20 +246,13 @@ pub struct HashIndex {
 }
 
 impl HashIndex {
-    /// `shard_count` must be a power of two. About `entry_count` entries fit without a rebuild.
+    /// `shard_count` must be a power of two. `entry_count` entries fit without growth.
     pub fn new(shard_count: usize, entry_count: usize) -> Self {
-        let create_shard = |index| Shard::new(entry_count / shard_count * 1000 / (640 + 160 * index / shard_count));
-        Self { shards: (0..shard_count).map(create_shard).collect() }
-    }
-
-    /// Replaces the several rebuilds that `insertion_count` further entries would cause with one.
-    pub fn reserve_entries(&mut self, insertion_count: usize, is_live: impl Fn(u64) -> bool) {
-        let reserved_count = insertion_count / self.shards.len();
-        let Shard { entries, entry_count } = &self.shards[0];
-        if reserved_count * 4 > entries.len() && (entry_count + reserved_count) * 8 > entries.len() * 7 {
-            for (shard_index, shard) in self.shards.iter_mut().enumerate() {
-                shard.rebuild_table(reserved_count, HASHER.hash_one(shard_index), &is_live);
-            }
+        let get_load_percent = |index| INITIAL_LOAD_PERCENT - LOAD_SPREAD_PERCENT * index / shard_count;
+        Self {
+            shards: (0..shard_count)
+                .map(|index| Shard::new(entry_count / shard_count, get_load_percent(index)))
+                .collect(),
         }
     }
 
@@ -133,51 +260,61 @@ impl HashIndex {
         self.shards.len()
     }
 
+    #[inline(always)]
     fn get_shard_index(&self, fingerprint: Fingerprint) -> usize {
-        fingerprint.0 as usize & (self.shards.len() - 1)
+        fingerprint.0 as usize & self.shards.len().wrapping_sub(1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_entry(&self, fingerprint: Fingerprint) {
-        let shard = &self.shards[self.get_shard_index(fingerprint)];
-        let address = shard.entries.as_ptr().wrapping_add(shard.get_probe_start(fingerprint.0));
-        prefetch_line(address);
-        prefetch_line(address.wrapping_add(8));
+        self.shards[self.get_shard_index(fingerprint)].prefetch_groups(fingerprint.get_tag());
     }
 
-    #[inline]
-    pub fn find_value(&self, fingerprint: Fingerprint, is_match: impl Fn(u64) -> bool) -> Option<u64> {
-        let shard = &self.shards[self.get_shard_index(fingerprint)];
-        let entry = shard.entries[shard.find_entry(fingerprint.0, is_match)];
-        (entry != 0).then_some(entry & VALUE_MASK)
+    #[inline(always)]
+    pub fn find_value(&self, fingerprint: Fingerprint, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        self.shards[self.get_shard_index(fingerprint)].find_value(fingerprint.get_tag(), is_match)
     }
 
-    /// Returns a matching value, or else inserts `value`. May drop any value for which `is_live` is false.
-    #[inline]
-    pub fn find_or_insert_value(
-        &mut self,
-        fingerprint: Fingerprint,
-        value: u64,
-        is_match: impl Fn(u64) -> bool,
-        is_live: impl Fn(u64) -> bool,
-    ) -> Option<u64> {
-        let shard_index = self.get_shard_index(fingerprint);
+    /// Adds an entry, even if its key has one.
+    #[inline(always)]
+    pub fn insert_value(&mut self, fingerprint: Fingerprint, value: u32, live: LiveValues) {
+        let (shard_index, shard_count) = (self.get_shard_index(fingerprint), self.shards.len());
         let shard = &mut self.shards[shard_index];
-        if (shard.entry_count + 1) * 8 > shard.entries.len() * 7 {
-            shard.rebuild_table(0, fingerprint.0 >> 16, is_live);
-        }
-        let index = shard.find_entry(fingerprint.0, is_match);
-        if shard.entries[index] != 0 {
-            return Some(shard.entries[index] & VALUE_MASK);
-        }
-        shard.entries[index] = fingerprint.encode_entry(value);
-        shard.entry_count += 1;
-        None
+        shard.reserve_entries(shard_index, shard_count, live);
+        shard.insert_entry(fingerprint.get_tag(), value, live);
     }
 
-    pub fn remove_value(&mut self, fingerprint: Fingerprint, value: u64) {
+    /// Adds an entry for each of `fingerprints`, with consecutive values. Each task takes a range of shards.
+    pub fn insert_values(&mut self, fingerprints: &[Fingerprint], first_value: u32, live: LiveValues) {
+        const FILTER_BATCH: usize = 2048;
+        let shard_count = self.shards.len();
+        let task_count = if fingerprints.len() < MIN_PARALLEL_INSERTIONS { 1 } else { rayon::current_num_threads() };
+        process_chunks(&mut self.shards, shard_count.div_ceil(task_count), true, |first_shard_index, shards| {
+            let mut entries = [(0, 0, 0); FILTER_BATCH];
+            let mut value = first_value;
+            for batch in fingerprints.chunks(FILTER_BATCH) {
+                let mut entry_count = 0;
+                for fingerprint in batch {
+                    let offset = (fingerprint.0 as usize & (shard_count - 1)).wrapping_sub(first_shard_index);
+                    entries[entry_count] = (offset, fingerprint.get_tag(), value);
+                    entry_count += usize::from(offset < shards.len());
+                    value = value.wrapping_add(1);
+                }
+                let entries = &entries[..entry_count];
+                for (index, &(offset, tag, value)) in entries.iter().enumerate() {
+                    if let Some(&(offset, tag, _)) = entries.get(index + PREFETCH_DISTANCE) {
+                        shards[offset].prefetch_groups(tag);
+                    }
+                    shards[offset].reserve_entries(first_shard_index + offset, shard_count, live);
+                    shards[offset].insert_entry(tag, value, live);
+                }
+            }
+        });
+    }
+
+    pub fn remove_value(&mut self, fingerprint: Fingerprint, value: u32) {
         let shard_index = self.get_shard_index(fingerprint);
-        self.shards[shard_index].remove_entry(fingerprint.encode_entry(value));
+        self.shards[shard_index].remove_entry(fingerprint.get_tag(), value);
     }
 }
 
@@ -186,16 +323,36 @@ mod tests {
     use super::*;
 
     #[test]
-    fn small_shards_keep_a_vacant_entry() {
-        for initial_count in 0..20 {
-            for live_count in 1..40 {
-                let mut index = HashIndex::new(1, initial_count);
-                for value in 0..100u64 {
-                    let is_live = |other| other + live_count > value;
-                    index.find_or_insert_value(Fingerprint::new(&value.to_le_bytes()), value, |_| false, is_live);
-                    assert!(index.shards[0].entries.contains(&0), "a probe for an absent key would never end");
-                }
+    fn colliding_entries_survive_growth_until_removed() {
+        // Each key has 40 entries, and its two groups have room for 16.
+        let get_fingerprint = |value: u32| Fingerprint::new(&cast([value % 25; 6]));
+        let mut index = HashIndex::new(2, 0);
+        for value in 0..1000 {
+            index.insert_value(get_fingerprint(value), value, LiveValues::from_count(value as usize + 1));
+        }
+        (0..1000).step_by(3).for_each(|value| index.remove_value(get_fingerprint(value), value));
+        for value in 0..1000 {
+            assert_eq!(index.find_value(get_fingerprint(value), |other| other == value).is_some(), value % 3 != 0);
+        }
+    }
+
+    #[test]
+    fn sliding_window_keeps_live_entries_in_constant_memory() {
+        const WINDOW_LENGTH: u64 = 50_000;
+        const STEP: u64 = MIN_PARALLEL_INSERTIONS as u64;
+        let get_fingerprint = |position: u64| Fingerprint::new(&cast([position, 0, 0]));
+        let count_groups = |index: &HashIndex| index.shards.iter().map(|shard| shard.groups.len()).sum::<usize>();
+        let mut index = HashIndex::new(8, WINDOW_LENGTH as usize);
+        let (first_position, group_count) = ((1 << 32) - 100_000, count_groups(&index));
+        for start in (first_position..).step_by(STEP as usize).take(40) {
+            let positions = first_position.max(start + STEP - WINDOW_LENGTH)..start + STEP;
+            let fingerprints: Vec<_> = (start..start + STEP).map(get_fingerprint).collect();
+            index.insert_values(&fingerprints, start as u32, LiveValues::from_positions(positions.clone()));
+            for position in positions {
+                assert!(index.find_value(get_fingerprint(position), |value| value == position as u32).is_some());
             }
         }
+        assert_eq!(count_groups(&index), group_count);
+        assert!(index.shards.iter().all(|shard| shard.stash.len() < 500));
     }
 }

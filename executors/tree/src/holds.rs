@@ -1,6 +1,6 @@
 //! The hold table (V4) with its indexes. A `RecordTree` holds the commitment to the same slots.
 
-use crate::hash_index::{Fingerprint, HashIndex};
+use crate::hash_index::{Fingerprint, HashIndex, LiveValues};
 use crate::hashing::concatenate_parts;
 use crate::parallel::join_tasks;
 use crate::prefetch::prefetch_value;
@@ -30,8 +30,8 @@ pub struct HoldTable {
 }
 
 fn compute_fingerprint(from: u32, reference: &Reference) -> Fingerprint {
-    let mut key = [0; 20];
-    concatenate_parts(&mut key, &[&from.to_le_bytes(), reference]);
+    let mut key = [0; 24];
+    concatenate_parts(&mut key, &[&from.to_le_bytes(), reference, &[0; 4]]);
     Fingerprint::new(&key)
 }
 
@@ -71,7 +71,7 @@ impl HoldTable {
     /// Prefetches the slot that `find_slot` would most probably return.
     pub fn prefetch_candidate(&self, from: u32, reference: &Reference) {
         if let Some(slot_index) = self.index.find_value(compute_fingerprint(from, reference), |_| true) {
-            prefetch_value(self.get_hold(slot_index as u32));
+            prefetch_value(self.get_hold(slot_index));
         }
     }
 
@@ -81,10 +81,8 @@ impl HoldTable {
             let hold = self.get_hold(*slot_index);
             !hold.is_free() && hold.from.get() == from && hold.reference == *reference
         };
-        hint.filter(is_match).or_else(|| {
-            let value = self.index.find_value(compute_fingerprint(from, reference), |value| is_match(&(value as u32)));
-            value.map(|slot_index| slot_index as u32)
-        })
+        hint.filter(is_match)
+            .or_else(|| self.index.find_value(compute_fingerprint(from, reference), |value| is_match(&value)))
     }
 
     /// Returns the slots that a block at `time_ms` releases, in order (V11.1).
@@ -135,14 +133,15 @@ impl HoldTable {
     /// Adds an entry even if the key has one: during an apply, a hold can briefly be in two slots (V23).
     fn index_hold(&mut self, slot_index: u32, hold: &Hold) {
         let fingerprint = compute_fingerprint(hold.from.get(), &hold.reference);
-        self.index.find_or_insert_value(fingerprint, slot_index.into(), |_| false, |_| true);
+        let entry_count = self.hold_count as usize + self.undo_log.len();
+        self.index.insert_value(fingerprint, slot_index, LiveValues::from_count(entry_count));
     }
 
     /// Like `write_slot`, but updates every index at once.
     fn replace_slot(&mut self, slot_index: u32, hold: Hold) -> Hold {
         let previous = self.write_slot(slot_index, hold);
         if !previous.is_free() {
-            self.index.remove_value(compute_fingerprint(previous.from.get(), &previous.reference), slot_index.into());
+            self.index.remove_value(compute_fingerprint(previous.from.get(), &previous.reference), slot_index);
             self.expiries.remove(&(previous.expires_ms.get(), slot_index));
         }
         if !hold.is_free() {
@@ -159,7 +158,7 @@ impl HoldTable {
             let get_fingerprint = |hold: &Hold| compute_fingerprint(hold.from.get(), &hold.reference);
             for batch in released.chunks(REMOVAL_BATCH) {
                 batch.iter().for_each(|(_, hold)| self.index.prefetch_entry(get_fingerprint(hold)));
-                batch.iter().for_each(|(index, hold)| self.index.remove_value(get_fingerprint(hold), (*index).into()));
+                batch.iter().for_each(|(index, hold)| self.index.remove_value(get_fingerprint(hold), *index));
             }
         };
         let update_expiries = || {

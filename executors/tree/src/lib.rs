@@ -11,6 +11,8 @@ mod checkpoint;
 mod hash_index;
 mod hash_log;
 mod hashing;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap;
 mod holds;
 mod keys;
 mod ledger_view;
@@ -26,10 +28,17 @@ mod records;
 mod replay_window;
 mod rules;
 mod sequencer;
+#[cfg(target_arch = "x86_64")]
+mod sha256;
+#[cfg(target_arch = "x86_64")]
+mod sha256_avx512;
+#[cfg(target_arch = "x86_64")]
+mod sha256_ni;
 mod skip_rules;
 mod slot_set;
 mod state;
 mod totals;
+mod window_records;
 mod working_set;
 mod write_set;
 
@@ -37,22 +46,13 @@ use std::process::ExitCode;
 
 /// Serves the executor protocol on standard input and output until end of input or the first failure.
 pub fn run() -> ExitCode {
-    use_single_malloc_arena();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    heap::configure_heap();
     match protocol::serve_stdio() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("qledger-executor-tree: {error:#}");
             ExitCode::FAILURE
         }
-    }
-}
-
-/// With one arena per thread, the memory of expired hashes is reusable only by the thread that allocated it, and a
-/// window exceeds its limit of 40 bytes per hash.
-fn use_single_malloc_arena() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: `mallopt` takes no pointers, and no other thread has started.
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
     }
 }

@@ -55,20 +55,31 @@ fn compute_merkle_root<T: Sync>(
     process_chunks(&mut level, LANE_COUNT, records.len() >= MIN_PARALLEL_RECORDS, |start_index, subtree_roots| {
         let first_index = (start_index * group_size) << LEVELS_PER_TASK;
         let records = &records[first_index..records.len().min(first_index + LEAVES_PER_TASK * group_size)];
-        let mut leaves = vec![[0; 32]; records.len().div_ceil(group_size)];
-        hash_leaves(first_index, records, &mut leaves);
-        subtree_roots.copy_from_slice(&(0..LEVELS_PER_TASK).fold(leaves, |level, _| compute_parents(&level)));
+        let leaves = &mut [[0; 32]; LEAVES_PER_TASK][..records.len().div_ceil(group_size)];
+        hash_leaves(first_index, records, leaves);
+        subtree_roots.copy_from_slice(reduce_levels(leaves, LEVELS_PER_TASK));
     });
-    while level.len() > 1 {
-        level = compute_parents(&level);
-    }
-    level.pop().unwrap_or_default()
+    reduce_to_root(&mut level)
 }
 
-fn compute_parents(level: &[Digest]) -> Vec<Digest> {
-    let (pairs, unpaired) = level.as_chunks::<2>();
-    let mut parents = vec![[0; 32]; level.len().div_ceil(2)];
-    hash_chunks(Tag::Pair, cast_slice(pairs), size_of::<[Digest; 2]>(), &mut parents);
-    parents[pairs.len()..].copy_from_slice(unpaired);
-    parents
+/// E14. Overwrites `level`.
+pub fn reduce_to_root(level: &mut [Digest]) -> Digest {
+    let level_count = level.len().next_power_of_two().trailing_zeros() as usize;
+    reduce_levels(level, level_count).first().copied().unwrap_or_default()
+}
+
+/// Overwrites the start of `level` with its ancestors `level_count` levels above, and returns them.
+pub fn reduce_levels(mut level: &mut [Digest], level_count: usize) -> &[Digest] {
+    let mut parents = [[0; 32]; LANE_COUNT];
+    for _ in 0..level_count {
+        let (pair_count, parent_count) = (level.len() / 2, level.len().div_ceil(2));
+        for start in (0..pair_count).step_by(LANE_COUNT) {
+            let end = pair_count.min(start + LANE_COUNT);
+            hash_chunks(Tag::Pair, level[2 * start..2 * end].as_flattened(), size_of::<[Digest; 2]>(), &mut parents);
+            level[start..end].copy_from_slice(&parents[..end - start]);
+        }
+        level.copy_within(2 * pair_count.., pair_count);
+        level = &mut level[..parent_count];
+    }
+    level
 }

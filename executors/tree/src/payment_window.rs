@@ -1,16 +1,17 @@
 //! The payment window (V3): one hash log, in which each bucket is a range of positions.
 
 use crate::bucket_roots::{Addition, BucketRoots, count_hashes};
-use crate::hash_index::HashIndex;
+use crate::hash_index::{Fingerprint, HashIndex, LiveValues, PREFETCH_DISTANCE};
 use crate::hash_log::HashLog;
-use crate::parallel::join_tasks;
+use crate::parallel::{join_tasks, process_chunks};
 use crate::records::ShortHash;
 use std::collections::VecDeque;
 
 /// With 100M hashes, a shard has about 50,000 entries.
 const SHARD_COUNT: usize = 2048;
+const LOOKUPS_PER_TASK: usize = 2048;
 
-/// A payment id within one block. Equal ids have equal handles.
+/// A payment id within one block: the index of its first occurrence.
 #[derive(Clone, Copy)]
 pub struct PaymentHandle(u32);
 
@@ -20,7 +21,7 @@ impl PaymentHandle {
 
 /// The payment ids that a block's bodies name.
 pub struct BlockPayments {
-    /// The distinct hashes that no earlier block has consumed, by handle.
+    /// By handle.
     hashes: Vec<ShortHash>,
     is_consumed: Vec<bool>,
     /// In the order of consumption.
@@ -40,7 +41,8 @@ impl BlockPayments {
 
 pub struct PaymentWindow {
     log: HashLog,
-    committed_end: u64,
+    /// The hashes that the latest block consumed, until `index_block_hashes` moves them to `log`.
+    block_hashes: Option<Addition>,
     /// The key and the first position of each addition.
     bucket_starts: VecDeque<(u64, u64)>,
     pub roots: BucketRoots,
@@ -49,66 +51,87 @@ pub struct PaymentWindow {
 impl PaymentWindow {
     pub fn new(expected_hash_count: usize) -> Self {
         let log = HashLog::new(HashIndex::new(SHARD_COUNT, expected_hash_count));
-        Self { log, committed_end: 0, bucket_starts: VecDeque::new(), roots: BucketRoots::default() }
+        Self { log, block_hashes: None, bucket_starts: VecDeque::new(), roots: BucketRoots::default() }
     }
 
-    /// Returns a handle for each of `hashes`. Inserts the new ones on the assumption that the block consumes them
-    /// all, so that the sequential rules never probe the index. `record_payments` must follow.
-    pub fn resolve_payments(&mut self, hashes: &[ShortHash]) -> (Vec<PaymentHandle>, BlockPayments) {
-        let (mut handles, mut new_hashes) = (Vec::with_capacity(hashes.len()), Vec::with_capacity(hashes.len()));
-        self.log.insert_hashes(hashes, |index, position, is_new| {
-            let offset = position.checked_sub(self.committed_end);
-            handles.push(offset.map_or(PaymentHandle::CONSUMED_BEFORE_BLOCK, |offset| PaymentHandle(offset as u32)));
-            if is_new {
-                new_hashes.push(hashes[index]);
+    /// Returns a handle for each of `hashes`, so that the sequential rules never probe an index.
+    pub fn resolve_payments(&self, hashes: Vec<ShortHash>) -> (Vec<PaymentHandle>, BlockPayments) {
+        assert!(self.block_hashes.is_none(), "the previous block's payments are not indexed");
+        let mut lookups = vec![(Fingerprint::default(), false); hashes.len()];
+        process_chunks(&mut lookups, LOOKUPS_PER_TASK, true, |start_index, lookups| {
+            let hashes = &hashes[start_index..][..lookups.len()];
+            lookups.iter_mut().zip(hashes).for_each(|(lookup, hash)| lookup.0 = Fingerprint::new(hash));
+            for (index, hash) in hashes.iter().enumerate() {
+                if let Some(&(upcoming, _)) = lookups.get(index + PREFETCH_DISTANCE) {
+                    self.log.prefetch_hash(upcoming);
+                }
+                lookups[index].1 = self.log.contains_hash(lookups[index].0, hash);
             }
         });
-        let (is_consumed, consumed_handles) = (vec![false; new_hashes.len()], Vec::with_capacity(new_hashes.len()));
-        (handles, BlockPayments { hashes: new_hashes, is_consumed, consumed_handles })
+
+        let (mut first_indexes, live) = (HashIndex::new(1, hashes.len()), LiveValues::from_count(hashes.len()));
+        let resolve_payment = |(index, &(fingerprint, is_in_window)): (usize, _)| {
+            if let Some(&(upcoming, _)) = lookups.get(index + PREFETCH_DISTANCE) {
+                first_indexes.prefetch_entry(upcoming);
+            }
+            if is_in_window {
+                return PaymentHandle::CONSUMED_BEFORE_BLOCK;
+            }
+            let first_index = first_indexes.find_value(fingerprint, |other| hashes[other as usize] == hashes[index]);
+            PaymentHandle(first_index.unwrap_or_else(|| {
+                first_indexes.insert_value(fingerprint, index as u32, live);
+                index as u32
+            }))
+        };
+        let handles = lookups.iter().enumerate().map(resolve_payment).collect();
+        let (is_consumed, consumed_handles) = (vec![false; hashes.len()], Vec::with_capacity(hashes.len()));
+        (handles, BlockPayments { hashes, is_consumed, consumed_handles })
     }
 
-    /// Makes the consumed payments the bucket of `height`, and removes the others from the log.
+    /// Makes the consumed payments the pending bucket of `height`.
     pub fn record_payments(&mut self, height: u64, payments: &BlockPayments) {
-        if let Some(first_unconsumed) = payments.is_consumed.iter().position(|is_consumed| !is_consumed) {
-            self.log.remove_suffix(self.committed_end + first_unconsumed as u64);
-            let handles = (first_unconsumed..payments.hashes.len()).filter(|&handle| payments.is_consumed[handle]);
-            self.log.insert_hashes(&handles.map(|handle| payments.hashes[handle]).collect::<Vec<_>>(), |_, _, _| ());
-        }
         if !payments.consumed_handles.is_empty() {
             let hashes = payments.consumed_handles.iter().map(|&handle| payments.hashes[handle as usize]).collect();
-            self.bucket_starts.push_back((height, self.committed_end));
-            self.roots.append_hashes(&[Addition { key: height, hashes }]);
+            self.roots.append_hashes(std::slice::from_ref(self.block_hashes.insert(Addition { key: height, hashes })));
+        }
+    }
+
+    /// Must follow the commit of a block. It is a separate step, so that the reply does not wait for it.
+    pub fn index_block_hashes(&mut self) {
+        if let Some(Addition { key, hashes }) = self.block_hashes.take() {
+            self.bucket_starts.push_back((key, self.log.get_end()));
+            self.log.append_hashes(&hashes);
         }
     }
 
     /// V23, V24. The keys must strictly ascend, and the first must not be below an existing key.
     pub fn append_hashes(&mut self, additions: &[Addition]) {
+        let hash_count = count_hashes(additions);
         let index_hashes = || {
+            let mut hashes = Vec::with_capacity(hash_count);
             for addition in additions {
-                self.bucket_starts.push_back((addition.key, self.log.get_end()));
-                self.log.insert_hashes(&addition.hashes, |_, _, _| ());
+                self.bucket_starts.push_back((addition.key, self.log.get_end() + hashes.len() as u64));
+                hashes.extend_from_slice(&addition.hashes);
             }
+            self.log.append_hashes(&hashes);
         };
-        join_tasks(count_hashes(additions), index_hashes, || self.roots.append_hashes(additions));
+        join_tasks(hash_count, index_hashes, || self.roots.append_hashes(additions));
     }
 
     /// Also removes the buckets up to `payments_after` (V11, V23).
     pub fn commit_version(&mut self, payments_after: u64) {
         self.roots.commit_version(payments_after);
-        self.committed_end = self.log.get_end();
         self.remove_hashes(payments_after);
     }
 
     /// Irreversibly removes the hashes of the buckets up to `payments_after` from the log.
     pub fn remove_hashes(&mut self, payments_after: u64) {
         self.bucket_starts.drain(..self.bucket_starts.partition_point(|&(key, _)| key <= payments_after));
-        self.log.remove_prefix(self.bucket_starts.front().map_or(self.committed_end, |&(_, start)| start));
+        self.log.remove_prefix(self.bucket_starts.front().map_or(self.log.get_end(), |&(_, start)| start));
     }
 
-    /// Restores the window of the committed state, whose height is `height`.
-    pub fn discard_version(&mut self, height: u64) {
+    pub fn discard_version(&mut self) {
         self.roots.discard_version();
-        self.log.remove_suffix(self.committed_end);
-        self.bucket_starts.pop_back_if(|&mut (key, _)| key > height);
+        self.block_hashes = None;
     }
 }

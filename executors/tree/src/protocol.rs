@@ -154,6 +154,7 @@ fn serve_state_requests(connection: &mut Connection, mut executor: BlockExecutor
                 connection.check_unread_length(0, "commit")?;
                 state.commit_block();
                 connection.write_reply(COMMIT, &[])?;
+                state.payment_window.index_block_hashes();
             }
             Some(_) => {
                 connection.check_unread_length(0, "discard")?;

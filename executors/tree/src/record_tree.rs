@@ -3,8 +3,8 @@
 //! A leaf holds one E15 group of records. A branch holds three levels of the binary tree of E14. The depth is
 //! fixed: a branch with one child passes that child's digest up unchanged, so surplus levels need no hashing.
 
-use crate::arena::{Arena, NULL_NODE, NodeId, WriteMode};
-use crate::hashing::{Digest, LANE_COUNT, Tag, hash_batch, hash_parts};
+use crate::arena::{Arena, NULL_NODE, NodeId, NodeWrite, RUN_NODES, WriteMode};
+use crate::hashing::{Digest, LANE_COUNT, Tag, hash_batch_with_prefetch, hash_chunks, hash_parts};
 use crate::merkle::{GROUP_SIZE, hash_commitment};
 use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
 use crate::prefetch::{prefetch_line, prefetch_value};
@@ -12,7 +12,7 @@ use crate::records::Change;
 use anyhow::Result;
 use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable, cast_slice};
-use std::ops::Range;
+use rayon::prelude::*;
 
 const FAN_OUT: usize = 8;
 const FAN_OUT_BITS: usize = 3;
@@ -23,7 +23,9 @@ const LOOKUP_BATCH: usize = 64;
 const LOOKUPS_PER_TASK: usize = 512;
 /// Branches that are rewritten together. They fit in the L1 cache.
 const BRANCH_BATCH: usize = 2 * LANE_COUNT;
-const PREFETCH_DISTANCE: usize = 8;
+/// Nodes to prefetch for each SHA-256 block of a batch: 16 leaves take 7 blocks, and 16 branches at least 6.
+const PREFETCHES_PER_BLOCK: usize = 3;
+const MIN_PREFETCH_DISTANCE: usize = 4;
 /// Bounds the nodes that an update reserves.
 pub const CHANGES_PER_BATCH: usize = 1 << 16;
 
@@ -56,7 +58,7 @@ struct BranchUpdate<'a> {
     branch: &'a mut Branch,
     /// Bit `c` is set if child `c` changed.
     child_mask: u32,
-    digest: &'a mut Digest,
+    digest: Digest,
 }
 
 impl BranchUpdate<'_> {
@@ -65,14 +67,15 @@ impl BranchUpdate<'_> {
     }
 
     fn set_digest(&mut self, heap_index: usize, digest: Digest) {
-        *(if heap_index == 1 { &mut *self.digest } else { &mut self.branch.digests[heap_index - 2] }) = digest;
+        *(if heap_index == 1 { &mut self.digest } else { &mut self.branch.digests[heap_index - 2] }) = digest;
     }
 }
 
 /// Recomputes the ancestors of the changed children, one binary level of all `updates` at a time.
 fn rehash_branches(updates: &mut [BranchUpdate], level_writer: &mut LevelWriter<Branch>) {
+    let mut jobs = [(0u8, 0u8); BRANCH_BATCH * FAN_OUT / 2];
     for height in 1..=FAN_OUT_BITS {
-        let mut jobs = ArrayVec::<(usize, usize), { BRANCH_BATCH * FAN_OUT / 2 }>::new();
+        let mut job_count = 0;
         for (update_index, update) in updates.iter_mut().enumerate() {
             let mut child_mask = update.child_mask;
             while child_mask != 0 {
@@ -82,20 +85,22 @@ fn rehash_branches(updates: &mut [BranchUpdate], level_writer: &mut LevelWriter<
                 if update.branch.children[(2 * position + 1) << (height - 1)] == NULL_NODE {
                     update.set_digest(heap_index, update.get_pair(heap_index)[0]);
                 } else {
-                    jobs.push((update_index, heap_index));
+                    jobs[job_count] = (update_index as u8, heap_index as u8);
+                    job_count += 1;
                 }
             }
         }
         let mut digests = [[0; 32]; LANE_COUNT];
-        for jobs in jobs.chunks(LANE_COUNT) {
+        for jobs in jobs[..job_count].chunks(LANE_COUNT) {
             let mut pairs: [&[u8]; LANE_COUNT] = [&[]; LANE_COUNT];
             for (pair, &(update_index, heap_index)) in pairs.iter_mut().zip(jobs) {
-                *pair = updates[update_index].get_pair(heap_index).as_flattened();
+                *pair = updates[usize::from(update_index)].get_pair(heap_index.into()).as_flattened();
             }
-            level_writer.prefetch_nodes(jobs.len().div_ceil(FAN_OUT_BITS), BRANCH_BATCH);
-            hash_batch(Tag::Pair, &pairs[..jobs.len()], &mut digests);
+            hash_batch_with_prefetch(Tag::Pair, &pairs[..jobs.len()], &mut digests, &mut || {
+                level_writer.prefetch_nodes(PREFETCHES_PER_BLOCK)
+            });
             for (&(update_index, heap_index), digest) in jobs.iter().zip(&digests) {
-                updates[update_index].set_digest(heap_index, *digest);
+                updates[usize::from(update_index)].set_digest(heap_index.into(), *digest);
             }
         }
     }
@@ -121,10 +126,6 @@ pub struct RecordTree<T> {
 }
 
 impl<T: Pod + Send + Sync> RecordTree<T> {
-    pub fn new() -> Result<Self> {
-        Ok(Self { leaves: Arena::new()?, branches: Arena::new()? })
-    }
-
     #[inline]
     fn find_child(&self, parent: NodeId, id: u32, child_level: usize) -> NodeId {
         self.branches.get_node(parent).children[get_position(id, child_level) % FAN_OUT]
@@ -170,33 +171,51 @@ impl<T: Pod + Send + Sync> RecordTree<T> {
     pub fn write_changes(&mut self, mut version: Version, changes: &[Change<T>], mode: WriteMode) -> Result<Version> {
         assert!(changes.is_sorted_by_key(|change| change.id.get()), "the change ids do not ascend");
         for batch in changes.chunks(CHANGES_PER_BATCH) {
-            version = self.write_records(
-                version,
-                batch.len(),
-                mode,
-                |index| batch[index].id.get(),
-                |index| batch[index].record,
-            )?;
+            version = self.write_batch(version, batch, mode)?;
         }
         Ok(version)
     }
 
-    /// Returns `version` with non-empty `records` appended in place.
-    pub fn append_records(&mut self, version: Version, records: &[T]) -> Result<Version> {
-        let get_id = |index| version.record_count + index as u32;
-        self.write_records(version, records.len(), WriteMode::InPlace, get_id, |index| records[index])
+    /// Builds a tree of `record_count` records. `read_records(first_id, records)` is called concurrently, and fills
+    /// the leaves directly.
+    pub fn build_tree(
+        record_count: u32,
+        read_records: impl Fn(u32, &mut [T]) -> Result<()> + Sync,
+    ) -> Result<(Self, Version)> {
+        const RUN_RECORDS: usize = RUN_NODES * GROUP_SIZE;
+        let mut tree = Self { leaves: Arena::new()?, branches: Arena::new()? };
+        let Some(last_id) = record_count.checked_sub(1) else { return Ok((tree, Version::default())) };
+        let count_nodes = |level| get_position(last_id, level) + 1;
+        let first_leaf = tree.leaves.allocate_runs(count_nodes(0))?;
+        tree.branches.reserve_nodes((1..=ROOT_LEVEL).map(count_nodes).sum(), WriteMode::InPlace)?;
+        let writer = Writer { tree: &tree, version: Version::default(), mode: WriteMode::InPlace, record_count };
+        let build_run = |first_id: u32| {
+            let length = RUN_RECORDS.min((record_count - first_id) as usize);
+            let first_node = first_leaf + first_id / GROUP_SIZE as u32;
+            // SAFETY: a run is contiguous, and only this task accesses it.
+            let records = unsafe { std::slice::from_raw_parts_mut(tree.leaves.get_pointer(first_node).cast(), length) };
+            read_records(first_id, records)?;
+            let mut digests = vec![[0; 32]; length.div_ceil(GROUP_SIZE)];
+            hash_chunks(Tag::Leaf, cast_slice(records), size_of::<[T; GROUP_SIZE]>(), &mut digests);
+            let create_node = |(index, digest): (u32, _)| {
+                let mut path = [NULL_NODE; ROOT_LEVEL + 1];
+                path[0] = first_node + index;
+                DirtyNode { record_id: first_id + index * GROUP_SIZE as u32, path, digest }
+            };
+            let next_id = first_id + length as u32;
+            let neighbor_ids = [first_id.checked_sub(1), (next_id < record_count).then_some(next_id)];
+            Ok(writer.rewrite_subtrees((0..).zip(digests).map(create_node).collect(), neighbor_ids))
+        };
+        // Rayon gives each thread a long range, so two threads rarely fault the same huge page.
+        let first_ids = (0..record_count).into_par_iter().step_by(RUN_RECORDS);
+        let version = writer.merge_subtrees(&first_ids.map(build_run).collect::<Result<Vec<_>>>()?);
+        Ok((tree, version))
     }
 
     /// Splits the entries, whose ids ascend, into ranges of whole leaves. One task per range rewrites the nodes that
     /// contain no entry of another range. The few shared nodes are rewritten afterwards.
-    fn write_records(
-        &mut self,
-        version: Version,
-        entry_count: usize,
-        mode: WriteMode,
-        get_id: impl Fn(usize) -> u32 + Sync,
-        get_record: impl Fn(usize) -> T + Sync,
-    ) -> Result<Version> {
+    fn write_batch(&mut self, version: Version, changes: &[Change<T>], mode: WriteMode) -> Result<Version> {
+        let (entry_count, get_id) = (changes.len(), |index: usize| changes[index].id.get());
         let (first_id, last_id) = (get_id(0), get_id(entry_count - 1));
         let bound_node_count =
             |level| entry_count.min(get_position(last_id, level) - get_position(first_id, level) + 1);
@@ -211,21 +230,11 @@ impl<T: Pod + Send + Sync> RecordTree<T> {
         process_chunks(&mut task_outputs, 1, entry_count >= MIN_PARALLEL_RECORDS, |task_index, output| {
             let [start, end] = [task_index, task_index + 1].map(|index| find_task_start(index).unwrap_or(entry_count));
             if start < end {
-                let neighbor_ids = [start.checked_sub(1).map(&get_id), (end < entry_count).then(|| get_id(end))];
-                output[0] =
-                    writer.rewrite_subtrees(writer.rewrite_leaves(start..end, &get_id, &get_record), neighbor_ids);
+                let neighbor_ids = [start.checked_sub(1).map(get_id), (end < entry_count).then(|| get_id(end))];
+                output[0] = writer.rewrite_subtrees(writer.rewrite_leaves(&changes[start..end]), neighbor_ids);
             }
         });
-
-        let mut nodes = Vec::new();
-        for level in 0..=ROOT_LEVEL {
-            nodes.extend(task_outputs.iter().flatten().filter(|output| output.0 == level).map(|output| output.1));
-            if level < ROOT_LEVEL {
-                nodes.sort_by_key(|node| node.record_id);
-                nodes = writer.rewrite_branches(&nodes, level + 1);
-            }
-        }
-        Ok(Version { root: nodes[0].path[ROOT_LEVEL], merkle_root: nodes[0].digest, record_count: writer.record_count })
+        Ok(writer.merge_subtrees(&task_outputs))
     }
 
     /// Drops the version from before the copy-on-write updates.
@@ -244,50 +253,50 @@ impl<T: Pod + Send + Sync> RecordTree<T> {
 /// Yields the writable versions of one task's dirty nodes at one level.
 struct LevelWriter<'a, Node> {
     arena: &'a Arena<Node>,
-    sources: Vec<NodeId>,
-    targets: Vec<NodeId>,
+    writes: &'a [NodeWrite],
     opened_count: usize,
     prefetched_count: usize,
 }
 
 impl<'a, Node: Pod + Send + Sync> LevelWriter<'a, Node> {
-    /// Records the nodes to be written in the paths of `nodes`, which must have distinct positions at `level`.
-    fn new(arena: &'a Arena<Node>, nodes: &mut [DirtyNode], level: usize, mode: WriteMode) -> Self {
-        let sources: Vec<_> = nodes.iter().map(|node| node.path[level]).collect();
-        let targets = arena.allocate_targets(sources.iter().copied(), mode);
-        nodes.iter_mut().zip(&targets).for_each(|(node, &target)| node.path[level] = target);
-        let mut writer = Self { arena, sources, targets, opened_count: 0, prefetched_count: 0 };
-        writer.prefetch_nodes(PREFETCH_DISTANCE, PREFETCH_DISTANCE);
-        writer
+    /// Allocates the targets of `writes`, whose sources must have distinct positions.
+    fn new(arena: &'a Arena<Node>, writes: &'a mut [NodeWrite], mode: WriteMode) -> Self {
+        arena.allocate_targets(writes, mode);
+        Self { arena, writes, opened_count: 0, prefetched_count: 0 }
     }
 
-    /// Prefetches up to `node_count` further nodes, at most `max_distance` ahead of the opened ones.
+    /// Prefetches up to `node_count` further nodes, at most one batch ahead of the opened ones.
     #[inline]
-    fn prefetch_nodes(&mut self, node_count: usize, max_distance: usize) {
-        let end = (self.prefetched_count + node_count).min(self.opened_count + max_distance).min(self.sources.len());
-        while self.prefetched_count < end {
-            prefetch_value(self.arena.get_pointer(self.sources[self.prefetched_count]));
-            prefetch_value(self.arena.get_pointer(self.targets[self.prefetched_count]));
-            self.prefetched_count += 1;
+    fn prefetch_nodes(&mut self, node_count: usize) {
+        let end = (self.prefetched_count + node_count).min(self.opened_count + BRANCH_BATCH).min(self.writes.len());
+        for write in &self.writes[self.prefetched_count..end] {
+            prefetch_value(self.arena.get_pointer(write.source));
+            if write.target != write.source {
+                prefetch_value(self.arena.get_pointer(write.target));
+            }
         }
+        self.prefetched_count = end;
     }
 
+    /// Returns the id and the contents of the next target.
     #[inline]
-    fn open_node(&mut self) -> &'a mut Node {
-        let (source, target) = (self.sources[self.opened_count], self.targets[self.opened_count]);
+    fn open_node(&mut self) -> (NodeId, &'a mut Node) {
+        let NodeWrite { source, target } = self.writes[self.opened_count];
         self.opened_count += 1;
-        self.prefetch_nodes(1, PREFETCH_DISTANCE);
+        if self.prefetched_count < self.opened_count + MIN_PREFETCH_DISTANCE {
+            self.prefetch_nodes(self.opened_count + MIN_PREFETCH_DISTANCE - self.prefetched_count);
+        }
         // SAFETY: the target is newly allocated, or is a dirty node that only this task accesses (see `Writer`).
         // The nodes have distinct positions, so each target is returned once.
         let node = unsafe { &mut *self.arena.get_pointer(target) };
         if source != target {
             *node = *self.arena.get_node(source);
         }
-        node
+        (target, node)
     }
 }
 
-/// One call of `write_records`, which borrows the tree mutably and assigns each dirty node to exactly one task. No
+/// One call of `write_batch` or `build_tree`, which borrows the tree mutably and assigns each dirty node to exactly one task. No
 /// other task has an entry below that node, so none reads it either.
 struct Writer<'a, T> {
     tree: &'a RecordTree<T>,
@@ -298,11 +307,26 @@ struct Writer<'a, T> {
 }
 
 impl<T: Pod + Send + Sync> Writer<'_, T> {
-    /// Lists the leaves that contain the entries at `range`, with their paths.
-    fn find_leaves(&self, range: Range<usize>, get_id: impl Fn(usize) -> u32) -> Vec<DirtyNode> {
-        let (path, common_level) = self.tree.find_common_path(self.version, get_id(range.start), get_id(range.end - 1));
-        let mut nodes = Vec::<DirtyNode>::with_capacity(range.len());
-        for record_id in range.map(get_id) {
+    /// Rewrites the shared ancestors of the results of `rewrite_subtrees`.
+    fn merge_subtrees(&self, task_outputs: &[Vec<(usize, DirtyNode)>]) -> Version {
+        let (mut nodes, mut writes) = (Vec::new(), Vec::new());
+        for level in 0..=ROOT_LEVEL {
+            nodes.extend(task_outputs.iter().flatten().filter(|output| output.0 == level).map(|output| output.1));
+            if level < ROOT_LEVEL {
+                nodes.sort_by_key(|node| node.record_id);
+                let parent_count = self.rewrite_branches(&mut nodes, level + 1, &mut writes);
+                nodes.truncate(parent_count);
+            }
+        }
+        Version { root: nodes[0].path[ROOT_LEVEL], merkle_root: nodes[0].digest, record_count: self.record_count }
+    }
+
+    /// Lists the leaves that contain `changes`, with their paths.
+    fn find_leaves(&self, changes: &[Change<T>]) -> Vec<DirtyNode> {
+        let (path, common_level) =
+            self.tree.find_common_path(self.version, changes[0].id.get(), changes[changes.len() - 1].id.get());
+        let mut nodes = Vec::<DirtyNode>::with_capacity(changes.len());
+        for record_id in changes.iter().map(|change| change.id.get()) {
             if nodes.last().is_none_or(|node| get_position(node.record_id ^ record_id, 0) != 0) {
                 nodes.push(DirtyNode { record_id, path, digest: [0; 32] });
             }
@@ -318,73 +342,79 @@ impl<T: Pod + Send + Sync> Writer<'_, T> {
         nodes
     }
 
-    fn rewrite_leaves(
-        &self,
-        range: Range<usize>,
-        get_id: impl Fn(usize) -> u32,
-        get_record: impl Fn(usize) -> T,
-    ) -> Vec<DirtyNode> {
-        let mut nodes = self.find_leaves(range.clone(), &get_id);
-        let mut index = range.start;
-        let mut payloads = ArrayVec::<&[u8], LANE_COUNT>::new();
-        let mut outputs = ArrayVec::<&mut Digest, LANE_COUNT>::new();
-        let mut level_writer = LevelWriter::new(&self.tree.leaves, &mut nodes, 0, self.mode);
-        for DirtyNode { digest, .. } in &mut nodes {
-            let leaf = level_writer.open_node();
-            let position = get_position(get_id(index), 0);
-            while index < range.end && get_position(get_id(index), 0) == position {
-                leaf[get_id(index) as usize % GROUP_SIZE] = get_record(index);
-                index += 1;
+    fn rewrite_leaves(&self, changes: &[Change<T>]) -> Vec<DirtyNode> {
+        let mut nodes = self.find_leaves(changes);
+        let mut writes: Vec<_> =
+            nodes.iter().map(|node| NodeWrite { source: node.path[0], target: NULL_NODE }).collect();
+        let mut level_writer = LevelWriter::new(&self.tree.leaves, &mut writes, self.mode);
+        let mut changes = changes.iter().peekable();
+        for batch in nodes.chunks_mut(LANE_COUNT) {
+            let (mut payloads, mut full_count): ([&[u8]; LANE_COUNT], _) = ([&[]; LANE_COUNT], 0);
+            for (node, payload) in batch.iter_mut().zip(&mut payloads) {
+                let (position, (target, leaf)) = (get_position(node.record_id, 0), level_writer.open_node());
+                node.path[0] = target;
+                while let Some(change) = changes.next_if(|change| get_position(change.id.get(), 0) == position) {
+                    leaf[change.id.get() as usize % GROUP_SIZE] = change.record;
+                }
+                // Only the last leaf of the tree can be partial.
+                let length = self.record_count as usize - position * GROUP_SIZE;
+                if length < GROUP_SIZE {
+                    node.digest = hash_parts(Tag::Leaf, &[cast_slice(&leaf[..length])]);
+                } else {
+                    *payload = cast_slice(&leaf[..]);
+                    full_count += 1;
+                }
             }
-            let length = self.record_count as usize - position * GROUP_SIZE;
-            if length < GROUP_SIZE {
-                *digest = hash_parts(Tag::Leaf, &[cast_slice(&leaf[..length])]);
-            } else {
-                payloads.push(cast_slice(&leaf[..]));
-                outputs.push(digest);
-            }
-            if payloads.is_full() || index == range.end {
-                let mut digests = [[0; 32]; LANE_COUNT];
-                hash_batch(Tag::Leaf, &payloads, &mut digests);
-                payloads.clear();
-                outputs.drain(..).zip(&digests).for_each(|(output, digest)| *output = *digest);
-            }
+            let mut digests = [[0; 32]; LANE_COUNT];
+            hash_batch_with_prefetch(Tag::Leaf, &payloads[..full_count], &mut digests, &mut || {
+                level_writer.prefetch_nodes(PREFETCHES_PER_BLOCK)
+            });
+            batch.iter_mut().zip(&digests[..full_count]).for_each(|(node, digest)| node.digest = *digest);
         }
-        drop((payloads, outputs));
         nodes
     }
 
-    /// Rewrites the parents, at `level`, of the ascending `children`, and returns them.
-    fn rewrite_branches(&self, children: &[DirtyNode], level: usize) -> Vec<DirtyNode> {
-        let sibling_groups: Vec<_> =
-            children.chunk_by(|left, right| get_position(left.record_id ^ right.record_id, level) == 0).collect();
-        let mut parents: Vec<_> = sibling_groups.iter().map(|siblings| siblings[0]).collect();
-        let mut updates = ArrayVec::<_, BRANCH_BATCH>::new();
-        let mut level_writer = LevelWriter::new(&self.tree.branches, &mut parents, level, self.mode);
-        for (DirtyNode { digest, .. }, siblings) in parents.iter_mut().zip(sibling_groups) {
-            let branch = level_writer.open_node();
-            let mut child_mask = 0;
-            for sibling in siblings {
-                let child = get_position(sibling.record_id, level - 1) % FAN_OUT;
-                branch.children[child] = sibling.path[level - 1];
-                branch.digests[FAN_OUT + child - 2] = sibling.digest;
-                child_mask |= 1 << child;
+    /// Rewrites the parents, at `level`, of the ascending `nodes`. Stores them at the start of `nodes`, and returns
+    /// their count. `writes` is a reusable buffer.
+    fn rewrite_branches(&self, nodes: &mut [DirtyNode], level: usize, writes: &mut Vec<NodeWrite>) -> usize {
+        let are_siblings =
+            |left: &DirtyNode, right: &DirtyNode| get_position(left.record_id ^ right.record_id, level) == 0;
+        writes.clear();
+        writes.extend(
+            nodes
+                .chunk_by(are_siblings)
+                .map(|siblings| NodeWrite { source: siblings[0].path[level], target: NULL_NODE }),
+        );
+        let (parent_count, mut child_index) = (writes.len(), 0);
+        let mut level_writer = LevelWriter::new(&self.tree.branches, writes, self.mode);
+        for start in (0..parent_count).step_by(BRANCH_BATCH) {
+            let mut updates = ArrayVec::<_, BRANCH_BATCH>::new();
+            for parent_index in start..parent_count.min(start + BRANCH_BATCH) {
+                let (target, branch) = level_writer.open_node();
+                let (first_index, mut child_mask) = (child_index, 0);
+                while let Some(node) = nodes.get(child_index).filter(|node| are_siblings(node, &nodes[first_index])) {
+                    let child = get_position(node.record_id, level - 1) % FAN_OUT;
+                    branch.children[child] = node.path[level - 1];
+                    branch.digests[FAN_OUT + child - 2] = node.digest;
+                    child_mask |= 1 << child;
+                    child_index += 1;
+                }
+                nodes[parent_index] = nodes[first_index];
+                nodes[parent_index].path[level] = target;
+                updates.push(BranchUpdate { branch, child_mask, digest: [0; 32] });
             }
-            updates.push(BranchUpdate { branch, child_mask, digest });
-            if updates.is_full() {
-                rehash_branches(&mut updates, &mut level_writer);
-                updates.clear();
-            }
+            rehash_branches(&mut updates, &mut level_writer);
+            nodes[start..].iter_mut().zip(&updates).for_each(|(parent, update)| parent.digest = update.digest);
         }
-        rehash_branches(&mut updates, &mut level_writer);
-        drop(updates);
-        parents
+        parent_count
     }
 
-    /// Rewrites the ancestors of the leaves `nodes` that contain neither of `neighbor_ids`. Returns the roots of the
-    /// rewritten subtrees with their levels.
-    fn rewrite_subtrees(&self, mut nodes: Vec<DirtyNode>, neighbor_ids: [Option<u32>; 2]) -> Vec<(usize, DirtyNode)> {
-        let mut subtree_roots = Vec::new();
+    /// Rewrites the ancestors of `leaves` that contain neither of `neighbor_ids`. Returns the roots of the rewritten
+    /// subtrees with their levels.
+    fn rewrite_subtrees(&self, mut leaves: Vec<DirtyNode>, neighbor_ids: [Option<u32>; 2]) -> Vec<(usize, DirtyNode)> {
+        let (mut subtree_roots, mut writes) =
+            (ArrayVec::<_, { 2 * FAN_OUT * ROOT_LEVEL }>::new(), Vec::with_capacity(leaves.len()));
+        let mut nodes = leaves.as_mut_slice();
         for level in 0..ROOT_LEVEL {
             let shares_parent = |node: &DirtyNode, neighbor_id: Option<u32>| {
                 neighbor_id.is_some_and(|id| get_position(id ^ node.record_id, level + 1) == 0)
@@ -393,9 +423,10 @@ impl<T: Pod + Send + Sync> Writer<'_, T> {
             let end = start + nodes[start..].partition_point(|node| !shares_parent(node, neighbor_ids[1]));
             subtree_roots.extend(nodes[..start].iter().chain(&nodes[end..]).map(|&node| (level, node)));
             if start == end {
-                return subtree_roots;
+                return subtree_roots.to_vec();
             }
-            nodes = self.rewrite_branches(&nodes[start..end], level + 1);
+            let parent_count = self.rewrite_branches(&mut nodes[start..end], level + 1, &mut writes);
+            nodes = &mut nodes[start..][..parent_count];
         }
         vec![(ROOT_LEVEL, nodes[0])]
     }

@@ -1,7 +1,7 @@
 //! The replay window (E3): one hash log per expiry.
 
 use crate::bucket_roots::{Addition, BucketRoots, count_hashes};
-use crate::hash_index::HashIndex;
+use crate::hash_index::{Fingerprint, HashIndex};
 use crate::hash_log::HashLog;
 use crate::parallel::{MIN_PARALLEL_RECORDS, process_chunks};
 use crate::records::TransactionId;
@@ -46,7 +46,7 @@ impl GroupedIds {
 
 impl ReplayWindow {
     pub fn contains_id(&self, id: &TransactionId) -> bool {
-        self.logs.get(&id.get_expiry()).is_some_and(|log| log.contains_hash(&id.hash))
+        self.logs.get(&id.get_expiry()).is_some_and(|log| log.contains_hash(Fingerprint::new(&id.hash), &id.hash))
     }
 
     /// Removes the log for `addition` from the map, or creates it, with an index that suits its new size.
@@ -70,9 +70,7 @@ impl ReplayWindow {
         let is_parallel = count_hashes(additions) >= 8 * MIN_PARALLEL_RECORDS;
         process_chunks(&mut tasks, additions.len() / 16 + 1, is_parallel, |_, tasks| {
             for (addition, log, repeated_indexes) in tasks {
-                log.insert_hashes(&addition.hashes, |index, _, is_new| {
-                    repeated_indexes.extend((!is_new).then_some(index))
-                });
+                *repeated_indexes = log.insert_hashes(&addition.hashes);
             }
         });
         let restore_log = |(addition, log, repeated_indexes): (&Addition, _, _)| {

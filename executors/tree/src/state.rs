@@ -78,7 +78,7 @@ impl State {
         self.slot_tree.discard_version();
         self.holds.discard_version(self.committed.slots.record_count);
         self.replay_window.discard_version();
-        self.payment_window.discard_version(self.committed.height);
+        self.payment_window.discard_version();
     }
 
     /// Commits the hashes that an import or apply appended to the windows, and returns `state_root`.

@@ -38,6 +38,11 @@ impl Totals {
         self.replace_attributes(Attributes(0), account.get_attributes());
     }
 
+    pub fn add_totals(&mut self, other: &Self) {
+        self.supply += other.supply;
+        self.opened_counts.iter_mut().zip(&other.opened_counts).for_each(|(count, other)| *count += other);
+    }
+
     pub fn remove_account(&mut self, account: &Account) {
         self.supply -= u128::from(account.balance.get());
         self.replace_attributes(account.get_attributes(), Attributes(0));
