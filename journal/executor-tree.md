@@ -89,18 +89,74 @@ posts of random holds. Posts cost 1.4 to 2.4 times the unique transfers of their
 ### What failed
 
 - Interleaving graviola contexts was expected to halve the hash time. A leaf fell from 298 to 237 ns, but a pair stayed at
-  103 ns, because `finish` does not overlap. It remains the path without AVX-512.
+  103 ns, because `finish` does not overlap.
 - Windows took up to 63 bytes per hash where 37 were calculated, because glibc returns memory to the arena of the thread
   that allocated it. A spare list of chunks fixed only the payment window. One arena fixed both.
 - Freeing the bodies after the rules did not lower the peak of 524,288-body blocks (3,139 MiB), because the next block
   allocates them again above the tree's high-water mark. Freeing them in segments while receipts grow, with one arena and no
   payment hash buffer, gave 3,051 MiB.
 - Raising the index's load factor saved only 0.1 bytes per hash, and let a 4-entry shard fill up, so that a probe never
-  ended. The differential tester found it, and `small_shards_keep_a_vacant_entry` covers it.
+  ended. The differential tester found it.
 
 ### Design reasons
 
 - The supply and the opened counts are kept under version 1 too, so an upgrade scans no account.
-- Expired payments stay in the index until their shard is rebuilt, so a removal only moves a position.
-- Payment hashes are inserted before the rules, in parallel with the account loads. The rare unconsumed ones are removed
-  afterwards.
+
+## Full windows
+
+The state has 40M accounts and 15M hashes in 20,000 buckets in each window. Blocks hold unique Zipf(1.1) transfers, with
+outputs and the commit, on 4 threads. The load average was 50 to 250 on 32 cores, so wall times show only the run queue, and
+identical binaries differed by up to 40% in CPU time. The VM's host backs pages lazily: page faults took 0.5 to 9 s of an import.
+
+CPU time, 604e341 → this version, medians of four alternating runs. The SHA-NI column disables AVX-512 in the source.
+
+| Request | AVX-512 | SHA-NI |
+|---|---|---|
+| 1,200 transfers | 4.0 → 2.5 ms | 7.2 → 2.8 ms |
+| 50,000 | 70 → 65 ms | 117 → 66 ms |
+| 200,000 | 245 → 242 ms | 387 → 254 ms |
+| Apply of 1.8M transfers, merged | 1.0 → 0.83 s | 1.24 → 0.88 s |
+| Import | 5.7 → 5.5 s | 6.8 → 6.8 s |
+
+The large blocks grow both windows, so those rows and the import include the host's faults. Three simultaneous runs with
+AVX-512 separate them. Their medians:
+
+| Request | User time | Total CPU time |
+|---|---|---|
+| 1,200 transfers | 4.06 → 1.78 ms | 4.30 → 2.24 ms |
+| 100,000 | 136 → 82 ms | 153 → 107 ms |
+| Import | 3.7 → 1.9 s | 8.4 → 4.0 s |
+
+The import's roofline is about 1.3 s of CPU time, or 0.33 s on 4 cores (calculated): 56M compressions at 10 ns, and 3.3 GB
+zeroed and 2.6 GB copied at an assumed 8 GB/s. SHA-NI adds 0.56 s. The best import of a nearly final build took 2.3 s of CPU
+time, and the best wall time was 1.5 s. The rest is mostly the 30M index insertions, at 13 to 30 ns each.
+
+### Each change
+
+Single runs, so a difference below 20% is within noise unless it is a microbenchmark or a share of a profile.
+
+| Change | Gain |
+|---|---|
+| Own AVX-512 kernel, which inserts the tag and the padding in registers | 100,000 transfers: 180 → 163 ms |
+| SHA-NI kernel with two messages | 20 ns per block, against 42 to 52 ns for interleaved `graviola` contexts (above) |
+| A fixed order of the AVX-512 round's additions | 11.7 → 10.1 ns per block |
+| Cached roots of 64 window records | 1,200 transfers: 7.2 → 4.9 ms |
+| Cuckoo index; payments are looked up in parallel and inserted after the commit | 100,000 transfers: 148 → 143 ms, wall 76 → 56 ms. Apply: wall 687 → 389 ms |
+| Huge pages for the heap | User time: 100,000 transfers 96 → 82 ms, import 2.6 → 1.9 s. No gain in total CPU time while the windows grow on this host |
+| Import reads into the leaves on every thread | With huge pages: wall 3.4 → 2.0 s |
+| Fewer allocations in tasks, which contended for the `malloc` lock; prefetches between SHA-256 blocks | 1,200 transfers: 3.2 → 3.0 ms. 100,000: 122 → 116 ms |
+| Several buckets share a batch of leaves | SHA-NI's 7% of the import's profile moved to AVX-512 |
+| Receipts are written in place | The rules: 5.1 → 3.8% of the profile |
+
+### What failed
+
+None of these was committed.
+
+- Three interleaved SHA-NI messages took 24 ns per block, and four were no faster than two.
+- Keeping both groups of an index entry within 1 KiB, to share a TLB miss, gained nothing and slowed the growth of shards.
+- `prefetchw` for the targets of node copies gained nothing.
+- A heap that grows by 64 MiB, with an `mmap` threshold of 8 MiB, raised the peak of 524,288-body blocks from 3,078 to
+  3,106 MiB. Freeing the working set's references or the arena's lists did not lower it. `malloc_trim`, 16 MiB and 5 MiB gave
+  3,066 to 3,074 MiB.
+- Large blocks did not reach half their CPU time with AVX-512. Hashing is now 26% of their profile. About 24% is tree access,
+  mostly cache misses, because copying a node touches two random addresses.
