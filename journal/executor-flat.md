@@ -72,3 +72,56 @@ The target of 1.05 is missed. The hash kernel is the largest part of the gap, fo
 
 A payment window that grew to 105M hashes in blocks of 131,072, over 1M accounts, peaked at 3.92 GiB. The median block took
 155 ms of CPU and the slowest 250 ms, including one that expired nearly the whole window.
+
+## Restart and small blocks on an aged state
+
+**Problem.** Import 40M accounts and 15M hashes in each window (10,000 buckets each, 2.64 GB), then apply 1.8M transfers, as part of
+a 1.5 s restart on 4 cores. Then execute unique Zipf(1.1) payments with low latency in blocks of 1,200, and at 0.5 µs of CPU
+each in blocks of 50,000 to 200,000.
+
+Figures are measured as above, with the file in the page cache, at load averages of 50 to 300 on 32 cores. The binaries took
+turns on each request, and their replies were compared. Differences below about 10% are within the noise.
+
+The import's roofline, computed from the hash costs above and assumed memory speeds:
+
+| Part | CPU time |
+|---|---|
+| Hash 5M account leaves at 91 ns and 5M nodes at 38 ns | 0.65 s |
+| Hash 720 MB of buckets at 11 ns per block | 0.12 s |
+| Zero 3.2 GB of huge pages at 10 GB/s | 0.32 s |
+| Copy 2.64 GB at 10 GB/s | 0.26 s |
+| Index 15M payments at 10 ns | 0.15 s |
+| Total | 1.5 s, or 0.38 s on 4 cores |
+
+| Option | Before | After | Decision |
+|---|---|---|---|
+| Parallel import: bucket leaves share lanes, buckets share huge-page buffers, payments are sorted by shard, small replay tables are built on first use (not measured separately) | Apply: 705 ms, 1.07 s of CPU | 231 ms, 0.48 s | Kept. The import gained no CPU time until the next row |
+| Write new tables before reading them. A read maps the zero page, and the write then needs a TLB shootdown | Import: 3.8–5.2 s of CPU, 26% in shootdowns | 2.4–2.7 s | Kept |
+| Cached window nodes, equal shares of dirty leaves, serial hashing of up to 4 messages (not measured separately) | 1,200: 2.86 ms, 4.69 ms of CPU | 2.13 ms, 3.41 ms | Kept. Each window root takes 0.03 ms |
+| The calling thread is a worker | 1,200: 2.77 ms | 2.50 ms | Kept |
+| Radix sort of dirty ids; `hash_messages` instead of `hash_many_prefixed`, which saves 3–5 ns per message in a microbenchmark | 100,000: 110–111 ms of CPU | 104–106 ms | Kept |
+| All threads fault in a large apply request's buffer | | No measurable change on warm memory | Kept: the serial read took 414 ms in a run with slow page faults |
+| Probe the payment index in the parallel pass, and insert during hashing | 100,000: 74–79 ms, 115–118 ms of CPU | 61–68 ms, 127–131 ms | Rejected: each slot is fetched twice, and blocks of 1,200 gained only 3% |
+| Prefetch accounts and payment slots in the parallel pass | 1,200: 2.09–2.52 ms | 2.29–2.58 ms | Rejected |
+| Huge pages for the heap, and so for the payment index | 1,200: 3.39–4.05 ms of CPU | 3.19–3.92 ms | Rejected: within the noise |
+| Prefetch into L2 | 1,200: 3.79 ms of CPU | 4.21 ms | Rejected a third time |
+| Concatenate prefix and payload before hashing | 47 ns per node | 48 ns | Rejected |
+| Build `tape-sha256` in one codegen unit without overflow checks | Node: 47 ns with AVX-512, 63 ns with SHA-NI | 44 ns, 50 ns | Open: a workspace profile setting, with a gain only in a microbenchmark so far |
+
+The rejected options were not committed.
+
+| Request | Before | After |
+|---|---|---|
+| import | 3.4–5.3 s of CPU; best wall time 3.7 s | 2.3–3.4 s of CPU; best wall time 0.74 s |
+| import, SHA-NI only | 5.7–6.2 s of CPU | 3.7–5.9 s |
+| apply, 1.8M transfers | 0.55–1.07 s of CPU; best wall time 0.45 s | 0.42–1.04 s; best wall time 0.17 s |
+| execute and commit, 1,200 | 4.6–5.5 ms of CPU | 3.1–4.0 ms |
+| The same, SHA-NI only | 4.9 ms of CPU | 3.5 ms |
+| The same, over 9,000 expiries, first 20 blocks after import | 16–31 ms of CPU | 22–41 ms |
+| execute and commit, 50,000 to 200,000, either kernel | 1.1–1.8 µs of CPU per transfer | 1.0–1.7 µs |
+| Peak RSS after import and apply | 3.3 GiB | 3.1 GiB |
+
+Some imports by either binary took 9 to 14 s of CPU and 4 to 6 s. The likely cause is again memory that the guest had returned to the host.
+
+The goal of 0.5 µs is missed, and large blocks gained nothing beyond the noise. SHA-256 is half of their profile: a transfer needs
+an estimated 20 compressions in 9 messages, half of them in the accounts tree, which is 0.35 µs at the best measured rate.

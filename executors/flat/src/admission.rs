@@ -13,7 +13,7 @@ use crate::layout::{Body, MAX_LIFETIME};
 use crate::transaction::{Kind, Metadata};
 use crate::window::Window;
 
-const UNITS_PER_BATCH: usize = 1024;
+const UNITS_PER_BATCH: usize = 256;
 /// The length of the part of a leg that `group_hash` covers.
 const LEG_PREFIX_BYTES: usize = 88;
 

@@ -10,7 +10,8 @@ use zerocopy::FromBytes;
 
 use crate::layout::Record;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const PAGE_BYTES: usize = 4096;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A heap array of this size moves to a mapping when it next grows, because a mapping grows without a copy.
 const MAX_COPIED_BYTES: usize = 64 << 10;
 const CACHE_LINE_BYTES: usize = 64;
@@ -65,15 +66,19 @@ impl Storage {
             }
         }
         // Slowly growing arrays keep small pages: many buckets would otherwise fault a huge page in the same block.
-        #[cfg(target_os = "linux")]
         if let Self::Mapped(mapping) = self
             && (min_bytes - old_bytes >= HUGE_PAGE_BYTES || min_bytes >= 8 * HUGE_PAGE_BYTES)
         {
-            // The advice is optional: it fails on kernels without transparent huge pages.
-            let _ = mapping.advise(memmap2::Advice::HugePage);
+            advise_huge_pages(mapping, mapping.len());
         }
         Ok(())
     }
+}
+
+fn advise_huge_pages(_mapping: &MmapMut, _byte_count: usize) {
+    // The advice is optional: it fails on kernels without transparent huge pages.
+    #[cfg(target_os = "linux")]
+    let _ = _mapping.advise_range(memmap2::Advice::HugePage, 0, _byte_count);
 }
 
 pub struct Array<T> {
@@ -95,6 +100,20 @@ impl<T: Record> Array<T> {
         array
     }
 
+    /// Returns a zeroed array that is mapped however small it is, and costs only the pages that are written.
+    pub fn new_mapped(len: usize, has_huge_pages: bool) -> Self {
+        // Rounding up aligns the mapping to a huge page, but only advised pages are huge.
+        let byte_count = len * size_of::<T>();
+        let Ok(mapping) = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES)) else {
+            handle_alloc_error(Layout::array::<T>(len).unwrap_or(Layout::new::<T>()));
+        };
+        if has_huge_pages {
+            // A last page that is more than an eighth unused stays small.
+            advise_huge_pages(&mapping, (byte_count + HUGE_PAGE_BYTES / 8) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
+        }
+        Self { storage: Storage::Mapped(mapping), len, element: PhantomData }
+    }
+
     /// Sets the length without writing elements. An exposed element is zero, or has the value that it had when a
     /// previous call truncated it. Like `Vec`, aborts the process if memory is exhausted.
     #[inline]
@@ -106,7 +125,7 @@ impl<T: Record> Array<T> {
         self.len = len;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, element: T) {
         let index = self.len;
         self.set_len(index + 1);

@@ -9,15 +9,18 @@ use foldhash::SharedSeed;
 use foldhash::quality::SeedableRandomState;
 use zerocopy::little_endian::U32;
 
-use crate::array::{Array, PREFETCH_DISTANCE, prefetch_element};
-use crate::hashing::Tag;
+use crate::array::{Array, PAGE_BYTES, PREFETCH_DISTANCE, prefetch_element};
+use crate::bucket_tree::{BucketTree, extend_trees};
+use crate::hash_list::HashList;
 use crate::layout::{Digest, TransactionHash};
-use crate::merkle::MerkleTree;
 
 /// Keeps list indexes within a 32-bit table slot. Execution alone adds at most 2^29 hashes to a bucket.
 const MAX_BUCKET_HASHES: usize = 1 << 30;
+/// Most imported buckets are never read. Up to this size, a table is built by the first block that needs it.
+const MAX_UNINDEXED_HASHES: usize = 8192;
 /// Entries moved from the previous table per new entry, which completes a migration before the next one is due.
 const MIGRATION_RATE: usize = 3;
+const SLOTS_PER_PAGE: usize = PAGE_BYTES / size_of::<U32>();
 /// The successor of a smaller table is cheap to fault in at once.
 const MIN_PREFAULT_SLOTS: usize = 1 << 21;
 
@@ -37,6 +40,7 @@ pub fn compute_table_key(hash: &TransactionHash) -> u64 {
 /// A linear-probing table of list indexes. A slot is 0 if vacant; otherwise its bits within `mask` hold the list
 /// index plus 1 and the other bits hold a fingerprint. Lookups verify a slot against the list, so truncating the
 /// list removes entries: their stale slots remain until the table is replaced.
+#[derive(Default)]
 struct Table {
     slots: Array<U32>,
     mask: u32,
@@ -47,7 +51,10 @@ impl Table {
     /// Creates a table that is at most half full with `entry_count` entries. `slots` must be all zero.
     fn new(entry_count: usize, mut slots: Array<U32>) -> Self {
         let slot_count = (2 * entry_count).next_power_of_two().max(16);
+        let resident_count = slots.len();
         slots.set_len(slot_count);
+        // A page that is read before it is written costs a second page fault and a TLB shootdown.
+        slots.iter_mut().skip(resident_count).step_by(SLOTS_PER_PAGE).for_each(|slot| *slot = U32::ZERO);
         Self { slots, mask: (slot_count - 1) as u32, occupied_count: 0 }
     }
 
@@ -67,7 +74,7 @@ impl Table {
 
     /// Returns the position for inserting `hash`, or `None` if the table already finds it in `list`.
     #[inline]
-    fn find_vacant_slot(&self, list: &[TransactionHash], hash: &TransactionHash, key: u64) -> Option<usize> {
+    fn find_vacant_slot(&self, list: &HashList, hash: &TransactionHash, key: u64) -> Option<usize> {
         let (slots, fingerprint) = (&self.slots[..], self.get_fingerprint(key));
         let mut position = key as u32 & self.mask;
         loop {
@@ -75,7 +82,7 @@ impl Table {
             if slot == 0 {
                 return Some(position as usize);
             }
-            if slot & !self.mask == fingerprint && list.get((slot & self.mask) as usize - 1) == Some(hash) {
+            if slot & !self.mask == fingerprint && list.get_hash((slot & self.mask) as usize - 1) == Some(hash) {
                 return None;
             }
             position = (position + 1) & self.mask;
@@ -89,13 +96,14 @@ impl Table {
     }
 
     /// Inserts `list[range]`. A repeated hash (E17, E18) gets only one slot.
-    fn insert_range(&mut self, list: &[TransactionHash], range: Range<usize>) {
+    fn insert_range(&mut self, list: &HashList, range: Range<usize>) {
         for index in range {
-            if let Some(next_hash) = list.get(index + 2 * PREFETCH_DISTANCE) {
+            if let Some(next_hash) = list.get_hash(index + 2 * PREFETCH_DISTANCE) {
                 self.prefetch_slot(compute_table_key(next_hash));
             }
-            let key = compute_table_key(&list[index]);
-            if let Some(position) = self.find_vacant_slot(list, &list[index], key) {
+            let hash = list.get_hash(index).expect("range is within the list");
+            let key = compute_table_key(hash);
+            if let Some(position) = self.find_vacant_slot(list, hash, key) {
                 self.fill_slot(position, key, index);
             }
         }
@@ -108,43 +116,52 @@ struct Migration {
     remaining: Range<usize>,
 }
 
+#[derive(Default)]
 pub struct Bucket {
-    hashes: Array<TransactionHash>,
+    hashes: HashList,
+    /// Has no slots until the first [`Self::reserve_slots`].
     table: Table,
     /// The zeroed slots of the next table that are already resident.
     next_slots: Array<U32>,
     migration: Option<Migration>,
-    tree: MerkleTree<TransactionHash, 256>,
-    root: Digest,
-    committed_count: usize,
-    committed_root: Digest,
+    committed_tree: BucketTree,
+    /// The result of [`update_roots`] for uncommitted hashes.
+    pending_tree: Option<BucketTree>,
 }
 
-impl Default for Bucket {
-    fn default() -> Self {
-        Self {
-            hashes: Array::default(),
-            table: Table::new(0, Array::default()),
-            next_slots: Array::default(),
-            migration: None,
-            tree: MerkleTree::new(Tag::Bucket),
-            root: Digest::default(),
-            committed_count: 0,
-            committed_root: Digest::default(),
-        }
-    }
+/// Hashes the uncommitted hashes of `buckets`.
+pub fn update_roots<'a>(buckets: impl Iterator<Item = &'a mut Bucket>) {
+    let buckets: Vec<_> =
+        buckets.filter(|bucket| bucket.hashes.get_count() > bucket.committed_tree.hash_count).collect();
+    let mut trees: Vec<_> =
+        buckets.iter().map(|bucket| (bucket.committed_tree.clone(), bucket.hashes.get_count())).collect();
+    extend_trees(&mut trees, |index, range| buckets[index].hashes.get_hashes(range));
+    buckets.into_iter().zip(trees).for_each(|(bucket, (tree, _))| bucket.pending_tree = Some(tree));
 }
 
 impl Bucket {
-    /// Returns `bucket_root` as of the last [`Self::update_root`], or `None` if the bucket is empty.
-    pub fn get_root(&self) -> Option<Digest> {
-        (!self.hashes.is_empty()).then_some(self.root)
+    /// Returns a bucket whose `hashes` are uncommitted, and must be committed.
+    pub fn from_hashes(hashes: HashList) -> Result<Self> {
+        let mut bucket = Self { hashes, ..Self::default() };
+        bucket.append_hashes(&[])?;
+        Ok(bucket)
     }
 
-    /// Makes room in the table for `additional_count` hashes. The bucket must have no uncommitted hashes.
+    /// Returns `bucket_root` as of the last [`update_roots`], or `None` if the bucket is empty.
+    pub fn get_root(&self) -> Option<Digest> {
+        let tree = self.pending_tree.as_ref().unwrap_or(&self.committed_tree);
+        (tree.hash_count > 0).then_some(tree.root)
+    }
+
+    /// Makes room in the table for `additional_count` hashes. No hash of the bucket may be discarded afterwards,
+    /// except those that are appended later.
     pub fn reserve_slots(&mut self, additional_count: usize) -> Result<()> {
-        let hash_count = self.hashes.len() + additional_count;
+        let hash_count = self.hashes.get_count() + additional_count;
         ensure!(hash_count <= MAX_BUCKET_HASHES, "hash_count {hash_count} exceeds the limit {MAX_BUCKET_HASHES}");
+        if self.table.slots.is_empty() {
+            self.table = Table::new(hash_count, Array::default());
+            self.table.insert_range(&self.hashes, 0..self.hashes.get_count());
+        }
         let unmigrated_count = self.migration.as_ref().map_or(0, |migration| migration.remaining.len());
         // Repeated hashes share a slot, so `hash_count` can exceed the number of occupied slots.
         let required_count = hash_count.max(self.table.occupied_count + unmigrated_count + additional_count);
@@ -152,7 +169,7 @@ impl Bucket {
             self.migrate_entries(unmigrated_count);
             let next_table = Table::new(hash_count, std::mem::take(&mut self.next_slots));
             let table = std::mem::replace(&mut self.table, next_table);
-            self.migration = Some(Migration { table, remaining: 0..self.hashes.len() });
+            self.migration = Some(Migration { table, remaining: 0..self.hashes.get_count() });
         } else {
             self.prefault_next_slots(required_count);
         }
@@ -200,51 +217,39 @@ impl Bucket {
     /// Appends `hash` unless it is present, and returns whether it was appended. Requires a reserved slot.
     #[inline]
     pub fn insert_hash(&mut self, hash: &TransactionHash) -> bool {
-        let (list, key) = (&self.hashes[..], compute_table_key(hash));
+        let (list, key) = (&self.hashes, compute_table_key(hash));
         if self.migration.as_ref().is_some_and(|migration| migration.table.find_vacant_slot(list, hash, key).is_none())
         {
             return false;
         }
         let Some(position) = self.table.find_vacant_slot(list, hash, key) else { return false };
-        self.table.fill_slot(position, key, list.len());
-        self.hashes.push(*hash);
+        self.table.fill_slot(position, key, list.get_count());
+        self.hashes.append_hashes(&[*hash]);
         true
     }
 
-    /// Appends `hash_count` hashes for the caller to overwrite before [`Self::commit_unindexed_hashes`].
-    /// Requires reserved slots.
-    #[inline]
-    pub fn append_unindexed_hashes(&mut self, hash_count: usize) -> &mut [TransactionHash] {
-        let first_index = self.hashes.len();
-        self.hashes.set_len(first_index + hash_count);
-        &mut self.hashes[first_index..]
+    /// Appends `hashes` without a duplicate check (E17). They must be committed.
+    pub fn append_hashes(&mut self, hashes: &[TransactionHash]) -> Result<()> {
+        let indexes = self.hashes.get_count()..self.hashes.get_count() + hashes.len();
+        if self.table.slots.is_empty() && indexes.end <= MAX_UNINDEXED_HASHES {
+            self.hashes.append_hashes(hashes);
+            return Ok(());
+        }
+        self.reserve_slots(hashes.len())?;
+        self.hashes.append_hashes(hashes);
+        self.table.insert_range(&self.hashes, indexes);
+        Ok(())
     }
 
-    pub fn commit_unindexed_hashes(&mut self) {
-        self.table.insert_range(&self.hashes, self.committed_count..self.hashes.len());
-        self.update_root();
-        self.commit_hashes();
-    }
-
-    pub fn has_uncommitted_hashes(&self) -> bool {
-        self.hashes.len() > self.committed_count
-    }
-
-    pub fn update_root(&mut self) {
-        if self.has_uncommitted_hashes() {
-            self.root = self.tree.update_suffix(&self.hashes, self.committed_count);
+    /// Requires [`update_roots`].
+    pub fn commit_hashes(&mut self) {
+        if let Some(tree) = self.pending_tree.take() {
+            self.committed_tree = tree;
         }
     }
 
-    pub fn commit_hashes(&mut self) {
-        self.committed_count = self.hashes.len();
-        self.committed_root = self.root;
-    }
-
-    /// The tree needs no undo: a discarded update overwrote only nodes that cover list indexes from
-    /// `committed_count` on, and the next update recomputes each of those that it keeps.
     pub fn discard_hashes(&mut self) {
-        self.hashes.set_len(self.committed_count);
-        self.root = self.committed_root;
+        self.hashes.truncate_hashes(self.committed_tree.hash_count);
+        self.pending_tree = None;
     }
 }

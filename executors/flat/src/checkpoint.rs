@@ -3,16 +3,19 @@
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::{U32, U64};
 
 use crate::array::Array;
+use crate::bucket::Bucket;
+use crate::hash_list::HashList;
 use crate::layout::{
-    HEIGHT_LIMIT, Hold, MAX_ACCOUNTS, MAX_HOLDS, PaymentHash, Record, RuleVersion, TransactionHash, define_records,
+    Account, HEIGHT_LIMIT, Hold, MAX_ACCOUNTS, MAX_HOLDS, Record, RuleVersion, TransactionHash, define_records,
 };
-use crate::ledger::Ledger;
+use crate::ledger::{AccountTotals, Ledger};
 use crate::parallel::{Workers, join_tasks, map_chunks};
 use crate::payments::Payments;
 use crate::state::State;
@@ -20,6 +23,10 @@ use crate::window::Window;
 
 const MAGIC: [u8; 8] = *b"QLEDGERC";
 const READ_CHUNK_BYTES: usize = 8 << 20;
+/// A whole number of huge pages, so that no two threads fault in the same page.
+const ACCOUNTS_PER_TASK: usize = 1 << 18;
+/// Fits in the L2 cache, from which the accounts are summed.
+const ACCOUNTS_PER_READ: usize = 1 << 12;
 /// A smaller file is imported without starting the thread pool.
 const MIN_PARALLEL_BYTES: u64 = 4 << 20;
 
@@ -43,55 +50,69 @@ define_records! {
     }
 }
 
-struct Reader {
-    file: File,
+/// The position of a bucket's hashes in the file.
+struct BucketExtent {
+    key: u64,
+    offset: u64,
+    hash_count: usize,
+}
+
+impl BucketExtent {
+    fn get_end_offset(&self) -> u64 {
+        self.offset + (self.hash_count * size_of::<TransactionHash>()) as u64
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Reader<'a> {
+    file: &'a File,
     file_bytes: u64,
     offset: u64,
 }
 
-impl Reader {
-    /// Checks that the file holds `record_count` more records, before memory is allocated for them.
-    fn check_record_count<T>(&self, record_count: u64, field_name: &str) -> Result<usize> {
+impl Reader<'_> {
+    /// Advances past `record_count` records, and returns their offset. Fails if the file is too short for them.
+    fn skip_records<T>(&mut self, record_count: u64, field_name: &str) -> Result<u64> {
         let Self { file_bytes, offset, .. } = *self;
         ensure!(
             record_count <= (file_bytes - offset) / size_of::<T>() as u64,
             "file of {file_bytes} bytes is too short for {field_name} {record_count} at offset {offset}"
         );
-        Ok(usize::try_from(record_count)?)
+        self.offset += record_count * size_of::<T>() as u64;
+        Ok(offset)
     }
 
-    fn read_bytes(&mut self, bytes: &mut [u8]) -> Result<()> {
-        let results = map_chunks(bytes, READ_CHUNK_BYTES, |chunk_offset, chunk| {
-            let (offset, byte_count) = (self.offset + chunk_offset as u64, chunk.len());
-            self.file
-                .read_exact_at(chunk, offset)
-                .with_context(|| format!("cannot read {byte_count} bytes at offset {offset} of {}", self.file_bytes))
-        });
-        self.offset += bytes.len() as u64;
-        results.into_iter().collect()
+    fn read_bytes(&self, offset: u64, bytes: &mut [u8]) -> Result<()> {
+        if bytes.len() > READ_CHUNK_BYTES {
+            let read_chunk = |start: usize, chunk: &mut [u8]| self.read_bytes(offset + start as u64, chunk);
+            return map_chunks(bytes, READ_CHUNK_BYTES, read_chunk).into_iter().collect();
+        }
+        let byte_count = bytes.len();
+        self.file
+            .read_exact_at(bytes, offset)
+            .with_context(|| format!("cannot read {byte_count} bytes at offset {offset} of {}", self.file_bytes))
     }
 
     fn read_record<T: Record>(&mut self) -> Result<T> {
         let mut record = T::new_zeroed();
-        self.read_bytes(record.as_mut_bytes())?;
+        self.read_bytes(self.offset, record.as_mut_bytes())?;
+        self.offset += size_of::<T>() as u64;
         Ok(record)
     }
 
-    fn read_array<T: Record>(&mut self, record_count: u64, field_name: &str) -> Result<Array<T>> {
-        let mut records = Array::<T>::new_zeroed(self.check_record_count::<T>(record_count, field_name)?);
-        self.read_bytes(records.as_mut_bytes())?;
-        Ok(records)
-    }
-
-    /// Returns a bucket's key and hash count. The key must be in `valid_keys`, which then starts above it.
-    fn read_bucket_header(&mut self, valid_keys: &mut RangeInclusive<u64>) -> Result<(u64, usize)> {
-        let header: BucketHeader = self.read_record()?;
-        let key = header.key.get();
-        ensure!(valid_keys.contains(&key), "bucket key {key} is outside {valid_keys:?}");
-        *valid_keys = key + 1..=*valid_keys.end();
-        let hash_count = self.check_record_count::<TransactionHash>(header.hash_count.get(), "hash_count")?;
-        ensure!(hash_count > 0, "hash_count of the bucket with key {key} is 0");
-        Ok((key, hash_count))
+    /// Advances past `bucket_count` buckets, whose keys must ascend within `valid_keys`.
+    fn scan_buckets(&mut self, bucket_count: U32, mut valid_keys: RangeInclusive<u64>) -> Result<Vec<BucketExtent>> {
+        let mut extents = Vec::new();
+        for _ in 0..bucket_count.get() {
+            let header: BucketHeader = self.read_record()?;
+            let (key, hash_count) = (header.key.get(), header.hash_count.get());
+            ensure!(valid_keys.contains(&key), "bucket key {key} is outside {valid_keys:?}");
+            valid_keys = key + 1..=*valid_keys.end();
+            ensure!(hash_count > 0, "hash_count of the bucket with key {key} is 0");
+            let offset = self.skip_records::<TransactionHash>(hash_count, "hash_count")?;
+            extents.push(BucketExtent { key, offset, hash_count: hash_count.try_into()? });
+        }
+        Ok(extents)
     }
 }
 
@@ -99,7 +120,7 @@ pub fn import_checkpoint(path: &str, max_version: RuleVersion, workers: &mut Wor
     let metadata = fs::metadata(path)?;
     // Opening a FIFO would block.
     ensure!(metadata.is_file(), "not a regular file");
-    let reader = Reader { file: File::open(path)?, file_bytes: metadata.len(), offset: 0 };
+    let reader = Reader { file: &File::open(path)?, file_bytes: metadata.len(), offset: 0 };
     let item_count = if reader.file_bytes < MIN_PARALLEL_BYTES { 0 } else { usize::MAX };
     workers.run_task(item_count, || read_state(reader, max_version))
 }
@@ -129,13 +150,10 @@ fn validate_header(header: &FileHeader, max_version: RuleVersion) -> Result<Rule
 fn read_state(mut reader: Reader, max_version: RuleVersion) -> Result<State> {
     let header: FileHeader = reader.read_record()?;
     let version = validate_header(&header, max_version)?;
-    let accounts = reader.read_array(header.account_count.get(), "account_count")?;
-    let mut window = read_window(&mut reader, &header, version).context("invalid replay window")?;
-    let payments = read_payments(&mut reader, &header).context("invalid payment window")?;
-    let slots = reader.read_array(header.slot_count.get().into(), "slot_count")?;
-    ensure!(reader.offset == reader.file_bytes, "file has {} bytes, expected {}", reader.file_bytes, reader.offset);
-
-    let ((), ledger) = join_tasks(|| window.commit_unindexed_hashes(), || Ledger::new(accounts, slots));
+    let accounts_offset = reader.skip_records::<Account>(header.account_count.get(), "account_count")?;
+    let (ledger, windows) =
+        join_tasks(|| read_ledger(reader, &header, accounts_offset), || read_windows(reader, &header, version));
+    let ((window, payments), ledger) = (windows?, ledger?);
     ensure!(
         version == RuleVersion::One || u128::from(header.supply.get()) == ledger.supply,
         "supply is {}, expected the sum of balances and holds {}",
@@ -145,30 +163,71 @@ fn read_state(mut reader: Reader, max_version: RuleVersion) -> Result<State> {
     Ok(State::new(version, header.height.get(), ledger, window, payments))
 }
 
-/// Reads the buckets without indexing or hashing them.
-fn read_window(reader: &mut Reader, header: &FileHeader, version: RuleVersion) -> Result<Window> {
-    let (mut window, height) = (Window::default(), header.height.get());
-    let mut valid_keys = height + 1..=height + version.get_lifetime_limit();
-    for _ in 0..header.bucket_count.get() {
-        let (expiry_height, hash_count) = reader.read_bucket_header(&mut valid_keys)?;
-        let bucket = window.open_bucket(expiry_height);
-        bucket.reserve_slots(hash_count)?;
-        reader.read_bytes(bucket.append_unindexed_hashes(hash_count).as_mut_bytes())?;
-    }
-    Ok(window)
+/// `reader` is positioned after the accounts. The slots end the file; [`read_windows`] checks what precedes them.
+fn read_ledger(mut reader: Reader, header: &FileHeader, accounts_offset: u64) -> Result<Ledger> {
+    reader.skip_records::<Hold>(header.slot_count.get().into(), "slot_count")?;
+    let mut slots = Array::<Hold>::new_zeroed(header.slot_count.get() as usize);
+    reader.read_bytes(reader.file_bytes - slots.as_bytes().len() as u64, slots.as_mut_bytes())?;
+
+    let mut accounts = Array::<Account>::new_zeroed(header.account_count.get().try_into()?);
+    let totals = map_chunks(&mut accounts, ACCOUNTS_PER_TASK, |first_index, accounts| {
+        let mut totals = AccountTotals::new();
+        for (index, chunk) in (first_index..).step_by(ACCOUNTS_PER_READ).zip(accounts.chunks_mut(ACCOUNTS_PER_READ)) {
+            reader.read_bytes(accounts_offset + (index * size_of::<Account>()) as u64, chunk.as_mut_bytes())?;
+            totals.add_accounts(chunk);
+        }
+        Ok(totals)
+    });
+    Ok(Ledger::new(accounts, totals.into_iter().collect::<Result<_>>()?, slots))
 }
 
-fn read_payments(reader: &mut Reader, header: &FileHeader) -> Result<Payments> {
-    let (mut payments, mut hashes) = (Payments::default(), Array::<PaymentHash>::default());
-    let slot_bytes = u64::from(header.slot_count.get()) * size_of::<Hold>() as u64;
-    let bucket_bytes = (reader.file_bytes - reader.offset).saturating_sub(slot_bytes);
-    payments.prepare_buckets(header.payments_after.get(), bucket_bytes as usize / size_of::<PaymentHash>());
-    let mut valid_keys = header.payments_after.get() + 1..=header.height.get();
-    for _ in 0..header.payment_bucket_count.get() {
-        let (key, hash_count) = reader.read_bucket_header(&mut valid_keys)?;
-        hashes.set_len(hash_count);
-        reader.read_bytes(hashes.as_mut_bytes())?;
-        payments.append_bucket(key, &hashes);
+fn read_windows(mut reader: Reader, header: &FileHeader, version: RuleVersion) -> Result<(Window, Payments)> {
+    let (height, payments_after) = (header.height.get(), header.payments_after.get());
+    let replay_extents = reader
+        .scan_buckets(header.bucket_count, height + 1..=height + version.get_lifetime_limit())
+        .context("invalid replay window")?;
+    let payment_extents = reader
+        .scan_buckets(header.payment_bucket_count, payments_after + 1..=height)
+        .context("invalid payment window")?;
+    reader.skip_records::<Hold>(header.slot_count.get().into(), "slot_count")?;
+    ensure!(reader.offset == reader.file_bytes, "file has {} bytes, expected {}", reader.file_bytes, reader.offset);
+
+    let (payments, window) = join_tasks(
+        || read_payments(&reader, &payment_extents, payments_after),
+        || read_window(&reader, &replay_extents),
+    );
+    Ok((window.context("invalid replay window")?, payments.context("invalid payment window")?))
+}
+
+/// Consecutive buckets share a buffer, which is freed when the last of them expires.
+fn read_window(reader: &Reader, mut extents: &[BucketExtent]) -> Result<Window> {
+    let mut batches = Vec::new();
+    while let Some(first) = extents.first() {
+        let count = extents.partition_point(|extent| extent.get_end_offset() - first.offset <= READ_CHUNK_BYTES as u64);
+        batches.extend(extents.split_off(..count.max(1)));
     }
+    let results = map_chunks(&mut batches, 1, |_, batch| {
+        let batch = batch[0];
+        let first_offset = batch[0].offset;
+        let byte_count = (batch[batch.len() - 1].get_end_offset() - first_offset) as usize;
+        let mut bytes = Array::new_mapped(byte_count, true);
+        reader.read_bytes(first_offset, &mut bytes)?;
+        let bytes = Arc::new(bytes);
+        let create_bucket = |extent: &BucketExtent| {
+            let hashes =
+                HashList::from_buffer(bytes.clone(), (extent.offset - first_offset) as usize, extent.hash_count);
+            Ok((extent.key, Box::new(Bucket::from_hashes(hashes)?)))
+        };
+        batch.iter().map(create_bucket).collect::<Result<Vec<_>>>()
+    });
+    Ok(Window::from_buckets(results.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten()))
+}
+
+fn read_payments(reader: &Reader, extents: &[BucketExtent], payments_after: u64) -> Result<Payments> {
+    let buckets: Vec<_> = extents.iter().map(|extent| (extent.key, extent.hash_count)).collect();
+    let mut payments = Payments::default();
+    payments.append_buckets(payments_after, &buckets, |index, offset, hashes| {
+        reader.read_bytes(extents[index].offset + (offset * size_of::<TransactionHash>()) as u64, hashes.as_mut_bytes())
+    })?;
     Ok(payments)
 }

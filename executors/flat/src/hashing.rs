@@ -1,11 +1,13 @@
 //! SHA-256 inputs of the specification, batched for multi-buffer hashing.
 
-use tape_sha256::Sha256;
+use tape_sha256::{Message, Sha256};
 
 use crate::layout::Digest;
 
 /// The number of messages that are hashed in lockstep.
 pub const LANE_COUNT: usize = 32;
+/// The SHA extensions hash this many messages one by one faster than a vector kernel with idle lanes does.
+const MAX_SERIAL_MESSAGES: usize = 4;
 
 /// The first byte of a hash input (E5, E14 to E16, V8, V9, V20 to V22).
 #[derive(Clone, Copy)]
@@ -31,8 +33,12 @@ pub enum Tag {
 
 /// Returns `H(tag ‖ parts)`.
 pub fn hash_parts<'a>(tag: Tag, parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
+    hash_prefixed_parts(&[tag as u8], parts)
+}
+
+fn hash_prefixed_parts<'a>(prefix: &[u8], parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
     let mut hasher = Sha256::new();
-    hasher.update(&[tag as u8]);
+    hasher.update(prefix);
     for part in parts {
         hasher.update(part);
     }
@@ -47,12 +53,18 @@ pub fn truncate_digest<const LEN: usize>(digest: &Digest) -> [u8; LEN] {
 /// Sets `digests[i]` to `H(prefix ‖ get_payload(i))`.
 #[inline]
 pub fn hash_payloads<'a>(prefix: &[u8], digests: &mut [Digest], mut get_payload: impl FnMut(usize) -> &'a [u8]) {
-    let mut payloads: [&[u8]; LANE_COUNT] = [&[]; LANE_COUNT];
+    let mut messages = [Message::prefixed(prefix, &[]); LANE_COUNT];
     for (batch_index, batch) in digests.chunks_mut(LANE_COUNT).enumerate() {
-        let payloads = &mut payloads[..batch.len()];
-        for (lane, payload) in payloads.iter_mut().enumerate() {
-            *payload = get_payload(batch_index * LANE_COUNT + lane);
+        let messages = &mut messages[..batch.len()];
+        for (lane, message) in messages.iter_mut().enumerate() {
+            message.body = get_payload(batch_index * LANE_COUNT + lane);
         }
-        tape_sha256::hash_many_prefixed(prefix, payloads, batch);
+        if batch.len() <= MAX_SERIAL_MESSAGES {
+            for (digest, message) in batch.iter_mut().zip(messages) {
+                *digest = hash_prefixed_parts(prefix, [message.body]);
+            }
+        } else {
+            tape_sha256::hash_messages(messages, batch);
+        }
     }
 }

@@ -7,10 +7,7 @@ use crate::array::Array;
 use crate::hashing::Tag;
 use crate::holds::Holds;
 use crate::layout::{Account, Attributes, Change, Hold, MAX_ACCOUNTS, MAX_MEMBERS, Receipt};
-use crate::parallel::map_chunks;
 use crate::table::{Table, TableSavepoint};
-
-const ACCOUNTS_PER_TASK: usize = 1 << 20;
 
 /// The opened count (V5) of each member.
 pub struct OpenedCounts {
@@ -66,10 +63,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(mut accounts: Array<Account>, slots: Array<Hold>) -> Self {
+    /// `totals` must cover each of `accounts` once.
+    pub fn new(accounts: Array<Account>, totals: Vec<AccountTotals>, slots: Array<Hold>) -> Self {
         let holds = Holds::new(slots);
         let (mut supply, mut opened_counts) = (holds.get_total_amount(), OpenedCounts::new());
-        for (balance_sum, partial) in map_chunks(&mut accounts, ACCOUNTS_PER_TASK, |_, chunk| sum_accounts(chunk)) {
+        for AccountTotals { balance_sum, opened_counts: partial } in totals {
             supply += balance_sum;
             opened_counts.counts.iter_mut().zip(partial.counts).for_each(|(total, count)| *total += count);
         }
@@ -128,11 +126,23 @@ impl Ledger {
     }
 }
 
-fn sum_accounts(accounts: &[Account]) -> (u128, OpenedCounts) {
-    let (mut balance_sum, mut opened_counts) = (0, OpenedCounts::new());
-    for account in accounts {
-        balance_sum += u128::from(account.balance.get());
-        opened_counts.update_counts(Attributes(0), account.get_attributes());
+/// The derived values (V5) of some accounts.
+pub struct AccountTotals {
+    balance_sum: u128,
+    opened_counts: OpenedCounts,
+}
+
+impl AccountTotals {
+    pub fn new() -> Self {
+        Self { balance_sum: 0, opened_counts: OpenedCounts::new() }
     }
-    (balance_sum, opened_counts)
+
+    pub fn add_accounts(&mut self, accounts: &[Account]) {
+        let mut balance_sum = 0;
+        for account in accounts {
+            balance_sum += u128::from(account.balance.get());
+            self.opened_counts.update_counts(Attributes(0), account.get_attributes());
+        }
+        self.balance_sum += balance_sum;
+    }
 }

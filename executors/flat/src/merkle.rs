@@ -1,6 +1,7 @@
 //! The commitment of E14 and E15 as one array of digests per level, updated in place along dirty paths.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use zerocopy::IntoBytes;
@@ -9,10 +10,12 @@ use zerocopy::little_endian::U32;
 use crate::array::{Array, PREFETCH_DISTANCE, prefetch_element, prefetch_slice};
 use crate::hashing::{LANE_COUNT, Tag, hash_parts, hash_payloads};
 use crate::layout::{Digest, Record, define_records};
-use crate::parallel::join_tasks;
+use crate::parallel::map_chunks;
 
-/// A subtree with more dirty leaves is split into two tasks.
-const MAX_LEAVES_PER_TASK: usize = 1024;
+/// An update has this many tasks, unless they would exceed the following limits.
+const TASK_COUNT: usize = 4;
+const MIN_LEAVES_PER_TASK: usize = 128;
+const MAX_LEAVES_PER_TASK: usize = 2048;
 
 define_records! {
     struct UndoEntry {
@@ -98,79 +101,112 @@ impl<T: Record, const GROUP_SIZE: usize> MerkleTree<T, GROUP_SIZE> {
         self.record_count = record_count;
     }
 
+    /// Rehashes `leaves`, which ascend, and their ancestors. Each task takes an equal share of them.
     fn update_leaves(&mut self, records: &[T], leaves: &[u32], undo_log: Option<&UndoLog>) {
         self.resize_levels(records.len());
-        let levels = self.levels.iter_mut().map(|level| &mut level[..]).collect();
-        let group_bytes = GROUP_SIZE * size_of::<T>();
-        Subtree { levels, first_leaf: 0, records: records.as_bytes(), group_bytes, undo_log }.update_paths(leaves);
+        let (records, group_bytes) = (records.as_bytes(), GROUP_SIZE * size_of::<T>());
+        let leaves_per_task = leaves.len().div_ceil(TASK_COUNT).next_multiple_of(LANE_COUNT);
+        let shares = leaves.chunks(leaves_per_task.clamp(MIN_LEAVES_PER_TASK, MAX_LEAVES_PER_TASK));
+        let boundaries = shares.clone().skip(1).map(|share| share[0] as usize);
+
+        let mut remainder = Region::new(&mut self.levels, records, group_bytes, undo_log);
+        let mut regions: Vec<_> = boundaries.clone().map(|boundary| remainder.split_front(boundary)).collect();
+        regions.push(remainder);
+        let mut tasks: Vec<_> = regions.into_iter().zip(shares).collect();
+        map_chunks(&mut tasks, 1, |_, task| task[0].0.update_paths(task[0].1));
+
+        // The remaining nodes have leaves on both sides of a boundary.
+        if boundaries.len() > 0 {
+            Region::new(&mut self.levels, records, group_bytes, undo_log).update_levels(|level, _, indexes| {
+                let inner_boundaries = boundaries.clone().filter(|boundary| boundary % (1 << level) != 0);
+                *indexes = inner_boundaries.map(|boundary| boundary >> level).collect();
+                indexes.dedup();
+            });
+        }
     }
 }
 
-/// Exclusive access to the nodes below one node of a tree.
-struct Subtree<'a> {
-    levels: Vec<&'a mut [Digest]>,
-    first_leaf: usize,
+/// Exclusive access to the nodes whose leaves are all within one range.
+struct Region<'a> {
+    /// For each level, the index of the region's first node, and its nodes.
+    levels: Vec<(usize, &'a mut [Digest])>,
     /// The records of the whole tree.
     records: &'a [u8],
     group_bytes: usize,
     undo_log: Option<&'a UndoLog>,
 }
 
-impl Subtree<'_> {
-    /// Rehashes `leaves` (ascending indexes in the whole tree) and their ancestors within the subtree.
-    fn update_paths(&mut self, leaves: &[u32]) {
-        if leaves.is_empty() {
-            return;
-        }
-        let top_level = self.levels.len() - 1;
-        let (first_level, mut indexes) = if leaves.len() > MAX_LEAVES_PER_TASK {
-            let (mut left, mut right) = self.split_children();
-            let (left_leaves, right_leaves) =
-                leaves.split_at(leaves.partition_point(|&leaf| (leaf as usize) < right.first_leaf));
-            join_tasks(|| left.update_paths(left_leaves), || right.update_paths(right_leaves));
-            (top_level, vec![0])
-        } else {
-            (0, leaves.iter().map(|&leaf| leaf as usize - self.first_leaf).collect())
-        };
+impl<'a> Region<'a> {
+    fn new(
+        levels: &'a mut [Array<Digest>],
+        records: &'a [u8],
+        group_bytes: usize,
+        undo_log: Option<&'a UndoLog>,
+    ) -> Self {
+        Self { levels: levels.iter_mut().map(|level| (0, &mut level[..])).collect(), records, group_bytes, undo_log }
+    }
 
+    /// Returns the nodes that end before leaf `boundary`, and keeps those that start at or after it.
+    fn split_front(&mut self, boundary: usize) -> Self {
+        let levels = self.levels.iter_mut().enumerate().map(|(level, (first_index, nodes))| {
+            let next_index = boundary.div_ceil(1 << level);
+            let (front, back) = std::mem::take(nodes).split_at_mut(next_index - *first_index);
+            let node_count = (boundary >> level).saturating_sub(*first_index);
+            *nodes = back;
+            (std::mem::replace(first_index, next_index), &mut front[..node_count])
+        });
+        Self { levels: levels.collect(), ..*self }
+    }
+
+    /// Rehashes `leaves` and their ancestors within the region.
+    fn update_paths(&mut self, leaves: &[u32]) {
+        self.update_levels(|level, node_indexes, indexes| {
+            if level == 0 {
+                indexes.extend(leaves.iter().map(|&leaf| leaf as usize));
+                return;
+            }
+            // Branch-free deduplication: whether two dirty nodes are siblings is unpredictable.
+            let (mut parent_count, mut previous_parent) = (0, usize::MAX);
+            for position in 0..indexes.len() {
+                let parent = indexes[position] >> 1;
+                indexes[parent_count] = parent;
+                parent_count += usize::from((parent != previous_parent) & node_indexes.contains(&parent));
+                previous_parent = parent;
+            }
+            indexes.truncate(parent_count);
+        });
+    }
+
+    /// For each level, `select_nodes(level, node_indexes, indexes)` replaces the ascending `indexes` of the previous
+    /// level with those to rehash, which must be within the region's `node_indexes`.
+    fn update_levels(&mut self, select_nodes: impl Fn(usize, Range<usize>, &mut Vec<usize>)) {
         let mut segment = self.undo_log.map(|undo_log| undo_log.lock_segments().pop().unwrap_or_default());
-        for level in first_level..=top_level {
+        let mut indexes = Vec::new();
+        for level in 0..self.levels.len() {
+            let (first_index, nodes) = &self.levels[level];
+            select_nodes(level, *first_index..first_index + nodes.len(), &mut indexes);
             self.hash_level(level, &indexes, segment.as_mut());
-            indexes.iter_mut().for_each(|index| *index >>= 1);
-            indexes.dedup();
         }
         if let Some(undo_log) = self.undo_log {
             undo_log.lock_segments().extend(segment);
         }
     }
 
-    /// Returns the subtrees of the root's two children. The right one is empty if the root has one child.
-    fn split_children(&mut self) -> (Subtree<'_>, Subtree<'_>) {
-        let Self { first_leaf, records, group_bytes, undo_log, .. } = *self;
-        let top_level = self.levels.len() - 1;
-        let left_leaf_count = 1 << (top_level - 1);
-        let (left_levels, right_levels) = self.levels[..top_level]
-            .iter_mut()
-            .enumerate()
-            .map(|(level, digests)| digests.split_at_mut(digests.len().min(left_leaf_count >> level)))
-            .unzip();
-        (
-            Subtree { levels: left_levels, first_leaf, records, group_bytes, undo_log },
-            Subtree { levels: right_levels, first_leaf: first_leaf + left_leaf_count, records, group_bytes, undo_log },
-        )
-    }
-
-    /// Recomputes the nodes at `indexes` (ascending, relative to the subtree) of `level`.
+    /// Recomputes the nodes at `indexes` (ascending, in the whole tree) of `level`.
     fn hash_level(&mut self, level: usize, indexes: &[usize], segment: Option<&mut Array<UndoEntry>>) {
         let (lower_levels, upper_levels) = self.levels.split_at_mut(level);
-        let nodes = &mut *upper_levels[0];
-        let (tag, source, stride) = match lower_levels.last() {
-            Some(children) => (Tag::Node, children.as_bytes(), 2 * size_of::<Digest>()),
-            None => (Tag::Leaf, &self.records[self.first_leaf * self.group_bytes..], self.group_bytes),
+        let (first_node, nodes) = (upper_levels[0].0, &mut *upper_levels[0].1);
+        let (tag, source, source_offset, stride) = match lower_levels.last() {
+            Some((first_child, children)) => {
+                (Tag::Node, children.as_bytes(), first_child * size_of::<Digest>(), 2 * size_of::<Digest>())
+            }
+            None => (Tag::Leaf, self.records, 0, self.group_bytes),
         };
-        let get_payload = |index: usize| &source[index * stride..source.len().min((index + 1) * stride)];
+        let get_payload = |index: usize| {
+            let payload = &source[index * stride - source_offset..];
+            &payload[..payload.len().min(stride)]
+        };
 
-        let first_node = self.first_leaf >> level;
         let mut undo_entries = segment.map(|segment| {
             let entry_count = segment.len();
             segment.set_len(entry_count + indexes.len());
@@ -178,10 +214,10 @@ impl Subtree<'_> {
         });
         let mut store_node = |nodes: &mut [Digest], index: usize, digest: Digest| {
             if let Some(entry) = undo_entries.as_mut().and_then(Iterator::next) {
-                let tree_index = U32::new((first_node + index) as u32);
-                *entry = UndoEntry { level: level as u8, index: tree_index, digest: nodes[index] };
+                *entry =
+                    UndoEntry { level: level as u8, index: U32::new(index as u32), digest: nodes[index - first_node] };
             }
-            nodes[index] = digest;
+            nodes[index - first_node] = digest;
         };
 
         // E14: a last digest without a partner moves up unchanged.
@@ -197,7 +233,7 @@ impl Subtree<'_> {
         let mut digests = [Digest::default(); LANE_COUNT];
         let mut next_indexes = indexes.iter().skip(LANE_COUNT);
         for batch in indexes.chunks(LANE_COUNT) {
-            batch.iter().for_each(|&index| prefetch_element(nodes, index));
+            batch.iter().for_each(|&index| prefetch_element(nodes, index - first_node));
             // Above the leaves, the previous level has just written one child, which shares the other's cache line.
             if level == 0 {
                 next_indexes.by_ref().take(LANE_COUNT).for_each(|&index| prefetch_slice(get_payload(index)));
@@ -217,4 +253,12 @@ pub fn compute_parent_level(level: &[Digest]) -> Vec<Digest> {
     hash_payloads(&[Tag::Node as u8], &mut parents, |index| pairs[index].as_bytes());
     parents.extend(unpaired);
     parents
+}
+
+/// E14.
+pub fn compute_merkle_root(mut level: Vec<Digest>) -> Digest {
+    while level.len() > 1 {
+        level = compute_parent_level(&level);
+    }
+    level.pop().unwrap_or_default()
 }

@@ -1,5 +1,6 @@
 //! Fork-join helpers that run in parallel inside [`Workers::run_task`] for large tasks, and sequentially otherwise.
 
+use std::cell::Cell;
 use std::num::NonZeroUsize;
 use std::sync::mpsc;
 
@@ -9,6 +10,12 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Tasks with fewer items (bodies, changes or accounts) run on the calling thread and wake no other.
 const MIN_PARALLEL_ITEMS: usize = 1024;
+
+thread_local! {
+    /// Whether this thread is outside a parallel task. It is false only on the threads that the pool starts, and
+    /// within [`Workers::run_task`].
+    static IS_SEQUENTIAL: Cell<bool> = const { Cell::new(true) };
+}
 
 /// A thread pool that starts on first use, so that an executor with a small state has a single thread.
 pub struct Workers {
@@ -22,7 +29,7 @@ impl Workers {
         Self { thread_count: max_thread_count.min(core_count), pool: None }
     }
 
-    /// Runs `task`. The caller blocks meanwhile, so at most `thread_count` threads are busy (X4).
+    /// Runs `task`. The caller is one of the workers, which saves two wake-ups. At most `thread_count` threads are busy (X4).
     pub fn run_task<T: Send>(&mut self, item_count: usize, task: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         if item_count < MIN_PARALLEL_ITEMS || self.thread_count == 1 {
             return task();
@@ -31,15 +38,20 @@ impl Workers {
             Some(pool) => pool,
             None => ThreadPoolBuilder::new()
                 .num_threads(self.thread_count)
+                .use_current_thread()
+                .start_handler(|_| IS_SEQUENTIAL.set(false))
                 .build()
                 .with_context(|| format!("cannot start {} worker threads", self.thread_count))?,
         };
-        self.pool.insert(pool).install(task)
+        IS_SEQUENTIAL.set(false);
+        let result = self.pool.insert(pool).install(task);
+        IS_SEQUENTIAL.set(true);
+        result
     }
 }
 
 fn is_worker_thread() -> bool {
-    rayon::current_thread_index().is_some()
+    !IS_SEQUENTIAL.get()
 }
 
 pub fn join_tasks<A: Send, B: Send>(left: impl FnOnce() -> A + Send, right: impl FnOnce() -> B + Send) -> (A, B) {
@@ -69,8 +81,4 @@ pub fn map_chunks<T: Send, R: Send>(
     } else {
         elements.chunks_mut(chunk_len).enumerate().map(visit_chunk).collect()
     }
-}
-
-pub fn sort_ids(ids: &mut [u32]) {
-    if is_worker_thread() { ids.par_sort_unstable() } else { ids.sort_unstable() }
 }

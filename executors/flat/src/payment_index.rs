@@ -6,16 +6,24 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use crate::array::{PREFETCH_DISTANCE, prefetch_element};
+use zerocopy::little_endian::U64;
+
+use crate::array::{Array, PREFETCH_DISTANCE, prefetch_slice};
 use crate::bucket::{TABLE_HASHER, compute_table_key};
 use crate::layout::PaymentHash;
 use crate::parallel::map_chunks;
 
 const SHARD_COUNT: usize = 1024;
-const SHARDS_PER_TASK: usize = SHARD_COUNT / 4;
+const SHARDS_PER_TASK: usize = 16;
+/// Bounds the temporary memory of a bulk insertion.
+const PARTS_PER_ROUND: usize = 64;
+/// Fewer hashes are not sorted by shard.
+const MIN_SORTED_HASHES: usize = 16 * SHARD_COUNT;
 /// Execution keeps fewer than 2^34 hashes live, so these low bits identify a live sequence number.
 const SEQUENCE_BITS: u32 = 36;
 const SEQUENCE_MASK: u64 = (1 << SEQUENCE_BITS) - 1;
+/// Covers most probe sequences.
+const PREFETCHED_SLOTS: usize = 16;
 const VACANT: u64 = 0;
 /// Matches no key, because a fingerprint is never 0.
 const TOMBSTONE: u64 = 1;
@@ -102,8 +110,7 @@ impl Shard {
     #[inline]
     fn prefetch_slots(&self, fingerprint: u64) {
         let position = self.get_first_position(fingerprint);
-        prefetch_element(&self.slots, position);
-        prefetch_element(&self.slots, position + 8);
+        prefetch_slice(&self.slots[position..self.slots.len().min(position + PREFETCHED_SLOTS)]);
     }
 }
 
@@ -149,26 +156,66 @@ impl PaymentIndex {
             TOMBSTONE;
     }
 
-    /// Avoids repeated rebuilds while about `additional_count` hashes are inserted.
-    pub fn reserve_slots(&mut self, additional_count: usize, live: &Range<u64>) {
-        self.shards.iter_mut().for_each(|shard| shard.reserve_slots(additional_count / SHARD_COUNT, live));
+    /// Inserts each part's hashes with consecutive sequence numbers from the one that accompanies it, without a
+    /// duplicate check. `live` includes those numbers.
+    pub fn insert_hashes(&mut self, parts: &[(u64, &[PaymentHash])], live: &Range<u64>) {
+        let count_hashes =
+            |parts: &[(u64, &[PaymentHash])]| parts.iter().map(|(_, hashes)| hashes.len()).sum::<usize>();
+        let total_count = count_hashes(parts);
+        if total_count < MIN_SORTED_HASHES {
+            return parts.iter().for_each(|&(sequence, hashes)| self.insert_unsorted_hashes(hashes, sequence, live));
+        }
+        // Sorting by shard turns random accesses to the whole index into accesses to one cached shard at a time.
+        let mut buffer = Array::<U64>::default();
+        for (round_index, round) in parts.chunks(PARTS_PER_ROUND).enumerate() {
+            buffer.set_len(count_hashes(round));
+            let mut remainder = &mut buffer[..];
+            let mut runs = Vec::new();
+            for &(sequence, hashes) in round {
+                runs.push((sequence, hashes, remainder.split_off_mut(..hashes.len()).expect("buffer holds the round")));
+            }
+            let offsets = map_chunks(&mut runs, 1, |_, run| sort_entries(run[0].1, run[0].0, run[0].2));
+            map_chunks(&mut self.shards, SHARDS_PER_TASK, |first_index, shards| {
+                for (shard_index, shard) in (first_index..).zip(shards) {
+                    let get_run = |run: usize, index: usize| &runs[run].2[offsets[run][index]..offsets[run][index + 1]];
+                    let entry_count: usize = (0..runs.len()).map(|run| get_run(run, shard_index).len()).sum();
+                    let expected_count = if round_index == 0 { total_count / SHARD_COUNT } else { 0 };
+                    shard.reserve_slots(entry_count.max(expected_count), live);
+                    if entry_count >= shard.slots.len() / 32 {
+                        prefetch_slice(&shard.slots);
+                    } else {
+                        let entries = (0..runs.len()).flat_map(|run| get_run(run, shard_index));
+                        entries.for_each(|entry| shard.prefetch_slots(entry.get() >> SEQUENCE_BITS));
+                    }
+                    for run in 0..runs.len() {
+                        prefetch_slice(get_run((run + 1) % runs.len(), shard_index));
+                        get_run(run, shard_index).iter().for_each(|entry| shard.store_entry(entry.get()));
+                    }
+                }
+            });
+        }
     }
 
-    /// Maps `hashes` to consecutive sequence numbers from `first_sequence`, all in `live`, without a duplicate check.
-    pub fn insert_hashes(&mut self, hashes: &[PaymentHash], first_sequence: u64, live: &Range<u64>) {
-        let mut partitions = vec![Vec::new(); SHARD_COUNT / SHARDS_PER_TASK];
-        for (key, sequence) in hashes.iter().map(Key::new).zip(first_sequence..) {
-            partitions[key.shard_index / SHARDS_PER_TASK].push((key.shard_index, key.encode_entry(sequence)));
-        }
-        map_chunks(&mut self.shards, SHARDS_PER_TASK, |offset, shards| {
-            let entries = &partitions[offset / SHARDS_PER_TASK];
-            for (position, &(shard_index, entry)) in entries.iter().enumerate() {
-                if let Some(&(next_index, next_entry)) = entries.get(position + PREFETCH_DISTANCE) {
-                    shards[next_index - offset].prefetch_slots(next_entry >> SEQUENCE_BITS);
-                }
-                shards[shard_index - offset].reserve_slots(1, live);
-                shards[shard_index - offset].store_entry(entry);
+    fn insert_unsorted_hashes(&mut self, hashes: &[PaymentHash], first_sequence: u64, live: &Range<u64>) {
+        for (index, hash) in hashes.iter().enumerate() {
+            if let Some(next_hash) = hashes.get(index + PREFETCH_DISTANCE) {
+                self.prefetch_hash(next_hash);
             }
-        });
+            let key = Key::new(hash);
+            self.shards[key.shard_index].reserve_slots(1, live);
+            self.shards[key.shard_index].store_entry(key.encode_entry(first_sequence + index as u64));
+        }
     }
+}
+
+/// Fills `entries` with those of `hashes` by ascending shard. Returns the offset of each shard, then the length.
+fn sort_entries(hashes: &[PaymentHash], first_sequence: u64, entries: &mut [U64]) -> Vec<usize> {
+    let mut offsets = vec![0; SHARD_COUNT + 1];
+    hashes.iter().for_each(|hash| offsets[Key::new(hash).shard_index] += 1);
+    (1..=SHARD_COUNT).for_each(|index| offsets[index] += offsets[index - 1]);
+    for (key, sequence) in hashes.iter().map(Key::new).zip(first_sequence..) {
+        offsets[key.shard_index] -= 1;
+        entries[offsets[key.shard_index]] = key.encode_entry(sequence).into();
+    }
+    offsets
 }

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
-use crate::array::Array;
+use crate::array::{Array, HUGE_PAGE_BYTES, PAGE_BYTES};
 use crate::block::Block;
 use crate::checkpoint::import_checkpoint;
 use crate::layout::{Account, Change, Digest, Record, RuleVersion, SettingsHeader, define_records};
-use crate::parallel::Workers;
+use crate::parallel::{Workers, map_chunks};
 use crate::settings::Settings;
 use crate::state::{PendingBlock, State, WriteSet};
 
@@ -21,6 +21,7 @@ const MAX_PATH_BYTES: usize = 4096;
 const MAX_FAILURE_BYTES: usize = 4096;
 /// The request buffer is released after a payload larger than this, which exceeds the largest block.
 const MAX_RETAINED_PAYLOAD_BYTES: usize = 64 << 20;
+const MIN_PREFAULT_BYTES: usize = 16 << 20;
 
 const HELLO: u8 = 1;
 const IMPORT: u8 = 2;
@@ -117,6 +118,7 @@ fn process_frames(input: &mut impl BufRead, output: &mut impl Write) -> Result<(
                 Phase::Ready(session, Box::new(state))
             }
             (APPLY | APPLY_2, Phase::Ready(mut session, mut state)) => {
+                prefault_buffer(&mut session.workers, &mut buffer, length)?;
                 let write_set = parse_write_set(version, read_payload(input, &mut buffer, length)?)?;
                 let item_count = length / size_of::<Change<Account>>();
                 let root = session.workers.run_task(item_count, || state.apply_write_set(&write_set))?;
@@ -163,6 +165,18 @@ fn is_end_of_input(input: &mut impl BufRead) -> Result<bool> {
             result => return Ok(result.context("cannot read a frame header")?.is_empty()),
         }
     }
+}
+
+/// Faults in a large buffer on all threads, because a single thread reads the payload.
+fn prefault_buffer(workers: &mut Workers, buffer: &mut Array<u8>, length: usize) -> Result<()> {
+    if length < MIN_PREFAULT_BYTES {
+        return Ok(());
+    }
+    buffer.set_len(length);
+    workers.run_task(length, || {
+        map_chunks(buffer, HUGE_PAGE_BYTES, |_, chunk| chunk.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0));
+        Ok(())
+    })
 }
 
 fn read_payload<'a>(input: &mut impl Read, buffer: &'a mut Array<u8>, length: usize) -> Result<&'a [u8]> {
@@ -223,7 +237,7 @@ fn handle_import(session: &mut Session, payload: &[u8], output: &mut impl Write)
     ensure!((1..=MAX_PATH_BYTES).contains(&length), "path length {length} is outside 1 to {MAX_PATH_BYTES}");
     let path = str::from_utf8(payload).context("checkpoint path is not UTF-8")?;
     // The cause precedes the path, so that it survives truncation to MAX_FAILURE_BYTES.
-    let state = import_checkpoint(path, session.max_version, &mut session.workers)
+    let mut state = import_checkpoint(path, session.max_version, &mut session.workers)
         .map_err(|error| anyhow!("cannot import checkpoint: {error:#} (path {path:?})"))?;
     write_frame(output, IMPORT, &[&state.compute_committed_root()?])?;
     Ok(state)

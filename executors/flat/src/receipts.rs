@@ -4,7 +4,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use crate::hashing::{LANE_COUNT, Tag, hash_parts, hash_payloads, truncate_digest};
 use crate::layout::{Body, Counters, Digest, Hold, NO_ACCOUNT, Receipt, Salt, TransactionId};
-use crate::merkle::compute_parent_level;
+use crate::merkle::{compute_merkle_root, compute_parent_level};
 use crate::parallel::map_chunks;
 use crate::transaction::{Kind, Metadata};
 
@@ -59,11 +59,7 @@ pub fn compute_salted_root(receipts: &mut [Receipt], salt: &Salt) -> Digest {
     let subtrees = map_chunks(receipts, RECEIPTS_PER_TASK, |first_index, chunk| {
         (0..LEVELS_PER_TASK).fold(hash_leaves(chunk, first_index, salt), |level, _| compute_parent_level(&level))
     });
-    let mut level = subtrees.concat();
-    while level.len() > 1 {
-        level = compute_parent_level(&level);
-    }
-    let root = level.pop().unwrap_or_default();
+    let root = compute_merkle_root(subtrees.concat());
     hash_parts(Tag::SaltedReceipts, [&(receipts.len() as u64).to_le_bytes()[..], &root])
 }
 

@@ -56,17 +56,23 @@ impl State {
     }
 
     /// Returns the `state_root` of a state without a pending block.
-    pub fn compute_committed_root(&self) -> Result<Digest> {
-        self.compute_root(self.version, self.height, self.payments.get_payments_after())
+    pub fn compute_committed_root(&mut self) -> Result<Digest> {
+        let payments_after = self.payments.get_payments_after();
+        let roots = join_tasks(|| self.window.compute_root(self.height), || self.payments.compute_root(payments_after));
+        self.compute_root(self.version, self.height, payments_after, roots)
     }
 
     /// E16 and V21, for the committed or the pending block. The latter omits the buckets that its commit removes.
-    fn compute_root(&self, version: RuleVersion, height: u64, payments_after: u64) -> Result<Digest> {
+    fn compute_root(
+        &self,
+        version: RuleVersion,
+        height: u64,
+        payments_after: u64,
+        (window_root, payments_root): (Digest, Digest),
+    ) -> Result<Digest> {
         let auxiliary_root = if version == RuleVersion::One {
-            self.window.compute_root(height)
+            window_root
         } else {
-            let (window_root, payments_root) =
-                join_tasks(|| self.window.compute_root(height), || self.payments.compute_root(payments_after));
             let roots = [window_root, payments_root, self.ledger.holds.slots.compute_root()];
             let totals = [self.get_supply()?, payments_after].map(u64::to_le_bytes);
             hash_parts(Tag::Auxiliary, [roots.as_bytes(), totals.as_bytes()])
@@ -143,18 +149,26 @@ impl State {
     fn compute_result(&mut self, block: &Block, summary: &Summary) -> Result<ExecutionResult> {
         let Ledger { accounts, holds, receipts, .. } = &mut self.ledger;
         let hash_tables = || join_tasks(|| accounts.finish_block(), || holds.slots.finish_block());
-        let hash_windows = || join_tasks(|| self.window.update_roots(), || self.payments.finish_block(block.height));
+        let payments_after = summary.payments_after.get();
+        let hash_window = || {
+            self.window.update_roots();
+            self.window.compute_root(block.height)
+        };
+        let hash_payments = || {
+            self.payments.finish_block(block.height);
+            self.payments.compute_root(payments_after)
+        };
         let hash_receipts = || match block.version {
             RuleVersion::One => self.receipts_tree.update_suffix(receipts, 0),
             RuleVersion::Two => compute_salted_root(receipts, &summary.salt),
         };
-        let ((changes_root, hold_changes_root), (receipts_root, _)) =
-            join_tasks(hash_tables, || join_tasks(hash_receipts, hash_windows));
+        let ((changes_root, hold_changes_root), (receipts_root, window_roots)) =
+            join_tasks(hash_tables, || join_tasks(hash_receipts, || join_tasks(hash_window, hash_payments)));
         let write_set_digest = match block.version {
             RuleVersion::One => changes_root,
             RuleVersion::Two => hash_parts(Tag::WriteSet, [summary.as_bytes(), &changes_root, &hold_changes_root]),
         };
-        let state_root = self.compute_root(block.version, block.height, summary.payments_after.get())?;
+        let state_root = self.compute_root(block.version, block.height, payments_after, window_roots)?;
         Ok(ExecutionResult { state_root, receipts_root, write_set_digest })
     }
 

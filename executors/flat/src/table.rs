@@ -6,7 +6,8 @@ use crate::array::{Array, PREFETCH_DISTANCE, prefetch_element};
 use crate::hashing::Tag;
 use crate::layout::{Change, Digest, Record};
 use crate::merkle::{MerkleTree, UndoLog};
-use crate::parallel::{join_tasks, map_chunks, sort_ids};
+use crate::parallel::{join_tasks, map_chunks};
+use crate::radix_sort::sort_ids;
 
 const CHANGES_PER_TASK: usize = 2048;
 
@@ -26,6 +27,7 @@ pub struct Table<T> {
     tree_undo_log: UndoLog,
     // Per-block buffers, kept across blocks to avoid page faults.
     dirty_ids: Vec<u32>,
+    sort_buffer: Vec<u32>,
     changes: Array<Change<T>>,
     changes_tree: MerkleTree<Change<T>, 8>,
 }
@@ -41,6 +43,7 @@ impl<T: Record> Table<T> {
             tree,
             tree_undo_log: UndoLog::default(),
             dirty_ids: Vec::new(),
+            sort_buffer: Vec::new(),
             changes: Array::default(),
             changes_tree: MerkleTree::new(Tag::Changes),
         }
@@ -111,7 +114,7 @@ impl<T: Record> Table<T> {
     pub fn finish_block(&mut self) -> Digest {
         self.dirty_ids.clear();
         self.dirty_ids.extend(self.undo_log.iter().map(|entry| entry.id.get()));
-        sort_ids(&mut self.dirty_ids);
+        sort_ids(&mut self.dirty_ids, &mut self.sort_buffer);
         self.dirty_ids.dedup();
         let (records, ids, changes) = (&self.records[..], &self.dirty_ids, &mut self.changes);
         changes.set_len(ids.len());

@@ -5,19 +5,13 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, ensure};
 use foldhash::fast::RandomState;
 
-use crate::bucket::Bucket;
-use crate::hashing::Tag;
-use crate::layout::{Digest, TransactionHash, TransactionId, WindowRecord};
-use crate::merkle::MerkleTree;
+use crate::bucket::{Bucket, update_roots};
+use crate::layout::{Digest, TransactionHash, TransactionId};
 use crate::parallel::map_chunks;
+use crate::window_tree::WindowTree;
 
-/// Returns `window_root` (E16) or `payments_root` (V21) over the bucket roots whose key exceeds `removed_through`.
-pub fn compute_window_root(roots: &BTreeMap<u64, Digest>, removed_through: u64) -> Digest {
-    let mut records = Vec::with_capacity(roots.len());
-    let live_roots = roots.range(removed_through + 1..);
-    records.extend(live_roots.map(|(&key, &bucket_root)| WindowRecord { expiry_height: key.into(), bucket_root }));
-    MerkleTree::<WindowRecord, 8>::new(Tag::Window).update_suffix(&records, 0)
-}
+/// Bounds the temporary memory of an apply request.
+const IDS_PER_PARTITION: usize = 1 << 18;
 
 /// Removes the entries whose key is at most `max_key`, and returns the value of the last.
 pub fn remove_entries_through<T>(map: &mut BTreeMap<u64, T>, max_key: u64) -> Option<T> {
@@ -30,11 +24,19 @@ pub struct Window {
     open_buckets: HashMap<u64, Box<Bucket>, RandomState>,
     closed_buckets: BTreeMap<u64, Box<Bucket>>,
     /// The root of every non-empty bucket.
-    roots: BTreeMap<u64, Digest>,
+    roots: WindowTree,
 }
 
 impl Window {
-    pub fn open_bucket(&mut self, expiry_height: u64) -> &mut Bucket {
+    /// Returns a committed window with the results of [`Bucket::from_hashes`].
+    pub fn from_buckets(buckets: impl Iterator<Item = (u64, Box<Bucket>)>) -> Self {
+        let mut window = Self { open_buckets: buckets.collect(), ..Self::default() };
+        window.update_roots();
+        window.close_buckets();
+        window
+    }
+
+    fn open_bucket(&mut self, expiry_height: u64) -> &mut Bucket {
         let entry = self.open_buckets.entry(expiry_height);
         entry.or_insert_with(|| self.closed_buckets.remove(&expiry_height).unwrap_or_default())
     }
@@ -74,46 +76,44 @@ impl Window {
     }
 
     pub fn update_roots(&mut self) {
-        self.map_open_buckets(|_, bucket| bucket.update_root());
-        self.roots.extend(self.open_buckets.iter().filter_map(|(&key, bucket)| Some((key, bucket.get_root()?))));
+        update_roots(self.open_buckets.values_mut().map(Box::as_mut));
+        self.copy_open_roots();
+    }
+
+    fn copy_open_roots(&mut self) {
+        self.roots.set_roots(self.open_buckets.iter().map(|(&key, bucket)| (key, bucket.get_root())).collect());
     }
 
     /// Returns `window_root` (E16) of a state at `height`.
-    pub fn compute_root(&self, height: u64) -> Digest {
-        compute_window_root(&self.roots, height)
+    pub fn compute_root(&mut self, height: u64) -> Digest {
+        self.roots.compute_root(height)
     }
 
     /// Commits the block at `height`. The removal of E11 is deferred to here, so that it needs no undo.
     pub fn commit_block(&mut self, height: u64) {
-        self.close_buckets(Bucket::commit_hashes);
+        self.close_buckets();
         self.remove_expired_buckets(height);
     }
 
     pub fn discard_block(&mut self) {
-        self.close_buckets(Bucket::discard_hashes);
+        self.open_buckets.values_mut().for_each(|bucket| bucket.discard_hashes());
+        self.copy_open_roots();
+        self.close_buckets();
     }
 
-    /// Indexes, hashes and commits what [`Bucket::append_unindexed_hashes`] appended.
-    pub fn commit_unindexed_hashes(&mut self) {
-        self.map_open_buckets(|_, bucket| bucket.commit_unindexed_hashes());
-        self.close_buckets(|_| ());
-    }
-
-    fn close_buckets(&mut self, finish: impl Fn(&mut Bucket)) {
+    /// Commits the open buckets, and drops the empty ones.
+    fn close_buckets(&mut self) {
         for (expiry_height, mut bucket) in std::mem::take(&mut self.open_buckets) {
-            finish(&mut bucket);
-            if let Some(root) = bucket.get_root() {
-                self.roots.insert(expiry_height, root);
+            bucket.commit_hashes();
+            if bucket.get_root().is_some() {
                 self.closed_buckets.insert(expiry_height, bucket);
-            } else {
-                self.roots.remove(&expiry_height);
             }
         }
     }
 
     fn remove_expired_buckets(&mut self, height: u64) {
         remove_entries_through(&mut self.closed_buckets, height);
-        remove_entries_through(&mut self.roots, height);
+        self.roots.remove_roots_through(height);
     }
 
     /// E17, steps 2 and 3. Step 3 runs first to lower peak memory.
@@ -124,12 +124,21 @@ impl Window {
             "expiry {max_expiry} exceeds new_height {new_height} by more than {lifetime_limit}"
         );
         self.remove_expired_buckets(new_height);
-        let live_ids = ids.iter().filter(|id| id.height.get() > new_height);
-        self.reserve_slots(live_ids.clone().map(|id| id.height.get()))?;
-        for id in live_ids {
-            self.open_bucket(id.height.get()).append_unindexed_hashes(1)[0] = id.hash;
+        for chunk in ids.chunks(IDS_PER_PARTITION) {
+            let mut hashes = HashMap::<u64, Vec<TransactionHash>, RandomState>::default();
+            for id in chunk.iter().filter(|id| id.height.get() > new_height) {
+                hashes.entry(id.height.get()).or_default().push(id.hash);
+            }
+            for &expiry_height in hashes.keys() {
+                self.open_bucket(expiry_height);
+            }
+            let results = self.map_open_buckets(|expiry_height, bucket| {
+                hashes.get(&expiry_height).map_or(Ok(()), |hashes| bucket.append_hashes(hashes))
+            });
+            results.into_iter().collect::<Result<()>>().context("cannot grow a bucket")?;
         }
-        self.commit_unindexed_hashes();
+        self.update_roots();
+        self.close_buckets();
         Ok(())
     }
 }

@@ -1,11 +1,13 @@
 //! Covers what the vectors are too small to reach: parallel subtrees, table migration and mapped arrays.
 
 mod common;
+#[path = "common/reference.rs"]
+mod reference;
 
 use std::collections::{BTreeMap, HashSet};
 
 use common::{Executor, FAILURE, IMPORT};
-use ring::digest::{SHA256, digest};
+use reference::{compute_commitment, compute_window_root, hash_parts};
 
 const APPLY: u8 = 3;
 const EXECUTE: u8 = 4;
@@ -13,24 +15,6 @@ const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
 /// Just below 2^13 leaves, so that opened accounts add a tree level.
 const ACCOUNT_COUNT: u64 = 65_530;
-
-fn hash_parts(parts: &[&[u8]]) -> Vec<u8> {
-    digest(&SHA256, &parts.concat()).as_ref().to_vec()
-}
-
-/// E14 and E15, without incremental updates.
-fn compute_commitment(tag: u8, records: &[u8], record_size: usize, group_size: usize) -> Vec<u8> {
-    let mut level: Vec<_> = records.chunks(record_size * group_size).map(|group| hash_parts(&[&[0], group])).collect();
-    while level.len() > 1 {
-        let hash_pair = |pair: &[Vec<u8>]| match pair {
-            [left, right] => hash_parts(&[&[1], left, right]),
-            _ => pair[0].clone(),
-        };
-        level = level.chunks(2).map(hash_pair).collect();
-    }
-    let record_count = (records.len() / record_size) as u64;
-    hash_parts(&[&[tag], &record_count.to_le_bytes(), &level.pop().unwrap_or(vec![0; 32])])
-}
 
 /// The state that results from the executor's reported write sets (E17).
 #[derive(Clone)]
@@ -55,13 +39,8 @@ impl ReferenceState {
     }
 
     fn compute_root(&self) -> Vec<u8> {
-        let mut window = Vec::new();
-        for (expiry_height, hashes) in &self.buckets {
-            window.extend(expiry_height.to_le_bytes());
-            window.extend(compute_commitment(3, hashes, 24, 256));
-        }
         let accounts_root = compute_commitment(2, &self.accounts, 48, 8);
-        hash_parts(&[&[5], &self.height.to_le_bytes(), &accounts_root, &compute_commitment(4, &window, 40, 8)])
+        hash_parts(&[&[5], &self.height.to_le_bytes(), &accounts_root, &compute_window_root(&self.buckets)])
     }
 
     fn spawn_executor(&self, thread_count: u32) -> Executor {
