@@ -81,8 +81,7 @@ Importing the old base and applying all later changes was rejected without a bui
 A node now asks its peers if that is more than 16,384 heights, and replays after 30 s without a verified chunk. Recovery at first deleted
 each damaged checkpoint, and so the only copy of the state. It now deletes them only after a state has opened.
 
-Without a peer and the whole log, only the copy of the genesis file can be repaired. One parity block for every 32 would repair a damaged
-block of any file for about 3% of its size (calculated). It is not built: it needs a new stored format, and its writes need measuring on a cluster.
+[Parity](checkpoint-parity.md) now repairs such damage without a peer.
 
 ## Wrong guesses
 

@@ -24,7 +24,11 @@ fn send_transfer(workspace: &Workspace, devnet: &Devnet, index: usize, sender: u
 #[test]
 fn a_running_node_replaces_a_changed_and_then_a_truncated_checkpoint() {
     let workspace = Workspace::create();
-    let mut devnet = workspace.start_devnet();
+    let mut options = NetworkOptions { account_count: 1000, cores_per_node: Some(1), ..Default::default() };
+    options.parameters.block_interval_ms = 100;
+    let mut devnet = Devnet::create(&workspace.get_path("devnet"), &options, LaunchOptions::new(PROGRAM)).unwrap();
+    devnet.start_all().unwrap();
+    devnet.wait_until_ready(TIMEOUT).unwrap();
     let path = workspace.get_path("own.checkpoint");
     fs::copy(workspace.get_path("devnet/genesis.checkpoint"), &path).unwrap();
     devnet.get_layout().edit_config(3, |config| config.genesis_checkpoint_path = Some(path.clone())).unwrap();
@@ -33,7 +37,8 @@ fn a_running_node_replaces_a_changed_and_then_a_truncated_checkpoint() {
 
     let copy_path = devnet.get_layout().get_data_dir(3).join("checkpoints/000000000000.state");
     for path in [&path, &copy_path] {
-        File::options().write(true).open(path).unwrap().write_all_at(b"damage", 4096 + 48 * 90).unwrap();
+        // More adjacent blocks than the parity of a short file restores.
+        File::options().write(true).open(path).unwrap().write_all_at(&b"damage".repeat(5000), 4096 + 48 * 90).unwrap();
     }
     send_transfer(&workspace, &devnet, 3, 90);
     File::create(copy_path).unwrap();
@@ -64,7 +69,7 @@ fn a_node_replays_a_long_log_when_no_peer_has_an_intact_checkpoint() {
     for index in 0..4 {
         for entry in fs::read_dir(devnet.get_layout().get_data_dir(index).join("checkpoints")).unwrap() {
             let path = entry.unwrap().path();
-            if path.extension().is_some_and(|extension| extension == "manifest") {
+            if path.to_string_lossy().contains(".manifest") {
                 fs::write(path, "damage").unwrap();
             }
         }

@@ -4,8 +4,8 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use qledger_types::merkle::{self, GROUP_SIZE};
@@ -18,7 +18,7 @@ use crate::manifest_file::{ManifestFile, is_manifest};
 use crate::piece::{self, MappedFile, Piece, PieceKind, RECORD_BYTES, VALUE_BYTES};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH};
 use crate::workers::Workers;
-use crate::{HoldTable, Layout, Manifest, StateError, StateSummary};
+use crate::{HoldTable, Layout, Manifest, RepairHandler, RepairRequest, StateError, StateSummary};
 
 /// A shard's accounts as of its last rewrite. The state's overlay holds every later change.
 #[derive(Clone, Default)]
@@ -67,6 +67,8 @@ pub struct Checkpoint {
     pub(crate) pieces: Vec<Vec<Piece>>,
     pub(crate) shard_bases: Vec<ShardBase>,
     pub(crate) import_file: Mutex<SharedImportFile>,
+    /// Successors inherit it.
+    pub(crate) repair_handler: OnceLock<RepairHandler>,
     is_damaged: AtomicBool,
 }
 
@@ -126,8 +128,8 @@ impl Checkpoint {
         let (path, chunks) = (path.to_owned(), manifest.layout.list_chunks());
         let summary = (manifest.verify_root(state_root))
             .map_err(|error| StateError::InvalidCheckpoint { path: path.clone(), reason: error.to_string() })?;
-        let (import_file, is_damaged) = Default::default();
-        Ok(Self { path, manifest, summary, chunks, pieces, shard_bases, import_file, is_damaged })
+        let (import_file, repair_handler, is_damaged) = Default::default();
+        Ok(Self { path, manifest, summary, chunks, pieces, shard_bases, import_file, repair_handler, is_damaged })
     }
 
     /// The E18 file or the manifest.
@@ -161,7 +163,7 @@ impl Checkpoint {
         self.list_mapped_files().map(|file| &file.path).chain(is_manifest(&self.path).then_some(&self.path))
     }
 
-    /// Whether any read has found that a file changed after it was opened.
+    /// Whether any read has found a change to a file that could not be repaired.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }
@@ -171,11 +173,57 @@ impl Checkpoint {
         StateError::InvalidCheckpoint { path: self.path.clone(), reason }
     }
 
+    /// From now on, a read that finds damage calls `handler` and reads again. Only the first call has an effect.
+    pub fn set_repair_handler(&self, handler: RepairHandler) {
+        _ = self.repair_handler.set(handler);
+    }
+
+    /// Repeats a failed `read` once, after `repair`.
+    fn read_or_repair<T>(
+        &self,
+        mut read: impl FnMut() -> Result<T, String>,
+        repair: impl FnOnce(&RepairHandler),
+    ) -> Result<T, StateError> {
+        let result = read().or_else(|reason| {
+            repair(self.repair_handler.get().filter(|_| !self.is_damaged()).ok_or(reason)?);
+            read()
+        });
+        result.map_err(|reason| self.record_damage(reason))
+    }
+
+    /// `read` must verify what it takes from `pieces`.
+    pub(crate) fn read_pieces<T>(
+        &self,
+        pieces: &[Piece],
+        read: impl FnMut() -> Result<T, String>,
+    ) -> Result<T, StateError> {
+        self.read_or_repair(read, |handler| {
+            for piece in pieces.iter().filter(|piece| piece.append_to(&mut Vec::new()).is_err()) {
+                piece.file.repair_range(piece.locate_bytes(), handler);
+            }
+        })
+    }
+
+    /// Verifies the metadata, and every piece in one of `paths`.
+    pub fn verify_files(&self, paths: &[PathBuf]) -> Result<(), StateError> {
+        let files = self.list_mapped_files().filter(|file| paths.contains(&file.path));
+        let (files, mut bytes): (HashSet<_>, _) = (files.map(Arc::as_ptr).collect(), Vec::new());
+        for piece in self.pieces.iter().flatten().filter(|piece| files.contains(&Arc::as_ptr(&piece.file))) {
+            self.read_pieces(std::slice::from_ref(piece), || {
+                bytes.clear();
+                piece.append_to(&mut bytes)
+            })?;
+        }
+        self.verify_metadata()
+    }
+
     /// Replaces `output` with the verified chunk at `index`.
     pub(crate) fn copy_chunk(&self, index: usize, output: &mut Vec<u8>) -> Result<(), StateError> {
         let (pieces, length) = (&self.pieces[index], self.chunks[index].bytes.len());
-        (piece::read_base(pieces, output).and_then(|()| piece::complete_chunk(pieces, length, output, drop)))
-            .map_err(|reason| self.record_damage(reason))
+        self.read_pieces(pieces, || {
+            piece::read_base(pieces, output)?;
+            piece::complete_chunk(pieces, length, output, drop)
+        })
     }
 
     /// `None` if the manifest has no chunk at `index`.
@@ -222,9 +270,16 @@ impl Checkpoint {
 
     /// The accounts of a leaf in its shard's base. Those that the base lacks are zero.
     pub(crate) fn read_group(&self, leaf_index: usize) -> Result<[Account; GROUP_SIZE], StateError> {
+        self.read_verified_group(leaf_index).or_else(|_| {
+            self.read_pieces(&self.pieces[leaf_index >> SHARD_DEPTH], || self.read_verified_group(leaf_index))
+        })
+    }
+
+    #[inline]
+    fn read_verified_group(&self, leaf_index: usize) -> Result<[Account; GROUP_SIZE], String> {
         let (group, length) = self.copy_group(leaf_index);
         if length > 0 && self.get_group_checksum(leaf_index) != Some(&crc32fast::hash(&group.as_bytes()[..length])) {
-            return Err(self.record_damage(format!("account leaf {leaf_index} changed after it was verified")));
+            return Err(format!("account leaf {leaf_index} changed after it was verified"));
         }
         Ok(group)
     }
@@ -267,22 +322,27 @@ impl Checkpoint {
 
     /// Verifies what no chunk covers: the headers or the manifest, and that each path still names the mapped file.
     pub fn verify_metadata(&self) -> Result<(), StateError> {
-        if let Some(file) = self.list_mapped_files().find(|file| !file.is_linked()) {
-            let path = file.path.display();
-            return Err(self.record_damage(format!("{path} was deleted, replaced or resized after it was verified")));
+        for file in self.list_mapped_files() {
+            let describe_change =
+                || format!("{} was deleted, replaced or resized after it was verified", file.path.display());
+            let check_link = || file.is_linked().then_some(()).ok_or_else(describe_change);
+            self.read_or_repair(check_link, |handler| file.repair_range(0..usize::MAX, handler))?;
         }
-        let is_intact = if is_manifest(&self.path) {
-            match ManifestFile::read_file(&self.path) {
-                Err(error) if !error.is_damage() => return Err(error),
-                result => result.is_ok_and(|stored| stored.layout == self.manifest.layout),
-            }
-        } else {
-            Layout::parse_file(&self.pieces[0][0].file.mapping).as_ref() == Ok(&self.manifest.layout)
+        let check_layout = |is_equal: bool| {
+            is_equal.then_some(()).ok_or_else(|| String::from("a header or the manifest changed after it was verified"))
         };
-        if !is_intact {
-            return Err(self.record_damage("a header or the manifest changed after it was verified".into()));
+        if !is_manifest(&self.path) {
+            let file = &self.pieces[0][0].file;
+            let read_headers = || check_layout(Layout::parse_file(&file.mapping).as_ref() == Ok(&self.manifest.layout));
+            return self.read_or_repair(read_headers, |handler| file.repair_range(0..usize::MAX, handler));
         }
-        Ok(())
+        let read_manifest = || match ManifestFile::read_file(&self.path) {
+            Err(error) if !error.is_damage() => Ok(Err(error)),
+            result => check_layout(result.is_ok_and(|stored| stored.layout == self.manifest.layout)).map(Ok),
+        };
+        self.read_or_repair(read_manifest, |handler| {
+            handler(RepairRequest { path: &self.path, range: 0..usize::MAX, unlinked_content: None });
+        })?
     }
 }
 

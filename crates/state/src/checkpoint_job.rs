@@ -143,6 +143,9 @@ impl CheckpointJob {
 
         let manifest_bytes = ManifestFile::new(&manifest.layout, &pieces).encode_file();
         let checkpoint = Checkpoint::new(path, manifest, &self.summary.state_root, pieces, shard_bases)?;
+        if let Some(handler) = self.previous.repair_handler.get() {
+            checkpoint.set_repair_handler(Arc::clone(handler));
+        }
         writer.publish_manifest(&manifest_bytes).map_err(StateError::wrap_io(path))?;
         Ok((checkpoint, rewritten_indexes))
     }
@@ -231,9 +234,11 @@ impl CheckpointJob {
     ) -> Result<Vec<u8>, StateError> {
         let record_damage = |reason| self.previous.record_damage(reason);
         let mut bytes = Vec::with_capacity(2 * chunk.bytes.len());
-        piece::read_base(pieces, &mut bytes).map_err(record_damage)?;
-        let base = bytes.clone();
-        piece::complete_chunk(pieces, chunk.bytes.len(), &mut bytes, drop).map_err(record_damage)?;
+        let base = self.previous.read_pieces(pieces, || {
+            piece::read_base(pieces, &mut bytes)?;
+            let base = bytes.clone();
+            piece::complete_chunk(pieces, chunk.bytes.len(), &mut bytes, drop).map(|()| base)
+        })?;
         piece::apply_changes(&mut bytes, new_changes, drop).expect("the job encoded new_changes");
         let actual = merkle::compute_root(&chunk.hash_leaves(&bytes));
         if actual != *root {

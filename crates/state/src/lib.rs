@@ -42,5 +42,6 @@ pub use manifest_file::{MANIFEST_EXTENSION, list_checkpoint_files};
 pub use mapping::Mapping;
 pub use part_writer::{PART_EXTENSION, Pacing};
 pub use partial::PartialCheckpoint;
+pub use piece::{RepairHandler, RepairRequest};
 pub use segments::SegmentRead;
 pub use state::{AccountRead, CertifiedState, MergedWriteSet};

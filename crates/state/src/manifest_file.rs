@@ -37,8 +37,11 @@ pub(crate) fn is_manifest(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == MANIFEST_EXTENSION)
 }
 
-fn treat_missing_as_damage(error: StateError) -> StateError {
+fn treat_loss_as_damage(error: StateError) -> StateError {
     match error {
+        StateError::Io { path, error } if error.raw_os_error() == Some(libc::EIO) => {
+            StateError::InvalidCheckpoint { path, reason: error.to_string() }
+        }
         StateError::Io { path, error } if error.kind() == ErrorKind::NotFound => {
             StateError::InvalidCheckpoint { path, reason: "the file is missing".into() }
         }
@@ -74,7 +77,7 @@ impl ManifestFile {
 
     pub fn read_file(path: &Path) -> Result<Self, StateError> {
         let describe_damage = |reason| StateError::InvalidCheckpoint { path: path.to_owned(), reason };
-        let bytes = std::fs::read(path).map_err(StateError::wrap_io(path)).map_err(treat_missing_as_damage)?;
+        let bytes = std::fs::read(path).map_err(StateError::wrap_io(path)).map_err(treat_loss_as_damage)?;
         let (version, content) = (bytes.split_last_chunk())
             .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
             .and_then(|(content, _)| content.strip_prefix(&MAGIC)?.split_first_chunk())
@@ -96,7 +99,7 @@ impl ManifestFile {
     /// Maps the files beside `path`, and returns the pieces of each chunk.
     pub fn map_pieces(&self, path: &Path) -> Result<Vec<Vec<Piece>>, StateError> {
         let describe_damage = |reason| StateError::InvalidCheckpoint { path: path.to_owned(), reason };
-        let map_file = |name| MappedFile::open(&path.with_file_name(name)).map_err(treat_missing_as_damage);
+        let map_file = |name| MappedFile::open(&path.with_file_name(name)).map_err(treat_loss_as_damage);
         let files = self.file_names.iter().map(map_file).collect::<Result<Vec<_>, _>>()?;
         let map_piece = |&StoredPiece { file_index, kind, offset, length, checksum }: &StoredPiece| {
             let (index, end) = (file_index as usize, offset.saturating_add(length.into()));

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{Ordering, compiler_fence};
 use std::sync::{Once, OnceLock};
 use std::{io, mem, ptr};
@@ -108,6 +109,14 @@ impl Mapping {
         let mut bytes = Vec::new();
         self.append_range(range, &mut bytes);
         bytes
+    }
+
+    /// Maps `file` at the same addresses, which discards the pages of zeros that failed reads left.
+    pub(crate) fn replace_file(&self, file: &File) -> io::Result<()> {
+        let (start, flags) = (self.0.as_mut_ptr().cast(), libc::MAP_SHARED | libc::MAP_FIXED);
+        // SAFETY: this value owns the range, and the kernel replaces it atomically. Readers only copy from it.
+        let address = unsafe { libc::mmap(start, self.0.len(), libc::PROT_READ, flags, file.as_raw_fd(), 0) };
+        if address == start { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Makes a page fault read only its own page. A failure costs only speed.

@@ -1,11 +1,13 @@
 //! Pieces: the checksummed ranges of immutable files from which a checkpoint's chunks are assembled.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use qledger_types::{Account, Hold};
 
 use crate::{Mapping, StateError};
@@ -22,9 +24,20 @@ const WHOLE_RECORD_FLAG: u16 = 1 << 15;
 const _: () = assert!(size_of::<Hold>() == RECORD_BYTES && KEY_BYTES == size_of::<qledger_types::PublicKey>());
 const _: () = assert!(crate::shard::SHARD_ACCOUNTS <= WHOLE_RECORD_FLAG as usize);
 
+/// Asks the owner of a checkpoint to restore `range` of the file at `path`.
+pub struct RepairRequest<'a> {
+    pub path: &'a Path,
+    pub range: Range<usize>,
+    /// Present if the file was deleted or replaced, so that only this mapping still holds it.
+    pub unlinked_content: Option<&'a Mapping>,
+}
+
+pub type RepairHandler = Arc<dyn Fn(RepairRequest) + Send + Sync>;
+
 pub(crate) struct MappedFile {
     pub path: PathBuf,
-    inode: u64,
+    /// Locked during a repair.
+    inode: Mutex<u64>,
     pub mapping: Mapping,
 }
 
@@ -34,13 +47,27 @@ impl MappedFile {
     }
 
     pub fn from_file(file: &File, path: &Path) -> std::io::Result<Arc<Self>> {
-        Ok(Arc::new(Self { path: path.to_owned(), inode: file.metadata()?.ino(), mapping: Mapping::new(file)? }))
+        Ok(Arc::new(Self { path: path.to_owned(), inode: file.metadata()?.ino().into(), mapping: Mapping::new(file)? }))
     }
 
     /// Whether `path` still names the mapped file, with its original length.
     pub fn is_linked(&self) -> bool {
+        let inode = self.inode.lock();
         let identity = self.path.metadata().ok().map(|metadata| (metadata.ino(), metadata.len() as usize));
-        identity == Some((self.inode, self.mapping.count_bytes()))
+        identity == Some((*inode, self.mapping.count_bytes()))
+    }
+
+    /// The caller's next checksum shows whether the repair succeeded.
+    pub fn repair_range(&self, range: Range<usize>, handler: &RepairHandler) {
+        let (mut inode, path) = (self.inode.lock(), self.path.as_path());
+        let is_unlinked = !path.metadata().is_ok_and(|metadata| metadata.ino() == *inode);
+        handler(RepairRequest { path, range, unlinked_content: is_unlinked.then_some(&self.mapping) });
+        if let Ok(file) = File::open(path)
+            && let Ok(metadata) = file.metadata()
+            && self.mapping.replace_file(&file).is_ok()
+        {
+            *inode = metadata.ino();
+        }
     }
 }
 
@@ -97,10 +124,14 @@ pub(crate) fn apply_values(records: &mut [u8], values: &[u8]) {
 }
 
 impl Piece {
+    pub fn locate_bytes(&self) -> Range<usize> {
+        self.offset..self.offset + self.length as usize
+    }
+
     /// Appends the piece's bytes to `output`, and verifies that copy.
     pub fn append_to(&self, output: &mut Vec<u8>) -> Result<(), String> {
         let start = output.len();
-        self.file.mapping.append_range(self.offset..self.offset + self.length as usize, output);
+        self.file.mapping.append_range(self.locate_bytes(), output);
         if crc32fast::hash(&output[start..]) != self.checksum {
             return Err(self.describe_damage());
         }

@@ -33,6 +33,10 @@ impl CertifiedState {
     /// Checks that the outputs of a candidate for the next block lead to `state_root` and keep the invariants (V26).
     /// Changes nothing that readers see, but saves [`Self::apply_outputs`] its hashing.
     pub fn check_outputs(&self, block: &BlockInput, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+        retry_after_repair(|| self.check_outputs_once(block, outputs, state_root))
+    }
+
+    fn check_outputs_once(&self, block: &BlockInput, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
         let windows = self.shared.windows.lock();
         let (previous, holds) = self.get_holds();
         let get_replaced = |change: &HoldChange| holds.get_slot(change.slot_index.get() as usize).copied();
@@ -75,8 +79,9 @@ impl CertifiedState {
         let prepared = self.prepared.lock().take();
         let is_match =
             |update: &Update| update.summary.height == height && update.result == outputs.build_result(*state_root);
+        let prepare_update = || retry_after_repair(|| self.prepare_update(&windows, height, outputs, state_root));
         let Update { summary, shards, holds, top_levels, deltas, window_update, payments_update, .. } =
-            prepared.filter(is_match).map_or_else(|| self.prepare_update(&windows, height, outputs, state_root), Ok)?;
+            prepared.filter(is_match).map_or_else(prepare_update, Ok)?;
         let checkpoint = self.get_checkpoint();
         let mut head = self.shared.head.write();
         let mut held_amounts = std::mem::take(&mut head.held_amounts);
@@ -192,6 +197,11 @@ impl CertifiedState {
         let result = outputs.build_result(*state_root);
         Ok(Update { result, summary: summary?, shards, holds, top_levels, deltas, window_update, payments_update })
     }
+}
+
+/// A refusal can result from a damaged leaf that [`verify_changed_leaves`] or another thread has repaired since.
+fn retry_after_repair<T>(attempt: impl Fn() -> Result<T, StateError>) -> Result<T, StateError> {
+    attempt().or_else(|_| attempt())
 }
 
 fn verify_changed_leaves(checkpoint: &Checkpoint, outputs: &Outputs) -> Result<(), StateError> {

@@ -10,9 +10,11 @@ use qledger_files::{rename_durably, sync_path};
 use qledger_state::{Checkpoint, CheckpointJob, MANIFEST_EXTENSION, PART_EXTENSION, Pacing, list_checkpoint_files};
 use qledger_types::{CertifiedHeader, ChainTip, Height};
 
+use crate::checkpoint_repair::CheckpointRepair;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{build_numbered_path, evict_file, list_numbers, list_paths, remove_file};
 use crate::monitor::Monitor;
+use crate::parity::{PARITY_EXTENSION, build_parity_path};
 use crate::record_file::RecordFile;
 
 /// The newest checkpoint, and the one before it for downloads in progress and in case of damage.
@@ -110,14 +112,24 @@ impl Catalog {
 pub struct CheckpointStore {
     directory: PathBuf,
     catalog: Mutex<Catalog>,
+    pub repair: Arc<CheckpointRepair>,
+}
+
+/// The parity goes first, so that it never describes a later file of the same name.
+fn remove_with_parity(path: &Path) -> Result<()> {
+    remove_file(&build_parity_path(path))?;
+    remove_file(path)
 }
 
 impl CheckpointStore {
-    /// Deletes nothing, because the files of a damaged manifest are unknown.
-    pub fn open(directory: PathBuf) -> Result<Self> {
-        let store = Self { directory, catalog: Mutex::default() };
+    /// Deletes only temporary files, because the parts of a damaged manifest are unknown.
+    pub fn open(directory: PathBuf, monitor: Arc<Monitor>) -> Result<Self> {
+        let store = Self { directory, catalog: Mutex::default(), repair: CheckpointRepair::new(monitor) };
+        let is_temporary = |path: &&PathBuf| path.extension() == Some("tmp".as_ref());
+        list_paths(&store.directory)?.iter().filter(is_temporary).try_for_each(|path| remove_file(path))?;
         let mut catalog = store.catalog.lock();
         for height in list_numbers(&store.directory, HEAD_EXTENSION)? {
+            store.repair.repair_file(&store.build_manifest_path(height))?;
             let path = store.locate_checkpoint(height)?;
             if !path.try_exists().map_read_error(&path)? {
                 continue;
@@ -153,10 +165,18 @@ impl CheckpointStore {
                 remove_file(&self.build_head_path(height))?;
             }
         }
-        let mut paths = list_paths(&self.directory)?;
-        let extensions = ["tmp", STATE_EXTENSION, MANIFEST_EXTENSION, PART_EXTENSION];
+        let mut paths = self.list_protected_paths()?;
+        let extensions = [STATE_EXTENSION, MANIFEST_EXTENSION, PART_EXTENSION];
         paths.retain(|path| extensions.iter().any(|extension| path.extension() == Some(extension.as_ref())));
-        catalog.select_unused(paths).iter().try_for_each(|path| remove_file(path))
+        catalog.select_unused(paths).iter().try_for_each(|path| remove_with_parity(path))
+    }
+
+    /// The directory's files, with each parity file replaced by the one that it protects, which may be missing.
+    fn list_protected_paths(&self) -> Result<Vec<PathBuf>> {
+        let strip_parity = |path: PathBuf| {
+            if path.extension() == Some(PARITY_EXTENSION.as_ref()) { path.with_extension("") } else { path }
+        };
+        Ok(list_paths(&self.directory)?.into_iter().map(strip_parity).collect())
     }
 
     /// The height's manifest if it has one, and else its E18 file.
@@ -207,7 +227,7 @@ impl CheckpointStore {
     pub fn import_file(&self, path: &Path, head: &Head) -> Result<()> {
         sync_path(path).map_write_error(path)?;
         // A manifest of the same height would take precedence.
-        remove_file(&self.build_manifest_path(head.tip.height))?;
+        remove_with_parity(&self.build_manifest_path(head.tip.height))?;
         self.write_head(head)?;
         let state_path = self.build_state_path(head.tip.height);
         rename_durably(path, &state_path).map_write_error(&state_path)?;
@@ -229,13 +249,16 @@ impl CheckpointStore {
         self.write_head(&head)?;
         let manifest_path = self.build_manifest_path(head.tip.height);
         // A replay can reach the height of a withdrawn or interrupted checkpoint, whose parts have the same names.
-        let mut stale_paths = list_paths(&self.directory)?;
+        let mut stale_paths = self.list_protected_paths()?;
         stale_paths.retain(|path| {
             path.extension() == Some(PART_EXTENSION.as_ref())
                 && path.with_extension("").file_stem() == manifest_path.file_stem()
         });
-        stale_paths.iter().try_for_each(|path| remove_file(path))?;
+        stale_paths.iter().try_for_each(|path| remove_with_parity(path))?;
+        remove_file(&build_parity_path(&manifest_path))?;
         let checkpoint = job.write_checkpoint(&manifest_path, pacing)?;
+        // Until this has finished, the previous checkpoint covers the files without parity.
+        self.repair.protect_checkpoint(&checkpoint)?;
         self.publish_checkpoint(checkpoint, head);
         Ok(())
     }
@@ -246,7 +269,8 @@ impl CheckpointStore {
         let files = catalog.remove_entry(height);
         let unused = catalog.select_unused(files);
         drop(catalog);
-        [self.build_head_path(height)].iter().chain(&unused).try_for_each(|path| remove_file(path))
+        remove_file(&self.build_head_path(height))?;
+        unused.iter().try_for_each(|path| remove_with_parity(path))
     }
 
     pub fn publish_checkpoint(&self, checkpoint: Arc<Checkpoint>, head: Arc<Head>) {

@@ -38,6 +38,11 @@ impl Counters {
         self.damage_count.fetch_add(1, Ordering::Relaxed);
         tracing::warn!(%error, "dropping damaged data");
     }
+
+    pub fn report_repair(&self, path: &Path) {
+        self.damage_count.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(path = %path.display(), "repaired a damaged file");
+    }
 }
 
 pub struct Monitor {

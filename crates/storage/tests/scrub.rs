@@ -77,15 +77,20 @@ fn the_scrub_restores_index_runs_heads_and_evidence() {
     assert!(node.open_ledger(&chain).has_evidence(2));
 }
 
+/// Returns whether the file exists. Callers repeat it, because the scrub can write new parity between its two steps.
+fn truncate_without_parity(path: &std::path::Path) -> bool {
+    _ = fs::remove_file(path.with_added_extension("parity"));
+    fs::File::options().write(true).truncate(true).open(path).is_ok()
+}
+
 #[test]
 fn the_scrub_withdraws_an_older_checkpoint_and_reports_the_newest() {
     let (chain, node, ledger) = start_scrubbed_ledger();
     let path = node.build_path("checkpoints/000000000048.manifest");
-    flip_bit(&path, 50);
-    wait_until("the older checkpoint is deleted", || !path.exists());
+    wait_until("the older checkpoint is deleted", || !truncate_without_parity(&path));
     assert!(ledger.list_checkpoints().len() == 1 && !ledger.is_state_damaged());
-    fs::write(node.build_path("checkpoints/000000000064.0.part"), []).unwrap();
-    wait_until("the state is damaged", || ledger.is_state_damaged());
+    let path = node.build_path("checkpoints/000000000064.0.part");
+    wait_until("the state is damaged", || truncate_without_parity(&path) && ledger.is_state_damaged());
     drop(ledger);
     assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
 }
@@ -110,6 +115,7 @@ fn a_checkpoint_written_from_a_damaged_one_does_not_fail_the_ledger() {
     node.commit_through_checkpoint(&ledger, &chain, 16);
     // The changed records, which only the next checkpoint reads.
     flip_bit(&node.build_path("checkpoints/000000000016.1.part"), 5);
+    fs::remove_file(node.build_path("checkpoints/000000000016.1.part.parity")).unwrap();
     node.commit_blocks(&ledger, &chain, 17..=32);
     wait_until("the state is damaged", || ledger.is_state_damaged());
     drop(ledger);

@@ -51,7 +51,7 @@ impl Stores {
         Ok(Self {
             blocks: BlockLog::open(path, chain_id, true, Arc::clone(&monitor))?,
             memberships: MembershipLog::open(path, &options.genesis, Arc::clone(&monitor))?,
-            checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY))?,
+            checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY), Arc::clone(&monitor))?,
             index: Index::open(path.join(INDEX_DIRECTORY), Arc::clone(&monitor))?,
             archive: Default::default(),
             options,
@@ -150,7 +150,13 @@ impl Stores {
     }
 
     fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
-        match CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count) {
+        let open_files =
+            || CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count);
+        let mut opened = open_files();
+        if opened.is_err() && self.checkpoints.repair.repair_checkpoint(path)? {
+            opened = open_files();
+        }
+        match opened.inspect(|state| self.checkpoints.repair.attach_checkpoint(&state.get_checkpoint())) {
             Err(error) if error.is_damage() || matches!(path.try_exists(), Ok(false)) => {
                 tracing::warn!(%error, "a checkpoint failed verification; keeping its files until a state has opened");
                 Err(StorageError::Damaged { path: path.into(), offset: 0 })
@@ -286,7 +292,8 @@ impl Ledger {
         let mut stores = Stores::open(options)?;
         let mut recovered = stores.recover_state(max_replayed_periods)?;
         if recovered.is_none() && stores.repair_genesis_copy()? {
-            stores.checkpoints = CheckpointStore::open(stores.options.directory.get_path().join(CHECKPOINT_DIRECTORY))?;
+            let directory = stores.options.directory.get_path().join(CHECKPOINT_DIRECTORY);
+            stores.checkpoints = CheckpointStore::open(directory, Arc::clone(&stores.monitor))?;
             recovered = stores.recover_state(max_replayed_periods)?;
         }
         recovered.map(|recovered| Self::start_threads(stores, recovered)).transpose()

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::iter;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use super::Shared;
 use crate::block_log::{SEGMENT_HEIGHTS, compute_segment_start};
 use crate::checkpoints::{KEPT_CHECKPOINT_COUNT, ServedCheckpoint};
 use crate::error::{Result, StorageError};
+use crate::parity::count_segments;
 
 /// Charged for a smaller step, which bounds the rate of system calls.
 const MIN_STEP_BYTES: u64 = 256 << 10;
@@ -72,7 +74,34 @@ impl Shared {
             })
         };
         let steps = (0..KEPT_CHECKPOINT_COUNT).flat_map(scrub_rank);
-        Box::new(steps.chain(iter::once_with(|| self.stores.memberships.scrub_records())))
+        let parity_steps = iter::once_with(|| self.build_parity_pass()).flatten();
+        let membership_step = iter::once_with(|| self.stores.memberships.scrub_records());
+        Box::new(iter::once_with(|| self.protect_checkpoints()).chain(steps).chain(parity_steps).chain(membership_step))
+    }
+
+    /// A copied or downloaded checkpoint has no parity yet.
+    fn protect_checkpoints(&self) -> Result<u64> {
+        let store = &self.stores.checkpoints;
+        store
+            .list_served()
+            .iter()
+            .try_for_each(|served| store.repair.protect_checkpoint(&served.checkpoint))
+            .map(|()| 0)
+    }
+
+    /// Compares the files on the disk with their parity.
+    fn build_parity_pass(&self) -> Pass<'_> {
+        let store = &self.stores.checkpoints;
+        let paths: BTreeSet<PathBuf> =
+            store.list_served().iter().flat_map(|served| served.checkpoint.list_files().cloned()).collect();
+        Box::new(paths.into_iter().flat_map(move |path| {
+            (0..count_segments(&path)).map_while(move |index| {
+                // The checkpoint keeps the file from being deleted during the step.
+                let mut checkpoints = store.list_served().into_iter().map(|served| served.checkpoint);
+                let checkpoint = checkpoints.find(|checkpoint| checkpoint.list_files().any(|other| *other == path))?;
+                Some(store.repair.scrub_segment(&checkpoint, &path, index))
+            })
+        }))
     }
 
     /// Returns `None` after the last chunk, or once the checkpoint is damaged.

@@ -7,6 +7,7 @@ mod history;
 mod lookup;
 mod records;
 mod recovery;
+mod repair;
 mod signer_file;
 #[path = "../support/mod.rs"]
 mod support;

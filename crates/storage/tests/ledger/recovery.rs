@@ -71,6 +71,12 @@ fn a_torn_tail_or_a_flipped_bit_anywhere_leaves_a_correct_prefix() {
     assert_eq!(Vec::from_iter(recovered_heights), [0, 1, 2, 3]);
 }
 
+/// Makes any later damage to a checkpoint file exceed what can be repaired.
+fn remove_parity(node: &Node) {
+    let paths = node.list_files("checkpoints").into_iter();
+    paths.filter(|path| path.extension().unwrap() == "parity").for_each(|path| fs::remove_file(path).unwrap());
+}
+
 #[test]
 fn a_damaged_checkpoint_falls_back_to_the_previous_one() {
     check_fallback("checkpoints/000000000048.manifest", 50);
@@ -95,10 +101,12 @@ fn check_fallback(damaged_path: &str, offset: usize) {
 
     let open_without_genesis =
         || Ledger::open(LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) }).unwrap();
+    remove_parity(&node);
     flip_bit(&node.build_path(damaged_path), offset);
     let ledger = open_without_genesis().unwrap();
     assert_eq!((&ledger.get_head().tip, ledger.get_statistics().checkpoint_height), (&chain.tip, 32));
     drop(ledger);
+    remove_parity(&node);
     flip_bit(&node.build_path("checkpoints/000000000032.head"), 30);
     flip_bit(&node.build_path("checkpoints/000000000000.state"), 4100);
     assert!(open_without_genesis().is_none(), "the node needs a state sync");
@@ -112,6 +120,7 @@ fn a_restart_survives_damage_to_any_checkpoint_file_and_leaves_no_unused_file() 
         let mut node = Node::new();
         node.settings.checkpoint_interval = 1;
         node.commit_through_checkpoint(&node.open_ledger(&chain), &chain, 80);
+        remove_parity(&node);
         let Some(path) = node.list_files("checkpoints").into_iter().nth(file_index) else {
             return assert!(file_index > 8);
         };
@@ -126,6 +135,7 @@ fn a_restart_survives_damage_to_any_checkpoint_file_and_leaves_no_unused_file() 
             expected.extend(qledger_state::list_checkpoint_files(&path).unwrap_or_default());
             expected.insert(path.with_extension("head"));
         }
+        expected.extend(Vec::from_iter(expected.iter().map(|path| path.with_added_extension("parity"))));
         wait_until("unused files are deleted", || {
             node.list_files("checkpoints").iter().all(|path| expected.contains(path))
         });
@@ -137,6 +147,7 @@ fn damage_to_a_shared_file_asks_for_a_state_sync_instead_of_replaying_a_long_his
     let (chain, mut node) = (Chain::new(320), Node::new());
     node.settings.checkpoint_interval = 1;
     node.commit_through_checkpoint(&node.open_ledger(&chain), &chain, 304);
+    remove_parity(&node);
     // The checkpoints at heights 288 and 304 both need these values.
     flip_bit(&node.build_path("checkpoints/000000000288.1.part"), 5);
     _ = fs::remove_file(node.build_path("checkpoints/000000000272.head"));
@@ -145,12 +156,13 @@ fn damage_to_a_shared_file_asks_for_a_state_sync_instead_of_replaying_a_long_his
     assert_eq!(ledger.get_height(), 304, "a full replay needs no peer");
 }
 
-/// The node has checkpoints at heights 16 and 32, and no block to replay.
+/// The node has checkpoints at heights 16 and 32, no parity, and no block to replay.
 fn create_node_without_blocks(chain: &Chain) -> Node {
     let mut node = Node::new();
     node.settings.checkpoint_interval = 1;
     node.commit_through_checkpoint(&node.open_ledger(chain), chain, 32);
     node.list_files("blocks").iter().for_each(|path| fs::remove_file(path).unwrap());
+    remove_parity(&node);
     node
 }
 

@@ -5,7 +5,7 @@
 //! no more than that after a power loss.
 //!
 //! Linux marks the pages of a failed sync as clean, so a later sync does not store them unless they are written again.
-//! `pwrite64` is defined here to track that, and `pread64` to simulate a bad sector.
+//! `pwrite64` is defined here to track that, and `pread64` to simulate a bad sector, which a write replaces.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsString, c_int, c_void};
@@ -184,6 +184,9 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: 
     if let Some(unwritten) = UNWRITTEN_PAGES.lock().get_mut(&get_inode(descriptor)) {
         unwritten.retain(|index| !pages.contains(index));
     }
+    let is_replaced =
+        |inode: &Inode, bad: &i64| *inode == get_inode(descriptor) && (offset..offset + length as i64).contains(bad);
+    BAD_OFFSETS.lock().retain(|inode, bad| !is_replaced(inode, bad));
     // SAFETY: the caller's arguments are passed on unchanged.
     unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize }
 }

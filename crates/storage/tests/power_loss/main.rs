@@ -3,6 +3,7 @@
 
 mod disk;
 mod io_errors;
+mod parity;
 #[path = "../support/mod.rs"]
 mod support;
 
