@@ -200,6 +200,11 @@ impl Pipe {
         self.wait_for_exit(timeout)?.ok_or(ExecutorError::Timeout(timeout))
     }
 
+    /// Fails if the process has exited.
+    pub(crate) fn check_running(&mut self) -> Result<()> {
+        self.child.try_wait()?.map_or(Ok(()), |status| Err(ExecutorError::Exited(status)))
+    }
+
     fn wait_for_exit(&mut self, timeout: Duration) -> io::Result<Option<ExitStatus>> {
         let start = Instant::now();
         while self.child.try_wait()?.is_none() && start.elapsed() < timeout {

@@ -22,6 +22,8 @@ const MAX_MERGED_BLOCKS: usize = 1024;
 const MAX_MERGED_RECEIPTS: usize = 1 << 20;
 /// How often to look for a finalized block that the ledger has not stored yet.
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often an idle worker checks that its process runs, and a waiting one that the preceding import has ended.
+const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A certified state, as a checkpoint and the changes since.
 pub struct StateExport {
@@ -79,6 +81,8 @@ struct Shared {
     mailbox: Mutex<Mailbox>,
     wakeup: Condvar,
     is_stopped: Arc<AtomicBool>,
+    /// Also set after a failed import.
+    has_import_ended: AtomicBool,
 }
 
 /// No method blocks, except [`Self::join_thread`]. Dropping it stops the executor.
@@ -88,13 +92,20 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(options: WorkerOptions) -> std::io::Result<Self> {
-        let finalized_height = options.finalized_height;
+    /// The import waits for that of `predecessor`, and shares its file.
+    pub fn start(options: WorkerOptions, predecessor: Option<&Self>) -> std::io::Result<Self> {
+        let (finalized_height, predecessor) =
+            (options.finalized_height, predecessor.map(|worker| worker.shared.clone()));
         let mailbox = Mutex::new(Mailbox { finalized_height, recent_blocks: VecDeque::new(), request: None });
-        let shared = Arc::new(Shared { mailbox, wakeup: Condvar::new(), is_stopped: Arc::default() });
+        let shared = Arc::new(Shared {
+            mailbox,
+            wakeup: Condvar::new(),
+            is_stopped: Arc::default(),
+            has_import_ended: false.into(),
+        });
         let thread = std::thread::Builder::new().name(format!("exec-{}", options.name)).spawn({
             let shared = shared.clone();
-            move || run_worker(&options, &shared)
+            move || run_worker(&options, &shared, predecessor)
         })?;
         Ok(Self { shared, thread: Some(thread) })
     }
@@ -153,9 +164,11 @@ fn compare_with_certificate<T: PartialEq + std::fmt::Debug>(height: Height, actu
     Ok(())
 }
 
-fn run_worker(options: &WorkerOptions, shared: &Shared) {
+fn run_worker(options: &WorkerOptions, shared: &Shared, predecessor: Option<Arc<Shared>>) {
+    let follower = Follower::import_state(options, shared, predecessor);
+    shared.has_import_ended.store(true, Ordering::Relaxed);
     // The process is gone before the event is sent.
-    let outcome = Follower::import_state(options, shared).and_then(Follower::serve_mailbox);
+    let outcome = follower.and_then(Follower::serve_mailbox);
     let (Err(error), false) = (outcome, shared.is_stopped.load(Ordering::Relaxed)) else {
         return;
     };
@@ -177,7 +190,7 @@ struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    fn import_state(options: &'a WorkerOptions, shared: &'a Shared) -> Result<Self> {
+    fn import_state(options: &'a WorkerOptions, shared: &'a Shared, predecessor: Option<Arc<Shared>>) -> Result<Self> {
         let WorkerOptions { name, program, chain_id, thread_count, .. } = options;
         let start = Instant::now();
         let export = options.source.export_state()?;
@@ -186,11 +199,17 @@ impl<'a> Follower<'a> {
         let mut process =
             ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped)?;
         process.check_name(name, &options.registered_names)?;
+        if let Some(predecessor) = predecessor {
+            while !predecessor.has_import_ended.load(Ordering::Relaxed) && !shared.is_stopped.load(Ordering::Relaxed) {
+                std::thread::sleep(PROCESS_POLL_INTERVAL);
+            }
+        }
         let mut height = export.checkpoint_height;
         compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;
         // Deleting gigabytes takes a while. If no thread starts, the pin is dropped here.
         _ = std::thread::Builder::new().spawn(|| drop(export.pin));
         // An oversized write set is replaced by the smaller ones of `advance_height`.
+        let import_ms = start.elapsed().as_millis() - export_ms;
         if export.write_set.new_height > height && export.write_set.count_bytes() <= MAX_REQUEST_BYTES {
             height = export.write_set.new_height;
             let root = process.apply_write_set(&export.write_set)?;
@@ -198,7 +217,14 @@ impl<'a> Follower<'a> {
         }
         (options.record_duration)("import", start.elapsed());
         let elapsed_ms = start.elapsed().as_millis();
-        tracing::info!(implementation = name, height, elapsed_ms, export_ms, "executor reproduced the certified root");
+        tracing::info!(
+            implementation = name,
+            height,
+            elapsed_ms,
+            export_ms,
+            import_ms,
+            "executor reproduced the certified root"
+        );
         if process.get_rule_version() < qledger_types::RULE_VERSION {
             (options.send_event)(Event::ExecutorOutdated(options.executor));
         }
@@ -223,8 +249,9 @@ impl<'a> Follower<'a> {
                 if request.height > self.height {
                     self.execute_request(&request, with_outputs)?;
                 }
-            } else {
-                self.shared.wakeup.wait(&mut mailbox);
+            } else if self.shared.wakeup.wait_for(&mut mailbox, PROCESS_POLL_INTERVAL).timed_out() {
+                drop(mailbox);
+                self.process.pipe.check_running()?;
             }
         }
     }

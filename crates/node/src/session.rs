@@ -181,6 +181,8 @@ impl ReplicaSession {
         self.trace.record_event(&event, start);
         if matches!(event, Event::ExecutorFailed { .. }) {
             self.node.metrics.executor_failures.inc();
+            // The file is written during the restart delay.
+            self.ledger.get_state().get_checkpoint().preload_import();
         }
         let is_intake = matches!(event, Event::Intake(_));
         let effects = self.node.interceptor.step_replica(&mut self.replica, read_clocks(self.start_time), event);
@@ -317,7 +319,10 @@ impl ReplicaSession {
             send_event: Box::new(self.build_event_sender()),
             record_duration: Box::new(move |step, duration| metrics.record_executor_step(&label, step, duration)),
         };
-        match Worker::start(options) {
+        // The first executor is the primary, and the first vote needs no other. Both would import at half the speed.
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let first_worker = self.workers.iter().find(|(id, _)| id.generation == 1).map(|(_, worker)| worker);
+        match Worker::start(options, first_worker.filter(|_| core_count < 2 * self.node.config.threads.executor)) {
             Ok(worker) => drop(self.workers.insert(executor, worker)),
             Err(error) => {
                 let reason = format!("cannot start the executor's thread: {error}");

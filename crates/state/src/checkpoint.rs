@@ -67,6 +67,8 @@ pub struct Checkpoint {
     pub(crate) pieces: Vec<Vec<Piece>>,
     pub(crate) shard_bases: Vec<ShardBase>,
     pub(crate) import_file: Mutex<SharedImportFile>,
+    /// A preload was requested, and no import has taken the file since.
+    pub(crate) is_import_expected: AtomicBool,
     /// Successors inherit it.
     pub(crate) repair_handler: OnceLock<RepairHandler>,
     is_damaged: AtomicBool,
@@ -108,7 +110,7 @@ impl Checkpoint {
             };
             let base = (chunk.kind == ChunkKind::Accounts).then(|| ShardBase::new(&pieces, bytes)).transpose()?;
             let mut changes = Vec::new();
-            piece::complete_chunk(&pieces, chunk.bytes.len(), bytes, |change| changes.push(change))?;
+            piece::complete_chunk(&pieces, 0..chunk.bytes.len(), bytes, |change| changes.push(change))?;
             let opened = OpenedChunk { kind: chunk.kind, bytes, leaves: chunk.hash_leaves(bytes), changes };
             Ok((summarize_chunk(opened), (pieces, base)))
         };
@@ -128,8 +130,19 @@ impl Checkpoint {
         let (path, chunks) = (path.to_owned(), manifest.layout.list_chunks());
         let summary = (manifest.verify_root(state_root))
             .map_err(|error| StateError::InvalidCheckpoint { path: path.clone(), reason: error.to_string() })?;
-        let (import_file, repair_handler, is_damaged) = Default::default();
-        Ok(Self { path, manifest, summary, chunks, pieces, shard_bases, import_file, repair_handler, is_damaged })
+        let (import_file, is_import_expected, repair_handler, is_damaged) = Default::default();
+        Ok(Self {
+            path,
+            manifest,
+            summary,
+            chunks,
+            pieces,
+            shard_bases,
+            import_file,
+            is_import_expected,
+            repair_handler,
+            is_damaged,
+        })
     }
 
     /// The E18 file or the manifest.
@@ -217,12 +230,14 @@ impl Checkpoint {
         self.verify_metadata()
     }
 
-    /// Replaces `output` with the verified chunk at `index`.
-    pub(crate) fn copy_chunk(&self, index: usize, output: &mut Vec<u8>) -> Result<(), StateError> {
+    /// Appends the verified chunk at `index` to `output`.
+    pub(crate) fn append_chunk(&self, index: usize, output: &mut Vec<u8>) -> Result<(), StateError> {
         let (pieces, length) = (&self.pieces[index], self.chunks[index].bytes.len());
+        let start = output.len();
         self.read_pieces(pieces, || {
-            piece::read_base(pieces, output)?;
-            piece::complete_chunk(pieces, length, output, drop)
+            output.truncate(start);
+            piece::append_base(pieces, output)?;
+            piece::complete_chunk(pieces, start..start + length, output, drop)
         })
     }
 
@@ -231,7 +246,7 @@ impl Checkpoint {
         let Some(chunk) = self.chunks.get(index) else { return Ok(None) };
         // Values and changes are staged behind the chunk.
         let mut bytes = Vec::with_capacity(chunk.bytes.len() * 3 / 2);
-        self.copy_chunk(index, &mut bytes)?;
+        self.append_chunk(index, &mut bytes)?;
         Ok(Some(bytes))
     }
 

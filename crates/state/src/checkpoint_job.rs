@@ -237,7 +237,7 @@ impl CheckpointJob {
         let base = self.previous.read_pieces(pieces, || {
             piece::read_base(pieces, &mut bytes)?;
             let base = bytes.clone();
-            piece::complete_chunk(pieces, chunk.bytes.len(), &mut bytes, drop).map(|()| base)
+            piece::complete_chunk(pieces, 0..chunk.bytes.len(), &mut bytes, drop).map(|()| base)
         })?;
         piece::apply_changes(&mut bytes, new_changes, drop).expect("the job encoded new_changes");
         let actual = merkle::compute_root(&chunk.hash_leaves(&bytes));

@@ -1,8 +1,10 @@
 //! A checkpoint as one E18 file, assembled from the same verified chunks that a state sync serves.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use tempfile::TempPath;
@@ -13,6 +15,8 @@ use crate::{Checkpoint, StateError};
 
 /// Enough to keep the one thread that can write to a file busy.
 const THREAD_COUNT: usize = 3;
+/// Short blocks make tens of thousands of small buckets. Writing them together lets the kernel use large folios.
+const WRITE_SPAN_BYTES: usize = 1 << 20;
 
 /// An E18 file for executors to import. It stays on disk while this value exists.
 pub enum ImportFile {
@@ -58,15 +62,26 @@ impl Checkpoint {
     }
 
     fn fill_file(&self, file: &File, path: &Path) -> Result<(), StateError> {
+        qledger_files::allocate_file(file, self.count_file_bytes()).map_err(StateError::wrap_io(path))?;
         // The kernel serializes the writes to one file, and a thread that waits for it there spins.
         let file = parking_lot::Mutex::new(file);
-        let copy_chunk = |bytes: &mut Vec<u8>, index: usize| {
-            self.copy_chunk(index, bytes)?;
-            file.lock().write_all_at(bytes, self.chunks[index].bytes.start as u64).map_err(StateError::wrap_io(path))
+        let headers = BTreeMap::from_iter(self.get_manifest().layout.list_headers());
+        // A chunk's header, if it has one, starts where the previous chunk ends.
+        let locate_start = |index: usize| index.checked_sub(1).map_or(0, |previous| self.chunks[previous].bytes.end);
+        let indexes = Vec::from_iter(0..self.chunks.len());
+        let is_same_span = |left: &usize, right: &usize| {
+            locate_start(*left) / WRITE_SPAN_BYTES == locate_start(*right) / WRITE_SPAN_BYTES
         };
-        let results = Workers::new(THREAD_COUNT)?.map_with_buffer(self.chunks.len(), copy_chunk);
-        results.into_iter().collect::<Result<(), _>>()?;
-        self.get_manifest().layout.write_headers(file.into_inner()).map_err(StateError::wrap_io(path))
+        let spans = Vec::from_iter(indexes.chunk_by(is_same_span));
+        let copy_span = |bytes: &mut Vec<u8>, span_index: usize| {
+            for index in spans[span_index] {
+                bytes.extend_from_slice(headers.get(&locate_start(*index)).map_or(&[], Vec::as_slice));
+                self.append_chunk(*index, bytes)?;
+            }
+            let offset = locate_start(spans[span_index][0]) as u64;
+            file.lock().write_all_at(bytes, offset).map_err(StateError::wrap_io(path))
+        };
+        Workers::new(THREAD_COUNT)?.map_with_buffer(spans.len(), copy_span).into_iter().collect()
     }
 
     /// Unless the checkpoint is an E18 file, writes a temporary one beside it, which concurrent imports share.
@@ -77,15 +92,17 @@ impl Checkpoint {
         let mut shared = self.import_file.lock();
         let file = self.share_temporary_file(&mut shared);
         shared.preloaded = None;
+        self.is_import_expected.store(false, Ordering::Relaxed);
         file
     }
 
     /// Starts writing the file of the next [`Self::prepare_import`] in the background. That call reports any error.
     pub fn preload_import(self: Arc<Self>) {
         if is_manifest(self.get_path()) {
+            self.is_import_expected.store(true, Ordering::Relaxed);
             _ = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
                 let mut shared = self.import_file.lock();
-                if shared.file.ptr_eq(&Weak::new()) {
+                if self.is_import_expected.load(Ordering::Relaxed) {
                     shared.preloaded = self.share_temporary_file(&mut shared).ok();
                 }
             });

@@ -29,7 +29,7 @@ impl PartialCheckpoint {
         let prepare_file = || -> io::Result<(File, u64)> {
             let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
             let previous_length = file.metadata()?.len();
-            file.set_len(layout.count_file_bytes() as u64)?;
+            qledger_files::allocate_file(&file, layout.count_file_bytes() as u64)?;
             layout.write_headers(&file)?;
             Ok((file, previous_length))
         };

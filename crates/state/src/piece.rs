@@ -151,31 +151,36 @@ pub(crate) fn split_pieces(pieces: &[Piece]) -> (&[Piece], &[Piece]) {
 /// Replaces `output` with the chunk's base.
 pub(crate) fn read_base(pieces: &[Piece], output: &mut Vec<u8>) -> Result<(), String> {
     output.clear();
+    append_base(pieces, output)
+}
+
+pub(crate) fn append_base(pieces: &[Piece], output: &mut Vec<u8>) -> Result<(), String> {
+    let chunk_start = output.len();
     for piece in split_pieces(pieces).0 {
         let start = output.len();
         piece.append_to(output)?;
         if piece.kind == PieceKind::Values {
             let (records, values) = output.split_at_mut(start);
-            apply_values(records, values);
+            apply_values(&mut records[chunk_start..], values);
             output.truncate(start);
         }
     }
     Ok(())
 }
 
-/// Turns `chunk`, the result of [`read_base`], into the whole chunk of `length` bytes.
+/// Turns the base at the end of `output`, which starts at `range.start`, into the whole chunk at `range`.
 pub(crate) fn complete_chunk(
     pieces: &[Piece],
-    length: usize,
-    chunk: &mut Vec<u8>,
+    range: Range<usize>,
+    output: &mut Vec<u8>,
     mut visit_change: impl FnMut((usize, bool)),
 ) -> Result<(), String> {
-    chunk.resize(length, 0);
+    output.resize(range.end, 0);
     for piece in split_pieces(pieces).1 {
-        piece.append_to(chunk)?;
-        let (records, changes) = chunk.split_at_mut(length);
+        piece.append_to(output)?;
+        let (records, changes) = output[range.start..].split_at_mut(range.len());
         apply_changes(records, changes, &mut visit_change).ok_or_else(|| piece.describe_damage())?;
-        chunk.truncate(length);
+        output.truncate(range.end);
     }
     Ok(())
 }

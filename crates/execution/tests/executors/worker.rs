@@ -127,7 +127,7 @@ impl Fixture {
             send_event: Box::new(move |event| drop(event_sender.send(event))),
             record_duration: Box::new(move |step, _| _ = step_sender.send(step)),
         };
-        Self { chain, worker: Worker::start(options).unwrap(), events, steps }
+        Self { chain, worker: Worker::start(options, None).unwrap(), events, steps }
     }
 
     fn start_ready(chain: Chain) -> Self {

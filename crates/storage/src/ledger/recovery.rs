@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use qledger_state::{CertifiedState, Checkpoint};
 use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MembershipTransition};
+use rayon::prelude::*;
 use tokio::sync::watch;
 
 use super::checkpointer::Checkpointer;
@@ -255,13 +256,13 @@ impl Stores {
         checkpoint: &Checkpoint,
     ) -> Result<()> {
         let stored = self.blocks.get_coverage().stored;
-        for bucket in &checkpoint.get_manifest().layout.buckets {
+        checkpoint.get_manifest().layout.buckets.par_iter().try_for_each(|bucket| {
             let heights = compute_lifetime(bucket.expiry, longest_lifetime).start..checkpoint.get_height() + 1;
             if stored.gaps(&heights).next().is_some() {
                 unexpired_ids.insert_bucket(bucket.expiry, &checkpoint.read_bucket(bucket.expiry)?);
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// The first batch segment that can hold a batch beyond `tip_height`.
