@@ -1,12 +1,16 @@
 //! One bucket of the replay window (E3) and its incrementally computed `bucket_root` (E16).
 
-use bytemuck::{Pod, Zeroable};
-
+use crate::bucket_roots::WindowRecord;
 use crate::hash_set::TransactionHashSet;
-use crate::hashing::{Tag, TaggedHasher, hash_commitment, hash_node};
-use crate::records::{Digest, TransactionHash};
+use crate::hashing::{Tag, hash_commitment, hash_node};
+use crate::records::{Digest, TransactionHash, TransactionId};
+use crate::sha256::{Stream, finalize_streams, update_streams};
+use crate::workers::Workers;
 
 const HASHES_PER_LEAF: usize = 256;
+const TASK_LEAVES: usize = 128;
+/// Appending a hash takes about this fraction of the time that `Workers` assumes for a record.
+const HASHES_PER_RECORD: usize = 16;
 
 #[derive(Default)]
 pub struct Bucket {
@@ -14,17 +18,41 @@ pub struct Bucket {
     pub accumulator: Accumulator,
 }
 
-/// The record of one bucket in `window_root` or `payments_root`.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub struct WindowRecord {
+/// Consecutive hashes of the bucket with `key`. `hashes` is not empty.
+pub struct Run<'a> {
     pub key: u64,
-    pub bucket_root: Digest,
+    pub hashes: &'a [TransactionHash],
 }
 
-/// Returns the suffix of `records` whose keys are above `bound`.
-pub fn get_records_above(records: &[WindowRecord], bound: u64) -> &[WindowRecord] {
-    &records[records.partition_point(|record| record.key <= bound)..]
+/// Runs in contiguous memory.
+#[derive(Default)]
+pub struct RunBuffer {
+    hashes: Vec<TransactionHash>,
+    /// The key of each run, and the index of its first hash.
+    starts: Vec<(u64, usize)>,
+}
+
+impl RunBuffer {
+    /// Stores one run for each sequence of `ids` with equal expiries.
+    pub fn replace_runs<'a>(&mut self, ids: impl Iterator<Item = &'a TransactionId>) {
+        self.hashes.clear();
+        self.starts.clear();
+        for id in ids {
+            if self.starts.last().is_none_or(|(key, _)| *key != id.get_expiry()) {
+                self.starts.push((id.get_expiry(), self.hashes.len()));
+            }
+            self.hashes.push(id.hash);
+        }
+    }
+
+    pub fn get_hash_count(&self) -> usize {
+        self.hashes.len()
+    }
+
+    pub fn list_runs(&self) -> Vec<Run<'_>> {
+        let ends = self.starts.iter().skip(1).map(|(_, start)| *start).chain([self.hashes.len()]);
+        self.starts.iter().zip(ends).map(|(&(key, start), end)| Run { key, hashes: &self.hashes[start..end] }).collect()
+    }
 }
 
 /// The right edge of a bucket's Merkle tree, which is all that an append needs.
@@ -33,13 +61,13 @@ pub struct Accumulator {
     hash_count: usize,
     /// The roots of the perfect subtrees over the full leaves, largest first.
     peaks: Vec<Digest>,
-    partial_leaf: TaggedHasher,
+    partial_leaf: Stream,
     root: Digest,
 }
 
 impl Default for Accumulator {
     fn default() -> Self {
-        Self { hash_count: 0, peaks: Vec::new(), partial_leaf: TaggedHasher::new(Tag::Leaf), root: Digest::default() }
+        Self { hash_count: 0, peaks: Vec::new(), partial_leaf: Stream::new(Tag::Leaf as u8), root: Digest::default() }
     }
 }
 
@@ -49,29 +77,60 @@ impl Accumulator {
         WindowRecord { key, bucket_root: self.root }
     }
 
-    pub fn append_hashes(&mut self, mut hashes: &[TransactionHash]) {
-        while !hashes.is_empty() {
-            let free_count = HASHES_PER_LEAF - self.hash_count % HASHES_PER_LEAF;
-            let (head, tail) = hashes.split_at(free_count.min(hashes.len()));
-            self.partial_leaf.append_bytes(head.as_flattened());
-            self.hash_count += head.len();
-            if head.len() == free_count {
-                self.finish_leaf();
+    pub fn get_hash_count(&self) -> usize {
+        self.hash_count
+    }
+
+    /// Splits `hashes` at the leaf boundaries, and pairs each part with the stream of its leaf.
+    fn split_leaves<'a>(&self, hashes: &'a [TransactionHash]) -> impl Iterator<Item = (Stream, &'a [u8])> {
+        let (head, tail) = hashes.split_at(hashes.len().min(HASHES_PER_LEAF - self.hash_count % HASHES_PER_LEAF));
+        let new_leaves = tail.chunks(HASHES_PER_LEAF).map(|part| (Stream::new(Tag::Leaf as u8), part.as_flattened()));
+        [(self.partial_leaf, head.as_flattened())].into_iter().chain(new_leaves)
+    }
+
+    /// Appends `hash_count` hashes. `leaves` yields the parts from `split_leaves`, hashed, with their digests.
+    fn append_leaves<'a>(
+        &mut self,
+        hash_count: usize,
+        leaves: impl Iterator<Item = (&'a (Stream, &'a [u8]), &'a Digest)>,
+    ) {
+        let end = self.hash_count + hash_count;
+        let mut partial_digest = None;
+        for ((stream, bytes), &leaf) in leaves.take(end.div_ceil(HASHES_PER_LEAF) - self.hash_count / HASHES_PER_LEAF) {
+            self.hash_count += bytes.len() / size_of::<TransactionHash>();
+            if self.hash_count.is_multiple_of(HASHES_PER_LEAF) {
+                self.partial_leaf = Stream::new(Tag::Leaf as u8);
+                self.push_peak(leaf);
+            } else {
+                (self.partial_leaf, partial_digest) = (*stream, Some(leaf));
             }
-            hashes = tail;
         }
-        let has_partial_leaf = !self.hash_count.is_multiple_of(HASHES_PER_LEAF);
-        let partial_leaf = has_partial_leaf.then(|| self.partial_leaf.clone().into_digest());
-        let subtrees = self.peaks.iter().copied().chain(partial_leaf);
+        let subtrees = self.peaks.iter().copied().chain(partial_digest);
         let merkle_root = subtrees.rev().reduce(|right, left| hash_node(&left, &right)).unwrap_or_default();
         self.root = hash_commitment(Tag::Bucket, self.hash_count, &merkle_root);
     }
 
-    fn finish_leaf(&mut self) {
-        let leaf = std::mem::replace(&mut self.partial_leaf, TaggedHasher::new(Tag::Leaf)).into_digest();
+    fn push_peak(&mut self, leaf: Digest) {
         let merge_count = (self.hash_count / HASHES_PER_LEAF).trailing_zeros() as usize;
         let merged_peaks = self.peaks.drain(self.peaks.len() - merge_count..);
         let peak = merged_peaks.rfold(leaf, |right, left| hash_node(&left, &right));
         self.peaks.push(peak);
+    }
+}
+
+/// Appends each of `runs` to the accumulator at its index. The leaves of all runs are hashed together.
+pub fn extend_accumulators(workers: &Workers, accumulators: &mut [Accumulator], runs: &[Run]) {
+    let mut leaves: Vec<_> =
+        accumulators.iter().zip(runs).flat_map(|(accumulator, run)| accumulator.split_leaves(run.hashes)).collect();
+    let mut digests = vec![Digest::default(); leaves.len()];
+    let hash_count: usize = runs.iter().map(|run| run.hashes.len()).sum();
+    let tasks = leaves.chunks_mut(TASK_LEAVES).zip(digests.chunks_mut(TASK_LEAVES));
+    workers.run_tasks(hash_count / HASHES_PER_RECORD, tasks, |(leaves, digests)| {
+        update_streams(leaves);
+        digests.copy_from_slice(&finalize_streams(leaves.iter().map(|(stream, _)| stream)));
+    });
+    let mut leaves = leaves.iter().zip(&digests);
+    for (accumulator, run) in accumulators.iter_mut().zip(runs) {
+        accumulator.append_leaves(run.hashes.len(), &mut leaves);
     }
 }

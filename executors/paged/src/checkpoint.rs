@@ -7,7 +7,8 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, Zeroable};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Accumulator, Bucket, Run, extend_accumulators};
+use crate::hash_set::TransactionHashSet;
 use crate::holds::HoldTable;
 use crate::pages::PageStore;
 use crate::payments::PaymentWindow;
@@ -19,7 +20,10 @@ use crate::workers::Workers;
 
 const MAGIC: [u8; 8] = *b"QLEDGERC";
 const ACCOUNTS_OFFSET: u64 = size_of::<Header>() as u64;
-const READ_BATCH_HASHES: usize = 8192;
+/// 384 KiB, so that the hashes stay in the L2 cache. One thread loads each batch.
+const REPLAY_BATCH_HASHES: usize = 1 << 14;
+/// Threads share each batch.
+const PAYMENT_BATCH_HASHES: usize = 1 << 18;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -49,32 +53,52 @@ pub fn load_checkpoint(workers: &Workers, path: &str, max_version: RuleVersion) 
     ensure!(metadata.is_file(), "the path is not a regular file");
     let file = File::open(path)?;
     let (header, version) = read_header(&file, max_version)?;
-    let (file_size, height) = (metadata.len(), header.height);
+    let file_size = metadata.len();
 
-    // The layout is validated before any allocation that depends on it.
-    let mut offset = ACCOUNTS_OFFSET + header.account_count * size_of::<Account>() as u64;
-    let expiries = height + 1..=height + version.get_lifetime_limit();
-    let extents =
-        read_bucket_extents(&file, file_size, &mut offset, header.bucket_count, expiries).context("replay window")?;
-    let payment_keys = header.payments_after + 1..=height;
-    let payment_extents = read_bucket_extents(&file, file_size, &mut offset, header.payment_bucket_count, payment_keys)
-        .context("payment window")?;
-    let expected_size = offset + u64::from(header.slot_count) * size_of::<Hold>() as u64;
-    ensure!(file_size == expected_size, "file size is {file_size} bytes, expected {expected_size}");
-
-    let mut state = CommittedState {
-        accounts: load_pages(workers, &file, ACCOUNTS_OFFSET, header.account_count as usize)?,
-        window: load_window(workers, &file, height, &extents)?,
-        payments: load_payments(&file, header.payments_after, &payment_extents)?,
-        holds: HoldTable::new(load_pages(workers, &file, offset, header.slot_count as usize)?),
-        supply: None,
-    };
+    // Each part of the layout is validated before any allocation that depends on it.
+    let accounts_end = ACCOUNTS_OFFSET + header.account_count * size_of::<Account>() as u64;
+    ensure!(accounts_end <= file_size, "file size is {file_size} bytes, expected at least {accounts_end}");
+    let account_count = header.account_count as usize;
+    let (auxiliary, accounts) = workers.join_tasks(
+        file_size as usize / size_of::<Account>(),
+        || load_auxiliary(workers, &file, file_size, &header, version, accounts_end),
+        || load_pages(workers, &file, ACCOUNTS_OFFSET, account_count),
+    );
+    let (window, payments, holds) = auxiliary?;
+    let mut state = CommittedState { accounts: accounts?, window, payments, holds, supply: None };
     if version == RuleVersion::Two {
         let supply = state.compute_supply()?;
         ensure!(header.supply == supply, "supply is {}, but balances and holds add up to {supply}", header.supply);
         state.supply = Some(supply);
     }
     Ok(State::new(state))
+}
+
+/// Loads everything after the accounts, which end at `offset`.
+fn load_auxiliary(
+    workers: &Workers,
+    file: &File,
+    file_size: u64,
+    header: &Header,
+    version: RuleVersion,
+    mut offset: u64,
+) -> Result<(Window, PaymentWindow, HoldTable)> {
+    let Header { height, payments_after, .. } = *header;
+    let expiries = height + 1..=height + version.get_lifetime_limit();
+    let extents =
+        read_bucket_extents(file, file_size, &mut offset, header.bucket_count, expiries).context("replay window")?;
+    let payment_keys = payments_after + 1..=height;
+    let payment_extents = read_bucket_extents(file, file_size, &mut offset, header.payment_bucket_count, payment_keys)
+        .context("payment window")?;
+    let expected_size = offset + u64::from(header.slot_count) * size_of::<Hold>() as u64;
+    ensure!(file_size == expected_size, "file size is {file_size} bytes, expected {expected_size}");
+
+    let (payments, window) = workers.join_tasks(
+        count_hashes(&payment_extents),
+        || load_payments(workers, file, payments_after, &payment_extents),
+        || load_window(workers, file, height, &extents),
+    );
+    Ok((window?, payments?, HoldTable::new(load_pages(workers, file, offset, header.slot_count as usize)?)))
 }
 
 fn load_pages<T: PagedRecord>(
@@ -89,22 +113,33 @@ fn load_pages<T: PagedRecord>(
 }
 
 fn load_window(workers: &Workers, file: &File, height: u64, extents: &[BucketExtent]) -> Result<Window> {
-    let mut buckets: Vec<Bucket> = extents.iter().map(|_| Bucket::default()).collect();
-    let hash_count = extents.iter().map(|extent| extent.hash_count).sum();
-    workers.try_run_tasks(hash_count, extents.iter().zip(&mut buckets), |(extent, bucket)| {
-        bucket.hashes.rebuild_index(extent.hash_count);
-        read_hashes(file, extent, |hashes| {
-            bucket.accumulator.append_hashes(hashes);
-            bucket.hashes.insert_hashes(hashes)
-        })
+    let batches = split_batches(extents, REPLAY_BATCH_HASHES);
+    let mut buckets: Vec<Vec<Box<Bucket>>> = batches.iter().map(|_| Vec::new()).collect();
+    workers.try_run_tasks(count_hashes(extents), batches.into_iter().zip(&mut buckets), |(batch, buckets)| {
+        let mut accumulators = vec![Accumulator::default(); batch.len()];
+        let mut sets: Vec<_> =
+            batch.iter().map(|extent| TransactionHashSet::with_capacity(extent.hash_count)).collect();
+        read_runs(file, batch, REPLAY_BATCH_HASHES, &mut Vec::new(), |runs| {
+            let workers = &Workers::new(1);
+            extend_accumulators(workers, &mut accumulators, runs);
+            sets.iter_mut().zip(runs).try_for_each(|(set, run)| set.insert_hashes(workers, &[run.hashes]))
+        })?;
+        let parts = sets.into_iter().zip(accumulators);
+        buckets.extend(parts.map(|(hashes, accumulator)| Box::new(Bucket { hashes, accumulator })));
+        Ok(())
     })?;
-    Ok(Window::new(height, extents.iter().map(|extent| extent.key).zip(buckets)))
+    Ok(Window::new(height, extents.iter().map(|extent| extent.key).zip(buckets.into_iter().flatten())))
 }
 
-fn load_payments(file: &File, payments_after: u64, extents: &[BucketExtent]) -> Result<PaymentWindow> {
-    let mut payments = PaymentWindow::new(payments_after, extents.iter().map(|extent| extent.hash_count).sum());
-    for extent in extents {
-        read_hashes(file, extent, |hashes| payments.append_hashes(extent.key, hashes))?;
+fn load_payments(
+    workers: &Workers,
+    file: &File,
+    payments_after: u64,
+    extents: &[BucketExtent],
+) -> Result<PaymentWindow> {
+    let (mut payments, mut buffer) = (PaymentWindow::new(payments_after, count_hashes(extents)), Vec::new());
+    for batch in split_batches(extents, PAYMENT_BATCH_HASHES) {
+        read_runs(file, batch, PAYMENT_BATCH_HASHES, &mut buffer, |runs| payments.append_runs(workers, runs))?;
     }
     Ok(payments)
 }
@@ -171,16 +206,46 @@ fn read_bucket_extents(
     Ok(extents)
 }
 
-fn read_hashes(
+fn count_hashes(extents: &[BucketExtent]) -> usize {
+    extents.iter().map(|extent| extent.hash_count).sum()
+}
+
+/// Splits `extents` into batches of either one extent or at most `max_hash_count` hashes.
+fn split_batches(mut extents: &[BucketExtent], max_hash_count: usize) -> Vec<&[BucketExtent]> {
+    let mut batches = Vec::new();
+    while !extents.is_empty() {
+        let mut hash_count = 0;
+        let fitting_extents = extents.iter().take_while(|extent| {
+            hash_count += extent.hash_count;
+            hash_count <= max_hash_count
+        });
+        let (batch, rest) = extents.split_at(fitting_extents.count().max(1));
+        batches.push(batch);
+        extents = rest;
+    }
+    batches
+}
+
+/// Reads a `batch` from `split_batches`, and calls `process_runs` with one run per extent. An extent above
+/// `max_hash_count` takes several calls.
+fn read_runs(
     file: &File,
-    extent: &BucketExtent,
-    mut process_batch: impl FnMut(&[TransactionHash]) -> Result<()>,
+    batch: &[BucketExtent],
+    max_hash_count: usize,
+    buffer: &mut Vec<u8>,
+    mut process_runs: impl FnMut(&[Run]) -> Result<()>,
 ) -> Result<()> {
-    let mut buffer = vec![TransactionHash::default(); extent.hash_count.min(READ_BATCH_HASHES)];
-    for start in (0..extent.hash_count).step_by(READ_BATCH_HASHES) {
-        let batch = &mut buffer[..READ_BATCH_HASHES.min(extent.hash_count - start)];
-        read_records(file, extent.offset + (start * size_of::<TransactionHash>()) as u64, batch)?;
-        process_batch(batch)?;
+    const HASH_BYTES: usize = size_of::<TransactionHash>();
+    let (first, last) = (&batch[0], &batch[batch.len() - 1]);
+    for start in (0..first.hash_count).step_by(max_hash_count) {
+        let get_range = |extent: &BucketExtent| {
+            let offset = (extent.offset - first.offset) as usize;
+            offset..offset + max_hash_count.min(extent.hash_count - start) * HASH_BYTES
+        };
+        buffer.resize(get_range(last).end, 0);
+        read_records(file, first.offset + (start * HASH_BYTES) as u64, buffer)?;
+        let runs = batch.iter().map(|extent| Run { key: extent.key, hashes: buffer[get_range(extent)].as_chunks().0 });
+        process_runs(&Vec::from_iter(runs))?;
     }
     Ok(())
 }

@@ -1,28 +1,29 @@
 //! A FIFO queue of hashes with a sharded open-addressing index. Shards are rebuilt one at a time, and a rebuild also
 //! drops the slots of removed hashes, so no insertion or removal does work proportional to the whole set.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use bytemuck::{Pod, Zeroable};
 
-use crate::mapped::prefetch_record;
+use crate::hash_fifo::HashFifo;
+use crate::mapped::{PREFETCH_DISTANCE, prefetch_record};
 use crate::records::TransactionHash;
+use crate::workers::Workers;
 
 /// Slots store 32 bits of a sequence number.
 const MAX_HASH_COUNT: usize = u32::MAX as usize;
-const CHUNK_HASHES: usize = 1024;
-/// Above the number of chunks that one block fills, so that the memory of removed hashes cannot accumulate.
-const MAX_FREED_CHUNKS: usize = 256;
 /// The index has one shard until it is rebuilt for at least this many hashes, and then `SHARD_COUNT`.
 const MIN_SHARDED_HASHES: usize = 1 << 17;
 const SHARD_COUNT: usize = 1024;
 const MAX_LOAD_PERCENT: usize = 80;
 /// A new shard's load factor is random in this range, so that shards of equal size are rebuilt in different blocks.
 const INITIAL_LOAD_PER_MILLE: Range<usize> = 520..680;
-const INSERT_BATCH_HASHES: usize = 32;
+/// Threads index new hashes in this many groups of adjacent shards.
+const SHARD_GROUP_COUNT: usize = 16;
+/// Indexing a hash takes about this fraction of the time that `Workers` assumes for a record.
+const HASHES_PER_RECORD: usize = 8;
 const SLOTS_PER_CACHE_LINE: usize = 8;
 
 /// Randomly keyed per process, because senders choose hashes by trial.
@@ -48,10 +49,18 @@ struct Slot {
 }
 
 impl Slot {
+    fn new(keyed_hash: u64, sequence: usize) -> Self {
+        Self { fingerprint: get_fingerprint(keyed_hash), sequence: sequence as u32 }
+    }
+
+    fn widen_sequence(self, live: &Range<usize>) -> usize {
+        live.start + self.sequence.wrapping_sub(live.start as u32) as usize
+    }
+
     /// Returns the sequence number in `live` with this slot's low bits. A stale slot can alias a live hash after 2^32
     /// insertions, which is harmless because a lookup compares the whole hash.
     fn find_sequence(self, live: &Range<usize>) -> Option<usize> {
-        let sequence = live.start + self.sequence.wrapping_sub(live.start as u32) as usize;
+        let sequence = self.widen_sequence(live);
         (sequence < live.end).then_some(sequence)
     }
 }
@@ -88,7 +97,37 @@ impl Shard {
         }
     }
 
-    fn rebuild_slots(&mut self, live: &Range<usize>, random_value: u64) {
+    #[inline]
+    fn prefetch_slots(&self, fingerprint: u32) {
+        let index = self.get_home_index(fingerprint);
+        prefetch_record(&self.slots, index);
+        prefetch_record(&self.slots, index + SLOTS_PER_CACHE_LINE);
+    }
+
+    /// Returns the index of the slot of `hash`, or of the empty slot that ends its probe sequence.
+    #[inline]
+    fn find_hash<'a>(&self, queue: &HashFifo, fingerprint: u32, get_hash: impl Fn() -> &'a TransactionHash) -> usize {
+        self.find_slot(fingerprint, |slot| {
+            slot.find_sequence(&queue.live).is_some_and(|sequence| queue.get_hash(sequence) == get_hash())
+        })
+    }
+
+    /// `new_slot` refers to a live hash of `queue`.
+    #[inline]
+    fn insert_slot(&mut self, queue: &HashFifo, new_slot: Slot) {
+        if self.remaining_inserts == 0 {
+            self.rebuild_slots(&queue.live, 0, u64::from(new_slot.fingerprint >> 1));
+        }
+        // A repeated hash (E17, E18) reuses its slot, which keeps probe sequences short.
+        let index =
+            self.find_hash(queue, new_slot.fingerprint, || queue.get_hash(new_slot.widen_sequence(&queue.live)));
+        self.slots[index] = new_slot;
+        self.remaining_inserts -= 1;
+    }
+
+    /// Resizes the shard for its live slots and `extra_count` more.
+    #[cold]
+    fn rebuild_slots(&mut self, live: &Range<usize>, extra_count: usize, random_value: u64) {
         let mut slots = std::mem::take(&mut self.slots);
         let mut live_count = 0;
         // Branchless compaction: whether a slot is live is unpredictable.
@@ -97,7 +136,7 @@ impl Shard {
             slots[live_count] = slot;
             live_count += usize::from((slot.fingerprint != 0) & slot.find_sequence(live).is_some());
         }
-        *self = Self::new(live_count, random_value);
+        *self = Self::new(live_count + extra_count, random_value);
         self.remaining_inserts -= live_count;
         for &slot in &slots[..live_count] {
             self.slots[self.find_slot(slot.fingerprint, |_| false)] = slot;
@@ -107,153 +146,136 @@ impl Shard {
 
 #[derive(Default)]
 pub struct TransactionHashSet {
-    /// Chunk `n` starts at the sequence number `(freed_chunk_count + n) * CHUNK_HASHES`.
-    chunks: VecDeque<Vec<TransactionHash>>,
-    freed_chunk_count: usize,
-    /// The sequence numbers of the hashes in the set.
-    live: Range<usize>,
+    queue: HashFifo,
     /// Empty, or a power of two in length.
     shards: Vec<Shard>,
 }
 
 impl TransactionHashSet {
-    #[inline]
-    fn get_shard_index(&self, keyed_hash: u64) -> usize {
-        keyed_hash as usize & self.shards.len().saturating_sub(1)
-    }
-
-    fn get_hash(&self, sequence: usize) -> &TransactionHash {
-        &self.chunks[sequence / CHUNK_HASHES - self.freed_chunk_count][sequence % CHUNK_HASHES]
+    pub fn with_capacity(hash_count: usize) -> Self {
+        Self { queue: HashFifo::default(), shards: allocate_shards(hash_count) }
     }
 
     #[inline]
-    fn find_slot(&self, shard: &Shard, keyed_hash: u64, hash: &TransactionHash) -> usize {
-        shard.find_slot(get_fingerprint(keyed_hash), |slot| {
-            slot.find_sequence(&self.live).is_some_and(|sequence| self.get_hash(sequence) == hash)
+    fn find_shard(&self, keyed_hash: u64) -> Option<&Shard> {
+        self.shards.get(keyed_hash as usize & self.shards.len().saturating_sub(1))
+    }
+
+    /// `keyed_hash` is from `compute_keyed_hash`.
+    #[inline]
+    pub fn prefetch_slots(&self, keyed_hash: u64) {
+        if let Some(shard) = self.find_shard(keyed_hash) {
+            shard.prefetch_slots(get_fingerprint(keyed_hash));
+        }
+    }
+
+    /// `keyed_hash` is `compute_keyed_hash(hash)`.
+    #[inline]
+    pub fn contains_hash(&self, hash: &TransactionHash, keyed_hash: u64) -> bool {
+        self.find_shard(keyed_hash).is_some_and(|shard| {
+            shard.slots[shard.find_hash(&self.queue, get_fingerprint(keyed_hash), || hash)].fingerprint != 0
         })
     }
 
-    #[inline]
-    pub fn prefetch_slots(&self, hash: &TransactionHash) {
-        let keyed_hash = compute_keyed_hash(hash);
-        if let Some(shard) = self.shards.get(self.get_shard_index(keyed_hash)) {
-            let index = shard.get_home_index(get_fingerprint(keyed_hash));
-            prefetch_record(&shard.slots, index);
-            prefetch_record(&shard.slots, index + SLOTS_PER_CACHE_LINE);
-        }
-    }
-
-    pub fn contains_hash(&self, hash: &TransactionHash) -> bool {
-        let keyed_hash = compute_keyed_hash(hash);
-        let shard = self.shards.get(self.get_shard_index(keyed_hash));
-        shard.is_some_and(|shard| shard.slots[self.find_slot(shard, keyed_hash, hash)].fingerprint != 0)
-    }
-
-    /// Replaces the index with one sized for `hash_count` hashes.
-    pub fn rebuild_index(&mut self, hash_count: usize) {
-        let shard_count = if hash_count < MIN_SHARDED_HASHES { 1 } else { SHARD_COUNT };
-        let random_state = ahash::RandomState::new();
-        self.shards =
-            (0..shard_count).map(|index| Shard::new(hash_count / shard_count, random_state.hash_one(index))).collect();
-        for sequence in self.live.clone() {
-            self.index_hash(*self.get_hash(sequence), sequence);
-        }
-    }
-
-    pub fn insert_hashes(&mut self, hashes: &[TransactionHash]) -> Result<()> {
-        let hash_count = self.live.len() + hashes.len();
+    /// Appends the concatenation of `parts`.
+    pub fn insert_hashes(&mut self, workers: &Workers, parts: &[&[TransactionHash]]) -> Result<()> {
+        let new_count: usize = parts.iter().map(|part| part.len()).sum();
+        let hash_count = self.queue.live.len() + new_count;
         ensure!(hash_count <= MAX_HASH_COUNT, "hash_count {hash_count} exceeds the limit {MAX_HASH_COUNT}");
-        match &self.shards[..] {
-            [] => self.rebuild_index(hash_count),
-            [shard] if hash_count >= MIN_SHARDED_HASHES && shard.remaining_inserts < hashes.len() => {
-                self.rebuild_index(hash_count)
+        let mut first_unindexed = self.queue.live.end;
+        match &mut self.shards[..] {
+            [] => self.shards = allocate_shards(hash_count),
+            [shard] if shard.remaining_inserts < new_count => {
+                if hash_count < MIN_SHARDED_HASHES {
+                    shard.rebuild_slots(&self.queue.live, new_count, ahash::RandomState::new().hash_one(0));
+                } else {
+                    (self.shards, first_unindexed) = (allocate_shards(hash_count), self.queue.live.start);
+                }
             }
             _ => {}
         }
-        self.free_chunks(hashes.len().div_ceil(CHUNK_HASHES));
-        let mut sequence = self.live.end;
-        self.append_to_chunks(hashes);
-        for batch in hashes.chunks(INSERT_BATCH_HASHES) {
-            batch.iter().for_each(|hash| self.prefetch_slots(hash));
-            for &hash in batch {
-                self.index_hash(hash, sequence);
-                sequence += 1;
-            }
-        }
+        parts.iter().for_each(|part| self.queue.append_hashes(part));
+        self.index_hashes(workers, first_unindexed);
         Ok(())
     }
 
-    fn append_to_chunks(&mut self, mut hashes: &[TransactionHash]) {
-        while !hashes.is_empty() {
-            if self.live.end.is_multiple_of(CHUNK_HASHES) {
-                self.chunks.push_back(Vec::new());
-            }
-            let chunk = &mut self.chunks[self.live.end / CHUNK_HASHES - self.freed_chunk_count];
-            let free_count = CHUNK_HASHES - chunk.len();
-            let (head, tail) = hashes.split_at(free_count.min(hashes.len()));
-            if chunk.len() + head.len() > chunk.capacity() {
-                // Unused capacity stays below 1/16 of the set, because a window can have 65,535 small sets.
-                chunk.reserve_exact((self.live.len() / 16).clamp(head.len(), free_count));
-            }
-            chunk.extend_from_slice(head);
-            self.live.end += head.len();
-            hashes = tail;
+    /// Indexes the hashes from `first_sequence` on, in order within each shard.
+    fn index_hashes(&mut self, workers: &Workers, first_sequence: usize) {
+        const GROUP_SHARDS: usize = SHARD_COUNT / SHARD_GROUP_COUNT;
+        let queue = &self.queue;
+        let sequences = first_sequence..queue.live.end;
+        let hash_count = sequences.len();
+        let keyed_hashes = sequences.map(|sequence| (compute_keyed_hash(queue.get_hash(sequence)), sequence));
+        if let [_] = &self.shards[..] {
+            let slots: Vec<_> =
+                keyed_hashes.map(|(keyed_hash, sequence)| (0, Slot::new(keyed_hash, sequence))).collect();
+            return insert_slots(&mut self.shards, queue, &slots);
         }
-    }
-
-    #[inline]
-    fn index_hash(&mut self, hash: TransactionHash, sequence: usize) {
-        let keyed_hash = compute_keyed_hash(&hash);
-        let shard_index = self.get_shard_index(keyed_hash);
-        if self.shards[shard_index].remaining_inserts == 0 {
-            self.shards[shard_index].rebuild_slots(&self.live, keyed_hash >> 32);
+        let mut groups: [_; SHARD_GROUP_COUNT] =
+            std::array::from_fn(|_| Vec::with_capacity(hash_count * 9 / 8 / SHARD_GROUP_COUNT + 16));
+        for (keyed_hash, sequence) in keyed_hashes {
+            let shard_index = keyed_hash as usize % SHARD_COUNT;
+            groups[shard_index / GROUP_SHARDS]
+                .push(((shard_index % GROUP_SHARDS) as u32, Slot::new(keyed_hash, sequence)));
         }
-        // A repeated hash (E17, E18) reuses its slot, which keeps probe sequences short.
-        let slot_index = self.find_slot(&self.shards[shard_index], keyed_hash, &hash);
-        let shard = &mut self.shards[shard_index];
-        shard.slots[slot_index] = Slot { fingerprint: get_fingerprint(keyed_hash), sequence: sequence as u32 };
-        shard.remaining_inserts -= 1;
+        let tasks = self.shards.chunks_mut(GROUP_SHARDS).zip(&groups);
+        workers.run_tasks(hash_count / HASHES_PER_RECORD, tasks, |(shards, slots)| insert_slots(shards, queue, slots));
     }
 
     pub fn remove_oldest_hashes(&mut self, hash_count: usize) {
-        self.live.start += hash_count;
-        self.free_chunks(MAX_FREED_CHUNKS);
+        self.queue.remove_oldest_hashes(hash_count);
     }
+}
 
-    fn free_chunks(&mut self, max_chunk_count: usize) {
-        let chunk_count = max_chunk_count.min(self.live.start / CHUNK_HASHES - self.freed_chunk_count);
-        self.chunks.drain(..chunk_count);
-        self.freed_chunk_count += chunk_count;
+fn allocate_shards(hash_count: usize) -> Vec<Shard> {
+    let shard_count = if hash_count < MIN_SHARDED_HASHES { 1 } else { SHARD_COUNT };
+    let random_state = ahash::RandomState::new();
+    (0..shard_count).map(|index| Shard::new(hash_count / shard_count, random_state.hash_one(index))).collect()
+}
+
+/// Each element of `slots` has an index into `shards`.
+fn insert_slots(shards: &mut [Shard], queue: &HashFifo, slots: &[(u32, Slot)]) {
+    for position in 0..slots.len() + PREFETCH_DISTANCE {
+        if let Some(&(shard_index, upcoming)) = slots.get(position) {
+            shards[shard_index as usize].prefetch_slots(upcoming.fingerprint);
+        }
+        if let Some(&(shard_index, slot)) = slots.get(position.wrapping_sub(PREFETCH_DISTANCE)) {
+            shards[shard_index as usize].insert_slot(queue, slot);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::hash_fifo::CHUNK_HASHES;
 
     #[test]
     fn finds_exactly_the_live_hashes_across_sharding_removal_and_sequence_wraparound() {
         const BATCH_HASHES: usize = 50_000;
         let hashes: Vec<TransactionHash> = (0..600_000u64).map(|value| bytemuck::cast([value, 1, 2])).collect();
         let start = (1 << 32) - 300 * CHUNK_HASHES;
-        let mut set =
-            TransactionHashSet { live: start..start, freed_chunk_count: start / CHUNK_HASHES, ..Default::default() };
+        let mut set = TransactionHashSet { queue: HashFifo::with_first_sequence(start), ..Default::default() };
         for (batch_index, batch) in hashes.chunks(BATCH_HASHES).enumerate() {
-            set.insert_hashes(batch).unwrap();
+            set.insert_hashes(&Workers::new(1), &[batch]).unwrap();
             set.remove_oldest_hashes(if batch_index > 4 { BATCH_HASHES } else { 0 });
             for (index, hash) in hashes.iter().enumerate() {
                 let expected = (batch_index.saturating_sub(4)..=batch_index).contains(&(index / BATCH_HASHES));
-                assert_eq!(set.contains_hash(hash), expected, "hash {index}, batch {batch_index}");
+                assert_eq!(
+                    set.contains_hash(hash, compute_keyed_hash(hash)),
+                    expected,
+                    "hash {index}, batch {batch_index}"
+                );
             }
         }
         assert_eq!(set.shards.len(), SHARD_COUNT);
-        assert!(set.chunks.len() <= set.live.len() / CHUNK_HASHES + 2);
+        assert!(set.queue.get_chunk_count() <= set.queue.live.len() / CHUNK_HASHES + 2);
     }
 
     #[test]
     fn stores_a_repeated_hash_in_one_slot() {
         let mut set = TransactionHashSet::default();
-        set.insert_hashes(&[[7; 24]; 1000]).unwrap();
+        set.insert_hashes(&Workers::new(1), &[&[[7; 24]; 1000]]).unwrap();
         assert_eq!(set.shards[0].slots.iter().filter(|slot| slot.fingerprint != 0).count(), 1);
     }
 }

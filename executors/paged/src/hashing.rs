@@ -4,16 +4,15 @@ use bitcoin_hashes::{HashEngine as _, sha256};
 use bytemuck::{Pod, Zeroable};
 
 use crate::records::{AccountEntry, Digest, Receipt};
+use crate::sha256::{
+    BLOCK_BYTES, INITIAL_STATE, LANE_COUNT, LENGTH_BYTES, compress_lanes, get_padded_length, write_padding,
+};
 use crate::workers::Workers;
 
 /// Records per leaf in every commitment except `bucket_root`.
 pub const GROUP_SIZE: usize = 8;
 /// Records per task of `commit_records`. A power of two, so that each task is one subtree.
 const SUBTREE_RECORDS: usize = 1024;
-
-const BATCH_LENGTH: usize = 16;
-const BLOCK_BYTES: usize = 64;
-const LENGTH_BYTES: usize = 8;
 
 /// The first byte of a hash input.
 #[derive(Clone, Copy)]
@@ -71,11 +70,10 @@ pub fn truncate_digest<const LENGTH: usize>(digest: Digest) -> [u8; LENGTH] {
     bytemuck::pod_read_unaligned(&digest[..LENGTH])
 }
 
-/// Hashes inputs of one type in batches. Copying a batch before hashing it avoids store-forwarding stalls, and lets
-/// the CPU overlap independent hashes.
+/// Hashes inputs of one type in batches of `LANE_COUNT`.
 pub struct HashQueue<T> {
-    inputs: [TaggedInput<T>; BATCH_LENGTH],
-    output_indexes: [usize; BATCH_LENGTH],
+    inputs: [TaggedInput<T>; LANE_COUNT],
+    output_indexes: [usize; LANE_COUNT],
     length: usize,
 }
 
@@ -90,22 +88,19 @@ struct TaggedInput<T> {
 
 impl<T: Pod> TaggedInput<T> {
     const MESSAGE_BYTES: usize = 1 + size_of::<T>();
-    const PADDED_BYTES: usize = (Self::MESSAGE_BYTES + 1 + LENGTH_BYTES).next_multiple_of(BLOCK_BYTES);
+    const PADDED_BYTES: usize = get_padded_length(Self::MESSAGE_BYTES);
 
     fn new(tag: Tag) -> Self {
         let mut input = Self { tag: tag as u8, ..Self::zeroed() };
-        input.padding[0] = 0x80;
-        let length_field =
-            &mut bytemuck::bytes_of_mut(&mut input)[Self::PADDED_BYTES - LENGTH_BYTES..Self::PADDED_BYTES];
-        length_field.copy_from_slice(&(8 * Self::MESSAGE_BYTES as u64).to_be_bytes());
+        write_padding(&mut input.padding[..Self::PADDED_BYTES - Self::MESSAGE_BYTES], Self::MESSAGE_BYTES);
         input
     }
 }
 
 impl<T: Pod> HashQueue<T> {
     pub fn new(tag: Tag) -> Self {
-        let inputs = [TaggedInput::new(tag); BATCH_LENGTH];
-        Self { inputs, output_indexes: [0; BATCH_LENGTH], length: 0 }
+        let inputs = [TaggedInput::new(tag); LANE_COUNT];
+        Self { inputs, output_indexes: [0; LANE_COUNT], length: 0 }
     }
 
     /// Queues `H(tag ‖ value)`, and calls `flush_digests` if the batch is full.
@@ -114,23 +109,21 @@ impl<T: Pod> HashQueue<T> {
         self.inputs[self.length].value = value;
         self.output_indexes[self.length] = output_index;
         self.length += 1;
-        if self.length == BATCH_LENGTH {
+        if self.length == LANE_COUNT {
             self.flush_digests(store_digest);
         }
     }
 
     /// Calls `store_digest(output_index, digest)` for each queued input.
     pub fn flush_digests(&mut self, mut store_digest: impl FnMut(usize, Digest)) {
-        let mut engines = [const { sha256::HashEngine::new() }; BATCH_LENGTH];
-        for (engine, input) in engines.iter_mut().zip(&self.inputs[..self.length]) {
-            engine.input(&bytemuck::bytes_of(input)[..TaggedInput::<T>::PADDED_BYTES]);
-        }
-        for (engine, &output_index) in engines.iter().zip(&self.output_indexes[..self.length]) {
-            // The input is already padded, so the midstate is the digest.
-            store_digest(
-                output_index,
-                engine.midstate().expect("PADDED_BYTES is a multiple of BLOCK_BYTES").to_parts().0,
-            );
+        let mut states = [INITIAL_STATE; LANE_COUNT];
+        let messages = self
+            .inputs
+            .each_ref()
+            .map(|input| bytemuck::bytes_of(input)[..TaggedInput::<T>::PADDED_BYTES].as_chunks().0);
+        compress_lanes(&mut states, &messages[..self.length]);
+        for (&digest, &output_index) in states.iter().zip(&self.output_indexes[..self.length]) {
+            store_digest(output_index, digest);
         }
         self.length = 0;
     }
@@ -167,12 +160,16 @@ pub fn hash_level(children: &[Digest], parents: &mut [Digest]) {
     parents[pairs.len()..].copy_from_slice(remainder);
 }
 
+pub fn hash_parents(children: &[Digest]) -> Vec<Digest> {
+    let mut parents = vec![Digest::default(); children.len().div_ceil(2)];
+    hash_level(children, &mut parents);
+    parents
+}
+
 /// E14.
-fn compute_merkle_root(mut digests: Vec<Digest>) -> Digest {
+pub fn compute_merkle_root(mut digests: Vec<Digest>) -> Digest {
     while digests.len() > 1 {
-        let mut parents = vec![Digest::default(); digests.len().div_ceil(2)];
-        hash_level(&digests, &mut parents);
-        digests = parents;
+        digests = hash_parents(&digests);
     }
     digests.first().copied().unwrap_or_default()
 }
@@ -249,7 +246,7 @@ mod tests {
 
     fn assert_digests_match_library<const LENGTH: usize>() {
         let values: Vec<[u8; LENGTH]> =
-            (0..2 * BATCH_LENGTH + 3).map(|seed| std::array::from_fn(|index| (seed * 31 + index) as u8)).collect();
+            (0..2 * LANE_COUNT + 3).map(|seed| std::array::from_fn(|index| (seed * 31 + index) as u8)).collect();
         let mut digests = vec![Digest::default(); values.len()];
         hash_values(Tag::Node, values.iter().copied(), |index, digest| digests[index] = digest);
         for (value, digest) in values.iter().zip(digests) {

@@ -5,7 +5,9 @@ mod block;
 #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
 mod body;
 mod bucket;
+mod bucket_roots;
 mod checkpoint;
+mod hash_fifo;
 mod hash_set;
 mod hashing;
 mod holds;
@@ -19,6 +21,7 @@ mod payments;
 mod protocol;
 mod records;
 mod screening;
+mod sha256;
 mod state;
 mod table;
 mod totals;

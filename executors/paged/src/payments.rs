@@ -1,38 +1,38 @@
 //! The payment window (V3). Buckets are added and removed in key order, so one FIFO set holds all of their hashes.
 
+use std::collections::VecDeque;
+
 use anyhow::Result;
 
-use crate::bucket::{Accumulator, WindowRecord, get_records_above};
+use crate::bucket::{Accumulator, Run, extend_accumulators};
+use crate::bucket_roots::{BucketRoots, WindowRecord};
 use crate::hash_set::TransactionHashSet;
-use crate::hashing::{Tag, commit_records};
 use crate::records::{Digest, TransactionHash};
 use crate::workers::Workers;
 
 #[derive(Default)]
 pub struct PaymentWindow {
     payments_after: u64,
-    records: Vec<WindowRecord>,
-    /// The length of each bucket in `records`.
-    hash_counts: Vec<usize>,
+    roots: BucketRoots,
+    /// The length of each bucket in `roots`.
+    hash_counts: VecDeque<usize>,
     hashes: TransactionHashSet,
-    /// The accumulator of the bucket that `append_hashes` last extended.
+    /// The accumulator of the bucket that `append_runs` last extended.
     accumulator: Accumulator,
 }
 
 /// Returns the record of the bucket with `hashes`, or `None` if it would be empty.
-pub fn compute_bucket_record(key: u64, hashes: &[TransactionHash]) -> Option<WindowRecord> {
+pub fn compute_bucket_record(workers: &Workers, key: u64, hashes: &[TransactionHash]) -> Option<WindowRecord> {
     (!hashes.is_empty()).then(|| {
-        let mut accumulator = Accumulator::default();
-        accumulator.append_hashes(hashes);
-        accumulator.get_record(key)
+        let mut accumulators = [Accumulator::default()];
+        extend_accumulators(workers, &mut accumulators, &[Run { key, hashes }]);
+        accumulators[0].get_record(key)
     })
 }
 
 impl PaymentWindow {
     pub fn new(payments_after: u64, expected_hash_count: usize) -> Self {
-        let mut window = Self { payments_after, ..Self::default() };
-        window.hashes.rebuild_index(expected_hash_count);
-        window
+        Self { payments_after, hashes: TransactionHashSet::with_capacity(expected_hash_count), ..Self::default() }
     }
 
     pub fn get_payments_after(&self) -> u64 {
@@ -45,35 +45,37 @@ impl PaymentWindow {
 
     /// Returns `payments_root` (V21) of the buckets above `payments_after`, followed by `new_record`.
     pub fn compute_root(&self, workers: &Workers, payments_after: u64, new_record: Option<WindowRecord>) -> Digest {
-        let records = [get_records_above(&self.records, payments_after), new_record.as_slice()].concat();
-        commit_records(workers, Tag::Window, &records)
+        self.roots.compute_root(workers, payments_after, new_record.as_slice())
     }
 
     /// Sets `payments_after`, and removes the buckets at or below it.
     pub fn remove_buckets(&mut self, payments_after: u64) {
-        let bucket_count = self.records.len() - get_records_above(&self.records, payments_after).len();
-        self.records.drain(..bucket_count);
+        let bucket_count = self.roots.remove_records(payments_after);
         self.hashes.remove_oldest_hashes(self.hash_counts.drain(..bucket_count).sum());
         self.payments_after = payments_after;
     }
 
     /// Adds a whole bucket, whose `record` is from `compute_bucket_record`.
-    pub fn push_bucket(&mut self, record: WindowRecord, hashes: &[TransactionHash]) -> Result<()> {
-        self.records.push(record);
-        self.hash_counts.push(hashes.len());
-        self.hashes.insert_hashes(hashes)
+    pub fn push_bucket(&mut self, workers: &Workers, record: WindowRecord, hashes: &[TransactionHash]) -> Result<()> {
+        self.roots.merge_updates(&[record]);
+        self.hash_counts.push_back(hashes.len());
+        self.hashes.insert_hashes(workers, &[hashes])
     }
 
-    /// Adds a non-empty part of a bucket. `key` is that of the previous call, or above every key in the window.
-    pub fn append_hashes(&mut self, key: u64, hashes: &[TransactionHash]) -> Result<()> {
-        if self.records.last().is_none_or(|record| record.key != key) {
-            self.accumulator = Accumulator::default();
-            self.push_bucket(WindowRecord { key, bucket_root: Digest::default() }, &[])?;
+    /// `runs` have strictly ascending keys. The first continues the last run of the previous call, or its key is above
+    /// every key in the window.
+    pub fn append_runs(&mut self, workers: &Workers, runs: &[Run]) -> Result<()> {
+        let Some(first_run) = runs.first() else { return Ok(()) };
+        let mut accumulators = vec![Accumulator::default(); runs.len()];
+        if self.roots.get_last_key() == Some(first_run.key) {
+            accumulators[0] = std::mem::take(&mut self.accumulator);
+            self.hash_counts.pop_back();
         }
-        let index = self.records.len() - 1;
-        self.accumulator.append_hashes(hashes);
-        self.records[index] = self.accumulator.get_record(key);
-        self.hash_counts[index] += hashes.len();
-        self.hashes.insert_hashes(hashes)
+        extend_accumulators(workers, &mut accumulators, runs);
+        let records = accumulators.iter().zip(runs).map(|(accumulator, run)| accumulator.get_record(run.key));
+        self.roots.merge_updates(&Vec::from_iter(records));
+        self.hash_counts.extend(accumulators.iter().map(Accumulator::get_hash_count));
+        self.accumulator = accumulators.pop().unwrap_or_default();
+        self.hashes.insert_hashes(workers, &Vec::from_iter(runs.iter().map(|run| run.hashes)))
     }
 }

@@ -9,7 +9,7 @@ use crate::checkpoint::load_checkpoint;
 use crate::records::{Block, Body, ChainId, LIFETIME_LIMIT, MAX_MEMBERS, Member, RuleVersion, Settings};
 use crate::state::State;
 use crate::workers::Workers;
-use crate::write_set::{WriteSetHeader, apply_write_set};
+use crate::write_set::{ApplyBuffers, WriteSetHeader, apply_write_set};
 
 const NAME: &str = "paged";
 const MAX_PAYLOAD_BYTES: u64 = 1 << 30;
@@ -57,6 +57,7 @@ struct Connection<R, W: Write> {
     output: BufWriter<W>,
     /// The version of `hello` (X4).
     max_version: RuleVersion,
+    apply_buffers: ApplyBuffers,
 }
 
 /// Serves requests until `input` ends between frames (X3). Writes a failure reply (X2) before it returns an error.
@@ -65,6 +66,7 @@ pub fn serve_requests(input: impl Read + Send, output: impl Write) -> Result<()>
         input: BufReader::new(input).take(0),
         output: BufWriter::new(output),
         max_version: RuleVersion::One,
+        apply_buffers: ApplyBuffers::default(),
     };
     connection.run_phases().inspect_err(|error| {
         let message = format!("{error:#}");
@@ -121,7 +123,8 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
         );
         self.check_remaining_bytes(0)?;
         self.write_reply(HELLO, &[&version.to_le_bytes(), NAME.as_bytes()])?;
-        Ok((Workers::new(thread_count as usize), chain_id))
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok((Workers::new(core_count.min(thread_count as usize)), chain_id))
     }
 
     fn handle_import(&mut self, workers: &Workers) -> Result<State> {
@@ -147,7 +150,7 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
             RuleVersion::Two => (APPLY_2, self.read_record()?),
         };
         self.check_remaining_bytes(header.count_record_bytes()).with_context(|| format!("{header:?}"))?;
-        apply_write_set(workers, &mut state.committed, version, &header, &mut self.input)?;
+        apply_write_set(workers, &mut state.committed, &mut self.apply_buffers, version, &header, &mut self.input)?;
         self.write_reply(reply_type, &[&state.committed.compute_root(workers)])
     }
 

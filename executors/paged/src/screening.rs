@@ -19,6 +19,9 @@ pub struct Candidate {
     /// `None` if the body is skipped.
     pub rule: Option<&'static Rule>,
     pub payment_hash: TransactionHash,
+    /// `compute_keyed_hash` of `id.hash` and of `payment_hash`.
+    pub keyed_id_hash: u64,
+    pub keyed_payment_hash: u64,
     /// The index of the block's first executed body with this `payment_hash`.
     pub payment_index: u32,
     pub is_unique: bool,
@@ -57,17 +60,20 @@ pub fn screen_bodies(
         let body = &bodies[index];
         let id = TransactionId::new(body.expiry_height, truncate_digest(digest));
         let rule = body.find_rule(block.version).filter(|_| body.is_in_height_range(block, payments_after));
-        candidates[index] = Candidate { id, rule, is_unique: body.is_unique(), ..Candidate::zeroed() };
+        let keyed_id_hash = compute_keyed_hash(&id.hash);
+        candidates[index] = Candidate { id, keyed_id_hash, rule, is_unique: body.is_unique(), ..Candidate::zeroed() };
         // The cache miss overlaps with the hashing of later bodies.
         if let Some(hashes) = window.get_hash_set(body.expiry_height) {
-            hashes.prefetch_slots(&id.hash);
+            hashes.prefetch_slots(keyed_id_hash);
         }
     });
 
     let mut queue = HashQueue::new(Tag::Payment);
     let mut store_payment_hash = |index: usize, digest| {
-        candidates[index].payment_hash = truncate_digest(digest);
-        payments.prefetch_slots(&candidates[index].payment_hash);
+        let candidate = &mut candidates[index];
+        candidate.payment_hash = truncate_digest(digest);
+        candidate.keyed_payment_hash = compute_keyed_hash(&candidate.payment_hash);
+        payments.prefetch_slots(candidate.keyed_payment_hash);
     };
     for (index, body) in bodies.iter().enumerate().filter(|(_, body)| body.is_unique()) {
         queue.push_input(index, body.get_payment_id(), &mut store_payment_hash);
@@ -75,12 +81,16 @@ pub fn screen_bodies(
     queue.flush_digests(store_payment_hash);
 
     for ((body, candidate), id_pair) in bodies.iter().zip(candidates).zip(id_pairs) {
-        if window.get_hash_set(body.expiry_height).is_some_and(|hashes| hashes.contains_hash(&candidate.id.hash)) {
+        if window
+            .get_hash_set(body.expiry_height)
+            .is_some_and(|hashes| hashes.contains_hash(&candidate.id.hash, candidate.keyed_id_hash))
+        {
             candidate.rule = None;
         }
         *id_pair = [body.from, NO_ACCOUNT];
         let Some(rule) = candidate.rule else { continue };
-        candidate.is_consumed = candidate.is_unique && payments.contains_hash(&candidate.payment_hash);
+        candidate.is_consumed =
+            candidate.is_unique && payments.contains_hash(&candidate.payment_hash, candidate.keyed_payment_hash);
         candidate.has_usable_key =
             rule.target == Target::Key && block.version == RuleVersion::Two && is_usable_key(&body.target);
         id_pair[1] = match rule.target {
@@ -124,8 +134,8 @@ pub fn skip_repeats_and_ungrouped_legs(bodies: &[Body], candidates: &mut [Candid
         // A leg commits to its whole group, so either every leg of a group is a repeat or none is.
         let Candidate { id, rule: Some(_), .. } = candidates[index] else { continue };
         let is_equal = |other: &u32| candidates[*other as usize].id == id;
-        let rehash_entry = |other: &u32| compute_keyed_hash(&candidates[*other as usize].id.hash);
-        let entry = executed_indexes.entry(compute_keyed_hash(&id.hash), is_equal, rehash_entry);
+        let rehash_entry = |other: &u32| candidates[*other as usize].keyed_id_hash;
+        let entry = executed_indexes.entry(candidates[index].keyed_id_hash, is_equal, rehash_entry);
         if *entry.or_insert(index as u32).get() != index as u32 {
             candidates[index].rule = None;
         }
@@ -138,8 +148,8 @@ pub fn assign_payment_indexes(candidates: &mut [Candidate]) {
         let Candidate { payment_hash, rule: Some(_), is_unique: true, .. } = candidates[index] else { continue };
         let first_indexes = first_indexes.get_or_insert_with(|| HashTable::<u32>::with_capacity(candidates.len()));
         let is_equal = |other: &u32| candidates[*other as usize].payment_hash == payment_hash;
-        let rehash_entry = |other: &u32| compute_keyed_hash(&candidates[*other as usize].payment_hash);
-        let entry = first_indexes.entry(compute_keyed_hash(&payment_hash), is_equal, rehash_entry);
+        let rehash_entry = |other: &u32| candidates[*other as usize].keyed_payment_hash;
+        let entry = first_indexes.entry(candidates[index].keyed_payment_hash, is_equal, rehash_entry);
         candidates[index].payment_index = *entry.or_insert(index as u32).get();
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::block::{BlockExecutor, Outputs};
-use crate::bucket::WindowRecord;
+use crate::bucket_roots::WindowRecord;
 use crate::hashing::{Tag, commit_records, commit_salted_receipts, hash_parts};
 use crate::holds::HoldTable;
 use crate::pages::PageStore;
@@ -112,10 +112,10 @@ impl State {
         let hash_accounts = || state.accounts.build_overlay(workers, outputs.changes, &mut self.accounts_overlay);
         let hash_auxiliary_and_outputs = || {
             let ids = outputs.receipts.iter().map(|receipt| &receipt.transaction_id);
-            self.window_overlay = state.window.build_overlay(workers, height, ids);
-            let window_root = self.window_overlay.compute_root(workers);
+            state.window.build_overlay(workers, height, ids, &mut self.window_overlay);
+            let window_root = state.window.compute_overlay_root(workers, &self.window_overlay);
             let auxiliary_root = outputs.summary.map_or(window_root, |Summary { supply, payments_after, .. }| {
-                self.payment_record = compute_bucket_record(height, outputs.payment_hashes);
+                self.payment_record = compute_bucket_record(workers, height, outputs.payment_hashes);
                 let payments_root = state.payments.compute_root(workers, payments_after, self.payment_record);
                 let holds_root =
                     state.holds.get_slots().build_overlay(workers, outputs.hold_changes, &mut self.holds_overlay);
@@ -141,16 +141,17 @@ impl State {
             state.supply = Some(summary.supply);
             state.payments.remove_buckets(summary.payments_after);
             if let Some(record) = self.payment_record {
-                state.payments.push_bucket(record, outputs.payment_hashes)?;
+                state.payments.push_bucket(workers, record, outputs.payment_hashes)?;
             }
             state.holds.merge_overlay(workers, outputs.hold_changes, &self.holds_overlay)
         };
-        let mut merge_accounts_and_window = || {
-            state.accounts.merge_overlay(workers, outputs.changes, &self.accounts_overlay)?;
-            state.window.merge_overlay(workers, std::mem::take(&mut self.window_overlay))
-        };
-        let (result, error) = workers
-            .join_tasks(outputs.payment_hashes.len(), merge_payments_and_holds, || merge_accounts_and_window().err());
-        error.map_or(result, Err)
+        let merge_accounts = || state.accounts.merge_overlay(workers, outputs.changes, &self.accounts_overlay);
+        let merge_window = || state.window.merge_overlay(workers, &mut self.window_overlay);
+        let record_count = outputs.receipts.len();
+        let (accounts_result, (window_result, payments_result)) =
+            workers.join_tasks(record_count, merge_accounts, || {
+                workers.join_tasks(record_count, merge_window, merge_payments_and_holds)
+            });
+        accounts_result.and(window_result).and(payments_result)
     }
 }

@@ -4,33 +4,23 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 
-use crate::bucket::{Accumulator, Bucket, WindowRecord, get_records_above};
+use crate::bucket::{Accumulator, Bucket, Run, RunBuffer, extend_accumulators};
+use crate::bucket_roots::{BucketRoots, WindowRecord};
 use crate::hash_set::TransactionHashSet;
-use crate::hashing::{Tag, commit_records};
-use crate::records::{Digest, TransactionHash, TransactionId};
+use crate::records::{Digest, LIFETIME_LIMIT, TransactionId};
 use crate::workers::Workers;
 
-#[derive(Default)]
-struct Addition {
-    hashes: Vec<TransactionHash>,
-    /// The bucket's accumulator with `hashes` appended.
-    accumulator: Accumulator,
-}
+const MAX_TASK_COUNT: usize = 32;
+const _: () = assert!(LIFETIME_LIMIT <= 1 << u16::BITS, "a bucket index is sorted as a u16");
 
 #[derive(Default)]
 pub struct WindowOverlay {
     height: u64,
-    /// Index `n` is for the expiry `height + 1 + n`.
-    additions: Vec<Option<Box<Addition>>>,
-    hash_count: usize,
-    /// Every record of the window with the additions merged.
+    /// One run per changed bucket, by ascending expiry.
+    additions: RunBuffer,
+    /// For each run, the bucket's accumulator and record with the run appended.
+    accumulators: Vec<Accumulator>,
     records: Vec<WindowRecord>,
-}
-
-impl WindowOverlay {
-    pub fn compute_root(&self, workers: &Workers) -> Digest {
-        commit_records(workers, Tag::Window, &self.records)
-    }
 }
 
 /// Returns the index of `expiry` in a window at `height`, or `None` if `expiry <= height`.
@@ -42,18 +32,20 @@ pub struct Window {
     height: u64,
     /// Index `n` is for the expiry `height + 1 + n`.
     buckets: VecDeque<Option<Box<Bucket>>>,
-    records: Vec<WindowRecord>,
+    roots: BucketRoots,
 }
 
 impl Window {
-    /// Each expiry in `buckets` is from `height + 1` to `height + LIFETIME_LIMIT`.
-    pub fn new(height: u64, buckets: impl Iterator<Item = (u64, Bucket)>) -> Self {
-        let mut window = Self { height, buckets: VecDeque::new(), records: Vec::new() };
+    /// The expiries in `buckets` ascend strictly, from `height + 1` to at most `height + LIFETIME_LIMIT`.
+    pub fn new(height: u64, buckets: impl Iterator<Item = (u64, Box<Bucket>)>) -> Self {
+        let mut window = Self { height, buckets: VecDeque::new(), roots: BucketRoots::default() };
+        let mut records = Vec::new();
         for (expiry, bucket) in buckets {
-            window.records.push(bucket.accumulator.get_record(expiry));
+            records.push(bucket.accumulator.get_record(expiry));
             window.buckets.resize_with((expiry - height - 1) as usize, || None);
-            window.buckets.push_back(Some(Box::new(bucket)));
+            window.buckets.push_back(Some(bucket));
         }
+        window.roots.merge_updates(&records);
         window
     }
 
@@ -69,63 +61,58 @@ impl Window {
         self.get_bucket(expiry).map(|bucket| &bucket.hashes)
     }
 
-    /// Builds the overlay that moves the window to `height` and appends `ids` (E8, E11, E17). No expiry in `ids`
-    /// exceeds `height + LIFETIME_LIMIT`.
+    /// Makes `overlay` move the window to `height` and append `ids` (E8, E11, E17). No expiry in `ids` exceeds
+    /// `height + LIFETIME_LIMIT`.
     pub fn build_overlay<'a>(
         &self,
         workers: &Workers,
         height: u64,
         ids: impl Iterator<Item = &'a TransactionId>,
-    ) -> WindowOverlay {
-        let mut additions: Vec<Option<Box<Addition>>> = Vec::new();
-        let mut hash_count = 0;
-        for id in ids {
-            if let Some(index) = get_bucket_index(height, id.get_expiry()) {
-                if index >= additions.len() {
-                    additions.resize_with(index + 1, || None);
-                }
-                additions[index].get_or_insert_default().hashes.push(id.hash);
-                hash_count += 1;
-            }
-        }
-        let tasks: Vec<_> =
-            (height + 1..).zip(&mut additions).filter_map(|(expiry, entry)| Some((expiry, entry.as_mut()?))).collect();
-        workers.run_tasks(hash_count, tasks.into_iter(), |(expiry, addition)| {
-            if let Some(bucket) = self.get_bucket(expiry) {
-                addition.accumulator = bucket.accumulator.clone();
-            }
-            addition.accumulator.append_hashes(&addition.hashes);
-        });
-        let mut records = get_records_above(&self.records, height).to_vec();
-        let retained_count = records.len();
-        for (expiry, addition) in (height + 1..).zip(&additions) {
-            let Some(addition) = addition else { continue };
-            let record = addition.accumulator.get_record(expiry);
-            match records[..retained_count].binary_search_by_key(&expiry, |record| record.key) {
-                Ok(index) => records[index] = record,
-                Err(_) => records.push(record),
-            }
-        }
-        records.sort_by_key(|record| record.key);
-        WindowOverlay { height, additions, hash_count, records }
+        overlay: &mut WindowOverlay,
+    ) {
+        let mut ids: Vec<_> =
+            ids.filter_map(|id| Some((get_bucket_index(height, id.get_expiry())? as u16, id))).collect();
+        // The sort is stable, so each bucket keeps the order of `ids`.
+        radsort::sort_by_key(&mut ids, |(bucket_index, _)| *bucket_index);
+        overlay.height = height;
+        overlay.additions.replace_runs(ids.into_iter().map(|(_, id)| id));
+        let runs = overlay.additions.list_runs();
+        let copy_accumulator = |run: &Run| self.get_bucket(run.key).map(|bucket| bucket.accumulator.clone());
+        overlay.accumulators = runs.iter().map(|run| copy_accumulator(run).unwrap_or_default()).collect();
+        extend_accumulators(workers, &mut overlay.accumulators, &runs);
+        overlay.records =
+            overlay.accumulators.iter().zip(runs).map(|(accumulator, run)| accumulator.get_record(run.key)).collect();
     }
 
     /// Returns `window_root` (E16) of the committed window.
     pub fn compute_root(&self, workers: &Workers) -> Digest {
-        commit_records(workers, Tag::Window, &self.records)
+        self.roots.compute_root(workers, self.height, &[])
     }
 
-    pub fn merge_overlay(&mut self, workers: &Workers, overlay: WindowOverlay) -> Result<()> {
+    /// Returns `window_root` with `overlay` merged.
+    pub fn compute_overlay_root(&self, workers: &Workers, overlay: &WindowOverlay) -> Digest {
+        self.roots.compute_root(workers, overlay.height, &overlay.records)
+    }
+
+    pub fn merge_overlay(&mut self, workers: &Workers, overlay: &mut WindowOverlay) -> Result<()> {
         self.buckets.drain(..self.buckets.len().min((overlay.height - self.height) as usize));
-        self.buckets.resize_with(self.buckets.len().max(overlay.additions.len()), || None);
-        self.records = overlay.records;
         self.height = overlay.height;
-        let entries = self.buckets.iter_mut().zip(overlay.additions);
-        let tasks: Vec<_> = entries.filter_map(|(bucket, addition)| Some((bucket, addition?))).collect();
-        workers.try_run_tasks(overlay.hash_count, tasks.into_iter(), |(bucket, addition)| {
-            let bucket = bucket.get_or_insert_default();
-            bucket.accumulator = addition.accumulator;
-            bucket.hashes.insert_hashes(&addition.hashes)
-        })
+        self.roots.remove_records(self.height);
+        self.roots.merge_updates(&overlay.records);
+        let runs = overlay.additions.list_runs();
+        let mut tasks = Vec::with_capacity(runs.len());
+        for (run, accumulator) in runs.iter().zip(overlay.accumulators.drain(..)) {
+            let index = (run.key - self.height - 1) as usize;
+            self.buckets.resize_with(self.buckets.len().max(index + 1), || None);
+            let mut bucket = self.buckets[index].take().unwrap_or_default();
+            bucket.accumulator = accumulator;
+            tasks.push((index, bucket, run.hashes));
+        }
+        let task_length = tasks.len().div_ceil(MAX_TASK_COUNT).max(1);
+        workers.try_run_tasks(overlay.additions.get_hash_count(), tasks.chunks_mut(task_length), |tasks| {
+            tasks.iter_mut().try_for_each(|(_, bucket, hashes)| bucket.hashes.insert_hashes(workers, &[hashes]))
+        })?;
+        tasks.into_iter().for_each(|(index, bucket, _)| self.buckets[index] = Some(bucket));
+        Ok(())
     }
 }

@@ -16,8 +16,7 @@ pub struct Workers {
 
 impl Workers {
     pub fn new(thread_count: usize) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { thread_count: thread_count.min(core_count), pool: OnceLock::new() }
+        Self { thread_count, pool: OnceLock::new() }
     }
 
     /// Calls `run_task` on each of `tasks`, which together process about `record_count` records.
@@ -60,7 +59,7 @@ impl Workers {
     }
 
     /// Runs `first` on the calling thread and, if `record_count` justifies it, `second` concurrently on another.
-    pub fn join_tasks<A, B: Default + Send>(
+    pub fn join_tasks<A, B: Send>(
         &self,
         record_count: usize,
         first: impl FnOnce() -> A,
@@ -69,12 +68,12 @@ impl Workers {
         let Some(pool) = self.get_pool(self.choose_thread_count(record_count)) else {
             return (first(), second());
         };
-        let mut second_result = B::default();
+        let mut second_result = None;
         let first_result = pool.in_place_scope(|scope| {
-            scope.spawn(|_| second_result = second());
+            scope.spawn(|_| second_result = Some(second()));
             first()
         });
-        (first_result, second_result)
+        (first_result, second_result.expect("in_place_scope waits for the spawned task"))
     }
 
     fn choose_thread_count(&self, record_count: usize) -> usize {
@@ -86,6 +85,8 @@ impl Workers {
         if thread_count <= 1 {
             return None;
         }
-        self.pool.get_or_init(|| ThreadPoolBuilder::new().num_threads(self.thread_count - 1).build().ok()).as_ref()
+        // As a member of the pool, the calling thread runs other tasks while it waits.
+        let build_pool = || ThreadPoolBuilder::new().num_threads(self.thread_count).use_current_thread().build().ok();
+        self.pool.get_or_init(build_pool).as_ref()
     }
 }
