@@ -15,7 +15,7 @@ use crate::state::CommittedState;
 use crate::workers::Workers;
 use crate::working_set::WorkingSet;
 
-const SCREEN_TASK_BODIES: usize = 512;
+const SCREEN_TASK_BODIES: usize = 256;
 
 /// Holds the outputs of the last block. Its buffers are reused, so that they cause no page faults.
 #[derive(Default)]

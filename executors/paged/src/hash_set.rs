@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use bytemuck::{Pod, Zeroable};
 
 use crate::hash_fifo::HashFifo;
-use crate::mapped::{PREFETCH_DISTANCE, prefetch_record};
+use crate::mapped::{BURST_LENGTH, prefetch_burst};
 use crate::records::TransactionHash;
 use crate::workers::Workers;
 
@@ -41,7 +41,7 @@ fn get_fingerprint(keyed_hash: u64) -> u32 {
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct Slot {
+pub struct Slot {
     /// 0 in an empty slot.
     fingerprint: u32,
     /// The low 32 bits of the hash's sequence number.
@@ -97,11 +97,11 @@ impl Shard {
         }
     }
 
+    /// Returns a slot in each of the two cache lines that most probe sequences for `fingerprint` stay within.
     #[inline]
-    fn prefetch_slots(&self, fingerprint: u32) {
+    fn get_probed_slots(&self, fingerprint: u32) -> [&Slot; 2] {
         let index = self.get_home_index(fingerprint);
-        prefetch_record(&self.slots, index);
-        prefetch_record(&self.slots, index + SLOTS_PER_CACHE_LINE);
+        [&self.slots[index], &self.slots[(index + SLOTS_PER_CACHE_LINE - 1).min(self.slots.len() - 1)]]
     }
 
     /// Returns the index of the slot of `hash`, or of the empty slot that ends its probe sequence.
@@ -161,12 +161,10 @@ impl TransactionHashSet {
         self.shards.get(keyed_hash as usize & self.shards.len().saturating_sub(1))
     }
 
-    /// `keyed_hash` is from `compute_keyed_hash`.
+    /// Returns the slots to prefetch before `contains_hash`.
     #[inline]
-    pub fn prefetch_slots(&self, keyed_hash: u64) {
-        if let Some(shard) = self.find_shard(keyed_hash) {
-            shard.prefetch_slots(get_fingerprint(keyed_hash));
-        }
+    pub fn get_probed_slots(&self, keyed_hash: u64) -> Option<[&Slot; 2]> {
+        Some(self.find_shard(keyed_hash)?.get_probed_slots(get_fingerprint(keyed_hash)))
     }
 
     /// `keyed_hash` is `compute_keyed_hash(hash)`.
@@ -235,13 +233,13 @@ fn allocate_shards(hash_count: usize) -> Vec<Shard> {
 
 /// Each element of `slots` has an index into `shards`.
 fn insert_slots(shards: &mut [Shard], queue: &HashFifo, slots: &[(u32, Slot)]) {
-    for position in 0..slots.len() + PREFETCH_DISTANCE {
-        if let Some(&(shard_index, upcoming)) = slots.get(position) {
-            shards[shard_index as usize].prefetch_slots(upcoming.fingerprint);
+    for burst in slots.chunks(BURST_LENGTH) {
+        let mut probed_slots = [[&burst[0].1; 2]; BURST_LENGTH];
+        for (probed, &(shard_index, slot)) in probed_slots.iter_mut().zip(burst) {
+            *probed = shards[shard_index as usize].get_probed_slots(slot.fingerprint);
         }
-        if let Some(&(shard_index, slot)) = slots.get(position.wrapping_sub(PREFETCH_DISTANCE)) {
-            shards[shard_index as usize].insert_slot(queue, slot);
-        }
+        prefetch_burst(probed_slots[..burst.len()].as_flattened());
+        burst.iter().for_each(|&(shard_index, slot)| shards[shard_index as usize].insert_slot(queue, slot));
     }
 }
 

@@ -12,6 +12,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 /// Number of loop iterations between the prefetch of a record and its use.
 pub const PREFETCH_DISTANCE: usize = 16;
+/// Number of records to prefetch at once, which the L1 cache holds until their use.
+pub const BURST_LENGTH: usize = 128;
 
 /// Maps of at least `HUGE_PAGE_BYTES` request huge pages, which add up to 2 MiB of unused resident memory.
 pub struct MappedArray<T> {
@@ -90,8 +92,19 @@ impl<T: Pod> DerefMut for MappedArray<T> {
 pub fn prefetch_record<T: Pod>(records: &[T], index: usize) {
     if let Some(record) = records.get(index) {
         let bytes = bytemuck::bytes_of(record);
-        bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).for_each(prefetch_byte);
+        (0..size_of::<T>().div_ceil(CACHE_LINE_BYTES)).for_each(|line| prefetch_byte(&bytes[line * CACHE_LINE_BYTES]));
+        // Other sizes cross one more cache line in a page-aligned array.
+        if !size_of::<T>().is_power_of_two() && !size_of::<T>().is_multiple_of(CACHE_LINE_BYTES) {
+            prefetch_byte(&bytes[size_of::<T>() - 1]);
+        }
     }
+}
+
+/// Prefetches the first cache line of each of `records`. A prefetch that misses the TLB blocks retirement, so page
+/// walks overlap only in a loop without other work.
+#[inline]
+pub fn prefetch_burst<T: Pod>(records: &[&T]) {
+    records.iter().for_each(|record| prefetch_byte(&bytemuck::bytes_of(*record)[0]));
 }
 
 #[cfg(target_arch = "x86_64")]

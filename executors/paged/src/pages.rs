@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytemuck::Zeroable;
 
 use crate::hashing::{GROUP_SIZE, HashQueue, Tag, hash_commitment, hash_groups, hash_leaf};
-use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::mapped::{BURST_LENGTH, MappedArray, prefetch_record};
 use crate::records::{Change, Digest};
 use crate::totals::{PagedRecord, Totals};
 use crate::tree::{Node, Tree, TreeOverlay, get_split_level};
@@ -20,7 +20,7 @@ const LOAD_TASK_PAGES: usize = 16_384;
 const LOAD_READ_PAGES: usize = 512;
 const MIN_TASK_CHANGES: usize = 256;
 const MAX_TASK_COUNT: usize = 64;
-const PAGE_PREFETCH_DISTANCE: usize = 4;
+const BURST_PAGES: usize = 32;
 
 fn get_page_index<T>(change: &Change<T>) -> usize {
     change.id as usize / GROUP_SIZE
@@ -95,11 +95,12 @@ impl<T: PagedRecord> PageStore<T> {
     fn hash_dirty_pages(&self, changes: &[Change<T>], record_count: usize, leaves: &mut Vec<Node>) {
         let pages = &*self.pages;
         let groups = changes.chunk_by(|left, right| get_page_index(left) == get_page_index(right));
-        let mut upcoming_groups = groups.clone().skip(PAGE_PREFETCH_DISTANCE);
+        let mut upcoming_groups = groups.clone();
         let mut queue = HashQueue::new(Tag::Leaf);
-        for group in groups {
-            if let Some(upcoming) = upcoming_groups.next() {
-                prefetch_record(pages, get_page_index(&upcoming[0]));
+        for (group_index, group) in groups.enumerate() {
+            if group_index % BURST_PAGES == 0 {
+                let burst = upcoming_groups.by_ref().take(BURST_PAGES);
+                burst.for_each(|upcoming| prefetch_record(pages, get_page_index(&upcoming[0])));
             }
             let page_index = get_page_index(&group[0]);
             let mut page = pages.get(page_index).copied().unwrap_or_else(Page::zeroed);
@@ -130,14 +131,14 @@ impl<T: PagedRecord> PageStore<T> {
             let find_change = |id| changes.partition_point(|change| (change.id as usize) < id);
             let run = &changes[find_change(first_id)..find_change(first_id + records.len())];
             let mut task_totals = Totals::default();
-            for (position, change) in run.iter().enumerate() {
-                if let Some(upcoming) = run.get(position + PREFETCH_DISTANCE) {
-                    prefetch_record(records, upcoming.id as usize - first_id);
+            for burst in run.chunks(BURST_LENGTH) {
+                burst.iter().for_each(|change| prefetch_record(records, change.id as usize - first_id));
+                for change in burst {
+                    let record = &mut records[change.id as usize - first_id];
+                    task_totals.add_record(record, -1);
+                    *record = change.record;
+                    task_totals.add_record(record, 1);
                 }
-                let record = &mut records[change.id as usize - first_id];
-                task_totals.add_record(record, -1);
-                *record = change.record;
-                task_totals.add_record(record, 1);
             }
             shared_totals.lock().unwrap_or_else(PoisonError::into_inner).add_totals(&task_totals);
         });

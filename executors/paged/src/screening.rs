@@ -6,6 +6,7 @@ use hashbrown::HashTable;
 use crate::body::is_usable_key;
 use crate::hash_set::compute_keyed_hash;
 use crate::hashing::{HashQueue, Tag, TaggedHasher, hash_values, truncate_digest};
+use crate::mapped::prefetch_burst;
 use crate::records::{Block, Body, ChainId, NO_ACCOUNT, RuleVersion, TransactionHash, TransactionId};
 use crate::state::CommittedState;
 use crate::table::{Rule, Target};
@@ -62,10 +63,6 @@ pub fn screen_bodies(
         let rule = body.find_rule(block.version).filter(|_| body.is_in_height_range(block, payments_after));
         let keyed_id_hash = compute_keyed_hash(&id.hash);
         candidates[index] = Candidate { id, keyed_id_hash, rule, is_unique: body.is_unique(), ..Candidate::zeroed() };
-        // The cache miss overlaps with the hashing of later bodies.
-        if let Some(hashes) = window.get_hash_set(body.expiry_height) {
-            hashes.prefetch_slots(keyed_id_hash);
-        }
     });
 
     let mut queue = HashQueue::new(Tag::Payment);
@@ -73,12 +70,21 @@ pub fn screen_bodies(
         let candidate = &mut candidates[index];
         candidate.payment_hash = truncate_digest(digest);
         candidate.keyed_payment_hash = compute_keyed_hash(&candidate.payment_hash);
-        payments.prefetch_slots(candidate.keyed_payment_hash);
     };
     for (index, body) in bodies.iter().enumerate().filter(|(_, body)| body.is_unique()) {
         queue.push_input(index, body.get_payment_id(), &mut store_payment_hash);
     }
     queue.flush_digests(store_payment_hash);
+
+    let mut probed_slots = Vec::with_capacity(2 * bodies.len());
+    for candidate in candidates.iter().filter(|candidate| candidate.is_unique) {
+        probed_slots.extend(payments.get_probed_slots(candidate.keyed_payment_hash));
+    }
+    for candidate in candidates.iter() {
+        let hashes = window.get_hash_set(candidate.id.get_expiry());
+        probed_slots.extend(hashes.and_then(|hashes| hashes.get_probed_slots(candidate.keyed_id_hash)));
+    }
+    prefetch_burst(probed_slots.as_flattened());
 
     for ((body, candidate), id_pair) in bodies.iter().zip(candidates).zip(id_pairs) {
         if window

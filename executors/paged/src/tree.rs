@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use crate::hashing::{HashQueue, Tag, hash_level};
-use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::mapped::{BURST_LENGTH, MappedArray, prefetch_record};
 use crate::records::Digest;
 use crate::workers::Workers;
 
@@ -116,15 +116,18 @@ impl Tree {
         let Shard { nodes, level_offsets } = shard;
         level_offsets.clear();
         level_offsets.extend([0, nodes.len()]);
-        let mut position = 0;
+        let (mut position, mut prefetched_end) = (0, 0);
         let mut queue = HashQueue::new(Tag::Node);
         for level in levels {
             let committed: &[Digest] = self.levels.get(level).map_or(&[], |digests| digests);
             let level_length = leaf_count.div_ceil(1 << level);
             let end = nodes.len();
             while position < end {
-                if position + PREFETCH_DISTANCE < end {
-                    prefetch_record(committed, nodes[position + PREFETCH_DISTANCE].index as usize ^ 1);
+                if position >= prefetched_end {
+                    prefetched_end = end.min(position + BURST_LENGTH);
+                    nodes[position..prefetched_end]
+                        .iter()
+                        .for_each(|node| prefetch_record(committed, node.index as usize ^ 1));
                 }
                 let node = &nodes[position];
                 let index = node.index as usize;
@@ -163,10 +166,8 @@ impl Tree {
 }
 
 fn write_nodes(digests: &mut [Digest], nodes: &[Node]) {
-    for (position, node) in nodes.iter().enumerate() {
-        if let Some(upcoming) = nodes.get(position + PREFETCH_DISTANCE) {
-            prefetch_record(digests, upcoming.index as usize);
-        }
-        digests[node.index as usize] = node.digest;
+    for burst in nodes.chunks(BURST_LENGTH) {
+        burst.iter().for_each(|node| prefetch_record(digests, node.index as usize));
+        burst.iter().for_each(|node| digests[node.index as usize] = node.digest);
     }
 }

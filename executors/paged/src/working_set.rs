@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytemuck::Zeroable;
 
-use crate::mapped::{MappedArray, PREFETCH_DISTANCE, prefetch_record};
+use crate::mapped::{BURST_LENGTH, MappedArray, PREFETCH_DISTANCE, prefetch_record};
 use crate::records::{Account, Change};
 use crate::workers::Workers;
 
@@ -58,11 +58,11 @@ impl WorkingSet {
         self.records.resize(ids.len() + self.references.len() / 2)?;
         let tasks = ids.chunks(COPY_TASK_RECORDS).zip(self.records.chunks_mut(COPY_TASK_RECORDS));
         workers.run_tasks(ids.len(), tasks, |(ids, records)| {
-            for (position, (&id, record)) in ids.iter().zip(records).enumerate() {
-                if let Some(&upcoming_id) = ids.get(position + PREFETCH_DISTANCE) {
-                    prefetch_record(accounts, upcoming_id as usize);
-                }
-                *record = Change { id, record: accounts[id as usize] };
+            for (ids, records) in ids.chunks(BURST_LENGTH).zip(records.chunks_mut(BURST_LENGTH)) {
+                ids.iter().for_each(|&id| prefetch_record(accounts, id as usize));
+                ids.iter()
+                    .zip(records)
+                    .for_each(|(&id, record)| *record = Change { id, record: accounts[id as usize] });
             }
         });
         self.dirty_flags.clear();

@@ -8,7 +8,7 @@ use super::{BLOCK_BYTES, LANE_COUNT, LaneStates, MessageBlock};
 use crate::records::Digest;
 
 /// One AVX-512 step takes about as long as SHA-NI takes for this many blocks.
-const BREAK_EVEN_LANES: usize = 7;
+const BREAK_EVEN_LANES: usize = 10;
 
 static ROUND_CONSTANTS: [u32; 64] = [
     0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5, 0xd807aa98,
