@@ -68,7 +68,7 @@ impl BlockExecutor {
             skip_repeats_and_ungrouped_legs(bodies, &mut self.candidates);
             assign_payment_indexes(&mut self.candidates);
         };
-        workers.join_tasks(bodies.len(), load_accounts, find_repeats).0?;
+        workers.join_tasks(bodies.len() / 4, load_accounts, find_repeats).0?;
 
         // A post or a void has two receipts.
         let max_receipt_count = expired_holds.len() + 2 * bodies.len();

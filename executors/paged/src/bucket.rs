@@ -33,6 +33,30 @@ pub struct RunBuffer {
 }
 
 impl RunBuffer {
+    /// Stores the `ids` whose expiries are above `bound`, in order within one run per expiry. The time and the memory
+    /// are linear in the difference between those expiries.
+    pub fn replace_sorted_runs<'a>(&mut self, ids: impl Iterator<Item = &'a TransactionId> + Clone, bound: u64) {
+        let expiries: Vec<_> = ids.clone().map(TransactionId::get_expiry).collect();
+        let live_expiries = || expiries.iter().copied().filter(|expiry| *expiry > bound);
+        let min_expiry = live_expiries().min().unwrap_or(0);
+        // The count of each expiry, and then the index of its next hash.
+        let mut cursors =
+            vec![0u32; live_expiries().max().map_or(0, |max_expiry| max_expiry - min_expiry + 1) as usize];
+        live_expiries().for_each(|expiry| cursors[(expiry - min_expiry) as usize] += 1);
+        self.starts.clear();
+        let mut hash_count = 0;
+        for (expiry, cursor) in (min_expiry..).zip(&mut cursors).filter(|(_, count)| **count != 0) {
+            self.starts.push((expiry, hash_count as usize));
+            hash_count += std::mem::replace(cursor, hash_count);
+        }
+        self.hashes.resize(hash_count as usize, TransactionHash::default());
+        for id in ids.filter(|id| id.get_expiry() > bound) {
+            let cursor = &mut cursors[(id.get_expiry() - min_expiry) as usize];
+            self.hashes[*cursor as usize] = id.hash;
+            *cursor += 1;
+        }
+    }
+
     /// Stores one run for each sequence of `ids` with equal expiries.
     pub fn replace_runs<'a>(&mut self, ids: impl Iterator<Item = &'a TransactionId>) {
         self.hashes.clear();

@@ -22,8 +22,8 @@ const MAGIC: [u8; 8] = *b"QLEDGERC";
 const ACCOUNTS_OFFSET: u64 = size_of::<Header>() as u64;
 /// 384 KiB, so that the hashes stay in the L2 cache. One thread loads each batch.
 const REPLAY_BATCH_HASHES: usize = 1 << 14;
-/// Threads share each batch.
-const PAYMENT_BATCH_HASHES: usize = 1 << 18;
+/// Threads share the hashing of each batch.
+const PAYMENT_BATCH_HASHES: usize = 1 << 17;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -113,17 +113,17 @@ fn load_pages<T: PagedRecord>(
 }
 
 fn load_window(workers: &Workers, file: &File, height: u64, extents: &[BucketExtent]) -> Result<Window> {
+    let sequential = &Workers::new(1);
     let batches = split_batches(extents, REPLAY_BATCH_HASHES);
     let mut buckets: Vec<Vec<Box<Bucket>>> = batches.iter().map(|_| Vec::new()).collect();
     workers.try_run_tasks(count_hashes(extents), batches.into_iter().zip(&mut buckets), |(batch, buckets)| {
         let mut accumulators = vec![Accumulator::default(); batch.len()];
-        let mut sets: Vec<_> =
-            batch.iter().map(|extent| TransactionHashSet::with_capacity(extent.hash_count)).collect();
+        let mut sets: Vec<_> = batch.iter().map(|_| TransactionHashSet::default()).collect();
         read_runs(file, batch, REPLAY_BATCH_HASHES, &mut Vec::new(), |runs| {
-            let workers = &Workers::new(1);
-            extend_accumulators(workers, &mut accumulators, runs);
-            sets.iter_mut().zip(runs).try_for_each(|(set, run)| set.insert_hashes(workers, &[run.hashes]))
+            extend_accumulators(sequential, &mut accumulators, runs);
+            sets.iter_mut().zip(runs).try_for_each(|(set, run)| set.append_hashes(run.hashes))
         })?;
+        sets.iter_mut().for_each(|set| set.update_index(sequential));
         let parts = sets.into_iter().zip(accumulators);
         buckets.extend(parts.map(|(hashes, accumulator)| Box::new(Bucket { hashes, accumulator })));
         Ok(())
@@ -137,10 +137,11 @@ fn load_payments(
     payments_after: u64,
     extents: &[BucketExtent],
 ) -> Result<PaymentWindow> {
-    let (mut payments, mut buffer) = (PaymentWindow::new(payments_after, count_hashes(extents)), Vec::new());
+    let (mut payments, mut buffer) = (PaymentWindow::new(payments_after), Vec::new());
     for batch in split_batches(extents, PAYMENT_BATCH_HASHES) {
         read_runs(file, batch, PAYMENT_BATCH_HASHES, &mut buffer, |runs| payments.append_runs(workers, runs))?;
     }
+    payments.update_index(workers);
     Ok(payments)
 }
 

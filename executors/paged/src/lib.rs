@@ -9,6 +9,7 @@ mod bucket_roots;
 mod checkpoint;
 mod hash_fifo;
 mod hash_set;
+mod hash_shard;
 mod hashing;
 mod holds;
 #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]

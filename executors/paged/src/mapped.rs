@@ -1,7 +1,7 @@
 //! A growable array of plain records in an anonymous memory map.
 
-use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
 
 use anyhow::{Context, Result};
 use bytemuck::Pod;
@@ -18,13 +18,18 @@ pub const BURST_LENGTH: usize = 128;
 /// Maps of at least `HUGE_PAGE_BYTES` request huge pages, which add up to 2 MiB of unused resident memory.
 pub struct MappedArray<T> {
     map: Option<MmapMut>,
-    length: usize,
-    record_type: PhantomData<T>,
+    /// The used part of `map`, stored so that an access needs no checks of size and alignment.
+    records: NonNull<[T]>,
 }
+
+// SAFETY: the array owns its records, as a `Vec` does.
+unsafe impl<T: Send> Send for MappedArray<T> {}
+// SAFETY: a shared borrow permits only reads.
+unsafe impl<T: Sync> Sync for MappedArray<T> {}
 
 impl<T> Default for MappedArray<T> {
     fn default() -> Self {
-        Self { map: None, length: 0, record_type: PhantomData }
+        Self { map: None, records: NonNull::from(&mut [][..]) }
     }
 }
 
@@ -40,7 +45,9 @@ impl<T: Pod> MappedArray<T> {
             grow_map(&mut self.map, byte_count.next_multiple_of(page_bytes), use_huge_pages)
                 .with_context(|| format!("cannot map {byte_count} bytes of memory"))?;
         }
-        self.length = length;
+        if let Some(map) = &mut self.map {
+            self.records = NonNull::from(bytemuck::cast_slice_mut(&mut map[..required_bytes]));
+        }
         Ok(())
     }
 }
@@ -77,13 +84,15 @@ impl<T: Pod> Deref for MappedArray<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
-        self.map.as_ref().map_or(&[], |map| bytemuck::cast_slice(&map[..self.length * size_of::<T>()]))
+        // SAFETY: `records` is empty or within `map`. Only `resize` moves the map, and it then updates `records`.
+        unsafe { self.records.as_ref() }
     }
 }
 
 impl<T: Pod> DerefMut for MappedArray<T> {
     fn deref_mut(&mut self) -> &mut [T] {
-        self.map.as_mut().map_or(&mut [], |map| bytemuck::cast_slice_mut(&mut map[..self.length * size_of::<T>()]))
+        // SAFETY: as in `deref`, and the borrow is exclusive.
+        unsafe { self.records.as_mut() }
     }
 }
 

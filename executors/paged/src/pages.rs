@@ -18,7 +18,7 @@ type Page<T> = [T; GROUP_SIZE];
 const LOAD_TASK_PAGES: usize = 16_384;
 /// 192 KiB, so that the pages are hashed while they are in the L2 cache.
 const LOAD_READ_PAGES: usize = 512;
-const MIN_TASK_CHANGES: usize = 256;
+const MIN_TASK_CHANGES: usize = 112;
 const MAX_TASK_COUNT: usize = 64;
 const BURST_PAGES: usize = 32;
 
@@ -126,7 +126,7 @@ impl<T: PagedRecord> PageStore<T> {
         let range_length = self.record_count.div_ceil(MAX_TASK_COUNT).max(1);
         let shared_totals = Mutex::new(&mut self.totals);
         let ranges = self.pages.as_flattened_mut().chunks_mut(range_length).enumerate();
-        workers.run_tasks(changes.len(), ranges, |(range_index, records)| {
+        workers.run_tasks(changes.len() / 4, ranges, |(range_index, records)| {
             let first_id = range_index * range_length;
             let find_change = |id| changes.partition_point(|change| (change.id as usize) < id);
             let run = &changes[find_change(first_id)..find_change(first_id + records.len())];

@@ -31,8 +31,8 @@ pub fn compute_bucket_record(workers: &Workers, key: u64, hashes: &[TransactionH
 }
 
 impl PaymentWindow {
-    pub fn new(payments_after: u64, expected_hash_count: usize) -> Self {
-        Self { payments_after, hashes: TransactionHashSet::with_capacity(expected_hash_count), ..Self::default() }
+    pub fn new(payments_after: u64) -> Self {
+        Self { payments_after, ..Self::default() }
     }
 
     pub fn get_payments_after(&self) -> u64 {
@@ -59,11 +59,11 @@ impl PaymentWindow {
     pub fn push_bucket(&mut self, workers: &Workers, record: WindowRecord, hashes: &[TransactionHash]) -> Result<()> {
         self.roots.merge_updates(&[record]);
         self.hash_counts.push_back(hashes.len());
-        self.hashes.insert_hashes(workers, &[hashes])
+        self.hashes.insert_hashes(workers, hashes)
     }
 
     /// `runs` have strictly ascending keys. The first continues the last run of the previous call, or its key is above
-    /// every key in the window.
+    /// every key in the window. `update_index` must follow the last call.
     pub fn append_runs(&mut self, workers: &Workers, runs: &[Run]) -> Result<()> {
         let Some(first_run) = runs.first() else { return Ok(()) };
         let mut accumulators = vec![Accumulator::default(); runs.len()];
@@ -76,6 +76,10 @@ impl PaymentWindow {
         self.roots.merge_updates(&Vec::from_iter(records));
         self.hash_counts.extend(accumulators.iter().map(Accumulator::get_hash_count));
         self.accumulator = accumulators.pop().unwrap_or_default();
-        self.hashes.insert_hashes(workers, &Vec::from_iter(runs.iter().map(|run| run.hashes)))
+        runs.iter().try_for_each(|run| self.hashes.append_hashes(run.hashes))
+    }
+
+    pub fn update_index(&mut self, workers: &Workers) {
+        self.hashes.update_index(workers);
     }
 }

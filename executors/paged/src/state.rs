@@ -147,7 +147,7 @@ impl State {
         };
         let merge_accounts = || state.accounts.merge_overlay(workers, outputs.changes, &self.accounts_overlay);
         let merge_window = || state.window.merge_overlay(workers, &mut self.window_overlay);
-        let record_count = outputs.receipts.len();
+        let record_count = outputs.receipts.len() / 2;
         let (accounts_result, (window_result, payments_result)) =
             workers.join_tasks(record_count, merge_accounts, || {
                 workers.join_tasks(record_count, merge_window, merge_payments_and_holds)

@@ -1,5 +1,7 @@
 //! A Merkle tree (E14) with one mapped array per level, and the overlay that holds its uncommitted nodes.
 
+use std::hint::select_unpredictable;
+
 use anyhow::Result;
 
 use crate::hashing::{HashQueue, Tag, hash_level};
@@ -10,6 +12,8 @@ use crate::workers::Workers;
 /// The dirty nodes in this many levels below the root are hashed by one thread; lower ones are split into shards.
 const TOP_LEVEL_COUNT: usize = 9;
 const BUILD_TASK_NODES: usize = 1 << 16;
+/// Hashing a leaf and its ancestors takes this multiple of the time that `Workers` assumes for a record.
+const RECORDS_PER_CHANGE: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Node {
@@ -96,7 +100,7 @@ impl Tree {
         let split_level = get_split_level(leaf_count);
         overlay.leaf_count = leaf_count;
         overlay.shards.resize_with(runs.len(), Shard::default);
-        let record_count = runs.iter().map(|run| run.len()).sum();
+        let record_count = runs.iter().map(|run| run.len() * RECORDS_PER_CHANGE).sum();
         workers.run_tasks(record_count, runs.iter().zip(&mut overlay.shards), |(run, shard)| {
             // A local copy keeps the vector lengths off cache lines that other threads write.
             let mut local_shard = std::mem::take(shard);
@@ -129,20 +133,20 @@ impl Tree {
                         .iter()
                         .for_each(|node| prefetch_record(committed, node.index as usize ^ 1));
                 }
-                let node = &nodes[position];
-                let index = node.index as usize;
-                position += 1;
-                let children = if index % 2 == 1 {
-                    Some([committed[index - 1], node.digest])
-                } else if position < end && nodes[position].index == node.index + 1 {
-                    position += 1;
-                    Some([node.digest, nodes[position - 1].digest])
-                } else {
-                    (index + 1 < level_length).then(|| [node.digest, committed[index + 1]])
-                };
+                let node = nodes[position];
+                // Selects instead of branches, because the side of a node and the state of its sibling are random.
+                let next = nodes[..end].get(position + 1).unwrap_or(&node);
+                let is_sibling_dirty = next.index == node.index ^ 1;
+                let sibling_index = node.index as usize ^ 1;
+                let clean_sibling = committed.get(sibling_index).unwrap_or(&node.digest);
+                let sibling = select_unpredictable(is_sibling_dirty, &next.digest, clean_sibling);
+                let [left, right] =
+                    select_unpredictable(node.index % 2 == 0, [&node.digest, sibling], [sibling, &node.digest]);
+                let children = [*left, *right];
+                position += 1 + usize::from(is_sibling_dirty);
                 // A node without a sibling keeps this digest (E14).
                 nodes.push(Node { index: node.index / 2, digest: node.digest });
-                if let Some(children) = children {
+                if sibling_index < level_length {
                     queue.push_input(nodes.len() - 1, children, |parent, digest| nodes[parent].digest = digest);
                 }
             }

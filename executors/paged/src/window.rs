@@ -7,11 +7,10 @@ use anyhow::Result;
 use crate::bucket::{Accumulator, Bucket, Run, RunBuffer, extend_accumulators};
 use crate::bucket_roots::{BucketRoots, WindowRecord};
 use crate::hash_set::TransactionHashSet;
-use crate::records::{Digest, LIFETIME_LIMIT, TransactionId};
+use crate::records::{Digest, TransactionId};
 use crate::workers::Workers;
 
 const MAX_TASK_COUNT: usize = 32;
-const _: () = assert!(LIFETIME_LIMIT <= 1 << u16::BITS, "a bucket index is sorted as a u16");
 
 #[derive(Default)]
 pub struct WindowOverlay {
@@ -67,15 +66,11 @@ impl Window {
         &self,
         workers: &Workers,
         height: u64,
-        ids: impl Iterator<Item = &'a TransactionId>,
+        ids: impl Iterator<Item = &'a TransactionId> + Clone,
         overlay: &mut WindowOverlay,
     ) {
-        let mut ids: Vec<_> =
-            ids.filter_map(|id| Some((get_bucket_index(height, id.get_expiry())? as u16, id))).collect();
-        // The sort is stable, so each bucket keeps the order of `ids`.
-        radsort::sort_by_key(&mut ids, |(bucket_index, _)| *bucket_index);
         overlay.height = height;
-        overlay.additions.replace_runs(ids.into_iter().map(|(_, id)| id));
+        overlay.additions.replace_sorted_runs(ids, height);
         let runs = overlay.additions.list_runs();
         let copy_accumulator = |run: &Run| self.get_bucket(run.key).map(|bucket| bucket.accumulator.clone());
         overlay.accumulators = runs.iter().map(|run| copy_accumulator(run).unwrap_or_default()).collect();
@@ -109,8 +104,8 @@ impl Window {
             tasks.push((index, bucket, run.hashes));
         }
         let task_length = tasks.len().div_ceil(MAX_TASK_COUNT).max(1);
-        workers.try_run_tasks(overlay.additions.get_hash_count(), tasks.chunks_mut(task_length), |tasks| {
-            tasks.iter_mut().try_for_each(|(_, bucket, hashes)| bucket.hashes.insert_hashes(workers, &[hashes]))
+        workers.try_run_tasks(overlay.additions.get_hash_count() / 4, tasks.chunks_mut(task_length), |tasks| {
+            tasks.iter_mut().try_for_each(|(_, bucket, hashes)| bucket.hashes.insert_hashes(workers, hashes))
         })?;
         tasks.into_iter().for_each(|(index, bucket, _)| self.buckets[index] = Some(bucket));
         Ok(())

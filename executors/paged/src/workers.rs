@@ -5,7 +5,7 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// Minimum number of records that justifies waking one more thread.
+/// Minimum number of records that justifies waking one more thread. A record is about 200 ns of work.
 const RECORDS_PER_THREAD: usize = 512;
 
 pub struct Workers {

@@ -174,7 +174,9 @@ fn apply_payments(
         }
         runs.replace_runs(payments.iter().filter(|payment| payment.get_expiry() > payments_after));
         window.append_runs(workers, &runs.list_runs())
-    })
+    })?;
+    window.update_index(workers);
+    Ok(())
 }
 
 /// Like `read_batches`, but the last batch is processed while `read_remainder` handles the rest of `input`.
