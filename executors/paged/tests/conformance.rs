@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use bitcoin_hashes::sha256;
 use serde_json::Value;
 
 struct Executor(Child);
@@ -150,4 +151,83 @@ fn execute_apply_and_import_agree_on_large_blocks() {
     }
     assert!(accounts.len() > 32_768);
     [parallel, sequential, follower].into_iter().for_each(|executor| executor.assert_exit(true));
+}
+
+fn hash_parts(parts: &[&[u8]]) -> [u8; 32] {
+    sha256::hash(&parts.concat()).to_byte_array()
+}
+
+/// E15, one hash at a time.
+fn commit_records(tag: u8, records: &[u8], record_bytes: usize, group_size: usize) -> [u8; 32] {
+    let mut level: Vec<_> = records.chunks(record_bytes * group_size).map(|group| hash_parts(&[&[0], group])).collect();
+    while level.len() > 1 {
+        let hash_pair =
+            |pair: &[[u8; 32]]| if let [digest] = pair { *digest } else { hash_parts(&[&[1], pair.as_flattened()]) };
+        level = level.chunks(2).map(hash_pair).collect();
+    }
+    hash_parts(&[&[tag], &(records.len() / record_bytes).to_le_bytes(), &level.pop().unwrap_or_default()])
+}
+
+#[test]
+fn import_and_apply_index_large_windows_and_match_a_sequential_root() {
+    const HEIGHT: u64 = 100;
+    const SAMPLE_INTERVAL: usize = 97;
+    let encode_transfer = |expiry: u64, reference: u64| {
+        let mut body = [0; 112];
+        body[..4].copy_from_slice(&[2, 1, (expiry - HEIGHT) as u8, 0]);
+        body[16..24].copy_from_slice(&expiry.to_le_bytes());
+        body[32..40].copy_from_slice(&reference.to_le_bytes());
+        body
+    };
+    // For the replay window and the payment window: the encodings in a checkpoint, in a write set and in the root.
+    let [mut sections, mut ids, mut records]: [[Vec<u8>; 2]; 3] = Default::default();
+    let (mut bodies, mut reference) = (Vec::new(), 0u64);
+    for index in 1..=HEIGHT {
+        // One bucket spans several batches of `import`, of `apply` and of the index.
+        let hash_count = if index == 40 { 530_000 } else { index as usize * 64 % 900 + index as usize % 2 };
+        let (expiry, mut buckets) = (HEIGHT + index, [Vec::new(), Vec::new()]);
+        for position in (0..hash_count).rev() {
+            reference += 2;
+            let mut hashes = [bytemuck::cast([reference; 4]); 2];
+            if position % SAMPLE_INTERVAL == 0 {
+                let [replayed, duplicate] = [reference, reference + 1].map(|value| encode_transfer(expiry, value));
+                hashes =
+                    [hash_parts(&[&[8], &[9; 32], &replayed]), hash_parts(&[&[0x0B], &[0; 4], &duplicate[32..48]])];
+                bodies.extend([replayed, duplicate]);
+            }
+            buckets.iter_mut().zip(hashes).for_each(|(bucket, hash)| bucket.extend(&hash[..24]));
+        }
+        for (window, (key, bucket)) in [expiry, index].into_iter().zip(buckets).enumerate() {
+            sections[window].extend([&key.to_le_bytes(), &hash_count.to_le_bytes(), &bucket[..]].concat());
+            ids[window].extend(bucket.chunks(24).flat_map(|hash| [&key.to_be_bytes(), hash].concat()));
+            records[window].extend([&key.to_le_bytes()[..], &commit_records(3, &bucket, 24, 256)].concat());
+        }
+    }
+    let window_roots = records.map(|records| commit_records(4, &records, 40, 8));
+    let auxiliary_root =
+        hash_parts(&[&[0x0A], window_roots.as_flattened(), &commit_records(0x0C, &[], 48, 8), &[0; 16]]);
+    let expected_root =
+        hash_parts(&[&[5], &HEIGHT.to_le_bytes(), &commit_records(2, &[0; 48], 48, 8), &auxiliary_root]);
+
+    let [mut importer, mut follower] = [4, 4].map(|thread_count| Executor::start_process(2, thread_count, &[9; 32]));
+    let mut checkpoint = [encode_checkpoint(HEIGHT, &[[0; 48]], &[]), sections.concat()].concat();
+    (checkpoint[8], checkpoint[12], checkpoint[32]) = (2, HEIGHT as u8, HEIGHT as u8);
+    assert_eq!(importer.import_checkpoint(&checkpoint).unwrap(), expected_root);
+    follower.import_checkpoint(&encode_checkpoint(0, &[[0; 48]], &[])).unwrap();
+    let counts = [0, ids[0].len() as u32 / 32, ids[1].len() as u32 / 32, 0].map(u32::to_le_bytes);
+    let write_set = [&HEIGHT.to_le_bytes(), &[0; 8], counts.as_flattened(), &ids[0], &ids[1]].concat();
+    assert_eq!(follower.send_request(7, &write_set).unwrap(), expected_root);
+
+    let fields = [bodies.len() as u32, 1000, 0, 0, 0].map(u32::to_le_bytes);
+    let block = [&(HEIGHT + 1).to_le_bytes()[..], &[0; 8], &[1], fields.as_flattened(), bodies.as_flattened()].concat();
+    for mut executor in [importer, follower] {
+        let reply = executor.send_request(8, &block).unwrap();
+        let statuses: Vec<_> = reply[140..].chunks(104).map(|receipt| receipt[49]).collect();
+        assert_eq!(
+            statuses,
+            vec![10; bodies.len() / 2],
+            "every replay is skipped, and every other body is a duplicate"
+        );
+        executor.assert_exit(true);
+    }
 }
