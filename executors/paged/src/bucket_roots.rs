@@ -94,20 +94,28 @@ impl BucketRoots {
     }
 
     pub fn merge_updates(&mut self, updates: &[WindowRecord]) {
-        let Some(first_update) = updates.first() else { return };
-        let first_index = self.entries.partition_point(|entry| entry.record.key < first_update.key);
-        let mut tail = self.entries.split_off(first_index).into_iter().peekable();
+        // The entries after the first insertion. Until then, updates replace entries without moving any.
+        let mut tail = VecDeque::new();
         // No subtree that starts before this index is left to invalidate.
         let mut invalidated_end = 0;
         for &record in updates {
-            self.entries.extend(std::iter::from_fn(|| tail.next_if(|entry| entry.record.key < record.key)));
-            tail.next_if(|entry| entry.record.key == record.key);
-            let first_affected = self.entries.len().saturating_sub(SUBTREE_RECORDS - 1).max(invalidated_end);
-            self.entries.range_mut(first_affected..).for_each(|entry| entry.subtree_root = OnceLock::new());
-            self.entries.push_back(Entry { record, subtree_root: OnceLock::new() });
-            invalidated_end = self.entries.len();
+            self.entries
+                .extend(std::iter::from_fn(|| tail.pop_front_if(|entry: &mut Entry| entry.record.key <= record.key)));
+            let index = self.entries.partition_point(|entry| entry.record.key < record.key);
+            match self.entries.get_mut(index) {
+                Some(entry) if entry.record.key == record.key => entry.record = record,
+                next_entry => {
+                    if next_entry.is_some() {
+                        tail = self.entries.split_off(index);
+                    }
+                    self.entries.push_back(Entry { record, subtree_root: OnceLock::new() });
+                }
+            }
+            let first_affected = index.saturating_sub(SUBTREE_RECORDS - 1).max(invalidated_end);
+            self.entries.range_mut(first_affected..=index).for_each(|entry| entry.subtree_root = OnceLock::new());
+            invalidated_end = index + 1;
         }
-        self.entries.extend(tail);
+        self.entries.append(&mut tail);
     }
 }
 
@@ -141,7 +149,11 @@ mod tests {
             let new_bound = bound + random[0] % 4;
             // Most updates are near the end, so that cached subtrees survive until they are reused.
             let mut keys = vec![new_bound + 1500 - random[1] % 8];
-            keys.splice(..0, random[2].is_multiple_of(16).then_some(new_bound + 1 + random[3] % 1400));
+            if step % 48 == 1 {
+                keys.extend(random.map(|value| new_bound + 1 + (value >> 8) % 1400));
+            }
+            keys.sort_unstable();
+            keys.dedup();
             let updates: Vec<_> = keys.into_iter().map(|key| WindowRecord { key, bucket_root: digest }).collect();
 
             let mut expected = committed.clone().split_off(&(new_bound + 1));

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use crate::records::TransactionHash;
 
-pub const CHUNK_HASHES: usize = 1024;
+/// Small, because growing the last chunk copies it.
+pub const CHUNK_HASHES: usize = 256;
 /// Above the number of chunks that one block fills, so that the memory of removed hashes cannot accumulate.
-const MAX_FREED_CHUNKS: usize = 256;
+const MAX_FREED_CHUNKS: usize = 1024;
 
 #[derive(Default)]
 pub struct HashFifo {

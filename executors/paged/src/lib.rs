@@ -23,6 +23,8 @@ mod protocol;
 mod records;
 mod screening;
 mod sha256;
+#[cfg(target_arch = "x86_64")]
+mod sha256_x86;
 mod state;
 mod table;
 mod totals;

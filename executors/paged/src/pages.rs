@@ -20,7 +20,7 @@ const LOAD_TASK_PAGES: usize = 16_384;
 const LOAD_READ_PAGES: usize = 512;
 const MIN_TASK_CHANGES: usize = 112;
 const MAX_TASK_COUNT: usize = 64;
-const BURST_PAGES: usize = 32;
+const BURST_PAGES: usize = 16;
 
 fn get_page_index<T>(change: &Change<T>) -> usize {
     change.id as usize / GROUP_SIZE
@@ -99,7 +99,8 @@ impl<T: PagedRecord> PageStore<T> {
         let mut queue = HashQueue::new(Tag::Leaf);
         for (group_index, group) in groups.enumerate() {
             if group_index % BURST_PAGES == 0 {
-                let burst = upcoming_groups.by_ref().take(BURST_PAGES);
+                // Stays one burst ahead, so that the pages arrive while earlier ones are hashed.
+                let burst = upcoming_groups.by_ref().take(if group_index == 0 { 2 * BURST_PAGES } else { BURST_PAGES });
                 burst.for_each(|upcoming| prefetch_record(pages, get_page_index(&upcoming[0])));
             }
             let page_index = get_page_index(&group[0]);

@@ -1,14 +1,13 @@
 //! SHA-256 (FIPS 180-4) of many messages at once. The kernel is chosen at run time: 16 AVX-512 lanes, two interleaved
 //! SHA-NI lanes, or `bitcoin_hashes` with one message at a time.
 
-#[cfg(target_arch = "x86_64")]
-mod x86;
-
 use std::cmp::Reverse;
 
 use bitcoin_hashes::{HashEngine as _, sha256};
 
 use crate::records::Digest;
+#[cfg(target_arch = "x86_64")]
+use crate::sha256_x86 as x86;
 
 pub const LANE_COUNT: usize = 16;
 pub const BLOCK_BYTES: usize = 64;

@@ -123,15 +123,19 @@ impl Tree {
         let (mut position, mut prefetched_end) = (0, 0);
         let mut queue = HashQueue::new(Tag::Node);
         for level in levels {
-            let committed: &[Digest] = self.levels.get(level).map_or(&[], |digests| digests);
+            let [committed, committed_parents] =
+                [level, level + 1].map(|level| self.levels.get(level).map_or(&[][..], |digests| digests));
             let level_length = leaf_count.div_ceil(1 << level);
             let end = nodes.len();
             while position < end {
                 if position >= prefetched_end {
                     prefetched_end = end.min(position + BURST_LENGTH);
-                    nodes[position..prefetched_end]
-                        .iter()
-                        .for_each(|node| prefetch_record(committed, node.index as usize ^ 1));
+                    // The siblings of the next level arrive while this level is hashed. Siblings share a cache line.
+                    let burst = &nodes[position..prefetched_end];
+                    if level == 0 {
+                        burst.iter().for_each(|node| prefetch_record(committed, node.index as usize));
+                    }
+                    burst.iter().for_each(|node| prefetch_record(committed_parents, node.index as usize / 2));
                 }
                 let node = nodes[position];
                 // Selects instead of branches, because the side of a node and the state of its sibling are random.

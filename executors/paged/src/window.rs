@@ -104,7 +104,9 @@ impl Window {
             tasks.push((index, bucket, run.hashes));
         }
         let task_length = tasks.len().div_ceil(MAX_TASK_COUNT).max(1);
-        workers.try_run_tasks(overlay.additions.get_hash_count() / 4, tasks.chunks_mut(task_length), |tasks| {
+        // Each bucket costs several cache misses.
+        let record_count = overlay.additions.get_hash_count() / 4 + 4 * tasks.len();
+        workers.try_run_tasks(record_count, tasks.chunks_mut(task_length), |tasks| {
             tasks.iter_mut().try_for_each(|(_, bucket, hashes)| bucket.hashes.insert_hashes(workers, hashes))
         })?;
         tasks.into_iter().for_each(|(index, bucket, _)| self.buckets[index] = Some(bucket));

@@ -4,8 +4,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::{cast, cast_ref};
 
-use super::{BLOCK_BYTES, LANE_COUNT, LaneStates, MessageBlock};
 use crate::records::Digest;
+use crate::sha256::{BLOCK_BYTES, LANE_COUNT, LaneStates, MessageBlock};
 
 /// One AVX-512 step takes about as long as SHA-NI takes for this many blocks.
 const BREAK_EVEN_LANES: usize = 10;
@@ -185,7 +185,7 @@ fn compress_interleaved<const LANES: usize>(states: &mut [Digest; LANES], messag
         vectors[lane][1] = _mm_shuffle_epi8(_mm_unpackhi_epi64(abcd, efgh), cast(BYTE_REVERSAL));
     }
     let constants = cast_ref::<_, [[u32; 4]; 16]>(&ROUND_CONSTANTS);
-    for block_index in 0..messages[0].len() {
+    for block_index in 0..get_max_length(&messages) {
         let mut variables = vectors;
         let mut schedules = [[_mm_setzero_si128(); 4]; LANES];
         unroll!(step in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15] {
