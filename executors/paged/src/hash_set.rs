@@ -20,7 +20,8 @@ const SHARD_COUNT: usize = 1024;
 /// Many hashes are indexed in rounds. Tasks first sort them by partition, and then insert one partition each.
 const ROUND_HASHES: usize = 1 << 19;
 const SORT_TASK_HASHES: usize = 1 << 13;
-const PARTITION_SHARDS: usize = 16;
+const PARTITION_COUNT: usize = 64;
+const PARTITION_SHARDS: usize = SHARD_COUNT / PARTITION_COUNT;
 /// Indexing a hash takes about this fraction of the time that `Workers` assumes for a record.
 const HASHES_PER_RECORD: usize = 8;
 
@@ -33,7 +34,7 @@ pub fn compute_keyed_hash(hash: &TransactionHash) -> u64 {
     RANDOM_STATE.hash_one((words[0], words[1], words[2]))
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Insertion {
     shard_index: u32,
     slot: Slot,
@@ -42,6 +43,29 @@ struct Insertion {
 impl Insertion {
     fn get_partition(&self) -> usize {
         self.shard_index as usize / PARTITION_SHARDS
+    }
+}
+
+/// Insertions in a stable order by partition.
+#[derive(Clone, Default)]
+struct SortedInsertions {
+    insertions: Vec<Insertion>,
+    /// Partition `n` is `insertions[offsets[n]..offsets[n + 1]]`.
+    offsets: Vec<usize>,
+}
+
+impl SortedInsertions {
+    fn new(unsorted: &[Insertion]) -> Self {
+        let mut offsets = vec![0; PARTITION_COUNT + 1];
+        unsorted.iter().for_each(|insertion| offsets[insertion.get_partition() + 1] += 1);
+        (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
+        let (mut insertions, mut cursors) = (vec![Insertion::default(); unsorted.len()], offsets.clone());
+        for insertion in unsorted {
+            let cursor = &mut cursors[insertion.get_partition()];
+            insertions[*cursor] = *insertion;
+            *cursor += 1;
+        }
+        Self { insertions, offsets }
     }
 }
 
@@ -60,16 +84,11 @@ impl TransactionHashSet {
         keyed_hash as usize & self.shards.len().saturating_sub(1)
     }
 
-    /// Returns the cache line to prefetch before `contains_hash`.
+    /// Returns the cache lines to prefetch before `contains_hash`.
     #[inline]
-    pub fn get_home_line(&self, keyed_hash: u64) -> Option<&Line> {
-        Some(
-            &self
-                .shards
-                .get(self.get_shard_index(keyed_hash))?
-                .get_home_group(get_fingerprint(keyed_hash))
-                .fingerprints,
-        )
+    pub fn get_probed_lines(&self, keyed_hash: u64) -> Option<[&Line; 2]> {
+        let groups = self.shards.get(self.get_shard_index(keyed_hash))?.get_probed_groups(get_fingerprint(keyed_hash));
+        Some(groups.map(|group| &group.fingerprints))
     }
 
     /// `keyed_hash` is `compute_keyed_hash(hash)`.
@@ -126,21 +145,18 @@ impl TransactionHashSet {
             return insert_slots(&mut self.shards, 0, &self.queue, &insertions);
         }
         let record_count = sequences.len() / HASHES_PER_RECORD;
-        let mut lists = vec![Vec::new(); sequences.len().div_ceil(SORT_TASK_HASHES)];
+        let mut lists = vec![SortedInsertions::default(); sequences.len().div_ceil(SORT_TASK_HASHES)];
         workers.run_tasks(
             record_count,
             sequences.clone().step_by(SORT_TASK_HASHES).zip(&mut lists),
             |(start, list)| {
-                *list = self.list_insertions(start..sequences.end.min(start + SORT_TASK_HASHES));
-                radsort::sort_by_key(list, |insertion| insertion.get_partition() as u8);
+                *list =
+                    SortedInsertions::new(&self.list_insertions(start..sequences.end.min(start + SORT_TASK_HASHES)));
             },
         );
         workers.run_tasks(record_count, self.shards.chunks_mut(PARTITION_SHARDS).enumerate(), |(partition, shards)| {
-            for list in &lists {
-                let find_start = |partition| list.partition_point(|insertion| insertion.get_partition() < partition);
-                let insertions = &list[find_start(partition)..find_start(partition + 1)];
-                insert_slots(shards, partition * PARTITION_SHARDS, &self.queue, insertions);
-            }
+            let parts = lists.iter().map(|list| &list.insertions[list.offsets[partition]..list.offsets[partition + 1]]);
+            insert_slots(shards, partition * PARTITION_SHARDS, &self.queue, &Vec::from_iter(parts).concat());
         });
     }
 
@@ -164,7 +180,7 @@ fn insert_slots(shards: &mut [Shard], first_index: usize, queue: &HashFifo, inse
     for burst in insertions.chunks(BURST_LENGTH) {
         let mut lines = [[&[0; _]; 2]; BURST_LENGTH];
         for (lines, Insertion { shard_index, slot }) in lines.iter_mut().zip(burst) {
-            let group = shards[*shard_index as usize - first_index].get_home_group(slot.fingerprint);
+            let [group, _] = shards[*shard_index as usize - first_index].get_probed_groups(slot.fingerprint);
             *lines = [&group.fingerprints, &group.sequences];
         }
         prefetch_burst(lines[..burst.len()].as_flattened());

@@ -95,9 +95,11 @@ impl Shard {
         if index + 1 == self.groups.len() { 0 } else { index + 1 }
     }
 
+    /// Returns the first two groups of a probe sequence.
     #[inline]
-    pub fn get_home_group(&self, fingerprint: u32) -> &Group {
-        &self.groups[self.get_home_index(fingerprint)]
+    pub fn get_probed_groups(&self, fingerprint: u32) -> [&Group; 2] {
+        let index = self.get_home_index(fingerprint);
+        [&self.groups[index], &self.groups[self.get_next_index(index)]]
     }
 
     /// Returns the group index and the slot index of the hash from `get_hash`, or else the index of the group that

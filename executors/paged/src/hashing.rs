@@ -104,9 +104,20 @@ impl<T: Pod> HashQueue<T> {
     }
 
     /// Queues `H(tag ‖ value)`, and calls `flush_digests` if the batch is full.
-    #[inline]
+    #[inline(always)]
     pub fn push_input(&mut self, output_index: usize, value: T, store_digest: impl FnMut(usize, Digest)) {
-        self.inputs[self.length].value = value;
+        self.push_input_with(output_index, |bytes| bytes.copy_from_slice(bytemuck::bytes_of(&value)), store_digest);
+    }
+
+    /// Like `push_input`, but `write_value` writes the value's bytes in place, which saves copies of a large value.
+    #[inline(always)]
+    pub fn push_input_with(
+        &mut self,
+        output_index: usize,
+        write_value: impl FnOnce(&mut [u8]),
+        store_digest: impl FnMut(usize, Digest),
+    ) {
+        write_value(&mut bytemuck::bytes_of_mut(&mut self.inputs[self.length])[1..TaggedInput::<T>::MESSAGE_BYTES]);
         self.output_indexes[self.length] = output_index;
         self.length += 1;
         if self.length == LANE_COUNT {
@@ -115,6 +126,7 @@ impl<T: Pod> HashQueue<T> {
     }
 
     /// Calls `store_digest(output_index, digest)` for each queued input.
+    #[inline(never)]
     pub fn flush_digests(&mut self, mut store_digest: impl FnMut(usize, Digest)) {
         let mut states = [INITIAL_STATE; LANE_COUNT];
         let messages = self
@@ -143,7 +155,12 @@ pub fn hash_leaf<T: Pod>(records: &[T]) -> Digest {
 /// Writes one digest to `leaves` for each group of `GROUP_SIZE` records (E15).
 pub fn hash_groups<T: Pod>(records: &[T], leaves: &mut [Digest]) {
     let (groups, remainder) = records.as_chunks::<GROUP_SIZE>();
-    hash_values(Tag::Leaf, groups.iter().copied(), |index, digest| leaves[index] = digest);
+    let mut queue = HashQueue::<[T; GROUP_SIZE]>::new(Tag::Leaf);
+    let mut store_digest = |index, digest| leaves[index] = digest;
+    for (index, group) in groups.iter().enumerate() {
+        queue.push_input_with(index, |bytes| bytes.copy_from_slice(bytemuck::bytes_of(group)), &mut store_digest);
+    }
+    queue.flush_digests(store_digest);
     if !remainder.is_empty() {
         leaves[groups.len()] = hash_leaf(remainder);
     }

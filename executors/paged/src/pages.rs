@@ -96,7 +96,7 @@ impl<T: PagedRecord> PageStore<T> {
         let pages = &*self.pages;
         let groups = changes.chunk_by(|left, right| get_page_index(left) == get_page_index(right));
         let mut upcoming_groups = groups.clone();
-        let mut queue = HashQueue::new(Tag::Leaf);
+        let (mut queue, empty_page) = (HashQueue::<Page<T>>::new(Tag::Leaf), Page::zeroed());
         for (group_index, group) in groups.enumerate() {
             if group_index % BURST_PAGES == 0 {
                 // Stays one burst ahead, so that the pages arrive while earlier ones are hashed.
@@ -104,16 +104,21 @@ impl<T: PagedRecord> PageStore<T> {
                 burst.for_each(|upcoming| prefetch_record(pages, get_page_index(&upcoming[0])));
             }
             let page_index = get_page_index(&group[0]);
-            let mut page = pages.get(page_index).copied().unwrap_or_else(Page::zeroed);
-            for change in group {
-                page[change.id as usize % GROUP_SIZE] = change.record;
-            }
+            let write_page = |bytes: &mut [u8]| {
+                bytes.copy_from_slice(bytemuck::bytes_of(pages.get(page_index).unwrap_or(&empty_page)));
+                for change in group {
+                    let offset = change.id as usize % GROUP_SIZE * size_of::<T>();
+                    bytes[offset..][..size_of::<T>()].copy_from_slice(bytemuck::bytes_of(&{ change.record }));
+                }
+            };
             let page_length = GROUP_SIZE.min(record_count - page_index * GROUP_SIZE);
             let position = leaves.len();
             leaves.push(Node { index: page_index as u32, digest: Digest::default() });
             if page_length == GROUP_SIZE {
-                queue.push_input(position, page, |leaf, digest| leaves[leaf].digest = digest);
+                queue.push_input_with(position, write_page, |leaf, digest| leaves[leaf].digest = digest);
             } else {
+                let mut page = empty_page;
+                write_page(bytemuck::bytes_of_mut(&mut page));
                 leaves[position].digest = hash_leaf(&page[..page_length]);
             }
         }

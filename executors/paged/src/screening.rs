@@ -76,15 +76,15 @@ pub fn screen_bodies(
     }
     queue.flush_digests(store_payment_hash);
 
-    let mut home_lines = Vec::with_capacity(2 * bodies.len());
+    let mut probed_lines = Vec::with_capacity(2 * bodies.len());
     for candidate in candidates.iter().filter(|candidate| candidate.is_unique) {
-        home_lines.extend(payments.get_home_line(candidate.keyed_payment_hash));
+        probed_lines.extend(payments.get_probed_lines(candidate.keyed_payment_hash));
     }
     for candidate in candidates.iter() {
         let hashes = window.get_hash_set(candidate.id.get_expiry());
-        home_lines.extend(hashes.and_then(|hashes| hashes.get_home_line(candidate.keyed_id_hash)));
+        probed_lines.extend(hashes.and_then(|hashes| hashes.get_probed_lines(candidate.keyed_id_hash)));
     }
-    prefetch_burst(&home_lines);
+    prefetch_burst(probed_lines.as_flattened());
 
     for ((body, candidate), id_pair) in bodies.iter().zip(candidates).zip(id_pairs) {
         if window
