@@ -100,3 +100,52 @@ The final version under rule version 2, measured in the same way (ms):
 
 The target of at most 5% above 63c837c is missed in most rows. With the reverted output hashing, 15,000 unique transfers
 used 27–40 ms of CPU on one thread, holds 35–46, legs 39–41 and posts 48–58.
+
+## Batched SHA-256 and full windows
+
+The state has 40M accounts and 15M hashes in 20,000 buckets of each window. Blocks are unique Zipf(1.1) transfers with 8
+expiries, without outputs, on 4 threads. All figures are measured on a 32-core Zen 5 VM at a load average of 50 to 290,
+without hardware counters. CPU time varies by about 20% between runs, and wall time says little.
+
+The multi-buffer libraries that we know of are used by another executor, hash only 64-byte messages, or are C and
+assembly. So the kernels are our own. Per 64-byte block, `bitcoin_hashes` takes 36 ns, two interleaved SHA-NI lanes 23 ns and
+16 AVX-512 lanes 14.5 ns. SHA-NI therefore also takes every batch that fills at most 10 lanes.
+
+CPU ms for `execute` and `commit`, before and after each change. Compare only within a cell.
+
+| Change | 1,200 | Large block | Conclusion |
+|---|---|---|---|
+| Kernels | 8.2 → 6.0 | 388 → 340 (200,000) | Kept |
+| Cached window subtrees, batched bucket leaves, concurrent merges | 6.0 → 4.4 | 340 → 300 (200,000) | Kept. Each block had rehashed 40,000 window records |
+| Prefetch in tight loops | 4.8 → 4.2 | 145 → 129 (100,000) | Kept. Prefetches among other work had taken 18% of the CPU time |
+| Index groups of 16 slots, counting sort by expiry, branchless tree walk, smaller tree tasks | 3.8 → 3.5 | 119 → 113 (100,000) | Kept |
+| Explicit SSE2 match in a group | not measured | 134 → 122 (100,000) | Kept. The compiler had made the portable loop scalar in insertions |
+| Prefetch one tree level ahead, replace bucket records in place | 2.8 → 2.7 | 112 → 106 (100,000) | Kept; within the noise |
+| Write hash inputs in place, prefetch the second group | not measured | 104–109 → 108 (100,000) | Kept; within the noise |
+| Loads instead of prefetches | not measured | 122 → 125 (100,000) | Rejected |
+| Prefetch to L2 only | not measured | 122 → 137 (100,000) | Rejected |
+| Index rounds of 2^20 instead of 2^19 hashes | | | Rejected: 10% more page faults in `import`, and no faster insertion |
+| Huge pages for the heap (glibc tunable), before the tight loops | 5.6 → 5.4 | 183 → 141 (100,000) | Not built: it needs another allocator, and an idle executor must stay small |
+
+The rejected options were one-line experiments, and have no commit.
+
+CPU ms per request in two alternating runs, with identical results:
+
+| Request | 604e341 | AVX-512 | SHA-NI only |
+|---|---|---|---|
+| Block of 1,200 | 7.2–8.4 | 2.4–3.2 | 3.3–3.7 |
+| The same with expiries throughout the window | 16.5–16.8 | 6.7–9.6 | 9.2–11.6 |
+| Block of 50,000 | 114–139 | 61 | 66–76 |
+| Block of 200,000 | 396–429 | 216–237 | 242–353 |
+| `apply` of 1,200 | 6.2–6.6 | 1.5–1.9 | 2.3–2.6 |
+| `apply` of 1.5M, merged | 686–747 | 530–551 | 703–794 |
+
+### Restart
+
+The roofline of `import` is calculated from the profile: 56M compressions take 0.83 s, copying the 2.6 GB file 0.22 s, and
+zeroing 3.2 GiB at most 0.38 s. That is 1.4 s of CPU, or 0.36 s on 4 cores. The write sets of 1.5M transfers add 0.16 s of
+hashing if merged, and 0.9 s block by block.
+
+The best runs of `import` took 3.1–3.9 s of CPU and 1.1–1.4 s of wall time, against 5.0 s and 2.4 s before. Above the roofline
+are the indexes (1.0 s) and 300,000 faults of small heap pages. The VM returns free memory to its host, so in other runs the
+first touch of each page added up to 10 s of CPU, before and after. Peak RSS is 3.2 GiB after `import`.
