@@ -185,6 +185,7 @@ fn compress_interleaved<const LANES: usize>(states: &mut [Digest; LANES], messag
         vectors[lane][1] = _mm_shuffle_epi8(_mm_unpackhi_epi64(abcd, efgh), cast(BYTE_REVERSAL));
     }
     let constants = cast_ref::<_, [[u32; 4]; 16]>(&ROUND_CONSTANTS);
+    #[expect(clippy::needless_range_loop, reason = "block_index indexes each message, not the array of messages")]
     for block_index in 0..get_max_length(&messages) {
         let mut variables = vectors;
         let mut schedules = [[_mm_setzero_si128(); 4]; LANES];
