@@ -22,7 +22,7 @@ pub fn apply_first_results(
     if payments.is_empty() {
         return Ok(());
     }
-    let history = ledger.find_indexed_payments(&payments)?;
+    let history = ledger.find_local_payments(&payments)?;
     let is_sufficient = allow_incomplete_history || ledger.is_horizon_covered(history.known_from)?;
     let mut refusals = vec![None; transactions.len()];
     for (index, record) in indexes.into_iter().zip(history.records) {

@@ -28,7 +28,7 @@ fn pruned_history_is_answered_before_and_after_a_restart() {
 fn admission_and_the_ledger_itself_never_read_the_archive() {
     let fixture = Fixture::create_pruned();
     fs::remove_dir_all(fixture.get_directory()).unwrap();
-    let lookup = fixture.view.find_indexed_payments(&[find_payment(1), find_payment(KEPT_HEIGHT)]).unwrap();
+    let lookup = fixture.view.find_local_payments(&[find_payment(1), find_payment(KEPT_HEIGHT)]).unwrap();
     let heights: Vec<_> = lookup.records.iter().map(|record| record.result.map(|result| result.height)).collect();
     assert_eq!((lookup.known_from, heights), (KEPT_HEIGHT, vec![None, Some(KEPT_HEIGHT)]));
     assert!(fixture.view.is_horizon_covered(KEPT_HEIGHT).unwrap());
@@ -45,7 +45,7 @@ fn history_younger_than_a_day_is_uploaded_but_kept_by_default() {
     let fixture = fixture.restart_node();
     let statistics = fixture.archive.get_statistics();
     assert_eq!((statistics.uploaded_height, statistics.released_height), (LAST_HEIGHT, 0));
-    assert_eq!(fixture.view.find_indexed_payments(&[find_payment(1)]).unwrap().known_from, 1);
+    assert_eq!(fixture.view.find_local_payments(&[find_payment(1)]).unwrap().known_from, 1);
 }
 
 #[test]

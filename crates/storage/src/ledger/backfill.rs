@@ -94,6 +94,10 @@ impl Ledger {
         if !stores.blocks.has_block(height) {
             self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
             let encoded_outputs = encode_outputs(&self.get_chain_id(), outputs, &[]);
+            // Admission stops while many stored blocks are unindexed. A damaged block may still have its run.
+            if !stores.index.subtract_indexed(RangeSet::from_iter(std::iter::once(height..height + 1))).is_empty() {
+                stores.monitor.escalate_write_error(stores.index.index_block(height, outputs.get_receipts()))?;
+            }
             let result = stores.memberships.append_evidence(block);
             stores.monitor.escalate_write_error(
                 result.and_then(|()| stores.blocks.append_records(height, Some((finalized, &encoded_outputs)), None)),

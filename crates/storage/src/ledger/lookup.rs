@@ -12,7 +12,7 @@ use crate::index::posting::{Position, build_id_range, build_statement_range};
 
 pub const MAX_STATEMENT_PAGE: usize = 65_536;
 /// A lookup that would read more blocks than this, for lack of an index, is refused.
-const MAX_UNINDEXED_HEIGHTS: u64 = 32;
+pub(super) const MAX_UNINDEXED_HEIGHTS: u64 = 32;
 /// Each attempt but the last found damaged or pruned data, which the next one no longer visits.
 const MAX_ATTEMPTS: usize = 8;
 /// Receipts this close together are fetched with one read.

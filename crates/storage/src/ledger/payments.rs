@@ -5,16 +5,19 @@ use std::sync::atomic::Ordering;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use qledger_types::{Height, PaymentId, Receipt, Reference, TransactionId, TransactionKind};
+use rangemap::RangeSet;
 
+use super::lookup::MAX_UNINDEXED_HEIGHTS;
 use super::{Ledger, LocatedReceipt, Shared};
 use crate::error::Result;
+use crate::index::count_heights;
 use crate::index::posting::{Position, compute_payment_key};
 
 /// The history that a node fetches by default, and needs before it admits a payment without a waiver: one day.
 pub const PAYMENT_HORIZON_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The receipts read for one key. Only a reference that bodies of version 1 repeat has more.
-pub(super) const MAX_KEY_RECEIPTS: u64 = 16;
+const MAX_KEY_RECEIPTS: u64 = 16;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PaymentRecord {
@@ -46,9 +49,13 @@ impl PaymentTable {
         for (index, receipt) in (0..).zip(receipts) {
             if receipt.get_decided_payment().is_some() || receipt.kind == TransactionKind::Release as u8 {
                 let hash = hash_receipt(receipt);
-                // Bodies of version 1 can repeat one reference, which would make insertion quadratic.
-                let matches = entries.iter_hash(hash).filter(|entry: &&(u32, u32)| entry.0 == (hash >> 32) as u32);
-                if receipt.is_unique == 1 || (matches.count() as u64) < MAX_KEY_RECEIPTS {
+                // Bodies of version 1 can repeat one reference, and only the earliest can be its result.
+                let is_repeat = |entry: &(u32, u32)| {
+                    let other = &receipts[entry.1 as usize];
+                    other.is_unique == 0 && other.get_decided_payment() == receipt.get_decided_payment()
+                };
+                let is_version_1 = receipt.is_unique == 0 && receipt.kind != TransactionKind::Release as u8;
+                if !is_version_1 || entries.find(hash, is_repeat).is_none() {
                     entries.insert_unique(hash, ((hash >> 32) as u32, index), |entry| {
                         hash_receipt(&receipts[entry.1 as usize])
                     });
@@ -64,23 +71,28 @@ impl PaymentTable {
     }
 }
 
-/// What a lookup does with a stored block that is neither indexed nor cached.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum UnindexedBlocks {
-    Read,
-    Skip,
+/// Sorts `candidates`, each a position and the index of its key, and keeps the earliest [`MAX_KEY_RECEIPTS`] of each key.
+pub(super) fn keep_earliest_candidates(candidates: &mut Vec<(Position, usize)>, key_count: usize) {
+    candidates.sort_unstable();
+    let mut receipt_counts = vec![0; key_count];
+    candidates.retain(|(_, key_index)| {
+        receipt_counts[*key_index] += 1;
+        receipt_counts[*key_index] <= MAX_KEY_RECEIPTS
+    });
 }
 
 impl Ledger {
-    /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view
-    /// also searches the archive.
+    /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view also
+    /// searches the archive. Fails with `IndexLagging` rather than omit a stored block of the last day.
     pub fn find_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
-        self.search_payments(payments, UnindexedBlocks::Read)
+        let ids: Vec<_> =
+            payments.iter().flat_map(|id| [true, false].map(|is_unique| compute_payment_key(id, is_unique))).collect();
+        self.repeat_until_stable(|| self.try_find_payments(payments, &ids))
     }
 
-    /// For admission, which must not wait for an index rebuild: unindexed blocks count as missing in `known_from`.
-    pub fn find_indexed_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
-        self.search_payments(payments, UnindexedBlocks::Skip)
+    /// For admission, which must not wait for the archive.
+    pub fn find_local_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
+        self.get_local_ledger().find_payments(payments)
     }
 
     /// Whether every block below `first_height` is outside retention, or [`PAYMENT_HORIZON_MS`] older than the head.
@@ -99,30 +111,29 @@ impl Ledger {
         Ok(is_covered)
     }
 
-    fn search_payments(&self, payments: &[PaymentId], policy: UnindexedBlocks) -> Result<PaymentLookup> {
-        let ids: Vec<_> =
-            payments.iter().flat_map(|id| [true, false].map(|is_unique| compute_payment_key(id, is_unique))).collect();
-        self.repeat_until_stable(|| self.try_find_payments(payments, &ids, policy))
+    /// The stored heights, without those that are both older than a day and waiting for an index rebuild. Admission
+    /// would otherwise stop for a time that grows with the whole history.
+    fn list_searchable_heights(&self, last_height: Height) -> Result<RangeSet<Height>> {
+        let mut heights = self.shared.list_readable_heights(last_height);
+        let unindexed = self.shared.stores.index.subtract_indexed(heights.clone());
+        if count_heights(&unindexed) > MAX_UNINDEXED_HEIGHTS {
+            for range in unindexed {
+                if !self.is_horizon_covered(range.end)? {
+                    break;
+                }
+                heights.remove(range);
+            }
+        }
+        Ok(heights)
     }
 
-    fn try_find_payments(
-        &self,
-        payments: &[PaymentId],
-        ids: &[TransactionId],
-        policy: UnindexedBlocks,
-    ) -> Result<Option<PaymentLookup>> {
+    fn try_find_payments(&self, payments: &[PaymentId], ids: &[TransactionId]) -> Result<Option<PaymentLookup>> {
         let height = self.get_height();
-        let mut readable = self.shared.list_readable_heights(height);
+        let mut readable = self.list_searchable_heights(height)?;
         let (mut on_disk, mut candidates) = (readable.clone(), Vec::new());
         for heights in self.shared.stores.index.subtract_indexed(readable.clone()) {
-            for block_height in heights.clone().rev() {
-                let Some(cached) = self.shared.cache.lock().get(&block_height) else {
-                    if policy == UnindexedBlocks::Skip {
-                        readable.remove(heights.start..block_height + 1);
-                        on_disk.remove(heights.start..block_height + 1);
-                    }
-                    break;
-                };
+            for block_height in heights.rev() {
+                let Some(cached) = self.shared.cache.lock().get(&block_height) else { break };
                 on_disk.remove(block_height..block_height + 1);
                 let table =
                     cached.payment_table.get_or_init(|| PaymentTable::new(cached.finalized.outputs.get_receipts()));
@@ -136,23 +147,16 @@ impl Ledger {
         let Some(mut stored) = self.search_past_ids(ids, (0..ids.len()).collect(), &on_disk)? else {
             return Ok(None);
         };
-        stored.sort_unstable();
-        let mut receipt_counts = vec![0; ids.len()];
-        stored.retain(|(_, index)| {
-            receipt_counts[*index] += 1;
-            receipt_counts[*index] <= MAX_KEY_RECEIPTS
-        });
+        keep_earliest_candidates(&mut stored, ids.len());
         candidates.extend(stored);
         candidates.sort_unstable();
         let (positions, indexes): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
         let Some(receipts) = self.read_positions(&positions)? else { return Ok(None) };
         let mut candidates: Vec<_> = receipts.into_iter().zip(indexes).collect();
-        if policy == UnindexedBlocks::Read {
-            let (archived, searched_heights) = self.search_archived_payments(ids);
-            readable.extend((!searched_heights.is_empty()).then_some(searched_heights));
-            candidates.extend(archived.into_iter().filter(|(located, _)| located.height <= height));
-            candidates.sort_by_key(|(located, _)| (located.height, located.index));
-        }
+        let (archived, searched_heights) = self.search_archived_payments(ids);
+        readable.extend((!searched_heights.is_empty()).then_some(searched_heights));
+        candidates.extend(archived.into_iter().filter(|(located, _)| located.height <= height));
+        candidates.sort_by_key(|(located, _)| (located.height, located.index));
         let records = build_records(payments, ids, candidates);
         let known_from = readable.get(&height).map_or(height + 1, |heights| heights.start);
         Ok(Some(PaymentLookup { height, known_from, records }))

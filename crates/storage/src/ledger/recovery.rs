@@ -338,7 +338,7 @@ impl Ledger {
             unexpired_ids,
             stores,
         });
-        // The newest runs were in memory, and admission searches only indexed heights.
+        // The newest runs were in memory, and admission would read each of their blocks.
         shared.index_newest_blocks()?;
         shared.trigger_maintenance();
         let committer = Committer::new(Arc::clone(&shared), checkpointer)?;

@@ -11,7 +11,7 @@ use qledger_types::{AccountId, Batch, FinalizedBlock, Height, TransactionId};
 use rangemap::RangeSet;
 
 use super::lookup::compute_lifetime;
-use super::payments::MAX_KEY_RECEIPTS;
+use super::payments::keep_earliest_candidates;
 use super::{Ledger, LocatedReceipt, Outcome, Stores};
 use crate::block_log::compute_segment_start;
 use crate::error::{Result, StorageError};
@@ -268,12 +268,7 @@ impl Ledger {
         let find_group = |posting| ranges.partition_point(|range| range.end <= posting);
         let mut candidates: Vec<_> =
             postings.into_iter().map(|(posting, position)| (position, find_group(posting))).collect();
-        candidates.sort_unstable();
-        let mut receipt_counts = vec![0; groups.len()];
-        candidates.retain(|(_, group_index)| {
-            receipt_counts[*group_index] += 1;
-            receipt_counts[*group_index] <= MAX_KEY_RECEIPTS
-        });
+        keep_earliest_candidates(&mut candidates, groups.len());
         let deadline = Instant::now() + BLOCK_READS_TIMEOUT;
         for (position, group_index) in candidates.into_iter().rev() {
             let read_receipt = || require_block(archive, position.height)?.locate_receipt(position);

@@ -167,13 +167,13 @@ fn a_combined_filter_finds_every_payment_and_replaces_the_probes_of_its_runs() {
     let receipts = (1..=1300).flat_map(|height| chain.get_receipts(height));
     let (payments, expected): (Vec<_>, Vec<_>) =
         receipts.filter_map(|receipt| Some((receipt.get_decided_payment()?, *receipt))).unzip();
-    let records = ledger.find_indexed_payments(&payments).unwrap().records;
+    let records = ledger.find_local_payments(&payments).unwrap().records;
     assert!(expected.len() > 2000 && records.iter().map(|record| record.result.unwrap().receipt).eq(expected));
 
     // A zeroed filter matches every key, and a search of the deleted run would report damage.
     fs::write(&paths[1], vec![0; paths[1].metadata().unwrap().len() as usize]).unwrap();
     fs::remove_file(&paths[2]).unwrap();
-    let lookup = ledger.find_indexed_payments(&[PaymentId { from: 1, ..payments[0] }]).unwrap();
+    let lookup = ledger.find_local_payments(&[PaymentId { from: 1, ..payments[0] }]).unwrap();
     assert_eq!(
         (lookup.known_from, lookup.records[0].result, ledger.get_statistics().damaged_record_count),
         (1, None, 0)

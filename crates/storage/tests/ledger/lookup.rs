@@ -106,7 +106,7 @@ fn a_restart_indexes_the_newest_heights_before_admission() {
     node.wait_for_runs(&[16]);
     node.commit_blocks(&ledger, &chain, 17..=31);
     drop(ledger);
-    assert_eq!(node.open_ledger(&chain).find_indexed_payments(&[]).unwrap().known_from, 1);
+    assert_eq!(node.open_ledger(&chain).get_statistics().unindexed_height_count, 0);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod compact;
 mod fixture;
 mod history;
 mod lookup;
+mod payments;
 mod records;
 mod recovery;
 mod repair;
