@@ -1,6 +1,6 @@
 # Review: every path that signs a transaction
 
-Model-written, by a reviewer that wrote none of the clients. It then wrote the fix below, which had no second review.
+Model-written, by a reviewer that wrote none of the clients. It then wrote the fix below.
 The question: can one order be debited twice? The scenario is `pytest testing/signing`. It records each attempt's requests,
 signed bytes and output in `attempts.jsonl`, and counts the debits in each sender's verified statement.
 
@@ -59,7 +59,9 @@ The cost: once a batch is older than the window, its unpaid rows need an answer 
 With a creation time that the window covers, a payment made one submission and no lookup before it. `pay` and `group sign` look up by design
 (K21, K22), and `hold create` looks up the hold's state afterwards. Without a creation time, the 12 paths in `PAYING_PATHS` settle beside a dead node.
 
-## Remaining, from reading only
+## Review of that fix
 
-A marker of the older form is a rejection, which a node can hide. If every row of such a batch was rejected, a copy without the journal can send
-a new marker and take its height as the bound. The race above is then still possible.
+Model-written, by a second reviewer. The marker's height is a valid bound only if the marker precedes every rejection. Two kinds of copy send
+a marker afterwards: one from which a node hides the rejected marker of d329190, and one whose file lacks the 16 lowest senders. Five races
+paid twice (`row_races.py`). The review also found that a node could show a rejection and hide the later settlement of the same reference.
+[hidden-rejections.md](../hidden-rejections.md) has the fixes.

@@ -8,6 +8,7 @@ from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from json import dumps, loads
+from typing import Any
 
 from api_node import is_ready, is_running
 from devnet_process import read_node_entry, run_process, wait_until
@@ -33,7 +34,8 @@ class FaultyNode(ThreadingHTTPServer):
     """`behavior` is one of:
 
     - honest: node 0, which has the whole history.
-    - lying: denies every receipt. It submits through the pruned node, so no entry lookup masks a client's error.
+    - lying: denies every receipt, or shows the one in `stale_receipts`, by reference. It submits through the pruned
+      node, so no entry lookup masks a client's error.
     - withholding: like lying, and serves no statement.
     - pruned: the pruned node.
     - slow: answers no lookup before it is closed.
@@ -43,9 +45,12 @@ class FaultyNode(ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self, devnet: Devnet, behavior: str, on_submission: Callable[[], object]) -> None:
+    def __init__(
+        self, devnet: Devnet, behavior: str, on_submission: Callable[[bytes], object], stale_receipts: dict[str, Any]
+    ) -> None:
         super().__init__(("127.0.0.1", 0), RequestHandler)
         self.devnet, self.behavior, self.on_submission = devnet, behavior, on_submission
+        self.stale_receipts = stale_receipts
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.requests: list[tuple[str, bytes]] = []
         self.closed = threading.Event()
@@ -77,7 +82,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         if {"dead": True, "read_only": is_submission, "withholding": "statement" in self.path}.get(node.behavior):
             return
         if is_submission:
-            node.on_submission()
+            node.on_submission(body)
         url = node.devnet.urls[PRUNED_INDEX if node.behavior == "pruned" or (is_lying and is_submission) else 0]
         headers = {name: self.headers[name] for name in ("Content-Type", "Accept") if name in self.headers}
         with closing(HTTPConnection(url.removeprefix("http://"), timeout=60)) as connection:
@@ -85,7 +90,9 @@ class RequestHandler(BaseHTTPRequestHandler):
             response = connection.getresponse()
             content = response.read()
         if is_lying and is_lookup and response.status == 200:
-            content = dumps({"payments": [item | {"receipt": None} for item in loads(content)["payments"]]}).encode()
+            payments = loads(content)["payments"]
+            payments = [item | {"receipt": node.stale_receipts.get(item["reference"])} for item in payments]
+            content = dumps({"payments": payments}).encode()
         self.send_response(response.status)
         self.send_header("Content-Type", response.getheader("Content-Type", ""))
         self.send_header("Content-Length", str(len(content)))

@@ -28,6 +28,8 @@ class Order:
     key: SecretKey
     reference: bytes = field(default_factory=lambda: os.urandom(16))
     created_at: str = field(default_factory=lambda: datetime.now(UTC).isoformat())
+    # Further accounts of `key`. Each has a row of amount 1 in the order's file.
+    other_senders: Sequence[int] = ()
 
 
 @dataclass
@@ -63,7 +65,9 @@ class Attempt:
         return EXIT_STATUSES[result.returncode]
 
     def write_rows(self, recipient: int = RECIPIENT) -> None:
-        (self.directory / "rows.csv").write_text(f"from,to,amount\n{self.order.sender},{recipient},{AMOUNT}\n")
+        other_rows = "".join(f"{sender},{RECIPIENT},1\n" for sender in self.order.other_senders)
+        rows = f"from,to,amount\n{self.order.sender},{recipient},{AMOUNT}\n{other_rows}"
+        (self.directory / "rows.csv").write_text(rows)
 
     def create_client(self) -> Client:
         return Client(self.devnet.genesis, self.urls, timeout_s=self.timeout_s, state_directory=self.directory)
@@ -95,7 +99,8 @@ def run_cancel(attempt: Attempt) -> str:
 
 def run_pay(attempt: Attempt, options: str = "", recipient: int = RECIPIENT, program: str | None = None) -> str:
     attempt.write_rows(recipient)
-    command = f"pay rows.csv --batch-id={{reference}} --total={AMOUNT} {{key}} {{time}} {options}"
+    total = AMOUNT + len(attempt.order.other_senders)
+    command = f"pay rows.csv --batch-id={{reference}} --total={total} {{key}} {{time}} {options}"
     return attempt.run_command(command, program=program)
 
 

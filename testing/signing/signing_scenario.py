@@ -3,10 +3,11 @@
 import json
 import tempfile
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
 from devnet_keys import GenesisAccountKey
 from faulty_nodes import LOOKUP_PATH, SUBMISSION_PATH, FaultyNode
@@ -15,6 +16,11 @@ from qledger.actions import Action, encode_action
 from qledger.devnet import Devnet
 from qledger.transactions import BODY, sign_bulk
 from signing_paths import AMOUNT, Attempt, Order, SigningPath
+
+# A case yields after its setup, where any upgrade happens, and then until the window and the pruned node have dropped
+# its results.
+Case = Iterator[None]
+SHORT_TIMEOUT_S = 3
 
 
 @dataclass
@@ -33,6 +39,7 @@ class Record:
 class Scenario:
     def __init__(self, devnet: Devnet, client: Client, output_directory: Path) -> None:
         self.devnet, self.client, self.output_directory = devnet, client, output_directory
+        self.stale_receipts: dict[str, Any] = {}
         self._lock = threading.Lock()
 
     def create_directory(self) -> Path:
@@ -69,12 +76,12 @@ class Scenario:
         has_creation_time: bool = False,
         directory: Path | None = None,
         timeout_s: int = 60,
-        on_submission: Callable[[], object] = lambda: None,
+        on_submission: Callable[[bytes], object] = lambda _: None,
     ) -> Record:
         """`nodes` lists behaviors of FaultyNode. Without `directory`, the client has no state and no journal."""
         with ExitStack() as stack:
             proxies = [
-                stack.enter_context(closing(FaultyNode(self.devnet, behavior, on_submission)))
+                stack.enter_context(closing(FaultyNode(self.devnet, behavior, on_submission, self.stale_receipts)))
                 for behavior in nodes.split(",")
             ]
             urls, created_at = [proxy.url for proxy in proxies], order.created_at if has_creation_time else None

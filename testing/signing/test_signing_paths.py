@@ -6,10 +6,11 @@ Each test records its attempts in `attempts.jsonl` in its temporary directory. I
 
 import os
 import subprocess
-import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
+from datetime import UTC, datetime
 from functools import partial
 from itertools import product, takewhile
 from pathlib import Path
@@ -20,6 +21,7 @@ from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from faulty_nodes import PRUNED_INDEX, SUBMISSION_PATH, run_pruned_node
 from qledger import Client, JoinMember, Payment, RotateKey, SecretKey, Transfer
+from row_races import list_race_cases, retry_rejected
 from signing_paths import (
     AMOUNT,
     CANCELLING_PATHS,
@@ -34,15 +36,11 @@ from signing_paths import (
     run_pay,
     run_transfer,
 )
-from signing_scenario import Scenario
-
-# A case yields twice: for the upgrade, and until the window and the pruned node have dropped its results.
-Case = Iterator[None]
+from signing_scenario import SHORT_TIMEOUT_S, Case, Scenario
 
 ALL_PATHS = PAYING_PATHS | CANCELLING_PATHS
 PAID_STATUSES = {"Settled", "AlreadyUsed"}
-SHORT_TIMEOUT_S = 3
-retry_rejected = partial(run_pay, options="--retry-rejected")
+WINDOW_OPTION = f"--max-lifetime-ms={100 * WINDOW_BLOCKS}"
 
 
 def retry_paid_order(scenario: Scenario, path: SigningPath, order: Order) -> None:
@@ -155,42 +153,42 @@ def pay_refused_and_expired_row(scenario: Scenario) -> Case:
     assert {scenario.count_debits(replace(order, sender=sender)) for sender in senders} == {1}, order
 
 
-def race_rejected_row(scenario: Scenario, variant: str) -> Case:
-    """One machine journals a row's rejection, and a lying node hides it from another machine."""
-    order = scenario.create_order(f"rejected row, {variant}", balance=1)
-    run_with_journal = partial(scenario.run_attempt, directory=scenario.create_directory())
-    pay_correction = partial(run_pay, recipient=RECIPIENT + 1)
+def retry_order_in_flight(scenario: Scenario, name: str) -> Case:
+    """A node withholds a body of version 1 until after the upgrade."""
+    order, path = scenario.create_order(f"{name} in flight at the upgrade"), ALL_PATHS[name]
     yield
-    record = run_with_journal(run_pay, order)
-    assert "1 rejected" in record.outputs[0], record
+    dated = scenario.run_attempt(path, order, has_creation_time=True)
+    assert "the order precedes the upgrade" in dated.outputs[-1], dated
+    for record in (dated, scenario.run_attempt(path, order, "dead,honest", timeout_s=SHORT_TIMEOUT_S)):
+        assert record.status == "OutcomeUnknown" and not record.submissions, record
+    scenario.settle_version_1(Transfer(RECIPIENT, AMOUNT), order)
+    # A row has another reference, and a leg another kind.
+    if name not in ("pay", "group send", "send_group"):
+        assert scenario.run_attempt(path, order, has_creation_time=True).status == "Settled", order
+    assert scenario.count_debits(order) == 1, order
+
+
+def pay_new_order_after_upgrade(scenario: Scenario, name: str, has_creation_time: bool) -> Case:
+    order = scenario.create_order(f"{name}, new after the upgrade")
+    yield
+    order.created_at = datetime.now(UTC).isoformat()
+    record = scenario.run_attempt(PAYING_PATHS[name], order, has_creation_time=has_creation_time)
+    assert record.status == "Settled" and scenario.count_debits(order) == 1, record
+
+
+def show_superseded_rejection(scenario: Scenario, name: str) -> Case:
+    """A node hides a rejection, so the order settles. Then it shows only the rejection."""
+    order, path = scenario.create_order(f"{name} after a hidden rejection", balance=1), PAYING_PATHS[name]
+    yield
+    assert scenario.run_attempt(path, order).status in ("Failed", "Rejected"), order
+    url = f"{scenario.devnet.urls[0]}/v1/accounts/{order.sender}/payments/{order.reference.hex()}"
+    rejection = httpx.get(url, trust_env=False, timeout=60).json()["receipt"]
     scenario.settle_version_1(Transfer(order.sender, 100))
     yield
-    if variant == "stale journal":
-        assert scenario.run_attempt(retry_rejected, order).status == "Settled", order
-        assert run_with_journal(pay_correction, order, "lying,dead").status == "OutcomeUnknown", order
-        record = run_with_journal(retry_rejected, order, "lying,dead")
-    elif variant == "journaled retry":
-        wait_until(
-            lambda: bool(run_with_journal(retry_rejected, order, "read_only", timeout_s=SHORT_TIMEOUT_S).submissions)
-        )
-        scenario.run_attempt(run_pay, order, "lying,dead")
-        scenario.run_attempt(run_pay, order, "lying,pruned", has_creation_time=True)
-        record = run_with_journal(retry_rejected, order)
-    else:
-        is_waiting, is_released = threading.Event(), threading.Event()
-
-        def delay_submission() -> None:
-            is_waiting.set()
-            is_released.wait(60)
-
-        with ThreadPoolExecutor(1) as pool:
-            future = pool.submit(scenario.run_attempt, run_pay, order, "lying,dead", on_submission=delay_submission)
-            wait_until(lambda: is_waiting.is_set() or future.done())
-            record = run_with_journal(pay_correction if variant == "concurrent correction" else retry_rejected, order)
-            is_released.set()
-            future.result()
-    assert record.status == "Settled", record
-    assert scenario.count_debits(order) == 1, order
+    assert scenario.run_attempt(path, order, "lying,dead").status == "Settled", order
+    scenario.stale_receipts[order.reference.hex()] = rejection
+    record = scenario.run_attempt(path, order, "lying,dead")
+    assert record.status == "Settled" and scenario.count_debits(order) == 1, record
 
 
 def advance_cases(cases: list[Case], thread_count: int) -> list[str]:
@@ -200,44 +198,62 @@ def advance_cases(cases: list[Case], thread_count: int) -> list[str]:
     return [repr(future.exception()) for future in futures if future.exception()]
 
 
-def test_no_path_debits_an_order_twice(tmp_path: Path) -> None:
-    options = "--block-interval-ms=100", "--rule-version=1", "--set=storage.checkpoint_interval=2"
+@contextmanager
+def run_scenario(directory: Path, rule_option: str) -> Iterator[Scenario]:
+    options = "--block-interval-ms=100", "--set=storage.checkpoint_interval=2", rule_option
     with (
-        run_devnet(tmp_path / "devnet", *options) as devnet,
+        run_devnet(directory / "devnet", *options) as devnet,
         run_pruned_node(devnet),
         Client(devnet.genesis, devnet.urls[:1], timeout_s=60) as client,
     ):
-        scenario = Scenario(devnet, client, tmp_path)
-        variants = "stale journal", "journaled retry", "concurrent retry", "concurrent correction"
-        signing_cases = [race_rejected_row(scenario, variant) for variant in variants]
+        yield Scenario(devnet, client, directory)
+
+
+def wait_until_results_are_dropped(scenario: Scenario) -> None:
+    height = scenario.client.get_latest_header().height
+    wait_until(lambda: scenario.client.get_latest_header().height > height + WINDOW_BLOCKS, 180)
+    with httpx.Client(base_url=scenario.devnet.urls[PRUNED_INDEX], trust_env=False, timeout=60) as pruned:
+        wait_until(lambda: pruned.get(f"/v1/accounts/0/payments/{'1' * 32}").json().get("known_from", 0) > height, 180)
+
+
+def test_no_path_debits_an_order_twice(tmp_path: Path) -> None:
+    with run_scenario(tmp_path, WINDOW_OPTION) as scenario:
+        signing_cases = [show_superseded_rejection(scenario, name) for name in ("transfer", "send_payment")]
         signing_cases.append(repeat_at_one_node(scenario, post_over_http, "honest", 1))
         # The positive control, outside the fault model: if every listed node lies, the second debit settles.
         signing_cases.append(repeat_at_one_node(scenario, run_transfer, "lying", 2))
-        lookup_cases = [retry_after_window(scenario, name) for name in ALL_PATHS]
-        names = "transfer", "send_payment", "sign_transaction", *CANCELLING_PATHS
-        lookup_cases += [retry_after_upgrade(scenario, name) for name in names]
-        lookup_cases += [repeat_member_commands(scenario), resend_stored_bytes(scenario)]
         signing_cases.append(pay_refused_and_expired_row(scenario))
-        if program := os.environ.get("QLEDGER_PREVIOUS_PROGRAM"):
-            lookup_cases.append(retry_previous_client(scenario, program))
-        failures = advance_cases(signing_cases + lookup_cases, 16)
-
-        upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={devnet.directory}"]
-        # It is refused until every executor has imported the state.
-        wait_until(lambda: subprocess.run([*upgrade, f"--max-lifetime-ms={100 * WINDOW_BLOCKS}"]).returncode == 0)
-        height = client.get_latest_header().height
-        wait_until(lambda: client.get_latest_header().height > height + 2)
-        failures += advance_cases(signing_cases + lookup_cases, 6)
-
-        height = client.get_latest_header().height
-        wait_until(lambda: client.get_latest_header().height > height + WINDOW_BLOCKS, 180)
-        with httpx.Client(base_url=devnet.urls[PRUNED_INDEX], trust_env=False, timeout=60) as pruned:
-            wait_until(
-                lambda: pruned.get(f"/v1/accounts/0/payments/{'1' * 32}").json().get("known_from", 0) > height, 180
-            )
+        race_cases = list_race_cases(scenario)
+        lookup_cases = [retry_after_window(scenario, name) for name in ALL_PATHS]
+        lookup_cases += [repeat_member_commands(scenario), resend_stored_bytes(scenario)]
+        failures = advance_cases(signing_cases + race_cases + lookup_cases, 16)
+        failures += advance_cases(signing_cases + race_cases + lookup_cases, 6)
+        wait_until_results_are_dropped(scenario)
         # These run apart from the lookups, whose load could make their bodies expire.
-        failures += advance_cases(signing_cases, len(signing_cases))
-        failures += advance_cases(lookup_cases, len(lookup_cases))
+        failures += advance_cases(signing_cases + race_cases, 10)
+        failures += advance_cases(race_cases + lookup_cases, len(race_cases + lookup_cases))
+    assert not failures, "\n".join(failures)
+
+
+def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path) -> None:
+    with run_scenario(tmp_path, "--rule-version=1") as scenario:
+        names = "transfer", "send_payment", "sign_transaction", *CANCELLING_PATHS
+        cases = [retry_order_in_flight(scenario, name) for name in (*names, "pay", "group send", "send_group")]
+        cases += [retry_after_upgrade(scenario, name) for name in names]
+        for name, has_creation_time in product(("transfer", "send_payment", "pay"), (False, True)):
+            cases.append(pay_new_order_after_upgrade(scenario, name, has_creation_time))
+        if program := os.environ.get("QLEDGER_PREVIOUS_PROGRAM"):
+            cases.append(retry_previous_client(scenario, program))
+        failures = advance_cases(cases, 16)
+
+        upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={scenario.devnet.directory}", WINDOW_OPTION]
+        # It is refused until every executor has imported the state.
+        wait_until(lambda: subprocess.run(upgrade).returncode == 0)
+        height = scenario.client.get_latest_header().height
+        wait_until(lambda: scenario.client.get_latest_header().height > height + 2)
+        failures += advance_cases(cases, 8)
+        wait_until_results_are_dropped(scenario)
+        failures += advance_cases(cases, len(cases))
     assert not failures, "\n".join(failures)
 
 

@@ -172,7 +172,7 @@ impl Lifetimes {
     fn check_body(&self, body: &TransactionBody) -> Result<(), Refusal> {
         let (first_height, expiry) = body.list_heights().into_inner();
         let limit = if body.is_unique() { self.max_lifetime.ok_or(Refusal::RuleVersion)?.into() } else { MAX_LIFETIME };
-        let is_covered = !body.is_unique() || (u64::from(body.lifetime) <= limit && first_height > self.payments_after);
+        let is_covered = !body.is_unique() || first_height > self.payments_after;
         if expiry > self.height + limit || !is_covered {
             return Err(Refusal::ExpiryTooFar);
         }

@@ -2,12 +2,12 @@
 
 use qledger_schema::{ErrorCode, Refusal};
 use qledger_storage::{Ledger, LocatedReceipt, Outcome};
-use qledger_types::{Action, Transaction, TransactionBody};
+use qledger_types::{Action, PaymentId, Reference, Transaction, TransactionBody};
 
 use crate::admission::{Lookup, list_units, refuse_unit};
 use crate::error::{ApiError, ApiResult};
 
-/// Gives each pending unique body the first result of its payment id, and refuses the rest of its unit. A unique result
+/// Gives each pending body the first result of its payment id, and refuses the rest of its unit. A unique result
 /// above the body's `unused_through` is left to consensus, which rejects the body and settles the rest of a bulk (V13).
 pub fn apply_first_results(
     ledger: &Ledger,
@@ -15,21 +15,29 @@ pub fn apply_first_results(
     lookup: &mut Lookup,
     allow_incomplete_history: bool,
 ) -> ApiResult<()> {
-    let (indexes, payments): (Vec<_>, Vec<_>) = (transactions.iter().enumerate())
+    let (indexes, payments): (Vec<_>, Vec<_>) = (transactions.iter().map(|transaction| &transaction.body).enumerate())
         .filter(|(index, _)| lookup.verdicts[*index] == Ok(Outcome::Unexpired))
-        .filter_map(|(index, transaction)| Some((index, transaction.body.get_payment_id()?)))
+        .filter(|(_, body)| body.is_unique() || body.reference != Reference::ZERO)
+        .map(|(index, body)| (index, PaymentId { from: body.from.get(), reference: body.reference }))
         .unzip();
-    if payments.is_empty() {
+    if payments.is_empty() || ledger.get_head().tip.registry.membership.rules.is_none() {
         return Ok(());
     }
     let history = ledger.find_local_payments(&payments)?;
     let is_sufficient = allow_incomplete_history || ledger.is_horizon_covered(history.known_from)?;
     let mut refusals = vec![None; transactions.len()];
     for (index, record) in indexes.into_iter().zip(history.records) {
-        let first_height = *transactions[index].body.list_heights().start();
+        let body = &transactions[index].body;
+        let first_height = *body.list_heights().start();
         refusals[index] = match record.result {
+            // Bodies of version 1 may repeat a reference among themselves, but must not follow their unique retry.
+            result if !body.is_unique() && result.is_none_or(|first| first.receipt.is_unique == 0) => None,
             // No answer may hold a receipt above its height. The window still covers a unique one at the body's expiry.
-            Some(first) if first.receipt.is_unique == 1 && first.height >= first_height.min(lookup.height + 1) => None,
+            Some(LocatedReceipt { height, receipt, .. })
+                if body.is_unique() && receipt.is_unique == 1 && height >= first_height.min(lookup.height + 1) =>
+            {
+                None
+            }
             Some(first) if first.height > lookup.height => Some(Refusal::HistoryIncomplete),
             Some(first) => {
                 lookup.verdicts[index] = Ok(Outcome::Executed(first));

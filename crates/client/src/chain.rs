@@ -136,6 +136,13 @@ impl VerifiedChain {
         heights.zip(std::iter::once(&self.genesis_membership).chain(later_memberships))
     }
 
+    /// The height and time of the last block under rule version 1, if the chain was upgraded.
+    pub fn find_upgrade(&self) -> Option<(Height, u64)> {
+        let epoch_count = self.list_epoch_ends().take_while(|(_, membership)| membership.rules.is_none()).count();
+        let header = &self.transitions[..epoch_count].last()?.0.header;
+        Some((header.height, header.time_ms))
+    }
+
     /// The highest cached header whose time is at most `time_ms`.
     pub fn find_header_at(&self, time_ms: u64) -> Option<VerifiedHeader> {
         self.headers.values().rev().chain([&self.genesis_header]).find(|header| header.time_ms <= time_ms).copied()

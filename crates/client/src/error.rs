@@ -31,10 +31,7 @@ pub enum ClientError {
     #[error("no node has a receipt for the transaction")]
     NoReceipt,
     /// K17 could not show that a reference has no result.
-    #[error(
-        "cannot verify that the reference is unused: {0}. Give the order's creation time (--created-at, or \
-         created_at_ms), or list an archive node and try again when every listed node answers"
-    )]
+    #[error("cannot verify that the reference is unused: {0}")]
     UnverifiedReference(String),
     /// Proved by the state root.
     #[error("account {id} does not exist: the ledger has {account_count} accounts, verified at height {height}")]

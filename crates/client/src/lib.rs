@@ -50,4 +50,4 @@ pub use reference_check::{AliasSearch, CheckOptions, PaymentLookup};
 pub use sent_payments::SentPayments;
 pub use state::ChainState;
 pub use stream::*;
-pub use window::{check_creation_time, compute_default_lifetime};
+pub use window::{PaymentWindow, check_creation_time, compute_default_lifetime};

@@ -27,6 +27,13 @@ impl TransactionOutcome {
         matches!(self, Self::Executed(receipt) if receipt.reason.is_none())
     }
 
+    pub fn get_receipt(&self) -> Option<&ReceiptView> {
+        match self {
+            Self::Executed(receipt) | Self::Cancelled(receipt) | Self::Mismatch(receipt) => Some(receipt),
+            Self::Expired | Self::Refused(_) | Self::Unknown { .. } => None,
+        }
+    }
+
     pub fn from_error(error: impl Display) -> Self {
         Self::Unknown { reason: format!("outcome unknown: {error}") }
     }

@@ -23,6 +23,8 @@ pub(crate) struct IndexSearch {
     pub receipts: PaymentResults,
     /// The listed nodes that did not answer, or lack history for a payment.
     pub missing_urls: Vec<String>,
+    /// Those of them that did not answer.
+    pub silent_urls: Vec<String>,
 }
 
 /// One node's unverified answer.
@@ -53,12 +55,14 @@ impl Client {
         };
         let complete_answers = self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
         let missing_indexes = self.node_set.list_indexes(0).filter(|index| !complete_answers.contains(&(*index, ())));
-        let missing_urls = missing_indexes.map(|index| self.node_set.get_node(index).get_url().into()).collect();
-        let mut receipts = HashMap::new();
-        for answer in answers.into_inner() {
+        let missing_urls: Vec<String> =
+            missing_indexes.map(|index| self.node_set.get_node(index).get_url().into()).collect();
+        let (answers, mut receipts, mut silent_urls) = (answers.into_inner(), HashMap::new(), missing_urls.clone());
+        silent_urls.retain(|url| answers.iter().all(|answer| answer.node.get_url() != url));
+        for answer in answers {
             self.verify_claims(answer, height, &mut receipts).await?;
         }
-        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_urls })
+        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_urls, silent_urls })
     }
 
     /// Proves or refutes each claim up to `searched_height`. The payment window covers the later heights.
@@ -72,11 +76,8 @@ impl Client {
         let mut claims = Vec::from_iter(claims.into_iter().map(|(_, claim)| claim));
         claims.sort_unstable_by_key(|claim| claim.height);
         let mut record_receipt = |claim: &ReceiptClaim, receipt: &Receipt| {
-            let view = ReceiptView::new(claim.height, claim.index, receipt);
-            if let Some(id) = receipt.get_decided_payment()
-                && results.get(&id).is_none_or(|result| rank_result(&view) < rank_result(result))
-            {
-                results.insert(id, view);
+            if let Some(id) = receipt.get_decided_payment() {
+                insert_result(results, id, ReceiptView::new(claim.height, claim.index, receipt));
             }
         };
         match self.fetch_claimed_receipts(&node, &claims).await {
@@ -144,7 +145,7 @@ impl Client {
         &self,
         payments: &[Payment],
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        let receipts = self.search_history(payments, self.state.get_head().height, None).await?;
+        let receipts = self.search_history(payments, self.state.get_head().height, None).await?.receipts;
         self.compare_results(payments, &receipts, HashMap::new()).await
     }
 
@@ -191,6 +192,13 @@ fn check_history(node: &RawClient, payments: &[Payment], statuses: &[PaymentStat
         }
     }
     Ok(())
+}
+
+/// Keeps the receipt of the lower rank.
+pub(crate) fn insert_result(results: &mut PaymentResults, id: PaymentId, receipt: ReceiptView) {
+    if results.get(&id).is_none_or(|result| rank_result(&receipt) < rank_result(result)) {
+        results.insert(id, receipt);
+    }
 }
 
 /// The lowest rank is the result, so that no node can hide a settlement behind a cancel or a rejection.

@@ -4,21 +4,16 @@ use std::collections::{BTreeMap, HashMap};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_schema::{MAX_PAYMENT_LOOKUPS, ReceiptView};
-use qledger_types::{AccountId, Action, Height, PaymentId};
+use qledger_types::{AccountId, Action, Height, MAX_LIFETIME, PaymentId};
+use tokio::time::Instant;
 
-use crate::payment_lookup::{IndexSearch, PaymentResults};
-use crate::{Client, ClientError, Payment, SentPayments, TransactionOutcome};
+use crate::payment_lookup::{IndexSearch, PaymentResults, insert_result};
+use crate::{Client, ClientError, Payment, RETRY_DELAY, SentPayments, TransactionOutcome};
 
 const MAX_CONCURRENT_STATEMENTS: usize = 16;
 
-/// Describes orders that take a new reference after each rejection (K22).
-#[derive(Clone, Copy)]
-pub struct AliasSearch<'a> {
-    /// Finds a settlement of the same order under another reference.
-    pub find_receipt: &'a (dyn Fn(PaymentId, &SentPayments) -> Option<ReceiptView> + Sync),
-    /// A proved height through which no reference of these orders has a result.
-    pub unused_through: Option<Height>,
-}
+/// Finds a settlement of the same order under another reference (K22).
+pub type AliasSearch<'a> = &'a (dyn Fn(PaymentId, &SentPayments) -> Option<ReceiptView> + Sync);
 
 /// What a caller requires in addition to K17. No value weakens it.
 #[derive(Clone, Copy, Default)]
@@ -46,7 +41,7 @@ impl Client {
     ) -> Result<PaymentLookup, ClientError> {
         let height = self.get_latest_header().await?.height;
         let payment = Payment { unused_through, ..Payment::new(id.from, id.reference, Action::Cancel) };
-        let receipt = self.search_history(&[payment], height, None).await?.remove(&id);
+        let receipt = self.search_before_signing(&[payment], height, None).await?.receipts.remove(&id);
         Ok(receipt.map_or(PaymentLookup::UnusedThrough(height), PaymentLookup::Found))
     }
 
@@ -88,38 +83,59 @@ impl Client {
         }
         for chunk in uncovered.chunks_mut(MAX_PAYMENT_LOOKUPS) {
             let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
-            let search = Box::pin(self.search_indexes_and_statements(&queries, window.height, find_alias)).await?;
+            let search = Box::pin(self.search_before_signing(&queries, window.height, find_alias)).await?;
             receipts.extend(search.receipts);
-            // A statement omits rejections. A rejected reference that is signed again can settle beside its successor.
-            let bound = match find_alias.filter(|_| !search.missing_urls.is_empty()) {
-                Some(aliases) => aliases.unused_through.filter(|height| window.covers_height(*height)),
-                None => Some(window.height),
-            };
             for payment in chunk.iter_mut().filter(|payment| !receipts.contains_key(&payment.id)) {
-                if bound.is_none() && lookup_through.is_none() {
+                // A statement omits rejections, and a rejected reference could settle beside its successor (K25).
+                if find_alias.is_none() || search.missing_urls.is_empty() {
+                    payment.unused_through = Some(window.height);
+                } else if lookup_through.is_none() {
                     return Err(ClientError::UnverifiedReference(format!(
-                        "no answer with the whole history came from {}, and an unpaid row of a batch that is older \
-                         than the payment window needs one from every listed node",
+                        "no answer with the whole history came from {}, and a rejection of this row may be hidden. Run \
+                         the same command again when every listed node answers, or list only archive nodes that do",
                         search.missing_urls.join(", ")
                     )));
                 }
-                payment.unused_through = bound.or(payment.unused_through);
             }
         }
         Ok(receipts)
     }
 
-    /// Steps 2 to 5 of K17, through the verified `height`, for at most [`MAX_PAYMENT_LOOKUPS`] payments.
-    pub(crate) async fn search_history(
+    /// [`Self::search_history`], which also fails if a body of version 1 may still pay one of `payments` (K26).
+    async fn search_before_signing(
         &self,
         payments: &[Payment],
         height: Height,
         find_alias: Option<AliasSearch<'_>>,
-    ) -> Result<PaymentResults, ClientError> {
-        Ok(self.search_indexes_and_statements(payments, height, find_alias).await?.receipts)
+    ) -> Result<IndexSearch, ClientError> {
+        let deadline = Instant::now() + self.node_set.options.timeout;
+        let upgrade_height = self.state.chain.lock().find_upgrade().map(|(height, _)| height);
+        let Some(upgrade_height) = upgrade_height.filter(|upgrade_height| height < upgrade_height + MAX_LIFETIME)
+        else {
+            return self.search_history(payments, height, find_alias).await;
+        };
+        let cause = loop {
+            let search = self.search_history(payments, height, find_alias).await?;
+            let unused = payments.iter().filter(|payment| !search.receipts.contains_key(&payment.id));
+            let mut bounds = unused.map(|payment| payment.unused_through);
+            if bounds.clone().flatten().any(|bound| bound < upgrade_height) {
+                break "the order precedes the upgrade".into();
+            } else if search.silent_urls.is_empty() || bounds.all(|bound| bound.is_some()) {
+                return Ok(search);
+            } else if Instant::now() >= deadline {
+                break format!("no answer came from {}", search.silent_urls.join(", "));
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        Err(ClientError::UnverifiedReference(format!(
+            "{cause}, and a transaction that was signed under rule version 1 can settle until height {}. Try again \
+             after that height; the current one is {height}",
+            upgrade_height + MAX_LIFETIME
+        )))
     }
 
-    async fn search_indexes_and_statements(
+    /// Steps 2 to 5 of K17, through the verified `height`, for at most [`MAX_PAYMENT_LOOKUPS`] payments.
+    pub(crate) async fn search_history(
         &self,
         payments: &[Payment],
         height: Height,
@@ -130,14 +146,23 @@ impl Client {
             return Ok(search);
         }
         let mut payments_by_sender = BTreeMap::<AccountId, Vec<Payment>>::new();
-        for payment in payments.iter().filter(|payment| !search.receipts.contains_key(&payment.id)) {
-            payments_by_sender.entry(payment.id.from).or_default().push(*payment);
+        let payments_after = self.get_window().map_or(0, |window| window.payments_after);
+        for payment in payments {
+            let unused_through = match search.receipts.get(&payment.id) {
+                None => payment.unused_through,
+                // Once the window has dropped a rejection, a client from which it was hidden can settle the reference.
+                Some(receipt) if receipt.reason.is_some() && receipt.height <= payments_after => Some(receipt.height),
+                Some(_) => continue,
+            };
+            payments_by_sender.entry(payment.id.from).or_default().push(Payment { unused_through, ..*payment });
         }
         let searches = Vec::from_iter(
             payments_by_sender.values().map(|payments| Box::pin(self.search_statement(payments, height, find_alias))),
         );
         let settled = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_STATEMENTS).try_concat().await;
-        search.receipts.extend(settled.map_err(|error| mark_unverified(error, &search.missing_urls))?);
+        for (id, receipt) in settled.map_err(|error| mark_unverified(error, &search.missing_urls))? {
+            insert_result(&mut search.receipts, id, receipt);
+        }
         Ok(search)
     }
 
@@ -151,8 +176,7 @@ impl Client {
         let (sender, timeout) = (payments[0].id.from, self.node_set.options.timeout);
         let bound = payments.iter().map(|payment| payment.unused_through.unwrap_or(0)).fold(height, Height::min);
         let list_results = |sent: &SentPayments| {
-            let find_receipt =
-                |id: PaymentId| sent.find_receipt(&id.reference).or_else(|| (find_alias?.find_receipt)(id, sent));
+            let find_receipt = |id: PaymentId| sent.find_receipt(&id.reference).or_else(|| find_alias?(id, sent));
             payments.iter().filter_map(|payment| Some((payment.id, find_receipt(payment.id)?))).collect()
         };
         let result = tokio::time::timeout(timeout, self.read_sent_payments(sender, bound, height, list_results)).await;
@@ -162,11 +186,15 @@ impl Client {
 }
 
 fn mark_unverified(error: ClientError, missing_urls: &[String]) -> ClientError {
-    match missing_urls.join(", ") {
-        _ if error.is_fatal() || !error.is_retryable() => error,
-        urls if urls.is_empty() => ClientError::UnverifiedReference(error.to_string()),
-        urls => ClientError::UnverifiedReference(format!(
+    let cause = match missing_urls.join(", ") {
+        _ if error.is_fatal() || !error.is_retryable() => return error,
+        urls if urls.is_empty() => error.to_string(),
+        urls => format!(
             "no answer with the whole history came from {urls}, and reading the sender's statement failed: {error}"
-        )),
-    }
+        ),
+    };
+    ClientError::UnverifiedReference(format!(
+        "{cause}. Give the order's creation time (--created-at, or created_at_ms), or list an archive node and try \
+         again when every listed node answers"
+    ))
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use qledger_schema::ErrorCode;
-use qledger_types::{Height, TransactionBody};
+use qledger_types::{Height, MAX_LIFETIME, TransactionBody};
 
 use crate::{Client, ClientError, Payment};
 
@@ -32,40 +32,52 @@ pub fn compute_default_lifetime(max_lifetime: u16) -> u16 {
 
 /// The payment window at the verified head.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct PaymentWindow {
+pub struct PaymentWindow {
     pub height: Height,
     pub max_lifetime: u16,
-    /// The lowest `unused_through` that the ended epochs allow.
-    min_bound: Height,
+    /// No later block executes a body with a lower `unused_through` (V12).
+    pub payments_after: Height,
+    /// The last height under rule version 1, or 0.
+    pub upgrade_height: Height,
 }
 
 impl PaymentWindow {
     /// `None` unless the window covers `unused_through`. There are only two values, so that a retry usually has the
     /// same bytes, and gets no `duplicate` receipt.
     pub fn select_lifetime(&self, unused_through: Height) -> Option<u16> {
-        let Self { height, max_lifetime, min_bound } = *self;
+        let Self { height, max_lifetime, payments_after, upgrade_height } = *self;
         let is_sufficient = |lifetime: &u16| height.saturating_sub(unused_through) <= u64::from(*lifetime) * 3 / 4;
         let lifetime = [compute_default_lifetime(max_lifetime), max_lifetime].into_iter().find(is_sufficient);
-        lifetime.filter(|_| unused_through >= min_bound)
+        lifetime.filter(|_| unused_through >= payments_after.max(upgrade_height))
     }
 
     pub fn covers_height(&self, unused_through: Height) -> bool {
         self.select_lifetime(unused_through).is_some()
     }
+
+    /// Whether the next block could execute the unique `body` (V12).
+    pub fn is_executable(&self, body: &TransactionBody) -> bool {
+        *body.list_heights().start() > self.payments_after
+            && (self.height + 1..=self.height + Height::from(self.max_lifetime)).contains(&body.expiry_height.get())
+    }
 }
 
 impl Client {
-    /// Fails under rule version 1 (K20).
-    pub(crate) fn get_window(&self) -> Result<PaymentWindow, ClientError> {
+    /// As of the latest call. Fails under rule version 1 (K20).
+    pub fn get_window(&self) -> Result<PaymentWindow, ClientError> {
         let message = "the chain runs rule version 1, under which this client signs nothing; its operators must run \
                        `qledger upgrade`";
         let chain = self.state.chain.lock();
         let max_lifetime = chain.get_latest_membership().get_max_lifetime();
         let max_lifetime = max_lifetime.ok_or_else(|| ClientError::Config(message.into()))?;
-        let bounds = chain
-            .list_epoch_ends()
-            .map(|(height, membership)| height.saturating_sub(membership.get_max_lifetime().map_or(0, Height::from)));
-        Ok(PaymentWindow { height: chain.get_head().height, max_lifetime, min_bound: bounds.max().unwrap_or(0) })
+        let (height, (upgrade_height, _)) = (chain.get_head().height, chain.find_upgrade().unwrap_or_default());
+        // The latest membership has executed no block while the head ends an epoch.
+        let has_new_epoch = chain.list_epoch_ends().last().is_some_and(|(end_height, _)| end_height == height);
+        let payments_after = (chain.list_epoch_ends())
+            .filter_map(|(end_height, membership)| Some((end_height, membership.get_max_lifetime()?)))
+            .chain((!has_new_epoch).then_some((height, max_lifetime)))
+            .fold(0, |highest, (end_height, lifetime)| end_height.saturating_sub(lifetime.into()).max(highest));
+        Ok(PaymentWindow { height, max_lifetime, payments_after, upgrade_height })
     }
 
     pub(crate) async fn refresh_window(&self) -> Result<PaymentWindow, ClientError> {
@@ -87,22 +99,6 @@ impl Client {
             Box::pin(self.get_signing_height()).await?;
         }
         self.get_window()
-    }
-
-    /// Whether the next block could execute the unique `body` (V12), as of the latest call.
-    pub fn is_executable(&self, body: &TransactionBody) -> bool {
-        self.get_window().is_ok_and(|PaymentWindow { height, max_lifetime, min_bound }| {
-            let payments_after = height.saturating_sub(max_lifetime.into()).max(min_bound);
-            *body.list_heights().start() > payments_after
-                && (height + 1..=height + Height::from(max_lifetime)).contains(&body.expiry_height.get())
-        })
-    }
-
-    /// The height of the last block under rule version 1, as of the latest call. 0 unless the chain was upgraded.
-    pub fn get_upgrade_height(&self) -> Height {
-        let chain = self.state.chain.lock();
-        let epoch_ends = chain.list_epoch_ends().take_while(|(_, membership)| membership.rules.is_none());
-        epoch_ends.last().map_or(0, |(height, _)| height)
     }
 
     /// Replaces each `created_at_ms` by the `unused_through` that it implies, unless a lower one is set.
@@ -128,8 +124,14 @@ impl Client {
             heights.insert(time_ms, height);
         }
         for payment in payments {
-            let height = payment.created_at_ms.take().map(|time_ms| heights[&time_ms]);
-            payment.unused_through = height.into_iter().chain(payment.unused_through).min();
+            let Some(time_ms) = payment.created_at_ms.take() else { continue };
+            // The margin for clock skew alone must not make a new order wait for the bodies of version 1 (K26).
+            let is_misplaced = window.height < window.upgrade_height + MAX_LIFETIME
+                && heights[&time_ms] < window.upgrade_height
+                && self.state.chain.lock().find_upgrade().is_some_and(|(_, upgrade_ms)| time_ms > upgrade_ms);
+            if !is_misplaced {
+                payment.unused_through = Some(heights[&time_ms].min(payment.unused_through.unwrap_or(Height::MAX)));
+            }
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ class VerifiedChain:
         self._transitions: list[Transition] = []
         self._first_trusted_epoch = 0
         # No block up to this height consumed a reference. It is final once rule version 2 has begun.
-        self.last_version_1_height = 0
+        self.last_version_1_height = self.last_version_1_time_ms = 0
         # The payment window covers no lower height, even if the longest lifetime has grown since (V11).
         self.min_unused_through = 0
         self._headers: dict[int, VerifiedHeader] = {}
@@ -89,6 +89,13 @@ class VerifiedChain:
     def get_max_lifetime_ms(self) -> int:
         """Return 0 under rule version 1."""
         return (self.get_max_lifetime() or 0) * self.get_block_interval_ms()
+
+    def get_payments_after(self) -> int:
+        """Return the lowest `unused_through` of a body that a later block can execute (V12)."""
+        with self._lock:
+            if self.head.height < self._get_first_height(self.get_latest_epoch()):
+                return self.min_unused_through
+            return max(self.min_unused_through, self.head.height - (self.get_max_lifetime() or 0))
 
     def get_block_interval_ms(self) -> int:
         return self._get_membership(self.get_latest_epoch()).parameters.block_interval_ms
@@ -165,6 +172,7 @@ class VerifiedChain:
             self.head = self._headers[height]
             if (max_lifetime := self.get_max_lifetime()) is None:
                 self.last_version_1_height = self.min_unused_through = height
+                self.last_version_1_time_ms = certified.header.time_ms
             else:
                 self.min_unused_through = max(self.min_unused_through, height - max_lifetime)
             self._transitions.append(transition)

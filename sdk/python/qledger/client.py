@@ -24,7 +24,6 @@ from .resolver import build_unknown
 from .schema import Genesis
 from .state import get_default_directory
 from .stream import BlockEnd, Cursor, iterate_receipts
-from .submission import Unit
 from .transactions import MAX_LIFETIME, Order, Transaction, pack_lists, sign_bulk, split_units
 from .transport import normalize_urls
 from .views import PaymentView
@@ -203,7 +202,7 @@ class Client:
         self.get_latest_header()
         components = self._components
         orders = components.session.run_steps(components.references.resolve_heights([order]))
-        report = components.session.run_steps(components.index.find_results(orders))
+        report = components.session.run_steps(components.references.find_results(orders))
         report.require_complete()
         return report.results.get(order.id)
 
@@ -295,18 +294,12 @@ class Client:
     def submit_transaction(self, transaction: Transaction) -> Outcome:
         """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown."""
         self._check_chain_ids([transaction])
-        return self._components.session.run_steps(self._submit_chunk([transaction]))[0]
+        return self._components.session.run_steps(self._components.payer.submit_chunk([transaction]))[0]
 
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Outcome]:
         """Return one outcome per transaction, in order. The order of execution is not specified."""
         self._check_chain_ids(transactions)
-        return self._run_chunks(self._submit_chunk, pack_lists(split_units(transactions), CHUNK_SIZE))
-
-    def _submit_chunk(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
-        units = [Unit.from_transactions(unit) for unit in split_units(transactions)]
-        yield from self._components.submitter.submit_units(units)
-        trackers = [tracker for unit in units for tracker in unit.trackers]
-        return (yield from self._components.resolver.resolve_trackers(trackers))
+        return self._run_chunks(self._components.payer.submit_chunk, pack_lists(split_units(transactions), CHUNK_SIZE))
 
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         """Wait for a transaction's receipt without sending it, and return the outcome of its payment.

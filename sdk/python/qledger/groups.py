@@ -2,7 +2,7 @@
 
 import struct
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ from .payments import Payment
 from .transactions import BODY, Order, Transaction, sign_bulk
 
 MAX_GROUP_LEGS = 4096
+LIFETIME_LIMIT = 0xFFFF
 # Every byte of a leg's body before its group hash.
 HASHED_SIZE = 88
 
@@ -29,9 +30,36 @@ def compute_group_hash(bodies: Sequence[bytes]) -> bytes:
 
 
 def build_group_bodies(orders: Sequence[Order], public_keys: Mapping[int, bytes]) -> list[bytes]:
-    bodies = [order.encode_body(public_keys[order.id[0]]) for order in orders]
+    return insert_group_hash([order.encode_body(public_keys[order.id[0]]) for order in orders])
+
+
+def insert_group_hash(bodies: Sequence[bytes]) -> list[bytes]:
     group_hash = compute_group_hash(bodies)
     return [body[:HASHED_SIZE] + group_hash for body in bodies]
+
+
+def iterate_extensions(legs: Sequence[Transaction]) -> Iterator[list[bytes]]:
+    """Yield the bodies with the lifetime doubled again and again, which a shorter block interval makes executable.
+
+    Their payment ids and `unused_through` stay, so at most one of these groups settles.
+    """
+    orders = [leg.decode_order() for leg in legs]
+    while any(order.lifetime < LIFETIME_LIMIT for order in orders):
+        orders = [order._replace(lifetime=min(2 * order.lifetime, LIFETIME_LIMIT)) for order in orders]
+        yield insert_group_hash([order.encode_body(leg.public_key) for order, leg in zip(orders, legs, strict=True)])
+
+
+def find_signed_extension(legs: Sequence[Transaction], height: int) -> list[Transaction] | None:
+    """Return the shortest extension that expires after `height`, if every leg has its signature."""
+    signature_count = min(len(leg.extension_signatures) for leg in legs) // 64
+    for index, bodies in zip(range(signature_count), iterate_extensions(legs), strict=False):
+        extension = [
+            Transaction(leg.chain_id, body + leg.extension_signatures[64 * index :][:64])
+            for leg, body in zip(legs, bodies, strict=True)
+        ]
+        if all(leg.list_heights()[-1] > height for leg in extension):
+            return extension
+    return None
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,7 +102,7 @@ class Group:
         for index, (order, actual) in enumerate(zip(orders, actual_orders, strict=True)):
             action = order.action._replace(target=order.action.target + group_hash)
             leg, expected = prepared[index], (order.id, action, order.deadline_ms)
-            if leg.chain_id != chain_id or not leg.is_unique() or actual[:3] != expected:
+            if leg.chain_id != chain_id or not leg.is_unique() or not actual.lifetime or actual[:3] != expected:
                 raise ValueError(f"prepared[{index}] is not {self.legs[index]} of this group and chain")
         return actual_orders
 
@@ -85,14 +113,16 @@ class Group:
         preparer could pay twice.
         """
         orders = self.check_legs(chain_id, prepared)
-        signed = list(prepared)
+        signed, extensions = list(prepared), list(iterate_extensions(prepared))
         for index in list_leg_indexes(key, prepared):
             if self.unused_through is None or (orders[index].unused_through or 0) > self.unused_through:
                 raise ValueError(
                     f"prepared[{index}] has unused_through {orders[index].unused_through}, expected at most the "
                     f"group's unused_through, which is {self.unused_through}; Client.sign_group looks it up"
                 )
-            [signed[index]] = sign_bulk(chain_id, key, [prepared[index].data[: BODY.size]])
+            bodies = [prepared[index].data[: BODY.size], *(extension[index] for extension in extensions)]
+            leg, *extended = (sign_bulk(chain_id, key, [body])[0].data for body in bodies)
+            signed[index] = Transaction(chain_id, leg, b"".join(data[BODY.size :] for data in extended))
         return signed
 
 

@@ -40,6 +40,8 @@ class Evidence(Enum):
 
     ONE_ANSWER = auto()
     EVERY_NODE_OR_STATEMENT = auto()
+    # The same, but a statement does not replace the answer of a node that is down.
+    EVERY_NODE_ANSWERS = auto()
     STATEMENT = auto()
 
 
@@ -61,6 +63,10 @@ class LookupReport:
     height: int
     results: Results = field(default_factory=dict)
     errors: dict[PaymentId, str] = field(default_factory=dict)
+
+    def merge_report(self, other: "LookupReport") -> None:
+        self.results |= other.results
+        self.errors |= other.errors
 
     def require_complete(self) -> None:
         if self.errors:
@@ -154,6 +160,7 @@ class Lookup:
         self._open_urls = set(self._nodes.urls)
         self._node_errors: dict[str, QledgerError] = {}
         self._statement_ids: set[PaymentId] = set()
+        self._completed_statement_ids: set[PaymentId] = set()
         self._statement_errors: dict[int, QledgerError] = {}
         self._statement_worker_count = 0
         self._callbacks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
@@ -176,7 +183,8 @@ class Lookup:
         finally:
             self._ended.set()
         for order in self._undecided.values():
-            if order.id not in self._report.results:
+            if not self._has_final_result(order):
+                self._report.results.pop(order.id, None)
                 self._report.errors[order.id] = self._describe_failure(order)
         self._undecided.clear()
         self._resume_calls()
@@ -197,23 +205,32 @@ class Lookup:
             waiter.resume_call()
         self._waiters = remaining
 
+    def _has_final_result(self, order: Order) -> bool:
+        """Once the window has dropped a rejection, a client from which it was hidden can settle the reference."""
+        result = self._report.results.get(order.id)
+        return result is not None and (not result.reason or result.height > self._session.chain.get_payments_after())
+
     def _decide_orders(self) -> None:
         awaited_urls = (url for url in self._open_urls - self._node_errors.keys() if self._nodes.is_available(url))
         if not self._pruned_heights or (any(awaited_urls) and time.monotonic() < self._fallback_time):
             return
-        trusts_denials = len(self._pruned_heights) == len(self._nodes.urls) and self._evidence != Evidence.STATEMENT
+        has_every_answer = len(self._pruned_heights) == len(self._nodes.urls)
+        trusts_denials = has_every_answer and self._evidence != Evidence.STATEMENT
+        trusts_statement = has_every_answer or self._evidence != Evidence.EVERY_NODE_ANSWERS
         lowest, highest = min(self._pruned_heights.values()), max(self._pruned_heights.values())
         orders_by_sender: dict[int, list[Order]] = {}
         for order in list(self._undecided.values()):
-            unused_through = order.unused_through or 0
+            result = self._report.results.get(order.id)
+            unused_through = result.height if result else order.unused_through or 0
             is_denied = self._evidence == Evidence.ONE_ANSWER or (trusts_denials and highest <= unused_through)
-            if is_denied or order.id in self._report.results:
+            is_denied |= order.id in self._completed_statement_ids and (trusts_statement or result is not None)
+            if is_denied or self._has_final_result(order):
                 del self._undecided[order.id]
             # A statement omits rejections, so one node must deny those. None consumed a reference under version 1.
             elif lowest <= max(unused_through, self._session.chain.last_version_1_height):
                 if order.id not in self._statement_ids:
                     self._statement_ids.add(order.id)
-                    orders_by_sender.setdefault(order.id[0], []).append(order)
+                    orders_by_sender.setdefault(order.id[0], []).append(order._replace(unused_through=unused_through))
         tasks = deque(orders_by_sender.items())
         for _ in range(min(len(tasks), MAX_CONCURRENT_STATEMENTS)):
             self._statement_worker_count += 1
@@ -263,8 +280,7 @@ class Lookup:
 
     def _record_statement(self, orders: Iterable[Order], receipts: Iterable[Receipt]) -> None:
         self._record_results(receipts)
-        for order in orders:
-            self._undecided.pop(order.id, None)
+        self._completed_statement_ids.update(order.id for order in orders)
 
     def _record_statement_error(self, sender: int, error: Exception) -> None:
         self._statement_errors[sender] = require_recoverable(error)
@@ -287,7 +303,7 @@ class Lookup:
         for url, height in self._pruned_heights.items():
             if height > unused_through:
                 reasons[url] = f"the node knows references only from height {height + 1}"
-        if order.id in self._statement_ids:
+        if order.id in self._statement_ids and order.id not in self._completed_statement_ids:
             reasons["the sender's statement"] = self._statement_errors.get(sender, "incomplete at the timeout")
         details = "; ".join(f"{source}: {reason}" for source, reason in reasons.items())
         return (

@@ -4,17 +4,17 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 
-from .actions import Cancel, EncodedAction, encode_action
+from .actions import LEG_KIND, Cancel, EncodedAction, encode_action
 from .coalescing import OWN_THREAD, Steps
 from .errors import QledgerError
-from .groups import Group, build_group_bodies
+from .groups import Group, build_group_bodies, find_signed_extension
 from .keys import SecretKey
 from .lookup import Results
-from .outcomes import Cancelled, Mismatch, Outcome, OutcomeUnknown, Rejected, Settled
+from .outcomes import Cancelled, Expired, Mismatch, Outcome, OutcomeUnknown, Rejected, Settled
 from .references import ReferenceChecker
 from .resolver import OutcomeResolver, build_unknown
 from .submission import Submitter, Tracker, Unit
-from .transactions import Order, PaymentId, sign_bulk
+from .transactions import Order, PaymentId, Transaction, sign_bulk, split_units
 
 # A node refuses a bulk whole, so it must fit an account's budget for rejections.
 BULK_SIZE = 512
@@ -127,6 +127,29 @@ class Payer:
         legs = []
         for public_key, bulk in groupby(bodies, lambda body: body[48:80]):
             legs += sign_bulk(self.chain_id, signing_keys[public_key], list(bulk))
-        unit = Unit.from_transactions(legs)
-        yield from self.submitter.submit_units([unit])
-        return (yield from self.resolver.resolve_trackers(unit.trackers))
+        return (yield from self._submit_transactions(legs))
+
+    def submit_chunk(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
+        outcomes, start = (yield from self._submit_transactions(transactions)), 0
+        for unit in split_units(transactions):
+            if isinstance(outcomes[start], Expired) and all(item.data[1] == LEG_KIND for item in unit):
+                outcomes[start : start + len(unit)] = yield from self._submit_extensions(unit)
+            start += len(unit)
+        return outcomes
+
+    def _submit_extensions(self, legs: Sequence[Transaction]) -> Steps[list[Outcome]]:
+        """Decide an expired group. Its signers have signed extensions, which can settle while the window covers it."""
+        chain, unused_through = self.submitter.session.chain, min(leg.list_heights().start for leg in legs) - 1
+        while unused_through >= chain.get_payments_after():
+            if (extension := find_signed_extension(legs, chain.head.height)) is None:
+                reason = "the legs expired and lack extension_signatures, with which the group can still settle"
+                return [build_unknown(f"{reason}; prepare it again with the same reference, or cancel it")] * len(legs)
+            if not isinstance((outcomes := (yield from self._submit_transactions(extension)))[0], Expired):
+                return outcomes
+        # An extension may have settled since the previous statement was read.
+        return (yield from self._submit_transactions(legs))
+
+    def _submit_transactions(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
+        units = [Unit.from_transactions(unit) for unit in split_units(transactions)]
+        yield from self.submitter.submit_units(units)
+        return (yield from self.resolver.resolve_trackers([tracker for unit in units for tracker in unit.trackers]))

@@ -29,12 +29,10 @@ class ReferenceChecker:
         for index, order in enumerate(orders):
             if (order.unused_through or 0) >= min_unused_through:
                 orders[index] = Order(*order[:4], self.window.select_lifetime(order.unused_through) or 0)
-        report = yield from self.index.find_results([order for order in orders if not order.lifetime])
+        report = yield from self.find_results([order for order in orders if not order.lifetime])
         # A cancel would succeed after a settled body of version 1, which the payment window does not record.
         if cancels := [order for order in orders if order.lifetime and order.action.kind == CANCEL_KIND]:
-            cancel_report = yield from self.index.find_results(cancels, Evidence.ONE_ANSWER)
-            report.results |= cancel_report.results
-            report.errors |= cancel_report.errors
+            report.merge_report((yield from self.index.find_results(cancels, Evidence.ONE_ANSWER)))
         lifetime = self.window.select_lifetime(report.height) or max_lifetime
         return [
             order if order.lifetime else Order(*order[:3], report.height, lifetime)
@@ -42,9 +40,26 @@ class ReferenceChecker:
             if order.id not in report.results and order.id not in report.errors
         ], report
 
+    def find_results(self, orders: Sequence[Order]) -> Steps[LookupReport]:
+        """Also report an error for each order that a body of version 1 may still pay (K26)."""
+        if (expiry_height := self.window.get_version_1_expiry()) is None:
+            return (yield from self.index.find_results(orders))
+        bounded = [order for order in orders if order.unused_through is not None]
+        report = yield from self.index.find_results(bounded)
+        for order in bounded:
+            is_before_upgrade = (order.unused_through or 0) < self.index.session.chain.last_version_1_height
+            if is_before_upgrade and order.id not in report.results:
+                report.errors[order.id] = (
+                    "the order precedes the upgrade, and a transaction that was signed under rule version 1 can settle "
+                    f"until height {expiry_height}; try again after that height"
+                )
+        unbounded = [order for order in orders if order.unused_through is None]
+        report.merge_report((yield from self.index.find_results(unbounded, Evidence.EVERY_NODE_ANSWERS)))
+        return report
+
     def resolve_heights(self, orders: Sequence[Order]) -> Steps[list[Order]]:
         """Set `unused_through` to the lowest of the stated one, that of `created_at`, and the verified height."""
-        verified_height = self.index.session.get_verified_height()
+        verified_height, chain = self.index.session.get_verified_height(), self.index.session.chain
         creation_times_ms = {order.created_at_ms for order in orders if order.created_at_ms is not None}
         creation_heights = yield from self.window.find_creation_heights(creation_times_ms)
 
@@ -52,6 +67,11 @@ class ReferenceChecker:
             height = None if order.unused_through is None else min(order.unused_through, verified_height)
             if order.created_at_ms is None:
                 return height
+            # The margin for clock skew alone must not make a new order wait for the bodies of version 1 (K26).
+            is_before_upgrade = creation_heights[order.created_at_ms] < chain.last_version_1_height
+            if is_before_upgrade and order.created_at_ms > chain.last_version_1_time_ms:
+                if self.window.get_version_1_expiry() is not None:
+                    return height
             return min(creation_heights[order.created_at_ms], verified_height if height is None else height)
 
         return [Order(*order[:3], resolve_height(order)) for order in orders]

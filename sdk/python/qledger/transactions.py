@@ -3,7 +3,7 @@
 import os
 import struct
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
 from .actions import LEG_KIND, Action, EncodedAction, encode_action
@@ -49,10 +49,14 @@ class Transaction:
 
     chain_id: bytes
     data: bytes
+    # Of a leg: 64 bytes for each extension of its group (K21 of spec/client.md).
+    extension_signatures: bytes = field(default=b"", repr=False, compare=False)
 
     def __post_init__(self) -> None:
         check_bytes("chain_id", self.chain_id, 32)
         check_bytes("data", self.data, TRANSACTION_SIZE)
+        if len(self.extension_signatures) % 64:
+            raise ValueError(f"extension_signatures has {len(self.extension_signatures)} bytes, expected 64 for each")
 
     @property
     def id(self) -> bytes:

@@ -191,6 +191,26 @@ def test_lower_block_interval_keeps_orders_and_groups_valid(tmp_path: Path) -> N
         assert client._components.nodes.block_interval_s == 0.05
 
 
+def test_prepared_group_keeps_its_time_to_settle_after_the_block_interval_is_lowered(tmp_path: Path) -> None:
+    options = "--block-interval-ms=1000", "--max-lifetime-ms=64000"
+    with run_devnet(tmp_path / "net", *options) as devnet, devnet.create_client() as client:
+        keys = {sender: GenesisAccountKey(sender) for sender in (2, 3)}
+        group = Group(uuid4(), [Leg(2, 3, 5), Leg(3, 1, 7)])
+        legs = client.prepare_group(group)
+        for key in keys.values():
+            legs = client.sign_group(key, group, legs)
+        run_command(devnet, "membership", "propose", "parameters", "--block-interval-ms=100")
+        wait_until(lambda: client.get_latest_header().height > legs[0].list_heights()[-1], 120)
+        # Another party may have the signatures that these copies lack.
+        outcomes = client.submit_transactions([Transaction(client.chain_id, leg.data) for leg in legs])
+        assert [type(outcome) for outcome in outcomes] == [OutcomeUnknown] * 2
+        legs = [Transaction(client.chain_id, leg.data, leg.extension_signatures) for leg in legs]
+        outcomes = client.submit_transactions(legs)
+        assert [type(outcome) for outcome in outcomes] == [Settled] * 2
+        assert client.submit_transactions(legs) == outcomes
+        assert client.get_account(1).entry_count == 1
+
+
 @pytest.mark.parametrize(
     ("created_at", "message"),
     [

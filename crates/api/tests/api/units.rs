@@ -145,3 +145,16 @@ async fn node_without_the_last_day_admits_a_payment_only_with_the_waiver() {
     wait_until(async || api.submit_transaction(&request, false, Duration::ZERO).await.is_ok()).await;
     assert_eq!(*node.intake.lock(), [payments[1], payments[0]]);
 }
+
+/// The extension of a group has such a lifetime (K21).
+#[tokio::test]
+async fn lifetime_above_the_maximum_is_admitted_once_a_block_can_execute_it() {
+    let node = TestNode::with_rules(Rules { max_lifetime_ms: 16_000, ..Rules::default() });
+    let api = node.serve_api().await;
+    let body = TransactionBody { lifetime: 20.into(), expiry_height: 20.into(), ..build_transfer(1, 1, 5) };
+    let transactions = [body.sign(&node.chain_id, &derive_key(1))];
+    node.finalize_empty_blocks(3).await;
+    assert_eq!(node.submit_batch(&api, &transactions, Duration::ZERO).await, [Outcome::Refused(Refusal::ExpiryTooFar)]);
+    node.finalize_empty_blocks(1).await;
+    assert_eq!(node.submit_batch(&api, &transactions, Duration::ZERO).await, [Outcome::Pending]);
+}

@@ -54,5 +54,10 @@ async fn order_signed_again_after_the_window_gets_its_first_result() {
             Outcome::Duplicate { height: first.height, index: first.index, status: 0 }
         ]
     );
+
+    // A body of version 1 that arrives after the unique retry of its order.
+    let height = node.get_status().await.unwrap().height;
+    let late_body = TransactionBody::new(1, key.get_public_key(), orders[0].1, Reference([1; 16]), height + 1000);
+    assert_eq!(submit_body(late_body).await.unwrap().receipt.as_ref(), Some(first));
     workspace.assert_received(2, 25);
 }

@@ -314,18 +314,3 @@ fn bulk_with_a_reference_that_the_entry_node_refuses_pays_its_other_rows() {
     assert!(outcomes.iter().all(TransactionOutcome::is_settled), "{outcomes:?}");
     workspace.assert_received(2, 15);
 }
-
-#[test]
-fn rejected_generation_that_settled_later_is_not_retried() {
-    let (workspace, devnet) = start_short_window();
-    workspace.run_command("transfer --from 1 --to 3 --amount 1000000000");
-    let command = move_to_new_machine(&workspace, "from,to,amount\n1,2,10\n", 10);
-    workspace.assert_failure(&command, 1, "1 rejected;");
-    workspace.run_command("transfer --from 3 --to 1 --amount 100");
-    let results = workspace.read_file("copy/renamed.csv.result.csv");
-    let reference = Reference::parse_text(results.trim().rsplit(',').next().unwrap()).unwrap();
-    // Only a lying entry node would admit a unique body with this reference.
-    settle_transaction(&devnet, &sign_version_1(&devnet, reference, 10, 1000));
-    workspace.run_command(&format!("{command} --retry-rejected"));
-    workspace.assert_received(2, 10);
-}

@@ -148,9 +148,11 @@ async fn cancel_finds_a_settled_body_of_version_1() {
     workspace.run_command(&format!("transfer --from 1 --to 2 --amount 5 --reference {}", body.reference));
     workspace.assert_received(2, 5);
 
-    // A cancel cannot stop a body of version 1, so the later settlement becomes the result.
-    workspace.run_command(&format!("cancel --from 1 --reference {UUID}"));
+    // A cancel cannot stop a body of version 1 that was admitted with it, so the later settlement becomes the result.
     let late_body = TransactionBody { reference: Reference::parse_text(UUID).unwrap(), ..body };
-    assert!(client.submit_transaction(&sign_body(late_body)).await.is_settled());
+    let id = qledger_types::PaymentId { from: 1, reference: late_body.reference };
+    let cancel = TransactionBody::new_unique(id, body.key, Action::Cancel, 0, 1000);
+    let outcomes = client.submit_transactions(&[cancel, late_body].map(sign_body)).await;
+    assert!(outcomes.iter().all(TransactionOutcome::is_settled), "{outcomes:?}");
     workspace.run_command(&format!("payment --from 1 --reference {UUID}"));
 }

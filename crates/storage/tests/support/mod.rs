@@ -64,7 +64,8 @@ impl Chain {
         let state = ModelState::new((0..ACCOUNT_COUNT).map(|_| build_account(0)).collect());
         let genesis = Arc::new(build_genesis(&DEFAULT_STAKES, state.compute_root(), ACCOUNT_COUNT.into()));
         let tip = Arc::new(genesis.build_tip());
-        let mut chain = Self { genesis, genesis_state: state.clone(), state, tip, time_offset_ms: 0, blocks: Vec::new() };
+        let mut chain =
+            Self { genesis, genesis_state: state.clone(), state, tip, time_offset_ms: 0, blocks: Vec::new() };
         (0..height).for_each(|_| chain.append_block(3, 10, Vec::new()));
         chain
     }
@@ -118,7 +119,8 @@ impl Chain {
     fn append_outputs(&mut self, body: Body, batches: Vec<Arc<Batch>>, outputs: Outputs) {
         let (height, outputs) = (self.tip.height + 1, Arc::new(outputs));
         let verifier = ChainVerifier(self.genesis.compute_chain_id());
-        let (header, registry) = qledger_registry::build_header(&self.tip, &verifier, 0, height + self.time_offset_ms, &body).unwrap();
+        let (header, registry) =
+            qledger_registry::build_header(&self.tip, &verifier, 0, height + self.time_offset_ms, &body).unwrap();
         let value = Value {
             block_hash: header.compute_hash(),
             result: outputs.build_result(self.state.apply_outputs(&outputs)),

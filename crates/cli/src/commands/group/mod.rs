@@ -219,7 +219,10 @@ fn merge_signatures(paths: &[PathBuf], chain_id: Hash) -> Result<Vec<Vec<Transac
 
 /// Submits the longest variant that is executable, or else the first.
 async fn submit_variant(client: &Client, variants: &[Vec<Transaction>]) -> Result<Vec<TransactionOutcome>> {
-    let find_executable = || variants.iter().rfind(|legs| legs.iter().all(|leg| client.is_executable(&leg.body)));
+    let find_executable = || {
+        let window = client.get_window().ok()?;
+        variants.iter().rfind(|legs| legs.iter().all(|leg| window.is_executable(&leg.body)))
+    };
     client.get_signing_height().await?;
     loop {
         let outcomes = client.submit_transactions(find_executable().unwrap_or(&variants[0])).await;

@@ -86,6 +86,10 @@ impl Attempt {
         }
     }
 
+    pub fn get_rejection_height(&self) -> Option<Height> {
+        if let Some(Resolution::Rejected { height, .. }) = self.resolution { Some(height) } else { None }
+    }
+
     pub fn is_replaced(&self) -> bool {
         matches!(&self.resolution, Some(Resolution::Rejected { reason, .. }) if reason == REPLACED_REASON)
     }

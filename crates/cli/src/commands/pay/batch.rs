@@ -119,13 +119,21 @@ impl Registration {
     }
 
     pub fn list_markers(&self, batch_id: &str) -> Vec<Payment> {
-        let reference = Hash::from_value(HashTag::BatchReference, &batch_id).into();
-        let build_marker = |&from: &AccountId| Payment {
-            deadline_ms: self.get_marker_deadline(),
-            ..Payment::new(from, reference, Action::Cancel)
-        };
-        self.senders.iter().map(build_marker).collect()
+        self.senders.iter().map(|from| self.build_marker(*from, batch_id)).collect()
     }
+
+    pub fn build_marker(&self, from: AccountId, batch_id: &str) -> Payment {
+        let cancel = Payment::new(from, derive_marker_reference(batch_id), Action::Cancel);
+        Payment { deadline_ms: self.get_marker_deadline(), ..cancel }
+    }
+}
+
+pub fn derive_marker_reference(batch_id: &str) -> Reference {
+    Hash::from_value(HashTag::BatchReference, &batch_id).into()
+}
+
+pub fn derive_fence_reference(batch_id: &str) -> Reference {
+    Hash::from_value(HashTag::BatchReference, &(batch_id, 1u8)).into()
 }
 
 #[cfg(test)]
@@ -140,6 +148,7 @@ mod tests {
         assert_eq!(reference.to_string(), "9360663743501385ca0dc0c372121362");
         let marker = Registration::new(&[row], false).list_markers("2027-01")[0];
         assert_eq!(marker.id.reference.to_string(), "841607b8b035f888a61c6b83ea47983c");
+        assert_eq!(derive_fence_reference("2027-01").to_string(), "cb5cd50febfa6c6eb354b789486f3709");
         assert_eq!((marker.action, marker.deadline_ms), (Action::Cancel, (1 << 63) + 8_088_733_953_811_504_292));
     }
 }

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod batch;
+mod generations;
 mod input;
 mod journal;
 mod location;
@@ -125,9 +126,8 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         .with_context(|| format!("cannot use journal {}", journal_path.display()))?;
 
     let (arguments, journal, stop_reason) = (arguments.clone(), journal.into(), OnceLock::new());
-    let (row_ids, bound, marker_height) = (list_row_ids(&rows), tokio::sync::OnceCell::new(), OnceLock::new());
-    let sender =
-        Arc::new(Sender { client, arguments, batch_id, rows: row_ids, journal, bound, marker_height, stop_reason });
+    let (row_ids, bound) = (list_row_ids(&rows), tokio::sync::OnceCell::new());
+    let sender = Arc::new(Sender { client, arguments, batch_id, rows: row_ids, journal, bound, stop_reason });
     tokio::runtime::Runtime::new()?.block_on(send_payments(&sender))?;
     report_results(&sender, &rows, &result_file)
 }

@@ -26,8 +26,7 @@ impl Sender {
             if indexes.is_empty() {
                 return Ok(());
             }
-            let successors = self.adopt_earlier_settlements(self.list_successors(&indexes).await?).await?;
-            self.send_row_markers(successors, deadline_ms).await?;
+            self.send_row_markers(self.list_successors(&indexes).await?, deadline_ms).await?;
         }
     }
 
@@ -75,14 +74,12 @@ impl Sender {
     }
 
     async fn send_row_markers(&self, candidates: Vec<Candidate>, deadline_ms: u64) -> Result<()> {
-        let orders = Vec::from_iter(candidates.iter().map(|(order, _)| *order));
-        let senders = orders.iter().map(|order| order.row.from).collect();
+        let senders = candidates.iter().map(|(order, _)| order.row.from).collect();
         let keys = SenderKeys::load_keys(&self.client, &self.arguments.key_paths, senders).await;
         let keys = keys.context("the sender of a row that the file no longer has must cancel that row")?;
         let build_marker = |order: &Order| Payment { deadline_ms, ..order.build_payment(&self.batch_id).to_cancel() };
-        let markers = Vec::from_iter(orders.iter().map(build_marker));
         let mut results = Vec::new();
-        let outcomes = self.decide_payments(&orders, &markers, &keys, std::convert::identity).await;
+        let outcomes = self.decide_generations(&candidates, &keys, build_marker, std::convert::identity).await?;
         for (candidate, outcome) in candidates.into_iter().zip(outcomes) {
             results.push(match outcome {
                 TransactionOutcome::Unknown { reason } => bail!("cannot cancel a removed row: {reason}"),

@@ -28,8 +28,6 @@ pub struct Sender {
     pub journal: Mutex<Journal>,
     /// The result of [`Self::get_bound`].
     pub bound: tokio::sync::OnceCell<Option<Height>>,
-    /// The height of a proved marker of the batch. No row has a result through it (K23).
-    pub marker_height: OnceLock<Height>,
     /// Why a payment has no result. No new chunk starts once it is set.
     pub stop_reason: OnceLock<String>,
 }

@@ -1,10 +1,9 @@
 //! Pays rows as unique payments, so that the ledger prevents a second payment from any copy of the file.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use qledger_client::{AliasSearch, CheckOptions, Payment, TransactionOutcome};
+use qledger_client::{CheckOptions, Payment, TransactionOutcome};
 use qledger_types::Height;
 
 use super::attempt::Attempt;
@@ -18,7 +17,6 @@ use crate::sending::{SenderKeys, mark_unknown};
 
 /// Each lookup goes to every listed node.
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
-const MARKER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A row's next order, and the index of the attempt that it would replace.
 pub type Candidate = (Order, Option<usize>);
@@ -44,9 +42,6 @@ impl Sender {
         // Each copy of a journal of version 1 has the same markers, and may lack transactions of another copy.
         if !is_known_file || has_version_1_rows {
             mark_unknown(self.check_version_1_history(&candidates).await)?;
-        }
-        if is_registered && !(candidates.is_empty() && self.list_unresolved(Attempt::get_order).is_empty()) {
-            self.load_marker_height(&registration, bound).await;
         }
         if candidates.iter().any(|(_, index)| index.is_none()) && !self.journal.lock().get_attempts().is_empty() {
             mark_unknown(self.close_removed_rows().await)?;
@@ -78,14 +73,6 @@ impl Sender {
         Ok(())
     }
 
-    /// A failure is not an error: `marker_height` is needed only while a listed node supplies no denial.
-    async fn load_marker_height(&self, registration: &Registration, unused_through: Option<Height>) {
-        let markers = registration.list_markers(&self.batch_id).into_iter().take(1);
-        let mut markers = Vec::from_iter(markers.map(|marker| Payment { unused_through, ..marker }));
-        let lookup = self.remove_recorded_markers(registration, &mut markers);
-        let _ = tokio::time::timeout(MARKER_LOOKUP_TIMEOUT, lookup).await;
-    }
-
     /// Returns whether the ledger has any of `markers`.
     async fn remove_recorded_markers(&self, registration: &Registration, markers: &mut Vec<Payment>) -> Result<bool> {
         let outcomes = self.client.check_payments(markers, CheckOptions::default()).await?;
@@ -106,7 +93,7 @@ impl Sender {
 
     fn check_marker(&self, registration: &Registration, outcome: &TransactionOutcome) -> Result<()> {
         match outcome {
-            TransactionOutcome::Cancelled(receipt) => _ = self.marker_height.set(receipt.height),
+            TransactionOutcome::Cancelled(_) => {}
             TransactionOutcome::Executed(receipt) if registration.matches_transfer_marker(receipt) => {}
             TransactionOutcome::Unknown { reason } => drop(self.stop_reason.set(reason.clone())),
             _ => bail!(self.describe_used_batch_id()),
@@ -175,33 +162,7 @@ impl Sender {
                 order.generation
             );
         }
-        self.adopt_earlier_settlements(candidates).await
-    }
-
-    /// A node that hid a rejection from another copy may have made it settle that generation. Journals such
-    /// settlements, and returns the candidates without one.
-    pub async fn adopt_earlier_settlements(&self, mut candidates: Vec<Candidate>) -> Result<Vec<Candidate>> {
-        let (bound, mut unpaid) = (self.get_bound().await?, Vec::new());
-        for generation in 0.. {
-            unpaid.extend(candidates.extract_if(.., |(order, _)| order.generation == generation));
-            if candidates.is_empty() {
-                break;
-            }
-            let build_payment = |(order, _): &Candidate| {
-                Order { generation, unused_through: bound, ..*order }.build_payment(&self.batch_id)
-            };
-            let mut payments = Vec::from_iter(candidates.iter().map(build_payment));
-            let options = CheckOptions { lookup_through: Some(0), find_alias: None };
-            let (outcomes, mut settled) = (self.client.check_payments(&mut payments, options).await?, Vec::new());
-            for (candidate, outcome) in std::mem::take(&mut candidates).into_iter().zip(outcomes) {
-                match outcome.filter(TransactionOutcome::is_settled) {
-                    Some(outcome) => settled.push((candidate, outcome)),
-                    None => candidates.push(candidate),
-                }
-            }
-            self.record_found_orders(settled)?;
-        }
-        Ok(unpaid)
+        Ok(candidates)
     }
 
     /// Returns the candidates without a result, and the successors of the rejected ones.
@@ -212,9 +173,8 @@ impl Sender {
     ) -> Result<(Vec<Candidate>, Vec<Candidate>)> {
         let orders = Vec::from_iter(candidates.iter().map(|(order, _)| *order));
         let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
-        let find_receipt = &build_alias_search(&orders, &self.batch_id, is_known_file);
-        let aliases = AliasSearch { find_receipt, unused_through: self.marker_height.get().copied() };
-        let options = CheckOptions { lookup_through: Some(0), find_alias: Some(aliases) };
+        let find_alias = build_alias_search(&orders, &self.batch_id, is_known_file);
+        let options = CheckOptions { lookup_through: Some(0), find_alias: Some(&find_alias) };
         let outcomes = self.client.check_payments(&mut payments, options).await?;
         let (mut unused, mut found) = (Vec::new(), Vec::new());
         for (((order, index), payment), outcome) in candidates.into_iter().zip(payments).zip(outcomes) {
@@ -229,12 +189,7 @@ impl Sender {
 
     /// The generation of `order` to which `outcome` belongs. A statement may have supplied a later one.
     fn find_generation(&self, order: Order, outcome: &TransactionOutcome) -> Order {
-        let (TransactionOutcome::Executed(receipt)
-        | TransactionOutcome::Cancelled(receipt)
-        | TransactionOutcome::Mismatch(receipt)) = outcome
-        else {
-            return order;
-        };
+        let Some(receipt) = outcome.get_receipt() else { return order };
         order
             .list_generations()
             .find(|order| order.derive_reference(&self.batch_id) == receipt.reference)
@@ -259,36 +214,22 @@ impl Sender {
 
     async fn decide_orders(self: Arc<Self>, keys: Arc<SenderKeys>, attempts: Vec<(usize, Order)>) -> Result<()> {
         let deadline_ms = self.arguments.deadline_ms.unwrap_or(0);
-        let orders = Vec::from_iter(attempts.iter().map(|(_, order)| *order));
+        let get_replaced_index = |index: usize| self.journal.lock().get_attempts()[index].replaced_index;
+        let candidates = Vec::from_iter(attempts.iter().map(|(index, order)| (*order, get_replaced_index(*index))));
         let build_payment = |order: &Order| Payment { deadline_ms, ..order.build_payment(&self.batch_id) };
-        let payments = Vec::from_iter(orders.iter().map(build_payment));
         let build_request = if self.arguments.cancel { Payment::to_cancel } else { std::convert::identity };
-        let outcomes = self.decide_payments(&orders, &payments, &keys, build_request).await;
+        let outcomes = self.decide_generations(&candidates, &keys, build_payment, build_request).await?;
         let (mut results, mut later_results) = (Vec::new(), Vec::new());
         for ((index, order), outcome) in attempts.into_iter().zip(outcomes) {
             if self.find_generation(order, &outcome) == order {
                 results.push((index, outcome));
             } else {
-                // No node supplied this generation's rejection, which its successor implies.
+                // Another generation has the row's result, so this one is never signed again.
                 results.push((index, TransactionOutcome::Expired));
                 later_results.push(((order, Some(index)), outcome));
             }
         }
         self.record_found_orders(later_results)?;
         self.record_outcomes(results.into_iter())
-    }
-
-    /// `payments` have the references of `orders`.
-    pub async fn decide_payments(
-        &self,
-        orders: &[Order],
-        payments: &[Payment],
-        keys: &SenderKeys,
-        build_request: fn(Payment) -> Payment,
-    ) -> Vec<TransactionOutcome> {
-        let find_receipt = &build_alias_search(orders, &self.batch_id, true);
-        let aliases = AliasSearch { find_receipt, unused_through: self.marker_height.get().copied() };
-        let options = CheckOptions { lookup_through: None, find_alias: Some(aliases) };
-        self.client.decide_payments(payments, &|from| keys.get_key(from), build_request, options).await
     }
 }

@@ -26,7 +26,7 @@ impl Sender {
 
     /// Fails if a run with another journal may have paid one of `candidates` before the upgrade (K23).
     pub async fn check_version_1_history(&self, candidates: &[Candidate]) -> Result<()> {
-        let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_upgrade_height());
+        let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_window()?.upgrade_height);
         if bound >= upgrade_height {
             return Ok(());
         }
