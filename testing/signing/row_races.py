@@ -1,6 +1,5 @@
 """One machine journals a row's rejection, and a lying node hides it from another machine (K25 of spec/client.md)."""
 
-import os
 import struct
 import threading
 from collections.abc import Callable, Iterator
@@ -65,10 +64,9 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
     run_with_journal = partial(scenario.run_attempt, order=order, directory=scenario.create_directory())
     run_copy = partial(scenario.run_attempt, run_pay, replace(order, other_senders=()))
     yield
-    program = os.environ.get("QLEDGER_PREVIOUS_PROGRAM") if origin == "rejected marker" else None
-    if origin == "rejected marker" and not program:
+    if origin == "rejected marker":
         send_rejected_marker_and_row(scenario, order)
-    record = run_with_journal(partial(run_pay, program=program))
+    record = run_with_journal(run_pay)
     assert "1 rejected" in record.outputs[0], record
     scenario.settle_version_1(Transfer(order.sender, 100))
     yield

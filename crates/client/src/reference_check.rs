@@ -116,7 +116,8 @@ impl Client {
         };
         let cause = loop {
             let search = self.search_history(payments, height, find_alias).await?;
-            let unused = payments.iter().filter(|payment| !search.receipts.contains_key(&payment.id));
+            let unused =
+                payments.iter().filter(|payment| !payment.is_marker() && !search.receipts.contains_key(&payment.id));
             let mut bounds = unused.map(|payment| payment.unused_through);
             if bounds.clone().flatten().any(|bound| bound < upgrade_height) {
                 break "the order precedes the upgrade".into();
