@@ -24,6 +24,21 @@ Model-written. All failures were reproduced on d329190.
 
 A rotation is not checked: the new key cannot run before it is recorded, so the largest validator could never rotate.
 
+## What one operator can void
+
+A rotation names a public key without proof of possession, and the new operator key had to be no validator's. So the holder of a stolen key
+could rotate to it and void the replacement, 64 times per validator. Honest proposers helped: they applied rotations and declarations first.
+Both were reproduced on one replica.
+
+| Option | Verdict |
+|---|---|
+| Check for a validator key at admission | The thief then blocks the admission |
+| **Check it only in `membership propose`, before the key is disclosed** | Chosen. Dropping a condition of validity keeps stored blocks valid |
+| **Propose changes before declarations and rotations** | Chosen too. Evidence stays first, so that `unjail` pardons nothing unrecorded |
+| Proof of possession in a rotation | It would also protect the key of a joining validator and of another's rotation. But `rotate --validator-key` is documented to take a public key |
+
+So an operator can still take a new validator key that it learns in advance. That stops its own validator, is on chain, and cannot prevent its removal.
+
 ## The budget of all peers
 
 33 of 100 validators that sent forged certificates caused 52,800 signature checks a second, and none was reported (measured, one replica).

@@ -50,7 +50,7 @@ pub enum OperationError {
     ZeroStake,
     #[error(transparent)]
     UnusableKey(#[from] qledger_types::UnusableKey),
-    #[error("the old key must be an active operator's, and the new one must be no operator's or validator's")]
+    #[error("the old key must be an active operator's, and the new one must be no operator's")]
     OperatorKey,
 }
 
@@ -242,8 +242,8 @@ pub fn preview_change(
         ChangeAction::SetIssuer(account) => get_rules_mut(&mut next)?.issuer = *account,
         ChangeAction::ReplaceOperatorKey { old_key, new_key } => {
             new_key.check_usable()?;
-            let is_known = |entry: &Validator| [entry.operator_key, entry.key].contains(new_key);
-            if next.validators.iter().any(is_known)
+            // Validator keys are not compared: the holder of the old key could rotate one to `new_key`.
+            if next.validators.iter().any(|validator| validator.operator_key == *new_key)
                 || next.list_active().all(|(_, entry)| entry.operator_key != *old_key)
             {
                 return Err(OperationError::OperatorKey);

@@ -1,7 +1,7 @@
 //! Changes of the rules, the members, the issuer and operator keys.
 
 use qledger_registry::preview_change;
-use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_operator_key, derive_validator_key};
+use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_operator_key};
 use qledger_types::{ChangeAction, Hash, Member, Membership, Parameters, PublicKey, RuleSettings, Rules, encode};
 
 fn build_membership() -> Membership {
@@ -68,8 +68,7 @@ fn invalid_changes_name_their_cause() {
         (build_registration(2, "bank", 4), "used twice"),
         (ChangeAction::SetIssuer(Some(3)), "already acts"),
         (replace_key(PublicKey::ZERO), "small order"),
-        (replace_key(derive_operator_key(1).get_public_key()), "no operator's or validator's"),
-        (replace_key(derive_validator_key(0).get_public_key()), "no operator's or validator's"),
+        (replace_key(derive_operator_key(1).get_public_key()), "must be no operator's"),
     ] {
         let error = apply_actions(&[build_activation(), build_registration(1, "bank", 3), action]).unwrap_err();
         assert!(error.contains(expected), "{error}");

@@ -19,15 +19,16 @@ use crate::{Effect, Report};
 /// or a peer's repetition of one would make it the latest again.
 const MAX_PENDING_CHANGES: usize = 8;
 
-/// The pool holds one operation per key, which bounds it by the validator count. Evidence sorts first.
+/// The pool holds one operation per key, which bounds it by the validator count. Blocks take them in this order.
+/// Changes precede what one operator signs alone, so that its operations can neither void nor displace them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum OperationKey {
     DoubleProposal(ValidatorId),
     DoubleVote(ValidatorId),
-    Declaration(ValidatorId),
-    Rotation(ValidatorId),
     /// In the order of arrival.
     Change(u64),
+    Declaration(ValidatorId),
+    Rotation(ValidatorId),
 }
 
 impl OperationKey {
@@ -44,7 +45,7 @@ impl OperationKey {
             Operation::Rotation(rotation) => Self::Rotation(rotation.validator),
             Operation::Change(approved) => {
                 let is_same = |other: &_| matches!(other, Operation::Change(other) if other.change == approved.change);
-                match (pending.iter().find(|(_, other)| is_same(other)), pending.keys().next_back()) {
+                match (pending.iter().find(|(_, other)| is_same(other)), pending.keys().rfind(|key| key.is_change())) {
                     (Some((key, _)), _) => *key,
                     (None, Some(Self::Change(index))) => Self::Change(index.saturating_add(1)),
                     (None, _) => Self::Change(0),
@@ -213,11 +214,16 @@ impl EvidencePool {
     pub fn select_operations(&self, context: &Context) -> Vec<Operation> {
         let mut membership = Membership::clone(context.get_membership());
         let mut byte_count = size_of::<u32>();
-        let changes = self.operations.range(OperationKey::Change(0)..).rev();
-        let candidates = self.operations.range(..OperationKey::Change(0)).chain(changes);
-        let selected = candidates.map(|(_, operation)| operation).filter(|operation| {
-            byte_count = byte_count.saturating_add(encode(operation).len());
-            byte_count <= MAX_OPERATION_BYTES && self.try_operation(context, &mut membership, operation).is_ok()
+        let mut candidates = Vec::from_iter(&self.operations);
+        candidates.chunk_by_mut(|(left, _), (right, _)| left.is_change() && right.is_change()).for_each(<[_]>::reverse);
+        let selected = candidates.into_iter().map(|(_, operation)| operation).filter(|operation| {
+            let next_count = byte_count.saturating_add(encode(operation).len());
+            let is_selected =
+                next_count <= MAX_OPERATION_BYTES && self.try_operation(context, &mut membership, operation).is_ok();
+            if is_selected {
+                byte_count = next_count;
+            }
+            is_selected
         });
         selected.take(MAX_BLOCK_OPERATIONS).cloned().collect()
     }

@@ -128,6 +128,8 @@ fn replaced_operator_key_signs_no_swap() {
     let (old_path, config_path) =
         (devnet.get_layout().get_operator_key_path(1), devnet.get_layout().get_config_path(1));
     workspace.run_command("key generate new.key");
+    let validator_key = devnet.get_genesis().validators[0].key;
+    workspace.assert_failure(&format!("membership propose operator-key 1 {validator_key}"), 1, "is a validator key");
     workspace.run_command("membership propose operator-key 1 new.key");
     let swap = format!("swap --config {} --to paged --operator-key", config_path.display());
     wait_until(|| devnet.get_layout().build_admin_client(1).get_status().unwrap().membership.change_count == 1);

@@ -1,12 +1,13 @@
 //! A node withholds no approved change, and one change never blocks another.
 
 use qledger_replica::{Effect, Event};
-use qledger_types::testing::derive_operator_key;
+use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Approval, ApprovedChange, Change, ChangeAction, Declaration, Hash, Message, Operation, Rules, Signable, Vote,
+    Approval, ApprovedChange, Body, Change, ChangeAction, Declaration, Hash, Message, Operation, PublicKey, Rotation,
+    Rules, Signable, ValidatorEntry, Vote,
 };
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_nil_prevote, get_validator_key};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_nil_prevote, get_validator_key};
 
 fn approve_change(action: ChangeAction) -> Operation {
     let change = Change { sequence: 1, action };
@@ -19,6 +20,17 @@ fn approve_change(action: ChangeAction) -> Operation {
 
 fn approve_upgrade() -> Operation {
     approve_change(ChangeAction::SetRules(Rules::default().get_settings()))
+}
+
+/// Replaces the operator key of validator 3.
+fn approve_replacement(new_key: PublicKey) -> Operation {
+    approve_change(ChangeAction::ReplaceOperatorKey { old_key: derive_operator_key(3).get_public_key(), new_key })
+}
+
+/// A rotation of validator 3, whose operator need not hold the secret of `key`.
+fn sign_rotation(key: PublicKey) -> Operation {
+    let rotation = Rotation { validator: 3, sequence: 1, key, address: "localhost:1".into() };
+    Operation::Rotation(rotation.sign(&CHAIN_ID, &derive_operator_key(3)))
 }
 
 /// The operations of the next block that the replica proposes.
@@ -50,8 +62,7 @@ fn accepted_upgrade_is_proposed_after_a_validator_disconnects() {
 
 #[test]
 fn latest_change_is_proposed_also_after_a_restart() {
-    let [old_key, new_key] = [3, 77].map(|index| derive_operator_key(index).get_public_key());
-    let replacement = approve_change(ChangeAction::ReplaceOperatorKey { old_key, new_key });
+    let replacement = approve_replacement(derive_operator_key(77).get_public_key());
     let mut fixture = Fixture::boot_validator(1, Options::default());
     fixture.deliver_event(Event::SubmitOperation(approve_upgrade()));
     assert_eq!(fixture.replica.check_operation(&replacement), Ok(()));
@@ -64,6 +75,41 @@ fn latest_change_is_proposed_also_after_a_restart() {
     for mut fixture in [fixture, restarted] {
         assert_eq!(list_proposed_operations(&mut fixture), std::slice::from_ref(&replacement));
     }
+}
+
+#[test]
+fn recorded_rotation_to_the_new_operator_key_does_not_void_the_replacement() {
+    let new_key = derive_operator_key(77).get_public_key();
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.deliver_event(Event::SubmitOperation(approve_replacement(new_key)));
+    let body = Body { operations: vec![sign_rotation(new_key)], ..Body::default() };
+    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, body));
+    assert_eq!(fixture.get_status().finalized_height, 1);
+    assert_eq!(fixture.get_status().pending_operations, [approve_replacement(new_key)]);
+}
+
+#[test]
+fn change_is_proposed_instead_of_a_conflicting_rotation() {
+    let new_key = derive_validator_key(77).get_public_key();
+    let existing = crate::fixture::build_genesis_tip().registry.membership.validators[0].entry.clone();
+    let addition = approve_change(ChangeAction::AddValidator(ValidatorEntry { key: new_key, stake: 1, ..existing }));
+    for change in [addition, approve_replacement(new_key)] {
+        let mut fixture = Fixture::boot_validator(1, Options::default());
+        fixture.deliver_message(3, Message::Operation(sign_rotation(new_key)));
+        fixture.deliver_event(Event::SubmitOperation(change.clone()));
+        assert_eq!(list_proposed_operations(&mut fixture), [change]);
+    }
+}
+
+#[test]
+fn stolen_operator_key_records_no_declaration_beside_its_replacement() {
+    let declaration = Declaration { validator: 3, implementation: 0, sequence: 1 };
+    let declaration = Some(declaration.sign(&CHAIN_ID, &derive_operator_key(3)));
+    let replacement = approve_replacement(derive_operator_key(77).get_public_key());
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.deliver_vote(Vote { declaration, ..build_nil_prevote(3, 1) }.sign(&CHAIN_ID, &derive_validator_key(3)));
+    fixture.deliver_event(Event::SubmitOperation(replacement.clone()));
+    assert_eq!(list_proposed_operations(&mut fixture), [replacement]);
 }
 
 #[test]
@@ -81,7 +127,7 @@ fn peer_returns_the_unrecorded_swap_of_a_validator_that_lost_its_disk() {
     let declaration = Some(declaration.sign(&CHAIN_ID, &derive_operator_key(1)));
     let mut peer = Fixture::boot_validator(2, Options::default());
     let vote = Vote { declaration, ..build_nil_prevote(1, 1) };
-    peer.deliver_vote(vote.sign(&CHAIN_ID, &qledger_types::testing::derive_validator_key(1)));
+    peer.deliver_vote(vote.sign(&CHAIN_ID, &derive_validator_key(1)));
     peer.deliver_message(1, Message::RecoveryQuery { nonce: Hash::ZERO });
 
     let mut restored = Fixture::boot_validator(1, Options { record: Default::default(), ..Options::default() });

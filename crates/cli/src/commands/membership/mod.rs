@@ -232,6 +232,11 @@ fn propose_change(proposal: &Proposal) -> Result<ExitCode> {
         Proposal::OperatorKey { validator, new_key, .. } => {
             let current =
                 membership.get_active(*validator).with_context(|| format!("validator {validator} is not active"))?;
+            // Only here, before others know the key: afterwards any operator could rotate a validator to it.
+            ensure!(
+                membership.validators.iter().all(|validator| validator.key != *new_key),
+                "the new key {new_key} is a validator key, which a node holds; generate another"
+            );
             ChangeAction::ReplaceOperatorKey { old_key: current.operator_key, new_key: *new_key }
         }
     };
