@@ -135,3 +135,18 @@ Abandoned branches blocked a lane until a block took one, which reports could pr
 
 `window_limit` fell from 2^27 to 2^26. With 15 million entries and 40M accounts, an executor took 2.9 GiB and the node 1.3, against 2.2 and 0.8 with empty
 windows (measured). That extrapolates to 13.5 GiB for a node with two executors at 2^26, and to 22 GiB at 2^27.
+
+## Limits that had to be equal on all nodes
+
+A node with a lower `backlog_limit` or `network_transactions_per_second` refused honest batches until a proposal needed them. One with a lower
+`lane_bytes_per_second` dropped what it should relay. Nothing detected a difference.
+
+| Option | Verdict |
+|---|---|
+| Three more fields of `Rules` | A new encoding of the membership for every client and executor, and three values that can contradict `window_limit` |
+| Constants | A network with a large window could not use it |
+| **Derive them from `window_limit`, the lifetime and the block interval** | Chosen. The defaults come out within 12% of the former ones |
+| Retire all three settings | A node's link and its share of a backlog are local facts. Two stay, and limit only the own lane |
+
+The limits can now change at run time, which exposed two errors. A debt from a larger bucket was repaid at the lower rate, for up to an hour. And the
+refill in a stored quota report was `rate × uptime`, so any lower lane rate, also from an added validator, turned old reports into charges.

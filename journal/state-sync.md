@@ -51,3 +51,9 @@ of the file, and exclude opening the state and importing it into an executor.
   key can cause one more such attempt.
 - A suspended liar is tried again, at the cost of one request per suspension.
 - A quorum of a former membership's keys could sign another history (Y4).
+
+## Which checkpoint to download
+
+A joiner took the highest offer. One peer with a shorter `checkpoint_interval`, or a faulty one, was then its only source, and could hold it
+to 16 MB/s. It now prefers the highest that a third of the stake offers. Counting peers instead would let unknown keys choose the genesis checkpoint.
+Putting the interval on chain was rejected: it would not bind a faulty peer, and a node's restart time is its operator's choice.

@@ -7,7 +7,7 @@ use qledger_types::{
 };
 
 use crate::token_bucket::Quota;
-use crate::{Ancestry, BatchEntry, Lane, MAX_LANE_BATCHES, Orphans};
+use crate::{Ancestry, BatchEntry, Lane, LaneLimits, MAX_LANE_BATCHES, Orphans};
 
 /// How long a lane's bucket takes to fill.
 const LANE_BURST_MS: u64 = 30 * 60 * 1000;
@@ -53,10 +53,13 @@ pub struct Lanes {
     block_limit: u64,
     lanes: Vec<Lane>,
     active_ids: Vec<ValidatorId>,
-    /// The rate quota of all lanes together, in transactions per second.
-    network_rate: u64,
+    limits: LaneLimits,
+    fixed_limits: Option<LaneLimits>,
+    /// A local limit on the backlog. It applies only to what the own lane accepts.
+    intake_limit: u64,
     now_ms: u64,
-    backlog_limit: u64,
+    /// What a bucket has been refilled by since the clock's origin, in thousandths of a transaction.
+    total_refill: u64,
     backlog_count: u64,
     last_ordinal: u64,
     /// Heights finalized since the start.
@@ -67,16 +70,23 @@ pub struct Lanes {
 
 impl Lanes {
     /// `stored` are the durable batches from before a restart. They are exempt from the backlog quota.
-    /// No rate quota applies before the first call of [`Self::set_quota_clock`].
-    pub fn new(registry: &Registry, backlog_limit: u64, stored: &[BatchHeader]) -> Self {
+    /// `fixed_limits` replace those of the chain, in tests.
+    pub fn new(
+        registry: &Registry,
+        intake_limit: u64,
+        fixed_limits: Option<LaneLimits>,
+        stored: &[BatchHeader],
+    ) -> Self {
         let mut lanes = Self {
             membership: Arc::clone(&registry.membership),
             block_limit: registry.get_block_limit(),
             lanes: registry.progress.lane_tips.iter().copied().map(Lane::new).collect(),
             active_ids: registry.membership.list_active().map(|(id, _)| id).collect(),
-            network_rate: u64::MAX,
+            limits: fixed_limits.unwrap_or_else(|| LaneLimits::from_membership(&registry.membership)),
+            fixed_limits,
+            intake_limit,
             now_ms: 0,
-            backlog_limit,
+            total_refill: 0,
             backlog_count: 0,
             last_ordinal: 0,
             finalized_count: 0,
@@ -107,14 +117,23 @@ impl Lanes {
         &self.active_ids
     }
 
-    /// Advances the buckets' monotonic clock. Each lane refills at an equal share of `network_rate` per second.
-    pub fn set_quota_clock(&mut self, now_ms: u64, network_rate: u64) {
-        (self.now_ms, self.network_rate) = (now_ms, network_rate);
+    pub fn get_limits(&self) -> LaneLimits {
+        self.limits
+    }
+
+    fn get_intake_limit(&self) -> u64 {
+        self.intake_limit.min(self.limits.backlog_count)
+    }
+
+    /// Advances the buckets' monotonic clock.
+    pub fn set_quota_clock(&mut self, now_ms: u64) {
+        let refill = self.get_lane_rate().saturating_mul(now_ms.saturating_sub(self.now_ms));
+        (self.now_ms, self.total_refill) = (now_ms, self.total_refill.saturating_add(refill));
     }
 
     /// The transactions per second that each lane may sustain (C32).
     pub fn get_lane_rate(&self) -> u64 {
-        self.divide_among_lanes(self.network_rate).max(1)
+        self.divide_among_lanes(self.limits.network_rate).max(1)
     }
 
     fn divide_among_lanes(&self, total: u64) -> u64 {
@@ -123,7 +142,7 @@ impl Lanes {
 
     fn get_quota(&self) -> Quota {
         let quota = Quota::from_duration(self.get_lane_rate(), LANE_BURST_MS);
-        Quota { burst_count: quota.burst_count.min(self.backlog_limit), ..quota }
+        Quota { burst_count: quota.burst_count.min(self.limits.backlog_count), ..quota }
     }
 
     /// The slack of one second and one batch covers batches that arrive closer together than they were sealed.
@@ -156,7 +175,7 @@ impl Lanes {
 
     /// What a bucket has been refilled by since the clock's origin.
     pub(crate) fn count_total_refill(&self) -> i64 {
-        (self.get_lane_rate().saturating_mul(self.now_ms) / 1000).cast_signed()
+        (self.total_refill / 1000).cast_signed()
     }
 
     fn count_used(&self, lane: ValidatorId) -> u64 {
@@ -203,7 +222,7 @@ impl Lanes {
     /// How many more transactions the owner of `lane` accepts.
     pub fn compute_intake_capacity(&self, lane: ValidatorId) -> u64 {
         let lane = self.get_lane(lane).filter(|lane| (lane.get_batch_count() as u64) < MAX_OWNER_BATCHES);
-        lane.map_or(0, |lane| self.compute_capacity(lane, self.backlog_limit).min(self.compute_headroom(lane)))
+        lane.map_or(0, |lane| self.compute_capacity(lane, self.get_intake_limit()).min(self.compute_headroom(lane)))
     }
 
     /// Whether `lane`, with `unsealed_count` more transactions, has capacity beyond what it keeps for its owner's
@@ -214,9 +233,9 @@ impl Lanes {
             u128::from(count).saturating_mul(100) < u128::from(percent).saturating_mul(u128::from(total))
         };
         let headroom = self.compute_headroom(lane).saturating_sub(unsealed_count);
-        let share = self.divide_among_lanes(self.backlog_limit).max(1);
+        let share = self.divide_among_lanes(self.get_intake_limit()).max(1);
         // The share keeps forwarding available when one validator has filled the backlog.
-        let has_capacity = is_below(self.backlog_count.saturating_add(unsealed_count), 95, self.backlog_limit)
+        let has_capacity = is_below(self.backlog_count.saturating_add(unsealed_count), 95, self.get_intake_limit())
             || is_below(lane.get_transaction_count().saturating_add(unsealed_count), 75, share);
         has_capacity
             && !is_below(headroom, 25, self.get_quota().burst_count)
@@ -245,7 +264,8 @@ impl Lanes {
 
     /// The slack covers owners whose view of the backlog is a little behind.
     fn get_admission_limit(&self) -> u64 {
-        self.backlog_limit.saturating_add(self.backlog_limit / 4).saturating_add(MAX_BATCH_TRANSACTIONS as u64)
+        let limit = self.limits.backlog_count;
+        limit.saturating_add(limit / 4).saturating_add(MAX_BATCH_TRANSACTIONS as u64)
     }
 
     /// C31. Detached batches have one share of their own, so that they cannot block those that would link them.
@@ -406,10 +426,21 @@ impl Lanes {
                 orphans_by_lane.push((id, orphans));
             }
         }
-        self.membership = Arc::clone(&registry.membership);
+        if !Arc::ptr_eq(&self.membership, &registry.membership) {
+            self.set_membership(&registry.membership);
+        }
         self.block_limit = registry.get_block_limit();
-        self.active_ids = self.membership.list_active().map(|(id, _)| id).collect();
         self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
         orphans_by_lane
+    }
+
+    /// A charge of 0 refills each bucket at the old rate, and then limits its debt to the new quota.
+    fn set_membership(&mut self, membership: &Arc<Membership>) {
+        let ids = Vec::from_iter((0..).take(self.lanes.len()));
+        ids.iter().for_each(|id| self.charge_lane(*id, 0));
+        self.membership = Arc::clone(membership);
+        self.active_ids = membership.list_active().map(|(id, _)| id).collect();
+        self.limits = self.fixed_limits.unwrap_or_else(|| LaneLimits::from_membership(membership));
+        ids.iter().for_each(|id| self.charge_lane(*id, 0));
     }
 }

@@ -8,6 +8,7 @@
 mod cut;
 mod lane;
 mod lanes;
+mod limits;
 mod pending_forwards;
 mod quota_reports;
 mod relay_tree;
@@ -18,6 +19,7 @@ mod token_bucket;
 pub use cut::*;
 pub use lane::*;
 pub use lanes::*;
+pub use limits::*;
 pub use pending_forwards::*;
 pub use quota_reports::*;
 pub use relay_tree::*;

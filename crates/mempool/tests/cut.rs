@@ -20,7 +20,7 @@ fn build_lanes(finalized_sequence: u64, batch_counts: [u64; 4]) -> (Registry, La
             headers.push(header);
         }
     }
-    let lanes = Lanes::new(&registry, u64::from(u32::MAX), &headers);
+    let lanes = Lanes::new(&registry, u64::MAX, None, &headers);
     (registry, lanes)
 }
 
@@ -90,7 +90,7 @@ fn recent_and_unsent_batches_are_left_out() {
         transaction_count: 1,
         payload_hash: Hash::ZERO,
     };
-    lanes.set_quota_clock(10, u64::MAX);
+    lanes.set_quota_clock(10);
     lanes.admit_batch(&header, BatchSource::Owner).unwrap();
     let own_head = LaneCut { lane: 0, tip: lanes.get_lane(0).unwrap().get_preferred(2).unwrap() };
     let build_cut = |max_arrival_ms| {
@@ -125,6 +125,6 @@ fn nothing_is_cut_until_the_burst_pool_allows_a_full_batch() {
     // Each height adds 2,048 to the pool.
     for (credit, expected_limit) in [(0, 0), (2047, 0), (2048, 4096)] {
         registry.progress.burst_usage = Some((1 << 21) - credit);
-        assert_eq!(Lanes::new(&registry, 1, &[]).get_cut_limit(), expected_limit);
+        assert_eq!(Lanes::new(&registry, 1, None, &[]).get_cut_limit(), expected_limit);
     }
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use qledger_mempool::{BatchSource, CutLimits, Lanes, QuotaReports, TipReports};
+use qledger_mempool::{BatchSource, CutLimits, LaneLimits, Lanes, QuotaReports, TipReports};
 use qledger_types::testing::build_genesis;
 use qledger_types::{
     BatchHeader, Hash, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_LIFETIME, PublicKey,
-    QuotaUsage, Registry, ValidatorId,
+    QuotaUsage, Registry, Rules, ValidatorId,
 };
 
 const NETWORK_RATE: u64 = 500_000;
@@ -26,17 +26,22 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new(validator_count: u16, backlog_limit: u64) -> Self {
+    fn new(validator_count: u16, backlog_count: u64) -> Self {
+        let limits = LaneLimits { backlog_count, network_rate: NETWORK_RATE, ..LaneLimits::default() };
+        Self::with_limits(validator_count, backlog_count, Some(limits))
+    }
+
+    fn with_limits(validator_count: u16, intake_limit: u64, fixed_limits: Option<LaneLimits>) -> Self {
         let stakes: Vec<_> = (0..validator_count).map(|id| ((id % 4) as u8, 1)).collect();
         let registry = build_genesis(&stakes, Hash::ZERO, 1).build_tip().registry;
-        let mut fixture = Self { lanes: Lanes::new(&registry, backlog_limit, &[]), registry, now_ms: 0 };
+        let mut fixture = Self { lanes: Lanes::new(&registry, intake_limit, fixed_limits, &[]), registry, now_ms: 0 };
         fixture.advance_time(0);
         fixture
     }
 
     fn advance_time(&mut self, duration_ms: u64) {
         self.now_ms += duration_ms;
-        self.lanes.set_quota_clock(self.now_ms, NETWORK_RATE);
+        self.lanes.set_quota_clock(self.now_ms);
     }
 
     fn add_transactions(&mut self, lane: ValidatorId, total_count: u64) {
@@ -60,6 +65,11 @@ impl Fixture {
             }
         }
         true
+    }
+
+    fn set_window_limit(&mut self, window_limit: u64) {
+        Arc::make_mut(&mut self.registry.membership).rules = Some(Rules { window_limit, ..Rules::default() });
+        self.lanes.finalize_tips(&self.registry);
     }
 
     fn count_held(&self, lane: ValidatorId) -> u64 {
@@ -205,4 +215,55 @@ fn full_backlog_in_one_lane_does_not_stop_forwards_to_the_others() {
     fixture.add_transactions(0, BACKLOG_LIMIT);
     assert_eq!([0, 1].map(|lane| fixture.lanes.accepts_forwards(lane, 0)), [false, true]);
     assert!(!fixture.lanes.accepts_forwards(1, BACKLOG_LIMIT / 320));
+}
+
+#[test]
+fn limits_follow_the_window_limit_and_the_lifetime() {
+    let mut membership = build_genesis(&[(0, 1)], Hash::ZERO, 1).build_membership();
+    let default_limits = LaneLimits { backlog_count: 1 << 25, network_rate: 1 << 19, lane_bytes_per_second: 64 << 20 };
+    assert_eq!(LaneLimits::from_membership(&membership), default_limits, "rule version 1");
+    for (block_interval_ms, max_lifetime_ms, window_limit, expected) in [
+        (1000, 1_024_000, 1 << 26, [1 << 25, 1 << 19, 64 << 20]),
+        (100, 1_024_000, 1 << 26, [1 << 25, 1 << 19, 64 << 20]),
+        (1000, 1_024_000, 1 << 22, [1 << 21, 1 << 15, 64 << 20]),
+        (250, 60_000, 1 << 27, [1 << 26, 1 << 22, 512 << 20]),
+        (1000, 1_024_000, u64::MAX, [245_761 * 512, 245_761 * 8, 245_761 * 1024]),
+    ] {
+        membership.parameters.block_interval_ms = block_interval_ms;
+        membership.rules = Some(Rules { max_lifetime_ms, window_limit, ..Rules::default() });
+        let LaneLimits { backlog_count, network_rate, lane_bytes_per_second } =
+            LaneLimits::from_membership(&membership);
+        assert_eq!([backlog_count, network_rate, lane_bytes_per_second], expected, "window_limit {window_limit}");
+    }
+}
+
+#[test]
+fn local_backlog_limit_applies_only_to_the_own_intake() {
+    let [mut owner, mut receiver] = [u64::MAX, 1000].map(|limit| Fixture::with_limits(4, limit, None));
+    let capacity = owner.lanes.compute_intake_capacity(0);
+    assert_eq!((capacity, receiver.lanes.compute_intake_capacity(1)), (1 << 25, 1000));
+    assert!(receiver.offer_transactions(0, capacity, BatchSource::Owner));
+    assert_eq!(receiver.lanes.compute_intake_capacity(1), 250);
+    assert!(!owner.offer_transactions(0, 2 * capacity, BatchSource::Owner));
+}
+
+#[test]
+fn lower_window_limit_leaves_a_debt_of_a_few_batches() {
+    let mut fixture = Fixture::with_limits(4, u64::MAX, None);
+    fixture.add_transactions(0, 1 << 25);
+    fixture.finalize_head(0);
+    fixture.set_window_limit(1 << 22);
+    fixture.advance_time(3000);
+    assert_eq!(fixture.lanes.compute_intake_capacity(0), 8192);
+}
+
+#[test]
+fn report_from_before_a_lower_rate_charges_nothing() {
+    let (mut fixture, mut reports) = (Fixture::with_limits(4, u64::MAX, None), QuotaReports::default());
+    let report = [QuotaUsage { lane: 0, finalized_count: 0 }];
+    fixture.advance_time(3_600_000);
+    (1..3).for_each(|reporter| reports.apply_report(&mut fixture.lanes, reporter, &report));
+    fixture.set_window_limit(1 << 22);
+    reports.apply_report(&mut fixture.lanes, 3, &report);
+    assert_eq!(fixture.lanes.compute_intake_capacity(0), 1 << 21);
 }

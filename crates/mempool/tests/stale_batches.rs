@@ -7,7 +7,7 @@ use qledger_types::{BatchHeader, Hash, MAX_LIFETIME};
 #[test]
 fn batch_without_a_parent_is_dropped_at_the_second_check() {
     let registry = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_tip().registry;
-    let mut lanes = Lanes::new(&registry, 1000, &[]);
+    let mut lanes = Lanes::new(&registry, 1000, None, &[]);
     let header = BatchHeader {
         lane: 1,
         sequence: u64::MAX,

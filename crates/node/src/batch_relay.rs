@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qledger_mempool::RelayLimiter;
+use qledger_mempool::{LaneLimits, RelayLimiter};
 use qledger_network::Channel;
 use qledger_types::{Membership, Message, PublicKey, RelayedBatch, encode};
 
@@ -28,16 +28,23 @@ impl BatchRelay {
         self.state.lock().0 = Some(membership.clone());
     }
 
-    fn admit_request(&self, node: &Node, peer: PublicKey, relayed: &RelayedBatch) -> Option<Vec<PublicKey>> {
+    fn admit_request(&self, peer: PublicKey, relayed: &RelayedBatch) -> Option<Vec<PublicKey>> {
         let (membership, limiter) = &mut *self.state.lock();
         let now_ms = self.start_time.elapsed().as_millis() as u64;
-        limiter.admit_request(membership.as_ref()?, node.config.replica.lane_bytes_per_second, now_ms, peer, relayed)
+        let membership = membership.as_ref()?;
+        limiter.admit_request(
+            membership,
+            LaneLimits::from_membership(membership).lane_bytes_per_second,
+            now_ms,
+            peer,
+            relayed,
+        )
     }
 
     /// The header's signature must be valid. The targets blame this node for a forged one, and the owner for anything else.
     pub fn relay_batch(&self, node: &Node, peer: PublicKey, relayed: &RelayedBatch) {
         if !relayed.targets.is_empty()
-            && let Some(targets) = self.admit_request(node, peer, relayed)
+            && let Some(targets) = self.admit_request(peer, relayed)
         {
             let copy = RelayedBatch { targets: Vec::new(), batch: Arc::clone(&relayed.batch) };
             let bytes = Bytes::from(encode(&Message::RelayedBatch(copy)));

@@ -33,6 +33,7 @@ const RETIRED_SETTINGS: &[&str] = &[
     "network.limits.stall_timeout_ms",
     "replica.early_proposals",
     "replica.max_direct_validators",
+    "replica.network_transactions_per_second",
     "replica.optimistic_tips",
     "replica.seal_interval_ms",
     "storage.checkpoint_bytes_per_second",
@@ -290,7 +291,6 @@ impl Config {
         for (name, value) in [
             ("backlog_limit", self.replica.backlog_limit),
             ("lane_bytes_per_second", self.replica.lane_bytes_per_second),
-            ("network_transactions_per_second", self.replica.network_transactions_per_second),
         ] {
             ensure!(value > 0, "replica.{name} is 0, expected at least 1");
         }
@@ -395,7 +395,7 @@ mod tests {
             ("[threads]\nio = 0", "threads.io is 0"),
             ("[replica]\nbase_timeout_ms = 9000", "replica.base_timeout_ms is 9000"),
             ("[network.address_overrides]\nfirst = 'localhost'", "\"localhost\" is not of the form"),
-            ("[replica]\nnetwork_transactions_per_second = 0", "replica.network_transactions_per_second is 0"),
+            ("[replica]\nbacklog_limit = 0", "replica.backlog_limit is 0"),
             ("[network]\nseeds = ['localhost:0']", "\"localhost:0\" is not of the form"),
             ("[network.limits]\nsilence_timeout_ms = 0", "network.limits.silence_timeout_ms is 0"),
             ("[log]\nfilter = 'a=b=c'", "log.filter"),

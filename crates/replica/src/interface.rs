@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 pub use qledger_consensus::FailureCause;
+use qledger_mempool::LaneLimits;
 use qledger_signer::{Refusal, Request, Response};
 use qledger_types::{
     Batch, BatchHeader, Certificate, CertifiedHeader, ChainTip, Declaration, DisputedBlock, Evidence, ExecutionResult,
@@ -12,7 +13,7 @@ use qledger_types::{
 
 use crate::{ForkSearch, VerifiedBulk};
 
-/// Local settings. None of them affects safety.
+/// Local settings. None of them affects safety, and nodes need not agree on any.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -25,13 +26,13 @@ pub struct Settings {
     pub max_direct_voters: u64,
     /// The cap on how far a block's time may be behind the local clock at its prevote (C8).
     pub clock_tolerance_ms: u64,
-    /// Unfinalized transactions, over all lanes, beyond which submissions are refused.
+    /// Unfinalized transactions, over all lanes, beyond which this node refuses submissions and forwards.
     pub backlog_limit: u64,
     /// Intake that would make the own lane's broadcast exceed this rate is forwarded to other lanes.
     pub lane_bytes_per_second: u64,
-    /// The rate quota of all lanes together, of which each gets an equal share. It bounds the replay window, and
-    /// should be the same on every validator (`journal/lanes.md`).
-    pub network_transactions_per_second: u64,
+    /// Replaces the limits that follow from the chain. Only tests set it.
+    #[serde(skip)]
+    pub fixed_lane_limits: Option<LaneLimits>,
     /// What one validator may forward to all other lanes together, but at least one lane's rate quota.
     pub forward_transactions_per_second: u64,
     /// When false, cross-check executors start only once a round stalls on Q3. That saves an executor's memory and
@@ -61,7 +62,7 @@ impl Default for Settings {
             clock_tolerance_ms: 10_000,
             backlog_limit: 30_000_000,
             lane_bytes_per_second: 60_000_000,
-            network_transactions_per_second: 500_000,
+            fixed_lane_limits: None,
             forward_transactions_per_second: 50_000,
             warm_cross_checks: true,
             resolved_fork_height: 0,

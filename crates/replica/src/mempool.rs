@@ -46,7 +46,7 @@ struct View<'a> {
 
 impl<'a> View<'a> {
     fn new(context: &'a Context, lanes: &'a Lanes, load: &LoadMeter) -> Self {
-        Self { context, lanes, pacing: Pacing::new(context, lanes.get_active_count(), load.get_rate()) }
+        Self { context, lanes, pacing: Pacing::new(context, lanes, load.get_rate()) }
     }
 
     /// `None` unless `validator` is connected. A peer that has answered no probe counts as far.
@@ -85,7 +85,12 @@ impl Mempool {
     pub fn new(context: &Context, batches: &[BatchHeader]) -> Self {
         let own_batches = batches.iter().filter(|batch| batch.signer == context.public_key);
         Self {
-            lanes: Lanes::new(&context.tip.registry, context.settings.backlog_limit, batches),
+            lanes: Lanes::new(
+                &context.tip.registry,
+                context.settings.backlog_limit,
+                context.settings.fixed_lane_limits,
+                batches,
+            ),
             load: LoadMeter::default(),
             forwarder: Forwarder::default(),
             isolation: Isolation::new(own_batches.map(|batch| u64::from(batch.transaction_count)).sum()),
@@ -340,7 +345,7 @@ impl Mempool {
     }
 
     fn set_clock(&mut self, context: &Context) {
-        self.lanes.set_quota_clock(context.now.monotonic_ms, context.settings.network_transactions_per_second);
+        self.lanes.set_quota_clock(context.now.monotonic_ms);
         self.load.record_transactions(context.now.monotonic_ms, 0);
     }
 

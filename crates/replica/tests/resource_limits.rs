@@ -102,7 +102,8 @@ fn build_lane_tip(batch: &Batch) -> LaneTip {
 
 #[test]
 fn only_the_proposed_batches_are_exempt_from_the_quota() {
-    let mut fixture = Fixture::new(Settings { backlog_limit: 0, ..Settings::default() });
+    let limits = qledger_mempool::LaneLimits { backlog_count: 0, ..Default::default() };
+    let mut fixture = Fixture::new(Settings { fixed_lane_limits: Some(limits), ..Settings::default() });
     for parent in [MISSING_PARENT, LaneTip::EMPTY] {
         assert!(fixture.send_batch(&fixture.seal_batch(parent, 1, MAX_BATCH_TRANSACTIONS)));
     }

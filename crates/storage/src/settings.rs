@@ -19,8 +19,7 @@ pub struct StorageSettings {
     /// If this is a validator's key, the ledger prepares its executors' import while it replays blocks at start.
     #[serde(skip)]
     pub node_key: Option<qledger_types::PublicKey>,
-    /// Under light load, checkpoints are at multiples of this height. Keep it equal on all nodes: a joiner
-    /// downloads one checkpoint from many peers.
+    /// Under light load, checkpoints are at multiples of this height.
     pub checkpoint_interval: u64,
     /// The size at which the batch log starts a new file.
     pub batch_segment_bytes: u64,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use qledger_quorum::is_at_least_one_third;
 use qledger_state::Manifest;
 use qledger_types::{FinalizedBlock, Hash, Height, Membership, PublicKey};
 
@@ -219,6 +220,30 @@ impl Machine {
         peers.filter_map(|peer| peer.offered_heights.last().copied()).max()
     }
 
+    /// The checkpoints that a third of the stake offers. Each has an honest source, and usually many.
+    fn list_common_heights(&self, now_ms: u64) -> BTreeSet<Height> {
+        let (membership, mut stakes) = (self.chain.get_latest_membership(), BTreeMap::<Height, u64>::new());
+        for (_, validator) in membership.list_active() {
+            let peer = self.peers.get(&validator.key).filter(|peer| peer.is_usable(now_ms));
+            for height in peer.iter().flat_map(|peer| &peer.offered_heights) {
+                *stakes.entry(*height).or_default() += validator.stake;
+            }
+        }
+        let total_stake = membership.sum_stake();
+        stakes
+            .into_iter()
+            .filter(|(_, stake)| is_at_least_one_third(*stake, total_stake))
+            .map(|(height, _)| height)
+            .collect()
+    }
+
+    /// The checkpoint to download: the highest common one above the node's state, or else the highest.
+    fn select_height(&self, now_ms: u64) -> Option<Height> {
+        let common_height =
+            self.list_common_heights(now_ms).pop_last().filter(|height| Some(*height) > self.get_state_height());
+        common_height.or_else(|| self.find_best_height(now_ms, |_| true))
+    }
+
     fn handle_event(&mut self, now_ms: u64, event: Event) {
         match event {
             Event::Answered { peer, request, result } => self.handle_answer(now_ms, peer, request, result),
@@ -364,8 +389,7 @@ impl Machine {
         }
         let state_height = self.get_state_height();
         let finish = Action::Finish(self.downloaded.map(|downloaded| downloaded.height));
-        let Some(best_height) = self.find_best_height(now_ms, |_| true).filter(|best| Some(*best) > state_height)
-        else {
+        let Some(best_height) = self.select_height(now_ms).filter(|best| Some(*best) > state_height) else {
             self.actions.extend(state_height.map(|_| finish));
             return;
         };
@@ -426,7 +450,7 @@ impl Machine {
         }
         let (chunk_count, verified_count) = self.count_chunks();
         let replacement = if source_count == 0 {
-            self.find_best_height(now_ms, |_| true)
+            self.select_height(now_ms)
         } else if let Some(other_height) = self.find_alternative_if_slow(now_ms, verified_count) {
             let duration_ms = now_ms - self.attempt_start_ms;
             for peer in self.peers.values_mut().filter(|peer| peer.is_source(now_ms, height)) {
@@ -437,7 +461,10 @@ impl Machine {
         } else if verified_count * 100 <= chunk_count * UPGRADE_LIMIT_PERCENT {
             // Only peers that answered first may hold this one, and serve it as slowly as the timeout allows.
             let lacks_checkpoint = |peer: &Peer| peer.fault.is_none() && !peer.offered_heights.contains(&height);
-            self.find_best_height(now_ms, lacks_checkpoint).filter(|best| *best > height)
+            self.find_best_height(now_ms, lacks_checkpoint).filter(|best| *best > height).filter(|best| {
+                let common_heights = self.list_common_heights(now_ms);
+                common_heights.contains(best) || !common_heights.contains(&height)
+            })
         } else {
             None
         };

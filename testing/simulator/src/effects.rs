@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
+use qledger_mempool::LaneLimits;
 use qledger_replica::{Effect, Event, Report, StoredCertificate};
 use qledger_types::{Batch, Choice, Hash, Message, PublicKey, RelayedBatch};
 
@@ -166,7 +167,8 @@ impl World {
     pub fn relay_batch(&mut self, node: NodeIndex, peer: PublicKey, relayed: &RelayedBatch) -> Checked {
         let membership = Arc::clone(&self.get_node_tip(node).registry.membership);
         let (limiter, settings) = (&mut self.nodes[node].get_process().relay_limiter, &self.scenario.settings);
-        let targets = limiter.admit_request(&membership, settings.lane_bytes_per_second, self.now_ms, peer, relayed);
+        let limits = settings.fixed_lane_limits.unwrap_or_else(|| LaneLimits::from_membership(&membership));
+        let targets = limiter.admit_request(&membership, limits.lane_bytes_per_second, self.now_ms, peer, relayed);
         for target in targets.into_iter().flatten() {
             self.coverage.increment_count(Counter::BatchRelayed);
             let copy = RelayedBatch { targets: Vec::new(), batch: Arc::clone(&relayed.batch) };

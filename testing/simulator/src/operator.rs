@@ -89,7 +89,13 @@ impl World {
             StandingSwap::sign_declarations(&self.chain_id, &key, validator, IMPLEMENTATION_COUNT.into(), after_ms)
                 .expect("a key in memory always signs")
         });
-        Settings { standing_swap, ..self.scenario.settings.clone() }
+        let mut settings = Settings { standing_swap, ..self.scenario.settings.clone() };
+        if let Some(limits) = settings.fixed_lane_limits.filter(|_| self.scenario.has_unequal_settings && node % 3 == 1)
+        {
+            settings.backlog_limit = limits.backlog_count / 2;
+            settings.lane_bytes_per_second = limits.lane_bytes_per_second / 2;
+        }
+        settings
     }
 
     /// In every third slot, the standing declaration with which a colluder claims another implementation.

@@ -200,6 +200,8 @@ pub struct Scenario {
     /// `byzantine` includes all of this implementation, so the one-third bound gives way to S3's.
     pub byzantine_implementation: Option<ImplementationId>,
     pub bug: Option<ExecutorBug>,
+    /// Every third node halves `backlog_limit` and `lane_bytes_per_second`, relative to the fixed lane limits.
+    pub has_unequal_settings: bool,
     /// Gives every validator a standing swap with this `after_ms`.
     pub standing_swap_after_ms: Option<u64>,
     /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum.
@@ -243,6 +245,7 @@ impl Scenario {
             behaviors: Vec::new(),
             byzantine_implementation: None,
             bug: None,
+            has_unequal_settings: false,
             standing_swap_after_ms: None,
             has_permanent_faults: false,
         }
@@ -346,7 +349,7 @@ impl Scenario {
         }
         settings.warm_cross_checks = rng.u8(..3) > 0;
         if rng.u8(..3) == 0 {
-            settings.lane_bytes_per_second = 2000 * self.stakes.len() as u64;
+            settings.fixed_lane_limits.get_or_insert_default().lane_bytes_per_second = 2000 * self.stakes.len() as u64;
         }
         if rng.u8(..3) == 0 {
             settings.max_direct_voters = 0;
@@ -364,12 +367,13 @@ impl Scenario {
             self.use_small_quotas();
             self.behaviors.push(Behavior::FloodLanes);
         }
+        self.has_unequal_settings = self.seed.is_multiple_of(2);
     }
 
     /// Quotas that the clients stay under and that a flood exceeds.
     pub fn use_small_quotas(&mut self) {
-        self.settings.backlog_limit = 400;
-        self.settings.network_transactions_per_second = 30 * self.stakes.len() as u64;
+        let limits = self.settings.fixed_lane_limits.get_or_insert_default();
+        (limits.backlog_count, limits.network_rate) = (400, 30 * self.stakes.len() as u64);
         self.settings.forward_transactions_per_second = 0;
     }
 

@@ -1,6 +1,6 @@
 //! The lane count, rates and delays that follow from the network's size and load. See `journal/dissemination.md`.
 
-use qledger_mempool::{compute_bandwidth_rate, compute_group_size};
+use qledger_mempool::{Lanes, compute_bandwidth_rate, compute_group_size};
 
 use crate::context::{Context, RoundView};
 
@@ -30,9 +30,10 @@ pub(super) struct Pacing {
 
 impl Pacing {
     /// `load_rate` is in transactions per second.
-    pub fn new(context: &Context, validator_count: u64, load_rate: u64) -> Self {
-        let fanout = compute_group_size(validator_count);
-        let bandwidth_rate = compute_bandwidth_rate(context.settings.lane_bytes_per_second, fanout).max(1);
+    pub fn new(context: &Context, lanes: &Lanes, load_rate: u64) -> Self {
+        let fanout = compute_group_size(lanes.get_active_count());
+        let bytes_per_second = context.settings.lane_bytes_per_second.min(lanes.get_limits().lane_bytes_per_second);
+        let bandwidth_rate = compute_bandwidth_rate(bytes_per_second, fanout).max(1);
         // An owner sends about 2,000 copies per second. A heavy load needs larger batches, which cost less CPU.
         let block_interval_ms = u64::from(context.get_membership().parameters.block_interval_ms);
         let seal_interval_ms = (fanout / 2).max(load_rate / 5000).max(block_interval_ms / 100).clamp(4, 60);

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use qledger_replica::{Effect, Event, Settings};
+use qledger_replica::{Effect, Event};
 use qledger_types::testing::derive_validator_key;
 use qledger_types::{
     Batch, BatchHeader, BatchRequest, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Records, RelayedBatch,
     Transaction, ValidatorId,
 };
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, get_validator_key};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_limited_settings, get_validator_key};
 
 const HOLDER: ValidatorId = 0;
 const OWNER: ValidatorId = 1;
@@ -51,7 +51,7 @@ struct Pair {
 impl Pair {
     /// The owner holds `branch` and has announced its head. Before that, the holder received `held`.
     fn boot_validators(branch: Vec<Arc<Batch>>, held: &[Arc<Batch>]) -> Self {
-        let settings = Settings { backlog_limit: BACKLOG_LIMIT, ..Settings::default() };
+        let settings = build_limited_settings(BACKLOG_LIMIT, 500_000);
         let mut holder = Fixture::boot_validator(HOLDER, Options { settings, ..Options::default() });
         holder.complete_recovery();
         held.iter().for_each(|batch| holder.deliver_message(OWNER, Message::Batch(batch.clone())));
@@ -139,7 +139,7 @@ fn only_the_owner_can_replace_a_branch() {
 /// The abandoned branch is several shares long, and the new one arrives only through a relay.
 #[test]
 fn new_branch_gets_the_whole_backlog_that_an_abandoned_one_held() {
-    let settings = Settings { backlog_limit: 40_000, ..Settings::default() };
+    let settings = build_limited_settings(40_000, 500_000);
     let mut holder = Fixture::boot_validator(HOLDER, Options { settings, ..Options::default() });
     holder.complete_recovery();
     seal_branch(2, 28).into_iter().for_each(|batch| holder.deliver_message(OWNER, Message::Batch(batch)));
@@ -212,7 +212,7 @@ fn proposed_batches_are_never_evicted() {
 fn restarted_owner_learns_its_used_quota_from_its_peers() {
     // The lane's bucket holds 18,000 transactions.
     let boot_validator = |id| {
-        let settings = Settings { network_transactions_per_second: 40, ..Settings::default() };
+        let settings = build_limited_settings(30_000_000, 40);
         Fixture::boot_validator(id, Options { settings, ..Options::default() })
     };
     let (mut holder, mut owner, branch) = (boot_validator(HOLDER), boot_validator(OWNER), seal_branch(1, 8));

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use qledger_mempool::LaneLimits;
 use qledger_quorum::can_form_quorum;
 use qledger_registry::{build_header, select_proposer};
 use qledger_replica::{Boot, Effect, Event, Now, Replica, ReplicaStatus, Settings};
@@ -23,6 +24,12 @@ pub const BOOT_UNIX_MS: u64 = 100_000;
 
 pub fn build_genesis_tip() -> ChainTip {
     build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_tip()
+}
+
+/// Settings whose limits for all lanes replace the chain's.
+pub fn build_limited_settings(backlog_count: u64, network_rate: u64) -> Settings {
+    let limits = LaneLimits { backlog_count, network_rate, ..LaneLimits::default() };
+    Settings { fixed_lane_limits: Some(limits), ..Settings::default() }
 }
 
 pub fn get_validator_key(validator: ValidatorId) -> PublicKey {

@@ -1,9 +1,9 @@
 //! No forward, whatever its length, uses the capacity that a lane keeps for its owner's clients (C27, C32).
 
-use qledger_replica::{Effect, Event, Settings};
+use qledger_replica::{Effect, Event};
 use qledger_types::{LaneMessage, MAX_BATCH_TRANSACTIONS, Message, Records, Transaction, ValidatorId};
 
-use crate::fixture::{Fixture, Options, get_validator_key};
+use crate::fixture::{Fixture, Options, build_limited_settings, get_validator_key};
 
 /// Not in the genesis membership.
 const OBSERVER: ValidatorId = 9;
@@ -15,7 +15,7 @@ fn build_transactions(transaction_count: usize) -> Records<Transaction> {
 }
 
 fn boot_node(id: ValidatorId) -> Fixture {
-    let settings = Settings { backlog_limit: BACKLOG_LIMIT, ..Settings::default() };
+    let settings = build_limited_settings(BACKLOG_LIMIT, 500_000);
     Fixture::boot_validator(id, Options { settings, ..Options::default() })
 }
 

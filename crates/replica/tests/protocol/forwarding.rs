@@ -10,7 +10,9 @@ use qledger_types::{
     ValidatorId,
 };
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block, get_validator_key};
+use crate::fixture::{
+    CHAIN_ID, Fixture, Options, build_block, build_empty_block, build_limited_settings, get_validator_key,
+};
 
 const VALIDATOR_COUNT: u16 = 64;
 /// From validator 0 to each region. Validator `id` is in region `id % 4`.
@@ -260,7 +262,7 @@ fn batch_reaches_every_validator_once_through_a_relay_in_its_region() {
 /// The lane's bucket holds 1,000 transactions, and a quarter of it is kept for what no other lane takes.
 #[test]
 fn lane_with_low_headroom_refuses_forwards_and_forwards_its_intake() {
-    let settings = Settings { network_transactions_per_second: 1600, backlog_limit: 1000, ..Settings::default() };
+    let settings = build_limited_settings(1000, 1600);
     let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
     fixture.complete_recovery();
     fixture.advance_time(250);
@@ -283,8 +285,7 @@ fn burst_is_spread_over_lanes_within_their_bandwidth() {
 #[test]
 fn forwards_are_limited_for_each_sender() {
     // Each of the three peers may forward 10 transactions per second, and 600 at once.
-    let settings =
-        Settings { network_transactions_per_second: 40, forward_transactions_per_second: 30, ..Settings::default() };
+    let settings = Settings { forward_transactions_per_second: 30, ..build_limited_settings(30_000_000, 40) };
     let mut fixture = Fixture::boot_validator(0, Options { settings, ..Options::default() });
     fixture.complete_recovery();
     let mut count_accepted = |sender| {

@@ -237,6 +237,10 @@ impl MockTransport {
         self.responders.lock().insert(build_peer_key(index), responder);
     }
 
+    pub fn connect_validator(&self, validator: u16, responder: Responder) {
+        self.responders.lock().insert(derive_validator_key(validator).get_public_key(), responder);
+    }
+
     pub fn disconnect_peer(&self, index: u8) {
         self.responders.lock().remove(&build_peer_key(index));
     }

@@ -159,6 +159,26 @@ async fn slow_holder_of_the_newest_checkpoint_is_replaced_by_more_peers() {
     assert!(matches!(&faults[..], [fault] if fault.peer == build_peer_key(0) && fault.reason.contains("slow")));
 }
 
+/// The validators hold 62, 20, 11 and 7% of the stake.
+#[tokio::test]
+async fn checkpoint_of_a_third_of_the_stake_is_preferred_to_a_newer_one() {
+    let chain = TestChain::new(8);
+    let (older, newer) = (chain.open_server(5).await, chain.open_server(8).await);
+    let transport = MockTransport::new([]);
+    transport.connect_validator(0, build_honest_responder(&older));
+    (1..3).for_each(|validator| transport.connect_validator(validator, build_honest_responder(&newer)));
+    (0..4).for_each(|index| transport.connect_peer(index, build_honest_responder(&newer)));
+    let mut options = chain.build_sync_options(None);
+    options.settings.offer_wait_ms = u64::MAX;
+    let mut sync = RunningSync::start(&transport, options);
+    chain.install_synced(sync.wait_for_result().await, 4);
+
+    transport.connect_validator(3, build_honest_responder(&newer));
+    let mut options = chain.build_sync_options(None);
+    options.settings.offer_wait_ms = u64::MAX;
+    chain.install_synced(RunningSync::start(&transport, options).wait_for_result().await, 8);
+}
+
 #[tokio::test]
 async fn slow_link_keeps_a_checkpoint_that_every_peer_has_offered() {
     let chain = TestChain::new(16);
