@@ -29,7 +29,7 @@ impl Spawner {
         Ok(Self { requests })
     }
 
-    /// The child leads a new process group, which its executors join.
+    /// The child leads a new process group, so that a signal from the terminal does not reach it.
     pub fn spawn_group(&self, mut command: Command) -> Result<ProcessGroup> {
         command.process_group(0);
         // SAFETY: the closure makes one async-signal-safe system call.

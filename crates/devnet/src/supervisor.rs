@@ -183,7 +183,7 @@ impl Devnet {
         stopped.into_iter().try_for_each(|node_index| self.start_node(node_index))
     }
 
-    /// Sends SIGKILL to the node and its executors, and waits for the node's exit. A stopped node is no error.
+    /// Sends SIGKILL to the node, whose executors die with it, and waits for the node's exit. A stopped node is no error.
     pub fn kill_node(&mut self, node_index: usize) -> Result<()> {
         self.kill_nodes(&[node_index])
     }
@@ -223,7 +223,7 @@ impl Devnet {
         self.start_node(node_index)
     }
 
-    /// Sends SIGSTOP to the node and its executors.
+    /// Sends SIGSTOP to the node. Its executors block on their pipes.
     pub fn pause_node(&self, node_index: usize) -> Result<()> {
         Ok(self.get_process(node_index)?.signal_group(libc::SIGSTOP)?)
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::sandbox::confine_command;
+use crate::sandbox::{ProcessGroup, confine_command, raise_oom_score};
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 30;
 const FAILURE_TYPE: u8 = 255;
@@ -47,6 +47,8 @@ pub enum ExecutorError {
     Spawn { path: PathBuf, cause: io::Error },
     #[error("the executor exceeded the timeout of {0:.1?}")]
     Timeout(Duration),
+    #[error("the executor was killed, because it had {0}")]
+    ResourceLimit(String),
     #[error("the executor exited ({0})")]
     Exited(ExitStatus),
     #[error("the executor reported a failure: {0:?}")]
@@ -67,6 +69,7 @@ pub(crate) type Result<T> = std::result::Result<T, ExecutorError>;
 
 pub(crate) struct Pipe {
     child: Child,
+    group: ProcessGroup,
     input: Option<ChildStdin>,
     output: ChildStdout,
     is_cancelled: Arc<AtomicBool>,
@@ -79,12 +82,13 @@ impl Pipe {
     /// The kernel kills the child when the calling thread ends. A piped `stderr` is copied to this process's.
     pub(crate) fn spawn(
         program: &Program,
+        thread_count: usize,
         checkpoint_path: Option<&Path>,
         stderr: Stdio,
         is_cancelled: Arc<AtomicBool>,
     ) -> Result<Self> {
         let mut command = Command::new(&program.path);
-        command.args(&program.arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(stderr);
+        command.args(&program.arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(stderr).process_group(0);
         let parent_id = std::process::id();
         // SAFETY: `isolate_child` only makes system calls, which is allowed between fork and exec.
         unsafe { command.pre_exec(move || isolate_child(parent_id)) };
@@ -97,7 +101,9 @@ impl Pipe {
         let output = child.stdout.take().expect("stdout is piped");
         let descriptors = [input.as_raw_fd(), output.as_raw_fd()];
         let (timeout, waited) = (Duration::ZERO, Duration::ZERO);
-        let pipe = Self { child, input: Some(input), output, is_cancelled, timeout, waited };
+        let group = ProcessGroup::new(child.id());
+        let mut pipe = Self { child, group, input: Some(input), output, is_cancelled, timeout, waited };
+        pipe.group.start_monitor(thread_count)?;
         descriptors.into_iter().try_for_each(configure_descriptor)?;
         if let Some(diagnostics) = diagnostics {
             std::thread::Builder::new().name("exec-stderr".into()).spawn(|| forward_diagnostics(diagnostics))?;
@@ -202,15 +208,32 @@ impl Pipe {
 
     /// Fails if the process has exited.
     pub(crate) fn check_running(&mut self) -> Result<()> {
-        self.child.try_wait()?.map_or(Ok(()), |status| Err(ExecutorError::Exited(status)))
+        self.wait_for_exit(Duration::ZERO)?.map_or(Ok(()), |status| Err(ExecutorError::Exited(status)))
     }
 
-    fn wait_for_exit(&mut self, timeout: Duration) -> io::Result<Option<ExitStatus>> {
+    /// Leaves the child unreaped, so that its id names no other process group.
+    fn has_exited(&self) -> bool {
+        // SAFETY: all zeros is a valid `siginfo_t`, which `waitid` fills in. `si_pid` stays 0 if the child is running.
+        unsafe {
+            let mut information: libc::siginfo_t = std::mem::zeroed();
+            let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+            libc::waitid(libc::P_PID, self.child.id(), &mut information, flags) == -1 || information.si_pid() != 0
+        }
+    }
+
+    fn wait_for_exit(&mut self, timeout: Duration) -> Result<Option<ExitStatus>> {
+        if let Some(violation) = self.group.get_violation() {
+            return Err(ExecutorError::ResourceLimit(violation.clone()));
+        }
         let start = Instant::now();
-        while self.child.try_wait()?.is_none() && start.elapsed() < timeout {
+        while !self.has_exited() {
+            if start.elapsed() >= timeout {
+                return Ok(None);
+            }
             std::thread::sleep(Duration::from_millis(1));
         }
-        self.child.try_wait()
+        self.group.kill_processes();
+        Ok(Some(self.child.wait()?))
     }
 
     fn wait_until_ready(&mut self, descriptor: RawFd, events: libc::c_short) -> Result<()> {
@@ -232,7 +255,8 @@ impl Pipe {
 
 impl Drop for Pipe {
     fn drop(&mut self) {
-        // Both calls fail only if the process is already gone.
+        self.group.kill_processes();
+        // Without the sandbox the child can leave its group. Both calls fail only if the process is already gone.
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
@@ -264,8 +288,10 @@ fn configure_descriptor(descriptor: RawFd) -> io::Result<()> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
-/// Makes the child terminate with its parent and inherit only the standard streams.
+/// Makes the child terminate with its parent, or first when memory runs out, and inherit only the standard streams.
 fn isolate_child(parent_id: u32) -> io::Result<()> {
+    // It fails only where `/proc` is absent or read-only, and the executor must still start there.
+    let _ = raise_oom_score();
     // SAFETY: these system calls take only integers.
     unsafe {
         if libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong) < 0 {

@@ -95,7 +95,7 @@ impl ExecutorProcess {
         stderr: Stdio,
         is_cancelled: Arc<AtomicBool>,
     ) -> Result<Self> {
-        let mut pipe = Pipe::spawn(program, checkpoint_path, stderr, is_cancelled)?;
+        let mut pipe = Pipe::spawn(program, thread_count, checkpoint_path, stderr, is_cancelled)?;
         let version = u32::from(rule_version).to_le_bytes();
         pipe.send_request(HELLO, &[&version, &(thread_count as u32).to_le_bytes(), &chain_id.0], START_TIMEOUT)?;
         let reply = pipe.read_reply(HELLO, version.len() + MAX_NAME_BYTES)?;

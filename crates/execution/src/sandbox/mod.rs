@@ -2,6 +2,7 @@
 //! processes, and seccomp limits system calls.
 
 mod paths;
+mod resources;
 mod system_calls;
 
 use std::io;
@@ -16,6 +17,7 @@ use landlock::{
 };
 
 use self::paths::ReadablePaths;
+pub(crate) use self::resources::{ProcessGroup, raise_oom_score};
 use crate::Program;
 
 const SANDBOX_VARIABLE: &str = "QLEDGER_EXECUTOR_SANDBOX";

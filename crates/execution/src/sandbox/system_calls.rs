@@ -1,4 +1,5 @@
-//! The seccomp allowlist. It omits sockets, io_uring, ptrace, IPC, keyrings, mounts and changes to file metadata.
+//! The seccomp allowlist. It omits sockets, io_uring, ptrace, IPC, keyrings, mounts, changes to file metadata
+//! and changes of the process group.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,7 @@
 //! Runs real and faulty executor processes.
 
 mod process;
+mod resources;
 mod sandbox;
 mod worker;
 
@@ -27,6 +28,9 @@ fn main() -> ExitCode {
     if std::env::args().skip(1).eq(["executor", "run", "flat"]) {
         return qledger_executor_flat::run();
     }
+    if std::env::args().skip(1).eq(["idle-threads"]) {
+        return resources::run_idle_threads();
+    }
     if let [_, mode, directory, address] = &std::env::args().collect::<Vec<_>>()[..]
         && mode == "probe"
     {
@@ -39,6 +43,9 @@ fn main() -> ExitCode {
         process::invalid_replies_are_refused,
         process::hung_executor_times_out,
         process::child_inherits_no_descriptor,
+        resources::too_many_runnable_threads_are_killed,
+        resources::too_many_idle_threads_are_killed,
+        resources::descendant_has_the_highest_oom_score_and_dies_with_the_executor,
         sandbox::executor_beside_the_key_reads_only_its_checkpoint,
         sandbox::shell_and_python_wrappers_run,
         sandbox::kernel_without_landlock_starts_no_executor,

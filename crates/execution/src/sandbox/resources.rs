@@ -1,0 +1,104 @@
+//! Keeps an executor from exhausting the memory, CPU and process ids that it shares with its node.
+//!
+//! Resource limits cannot: they apply to each process or to the whole user, and count memory that is only reserved.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// A runtime's garbage collector may exceed the limit briefly.
+const MAX_EXCESS_SAMPLES: usize = 3;
+/// Runnable threads for wrappers and I/O, beyond twice `thread_count` and one per core.
+const SPARE_THREAD_COUNT: usize = 8;
+const MAX_IDLE_THREAD_COUNT: usize = 512;
+
+/// Makes the kernel kill the calling process and its descendants first when memory runs out. It does not allocate,
+/// so it can run between fork and exec.
+pub(crate) fn raise_oom_score() -> io::Result<()> {
+    fs::File::options().write(true).open("/proc/self/oom_score_adj")?.write_all(b"1000")
+}
+
+/// An executor and its descendants, which the seccomp filter keeps in one process group.
+pub(crate) struct ProcessGroup {
+    /// `None` once the group was killed.
+    id: Option<libc::pid_t>,
+    violation: Arc<OnceLock<String>>,
+    /// Dropping the sender stops the thread.
+    monitor: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+impl ProcessGroup {
+    pub fn new(leader_id: u32) -> Self {
+        Self { id: Some(leader_id.cast_signed()), violation: Arc::default(), monitor: None }
+    }
+
+    /// Kills the group once it has far more threads than `thread_count` (X4) allows.
+    pub fn start_monitor(&mut self, thread_count: usize) -> io::Result<()> {
+        let Some(id) = self.id else { return Ok(()) };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let max_runnable = 2 * thread_count + core_count + SPARE_THREAD_COUNT;
+        let (violation, (sender, receiver)) = (Arc::clone(&self.violation), mpsc::channel());
+        let thread = std::thread::Builder::new().name("exec-monitor".into()).spawn(move || {
+            if let Some(message) = wait_for_violation(id, max_runnable, &receiver) {
+                violation.get_or_init(|| message);
+                kill_group(id);
+            }
+        })?;
+        self.monitor = Some((sender, thread));
+        Ok(())
+    }
+
+    /// Why the monitor killed the group.
+    pub fn get_violation(&self) -> Option<&String> {
+        self.violation.get()
+    }
+
+    /// Call this before the leader is reaped, so that its id cannot name another group.
+    pub fn kill_processes(&mut self) {
+        self.id.take().into_iter().for_each(kill_group);
+        if let Some((sender, thread)) = self.monitor.take() {
+            drop(sender);
+            // The thread has no result.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn kill_group(id: libc::pid_t) {
+    // SAFETY: `killpg` accesses no memory. It fails only if the group is already empty.
+    unsafe { libc::killpg(id, libc::SIGKILL) };
+}
+
+fn wait_for_violation(group_id: libc::pid_t, max_runnable: usize, stop: &mpsc::Receiver<()>) -> Option<String> {
+    let (max_total, mut excess_count) = (max_runnable + MAX_IDLE_THREAD_COUNT, 0);
+    while stop.recv_timeout(SAMPLE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+        let (total_count, runnable_count) = count_threads(group_id);
+        excess_count = if runnable_count > max_runnable { excess_count + 1 } else { 0 };
+        if total_count > max_total {
+            return Some(format!("{total_count} threads, expected at most {max_total}"));
+        } else if excess_count == MAX_EXCESS_SAMPLES {
+            return Some(format!("{runnable_count} runnable threads, expected at most {max_runnable}"));
+        }
+    }
+    None
+}
+
+/// Returns the group's threads, and the runnable ones. Any of them may exit during the scan.
+fn count_threads(group_id: libc::pid_t) -> (usize, usize) {
+    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+    let members = list_entries(Path::new("/proc")).filter(|entry| {
+        let process_id = entry.file_name().to_str().and_then(|name| name.parse().ok());
+        // SAFETY: `getpgid` accesses no memory.
+        process_id.is_some_and(|id| unsafe { libc::getpgid(id) } == group_id)
+    });
+    let threads = members.flat_map(|process| list_entries(&process.path().join("task")));
+    threads.filter_map(|thread| fs::read(thread.path().join("stat")).ok()).fold((0, 0), |(total, runnable), stat| {
+        // The state follows the thread's name, which is in parentheses and may hold any bytes.
+        let is_runnable = stat.rsplit(|byte| *byte == b')').next().is_some_and(|fields| fields.starts_with(b" R"));
+        (total + 1, runnable + usize::from(is_runnable))
+    })
+}
