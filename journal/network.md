@@ -42,3 +42,13 @@ was redialed after 0.2 s.
 In four runs with 320 processes, 2 to 6 of the 102,080 session ends were established twice, all during startup. In the one
 traced run, the dialer found the socket already closed. The likely cause is the listener's 5 s handshake timeout.
 Idle CPU should fall in proportion to `silence_timeout_ms` (not measured).
+
+## The order of sync requests
+
+The sync threads took requests first in, first out, two per peer. Each peer that requested full blocks therefore delayed every chunk of a joiner by two block reads.
+They now use start-time fair queuing. In a model with requests that cost 200 times a joiner's, the joiner got 1/200 of an equal share, and now gets one.
+The first version ordered peers by their decayed total usage, so a crowd of new peers would have starved a joiner for minutes.
+
+N13 still lets faster readers close a slow peer's large transfer. Closing the transfer of the peer that has held the most time was rejected: if closed
+transfers are charged, an honest peer's retries count against it, and if not, new transfers stay free. Requests for ranges of a block would remove the
+limit, but each range would read and decode the whole block again.

@@ -31,6 +31,6 @@ pub use interface::*;
 pub use network::{Listener, Network};
 pub use qledger_types::MAX_MESSAGE_BYTES;
 pub use rate_limit::RateLimiter;
-pub use semaphore_map::SemaphoreMap;
+use semaphore_map::SemaphoreMap;
 pub use tls::{BlockingClientStream, BlockingServerStream, Tls};
 pub use wire::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, WIRE_VERSION};

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Holds memory only for keys whose permits are in use.
-pub struct SemaphoreMap<Key> {
+pub(crate) struct SemaphoreMap<Key> {
     permits_per_key: usize,
     semaphores: Mutex<HashMap<Key, Arc<Semaphore>>>,
 }
@@ -22,7 +22,7 @@ impl<Key: Eq + Hash> SemaphoreMap<Key> {
         self.get_semaphore(key).acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    pub(crate) fn try_acquire_permit(&self, key: Key) -> Option<OwnedSemaphorePermit> {
+    pub fn try_acquire_permit(&self, key: Key) -> Option<OwnedSemaphorePermit> {
         self.get_semaphore(key).try_acquire_owned().ok()
     }
 
