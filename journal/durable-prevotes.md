@@ -65,3 +65,15 @@ Only the last option was built. The others were rejected by reasoning.
 
 If the disks of all honest prevoters are lost, the locked block may be final, and only the operators can abandon it. `lost-batches --case every-copy`
 runs the runbook's steps. They delete the stored proposals too: rounds start again at 0, and an old proposal would accuse its honest proposer.
+
+## The scenarios on d329190
+
+The scenarios and their interceptors were applied unchanged to d329190's source, and each case ran three times (measured).
+
+| Case | On d329190 |
+|---|---|
+| `lost-batches --case lost-log` | No block in 60 s, twice. The third run did not inject the fault |
+| `lost-batches --case second-power-loss` | No block in 60 s, three times |
+| `isolated-witness` | No evidence in 30 s and over 100 blocks, three times |
+
+In that third run, the triggering proposal came in a round that some validators had closed at their restart, so it had no quorum. The scenario now repeats its injection in that case.

@@ -1,9 +1,9 @@
 //! Power fails everywhere when only a small validator has locked its own block, and that validator's copy is lost.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qledger_types::{Height, ValidatorId};
 
 use super::outage::{LogReader, Restart, kill_nodes};
@@ -36,6 +36,7 @@ const SECOND_POWER_LOSS: &str = "second-power-loss";
 /// Every disk loses its synced copy too, and the operators follow `docs/halt-runbook.md`.
 const EVERY_COPY: &str = "every-copy";
 const SYNC_DELAY_MS: u64 = 300;
+const MAX_TRIGGER_ATTEMPTS: usize = 4;
 const HALT_DURATION: Duration = Duration::from_secs(5);
 
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
@@ -45,9 +46,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     kill_nodes(harness, &all_nodes)?;
     let trigger = PowerLossTrigger::OwnBlockLocked(owner as ValidatorId);
     let plan = PowerLoss { sync_delay_ms: SYNC_DELAY_MS, trigger, loses_synced_batches: case == EVERY_COPY };
-    let logs = start_nodes(harness, &all_nodes, Some(plan))?;
-    logs.iter().try_for_each(|log| log.wait_for_text(harness, POWER_LOST_MESSAGE))?;
-    kill_nodes(harness, &all_nodes)?;
+    let logs = lose_power_at_lock(harness, &all_nodes, &plan)?;
     let (height, locked_hash) = read_last_lock(&logs[owner])?;
     harness.log(format!("power failed; only node {owner} has locked block {locked_hash:.8} of height {height}"));
 
@@ -72,6 +71,27 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     );
     start_nodes(harness, &absent, None)?;
     harness.wait_for_blocks(3)
+}
+
+/// Returns the logs of a run in which every node reached the trigger. A validator that misses the triggering round,
+/// for example because its restart closed it, can leave that block without a quorum. The next attempt takes another.
+fn lose_power_at_lock(harness: &mut Harness, all_nodes: &[usize], plan: &PowerLoss) -> Result<Vec<LogReader>> {
+    for _ in 0..MAX_TRIGGER_ATTEMPTS {
+        let logs = start_nodes(harness, all_nodes, Some(plan.clone()))?;
+        let count_stopped = || logs.iter().filter(|log| log.contains_text(POWER_LOST_MESSAGE).unwrap_or(false)).count();
+        harness
+            .wait_until("a node loses power", harness.scale_timeout(60), |_| Ok((count_stopped() > 0).then_some(())))?;
+        let deadline = Instant::now() + harness.scale_timeout(15);
+        harness.wait_until("the other nodes lose power", harness.scale_timeout(60), |_| {
+            Ok((count_stopped() == logs.len() || Instant::now() >= deadline).then_some(()))
+        })?;
+        kill_nodes(harness, all_nodes)?;
+        if count_stopped() == logs.len() {
+            return Ok(logs);
+        }
+        harness.log("the triggering block had no prevote quorum; starting the nodes again");
+    }
+    bail!("no triggering block had a prevote quorum in {MAX_TRIGGER_ATTEMPTS} attempts")
 }
 
 fn start_nodes(harness: &mut Harness, node_indexes: &[usize], plan: Option<PowerLoss>) -> Result<Vec<LogReader>> {
