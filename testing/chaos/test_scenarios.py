@@ -1,7 +1,11 @@
 """A short run of every scenario in `qledger-chaos list`: its first case, or all with QLEDGER_TEST_ALL_CASES=1."""
 
 import os
+import re
+import shlex
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -9,6 +13,10 @@ from devnet_process import find_program
 
 SEED = 1
 TIMEOUT_SECONDS = 900
+# These scenarios limit wall-clock times and have no disk fault. Beside other tests, one fsync can take seconds.
+TIMED_SCENARIOS = {"overload"}
+MEMORY_DIRECTORY = Path("/dev/shm")
+MIN_FREE_MEMORY_BYTES = 4 << 30
 
 
 def list_run_arguments() -> list[str]:
@@ -25,9 +33,23 @@ def list_run_arguments() -> list[str]:
     return [*cases_by_name, *(f"{name} {case}" for name, cases in cases_by_name.items() for case in cases[1:])]
 
 
+def build_environment(scenario_name: str) -> dict[str, str]:
+    has_space = MEMORY_DIRECTORY.is_dir() and shutil.disk_usage(MEMORY_DIRECTORY).free >= MIN_FREE_MEMORY_BYTES
+    return os.environ | ({"TMPDIR": str(MEMORY_DIRECTORY)} if has_space and scenario_name in TIMED_SCENARIOS else {})
+
+
+def summarize_failure(output: str) -> str:
+    """Returns the errors and broken promises on one line, because pytest's summary has only a message's first line."""
+    causes = re.findall(r"^(?:error|BROKEN|thread ).*(?:\n(?!held|unknown|error|BROKEN).+)?", output, re.MULTILINE)
+    return " ".join("; ".join(causes or output.splitlines()[-5:]).split())
+
+
 @pytest.mark.parametrize("arguments", list_run_arguments())
-def test_scenario_passes(arguments: str) -> None:
+def test_scenario_passes(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
     command = [str(find_program("qledger-chaos")), "run", *arguments.split(), "--short", f"--seed={SEED}"]
     # pytest captures the timeline and the verdict, and prints them after a failure.
-    exit_status = subprocess.call(command, timeout=TIMEOUT_SECONDS)
-    assert exit_status == 0, f"{command} exited with status {exit_status}"
+    exit_status = subprocess.call(command, env=build_environment(arguments.split()[0]), timeout=TIMEOUT_SECONDS)
+    if exit_status != 0:
+        output = "".join(capfd.readouterr())
+        print(output)
+        pytest.fail(f"exit status {exit_status}: {summarize_failure(output)}\n{shlex.join(command)}", pytrace=False)
