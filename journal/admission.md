@@ -78,3 +78,26 @@ Flow control lets a client stall one response while it reads the socket, so the 
 
 Doubling the barrier's query budget to 3,200/s cuts its longest wait among 320 validators from 199 to 130 ms (simulated). It doubles the
 replica's events for reads at that size, which is not measured.
+
+## One kind of window
+
+The `overload` scenario failed once in CI. With four runs on one CPU, 3 of 24 failed (604e341): twice the p99 of refusals was 4 s, and once no block was
+finalized. A node-wide window on signature checks halved after a slow check. A request waited 1 s for it before its refusal, and a paced request held it to its end.
+
+Measured with four runs on one CPU, at load averages of 100 to 200. Each row adds to the previous one, and the load differed between rows.
+
+| Change | Runs | p99 of refusals: median; worst | Failures |
+|---|---|---|---|
+| A window per flow for the checks too, and `TCP_NOTSENT_LOWAT` | 24 | 0.7; 2.4 s | 0 |
+| A runtime for the API alone | 12 | 0.3; 1.0 s | 1, from an fsync of 2.5 s |
+| Control messages count by size; a first window of 8,192; files in memory | 24 | 0.15; 0.9 s | 0 |
+
+Without `TCP_NOTSENT_LOWAT`, a reader that never read made the node encode events until 4 MiB of socket buffer were full. JSON led the profile of that
+CPU, and afterwards none of its functions reached 0.4%. A validator could also send 1,000 control messages of 2 MiB each second.
+
+| Option for the checks | Outcome |
+|---|---|
+| Completions per wall-clock time | Rejected by reasoning: that measures the client's rate, so a client that sends once per block is refused by an idle node |
+| Refuse while the oldest request is 0.5 s old | Rejected by reasoning: ten times the capacity queues 5 s of checks before the first refusal |
+| Completions per busy time, and a first window of 15,000 | With six runs on one CPU, the first burst's checks outlasted the client's timeout of 10 s in 5 of 36 runs |
+| The same, and 8,192 | Chosen |

@@ -55,7 +55,7 @@ pub async fn admit_transactions(
     allow_incomplete_history: bool,
 ) -> ApiResult<Lookup> {
     let transaction_count = transactions.as_ref().len();
-    let grant = request_grant(context, &caller.member, transactions.as_ref())?;
+    let mut grant = request_grant(context, &caller.member, transactions.as_ref())?;
     wait_for_release(&grant, 0).await;
     let (workers, heavy_count) = match grant.is_light {
         true => (&context.submission_workers, 0),
@@ -69,10 +69,9 @@ pub async fn admit_transactions(
             .reserve_within(transaction_count, QUEUE_TIMEOUT.saturating_sub(queued_at.elapsed()))
             .await?,
     ]);
-    let started_at = Instant::now();
     let work = {
         let (context, ledger) = (Arc::clone(context), Arc::clone(ledger));
-        let max_unit_count = grant.get_release_time(0).map_or(usize::MAX, |_| PACED_SLICE_UNIT_COUNT);
+        let max_unit_count = if grant.is_paced() { PACED_SLICE_UNIT_COUNT } else { usize::MAX };
         // The request body is kept until admission ends, so that it counts against `max_request_bytes`.
         move || {
             let (lookup, units) =
@@ -82,17 +81,18 @@ pub async fn admit_transactions(
         }
     };
     let (mut lookup, slices, _body) = workers.run_blocking(work).await?;
+    // A paced request mostly waits, and must not exclude other flows meanwhile.
+    reservations.take_if(|_| grant.is_paced());
+    let candidate_count: usize = slices.iter().map(|candidates| candidates.indexes.len()).sum();
     let (mut released_count, mut admitted_count, mut last_index) = (0, 0, None);
     for candidates in slices {
+        context.fair_share.lock().record_checks(&mut grant, candidate_count - released_count, Instant::now());
         wait_for_release(&grant, released_count).await;
-        let released_at = grant.get_release_time(released_count).map_or(started_at, |time| time.max(started_at));
         released_count += candidates.indexes.len();
-        let is_confirmed = caller.signature_check.confirm_signatures(&*context.node, &candidates.transactions).await;
-        if !grant.is_light {
-            context.heavy_admitting_transactions.record_duration(released_at.elapsed());
-        }
-        if !is_confirmed {
+        if !caller.signature_check.confirm_signatures(&*context.node, &candidates.transactions).await {
+            // The search is slow and has its own limit.
             drop(reservations.take());
+            context.fair_share.lock().record_checks(&mut grant, 0, Instant::now());
             let (indexes, refusal) =
                 match caller.signature_check.find_invalid_signatures(&*context.node, &candidates.transactions).await {
                     Ok(indexes) => (indexes, Refusal::InvalidSignature),
@@ -106,6 +106,7 @@ pub async fn admit_transactions(
         admitted_count += admitted_indexes.len();
         last_index = admitted_indexes.last().copied().or(last_index);
     }
+    context.fair_share.lock().record_checks(&mut grant, 0, Instant::now());
     if let Some(index) = last_index {
         context.fair_share.lock().record_admission(grant, lookup.ids[index], admitted_count, Instant::now());
     }

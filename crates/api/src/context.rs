@@ -13,7 +13,6 @@ use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::admission_window::AdmissionWindow;
 use crate::block_cache::{AccountIndex, BlockCache, IdIndex};
 use crate::budget::Budget;
 use crate::connections::Connections;
@@ -45,7 +44,7 @@ pub struct Context {
     pub fair_share: Mutex<FairShare>,
     pub admitting_transactions: Budget,
     /// The part of `admitting_transactions` that heavy flows may hold.
-    pub heavy_admitting_transactions: AdmissionWindow,
+    pub heavy_admitting_transactions: Budget,
     // Separate, so that statements and streams delay neither a submission nor the reads that prove its receipt.
     pub submission_workers: Budget,
     pub heavy_submission_workers: Budget,
@@ -85,7 +84,10 @@ impl Context {
             resources,
             fair_share: Mutex::default(),
             admitting_transactions: Budget::new("max_admitting_transactions", admitting_limit),
-            heavy_admitting_transactions: AdmissionWindow::new(admitting_limit - admitting_limit / 4),
+            heavy_admitting_transactions: Budget::new(
+                "max_admitting_transactions",
+                admitting_limit - admitting_limit / 4,
+            ),
             heavy_submission_workers: Budget::new("worker_count", limits.worker_count),
             submission_workers: Budget::new("worker_count", limits.worker_count),
             swap_mutex: tokio::sync::Mutex::default(),

@@ -3,9 +3,9 @@
 mod congestion;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -13,6 +13,7 @@ use qledger_types::{Receipt, Transaction, TransactionId, split_units};
 
 pub use self::congestion::BlockSample;
 use self::congestion::{Congestion, DecayingSum, RATE_PERIOD};
+use self::window::{Share, Window};
 
 /// Transactions per second that are never an overload: twice the load for which a network is sized.
 const ORDINARY_RATE: f64 = 30_000.0;
@@ -24,8 +25,10 @@ const IN_FLIGHT_LIFETIME_FACTOR: u32 = 4;
 const PROTECTION_DURATION: Duration = Duration::from_secs(60);
 /// The same, if the submission may be the heavy client's own.
 const SHORT_PROTECTION_DURATION: Duration = Duration::from_secs(5);
-/// D3: a paced request that would start later is refused.
-const MAX_PACING_DELAY: Duration = Duration::from_millis(500);
+/// D2, D3: a heavy request that would wait longer for its checks or for pacing is refused.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// D2: a new flow's window of unchecked transactions. It is small, because the node's speed is not measured yet.
+const INITIAL_UNCHECKED_COUNT: f64 = 8192.0;
 /// A client that retries after this time finds its flow's queue half empty.
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 const MIN_LARGE_REQUEST_SIZE: usize = 1024;
@@ -49,13 +52,20 @@ impl RequestClass {
 }
 
 /// One member's requests of one class.
-#[derive(Default)]
 struct Flow {
-    in_flight_count: Arc<AtomicUsize>,
-    /// Receipts within the latency limit.
-    completions: DecayingSum,
+    /// From the grant to the end of the lookups and signature checks.
+    unchecked: Window,
+    /// From the grant to the receipt.
+    unexecuted: Window,
     /// When the paced requests so far will have been admitted.
     pacing_end: Option<Instant>,
+}
+
+impl Default for Flow {
+    fn default() -> Self {
+        let unchecked = Window::new(INITIAL_UNCHECKED_COUNT);
+        Self { unchecked, unexecuted: Window::default(), pacing_end: None }
+    }
 }
 
 #[derive(Default)]
@@ -80,27 +90,25 @@ fn is_recent(time: Option<Instant>, now: Instant, duration: Duration) -> bool {
     time.is_some_and(|time| now - time < duration)
 }
 
-/// A request's part of its flow's window, until it is dropped.
+/// A request's part of its flow's windows, until it is dropped.
 pub struct Grant {
     pub is_light: bool,
     /// The start time, and transactions per second.
     pacing: Option<(Instant, f64)>,
     member_name: Arc<str>,
     class: RequestClass,
-    transaction_count: usize,
-    in_flight_count: Arc<AtomicUsize>,
+    unchecked: Share,
+    unexecuted: Share,
 }
 
 impl Grant {
+    pub fn is_paced(&self) -> bool {
+        self.pacing.is_some()
+    }
+
     /// When the transaction at `index` may be admitted, or `None` if the request is not paced.
     pub fn get_release_time(&self, index: usize) -> Option<Instant> {
         self.pacing.map(|(start, rate)| start + Duration::from_secs_f64(index as f64 / rate))
-    }
-}
-
-impl Drop for Grant {
-    fn drop(&mut self) {
-        self.in_flight_count.fetch_sub(self.transaction_count, Ordering::Relaxed);
     }
 }
 
@@ -164,22 +172,20 @@ impl FairShare {
         let (latency_limit, member_count) = (self.get_latency_limit(), self.members.len());
         let flow = &mut self.members.get_mut(member_name)?.flows[class as usize];
         let min_window = ORDINARY_RATE * latency_limit.as_secs_f64() / if is_light { 1.0 } else { member_count as f64 };
-        let window = min_window + flow.completions.get_sum(now, latency_limit);
-        if !is_overdue && flow.in_flight_count.load(Ordering::Relaxed) as f64 >= window {
-            return None;
-        }
+        let is_network_full = flow.unexecuted.is_full(min_window, now, latency_limit);
+        let is_node_full = flow.unchecked.is_full(0.0, now, MAX_QUEUE_DELAY);
         let start = flow.pacing_end.map_or(now, |end| end.max(now));
-        if pacing_rate.is_some() && start - now > MAX_PACING_DELAY {
+        let is_too_late = pacing_rate.is_some() && start - now > MAX_QUEUE_DELAY;
+        if (is_network_full && !is_overdue) || (is_node_full && !is_light) || is_too_late {
             return None;
         }
-        flow.in_flight_count.fetch_add(transaction_count, Ordering::Relaxed);
         let grant = Grant {
             is_light,
             pacing: pacing_rate.map(|rate| (start, rate)),
             member_name: Arc::clone(member_name),
             class,
-            transaction_count,
-            in_flight_count: Arc::clone(&flow.in_flight_count),
+            unchecked: flow.unchecked.add_share(transaction_count),
+            unexecuted: flow.unexecuted.add_share(transaction_count),
         };
         flow.pacing_end = grant.get_release_time(transaction_count);
         Some(grant)
@@ -201,18 +207,29 @@ impl FairShare {
         light_rate.or(has_remote_flow.then_some(0.0)).map(|rate| rate.max(self.congestion.pacing_rate))
     }
 
+    fn find_flow(&mut self, grant: &Grant) -> Option<&mut Flow> {
+        Some(&mut self.members.get_mut(&grant.member_name)?.flows[grant.class as usize])
+    }
+
+    /// `remaining_count` transactions of the request are still unchecked.
+    pub fn record_checks(&mut self, grant: &mut Grant, remaining_count: usize, now: Instant) {
+        if let Some(flow) = self.find_flow(grant) {
+            flow.unchecked.complete_share(&mut grant.unchecked, remaining_count, now, MAX_QUEUE_DELAY);
+        }
+    }
+
     /// Keeps `admitted_count` transactions in the flow's window until `last_id` has a receipt.
     pub fn record_admission(&mut self, mut grant: Grant, last_id: TransactionId, admitted_count: usize, now: Instant) {
-        grant.in_flight_count.fetch_sub(grant.transaction_count - admitted_count, Ordering::Relaxed);
-        grant.transaction_count = admitted_count;
+        grant.unexecuted.reduce_to(admitted_count);
         self.in_flight.insert(last_id, (grant, now));
     }
 
     pub fn record_receipts(&mut self, receipts: &[Receipt], now: Instant) {
         let latency_limit = self.get_latency_limit();
-        for (grant, admission_time) in receipts.iter().filter_map(|receipt| self.in_flight.remove(&receipt.id)) {
-            if let Some(member) = self.members.get_mut(&grant.member_name) {
-                member.flows[grant.class as usize].completions.add_count(grant.transaction_count, now, latency_limit);
+        for receipt in receipts {
+            let Some((mut grant, admission_time)) = self.in_flight.remove(&receipt.id) else { continue };
+            if let Some(flow) = self.find_flow(&grant) {
+                flow.unexecuted.complete_share(&mut grant.unexecuted, 0, now, latency_limit);
             }
             self.completed_admission_time = self.completed_admission_time.max(Some(admission_time));
         }
@@ -228,7 +245,7 @@ impl FairShare {
         };
         self.in_flight.retain(|_, (_, admission_time)| now - *admission_time < lifetime);
         self.members.retain(|_, member| {
-            let has_grants = member.flows.iter().any(|flow| flow.in_flight_count.load(Ordering::Relaxed) > 0);
+            let has_grants = member.flows.iter().any(|flow| !flow.unexecuted.is_empty());
             has_grants || is_recent(member.last_request_time, now, PROTECTION_DURATION)
         });
         self.last_block_gap = self.get_block_age(now).min(self.get_latency_limit());

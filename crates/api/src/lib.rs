@@ -1,7 +1,6 @@
 //! The HTTP API of a node (`docs/api.md`). It serves members and auditors, and has no administration.
 
 mod admission;
-mod admission_window;
 mod assessment;
 mod block_cache;
 mod block_follower;

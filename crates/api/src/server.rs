@@ -37,6 +37,9 @@ const MAX_EXCESS_SOCKETS: u32 = MAX_REFUSED_CONNECTIONS + 16;
 const MIN_CONNECTIONS: u32 = 16;
 /// Bounds a request's head, and each connection's read and write buffers.
 pub(crate) const MAX_BUFFER_BYTES: usize = 128 << 10;
+/// Otherwise the kernel buffers up to 4 MiB for a client that never reads, and the node encodes all of them.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -159,6 +162,8 @@ async fn serve_socket(
 ) -> Result<(), axum::BoxError> {
     let io_timeout = context.get_io_timeout();
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     // The buffers and the boxed future below are allocated only for a client that sends something.
     timeout(io_timeout, socket.peek(&mut [0])).await??;
     // A client that stops reading is disconnected.

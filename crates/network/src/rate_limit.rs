@@ -22,9 +22,14 @@ impl<Source: Eq + Hash> RateLimiter<Source> {
 
     /// Returns the delay until the reserved slot.
     pub fn reserve_slot(&self, source: Source, now: Instant) -> Duration {
+        self.reserve_slots(source, 1, now)
+    }
+
+    /// Returns the delay until the last of the reserved slots.
+    pub fn reserve_slots(&self, source: Source, slot_count: u32, now: Instant) -> Duration {
         let mut last_slot_times = self.last_slot_times.lock();
         let slot_time = last_slot_times.entry(source).or_insert(now);
-        *slot_time = now.max(*slot_time) + self.interval;
+        *slot_time = now.max(*slot_time) + self.interval * slot_count;
         (*slot_time - now).saturating_sub(self.burst_duration)
     }
 

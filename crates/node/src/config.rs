@@ -150,11 +150,11 @@ impl Default for NetworkConfig {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadConfig {
-    /// Asynchronous workers for the mesh and the API.
+    /// Asynchronous workers for the mesh, and as many for the API.
     pub io: usize,
     /// Signature verification.
     pub verification: usize,
-    /// The most threads that read the disk for the API and for peers. They exist only while in use.
+    /// The most threads that read the disk for peers, and as many for the API. They exist only while in use.
     pub blocking: usize,
     /// Low-priority threads that serve peers' sync requests.
     pub sync: usize,

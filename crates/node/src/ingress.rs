@@ -16,6 +16,8 @@ use crate::sync_server::SyncServer;
 /// Keeps a flood from occupying the replica thread. An honest validator sends at most a few hundred.
 const CONTROL_MESSAGES_PER_SECOND: u32 = 1000;
 const CONTROL_BURST_COUNT: u32 = 500;
+/// Decrypting, decoding and hashing this much costs about as much as a vote, so a larger message counts as several.
+const BYTES_PER_CONTROL_MESSAGE: usize = 4096;
 
 pub struct Ingress {
     node: Arc<Node>,
@@ -58,7 +60,8 @@ impl Ingress {
             return;
         }
         if !is_bulk {
-            let delay = self.control_limiter.reserve_slot(is_validator.then_some(peer), Instant::now());
+            let slot_count = bytes.len().div_ceil(BYTES_PER_CONTROL_MESSAGE).max(1) as u32;
+            let delay = self.control_limiter.reserve_slots(is_validator.then_some(peer), slot_count, Instant::now());
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }

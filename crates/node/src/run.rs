@@ -9,11 +9,13 @@ use qledger_api::ApiServer;
 use qledger_network::Network;
 use qledger_storage::DataDirectory;
 use qledger_types::SecretKey;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
 use crate::access::{restrict_data_dir, restrict_umask, watch_observers};
 use crate::admin::AdminServer;
+use crate::config::ThreadConfig;
 use crate::driver::run_driver;
 use crate::handover::{begin_handover, finish_handover};
 use crate::inbox::Inbox;
@@ -52,22 +54,32 @@ pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()>
     // The default of one thread per core would mostly spin. An embedding program may have built the pool already.
     let receipt_pool = rayon::ThreadPoolBuilder::new().num_threads(config.storage.state_thread_count);
     _ = receipt_pool.thread_name(|_| "receipt-hash".into()).build_global();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.threads.io)
-        .max_blocking_threads(config.threads.blocking)
-        .thread_name("io")
-        .enable_all()
-        .build()?;
-    let outcome = runtime.block_on(serve_node(config, interceptor));
+    // In one runtime, a vote would wait behind the tasks of every client, and a refusal behind those of every peer.
+    let (runtime, api_runtime) = (build_runtime("io", &config.threads)?, build_runtime("api", &config.threads)?);
+    let outcome = runtime.block_on(serve_node(config, interceptor, api_runtime.handle()));
+    api_runtime.shutdown_background();
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
+fn build_runtime(thread_name: &str, threads: &ThreadConfig) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.io)
+        .max_blocking_threads(threads.blocking)
+        .thread_name(thread_name)
+        .enable_all()
+        .build()
+}
+
+async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>, api_runtime: &Handle) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let node = start_node(config, interceptor)?;
     let admin_server = AdminServer::bind(node.clone())?;
-    let api_server = ApiServer::bind(&node.config.api, node.genesis.clone(), node.clone()).await?;
+    // A socket belongs to the runtime that opens it.
+    let api_node = node.clone();
+    let bind_api =
+        async move { ApiServer::bind(&api_node.config.api, api_node.genesis.clone(), api_node.clone()).await };
+    let api_server = api_runtime.spawn(bind_api).await??;
     tracing::info!(
         chain_id = %node.chain_id,
         key = %node.key.get_public_key(),
@@ -76,7 +88,7 @@ async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>) -> Result
         "node started"
     );
     let (stop_api, api_stop_request) = oneshot::channel::<()>();
-    let api_task = tokio::spawn(api_server.serve_requests(async { drop(api_stop_request.await) }));
+    let api_task = api_runtime.spawn(api_server.serve_requests(async { drop(api_stop_request.await) }));
     let mut failure = node.failure.subscribe();
     let outcome = tokio::select! {
         _ = interrupt.recv() => Ok(()),
@@ -140,7 +152,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         waiting_reads: Default::default(),
         metrics,
         interceptor,
-        runtime: tokio::runtime::Handle::current(),
+        runtime: Handle::current(),
         batch_relay: Default::default(),
         mesh_epoch: Mutex::default(),
         ledger: RwLock::default(),

@@ -123,6 +123,16 @@ async fn validator_flood_is_limited_without_a_disconnection() {
 }
 
 #[tokio::test]
+async fn large_control_message_counts_as_one_per_4_kib() {
+    let fixture = Fixture::start().await;
+    let start_time = Instant::now();
+    let (target, message) = (fixture.node.key.get_public_key(), Bytes::from(vec![255; 250 * 4096]));
+    assert!((0..6).all(|_| fixture.validator.send_message(&target, Channel::Control, message.clone())));
+    poll_async("6 messages", TIMEOUT, async || fixture.node.metrics.invalid_inputs.get() == 6).await;
+    assert!(start_time.elapsed() >= Duration::from_secs(1), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test]
 async fn flooding_unknown_peers_share_one_limit() {
     let fixture = Fixture::start().await;
     let ((first, _), (second, _)) = (fixture.connect_unknown_peer().await, fixture.connect_unknown_peer().await);

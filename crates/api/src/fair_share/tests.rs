@@ -69,12 +69,13 @@ fn run_with_block_limit(clients: &[Client], pause_ms: Range<usize>, block_limit:
             let (mut id, mut release_time) = (TransactionId::ZERO, now);
             id.0[..8].copy_from_slice(&((now_ms * clients.len() + index) as u64).to_le_bytes());
             if member != "remote" {
-                let Some(grant) = fair_share.request_grant(&member.into(), class, size, now) else {
+                let Some(mut grant) = fair_share.request_grant(&member.into(), class, size, now) else {
                     reports[index].refused_count += size;
                     reports[index].refusal_times_ms.push(now_ms);
                     continue;
                 };
                 release_time = grant.get_release_time(0).unwrap_or(now);
+                fair_share.record_checks(&mut grant, 0, now);
                 fair_share.record_admission(grant, id, size, release_time);
             }
             let position = queue.partition_point(|(time, _)| *time <= release_time);
@@ -154,4 +155,47 @@ fn pause_refuses_no_sustainable_load() {
 fn long_pause_refuses_a_heavy_client_only_while_its_backlog_drains() {
     let report = run_model(&[("sole", Small, 500, 5)], 10_000..20_000).remove(0);
     assert_eq!(report.refusal_times_ms.iter().find(|time_ms| !(20_000..25_000).contains(*time_ms)), None);
+}
+
+/// Offers requests of 2,000 transactions, one every `interval_ms`, to a node that checks one in `check_ms`. No block is
+/// finalized. Returns the number of checked requests, and the longest time to the end of a check after the first half.
+fn run_checks(interval_ms: u64, check_ms: u64) -> (u64, u64) {
+    let (mut fair_share, start, mut queue) = (FairShare::default(), Instant::now(), VecDeque::new());
+    let (mut checked_count, mut max_delay_ms) = (0, 0);
+    for now_ms in 0..60_000 {
+        let now = start + Duration::from_millis(now_ms);
+        if let Some((_, mut grant)) = queue.pop_front_if(|(end_ms, _)| *end_ms == now_ms) {
+            fair_share.record_checks(&mut grant, 0, now);
+            checked_count += 1;
+        }
+        if now_ms % interval_ms == 0
+            && let Some(grant) = fair_share.request_grant(&"".into(), Large, 2000, now)
+        {
+            let end_ms = queue.back().map_or(now_ms, |(end_ms, _)| *end_ms) + check_ms;
+            max_delay_ms = if now_ms < 30_000 { 0 } else { max_delay_ms.max(end_ms - now_ms) };
+            queue.push_back((end_ms, grant));
+        }
+    }
+    (checked_count, max_delay_ms)
+}
+
+#[test]
+fn overloaded_node_stays_busy_and_queues_checks_for_half_a_second() {
+    for check_ms in [10, 100, 2000] {
+        let (checked_count, max_delay_ms) = run_checks(check_ms / 10, check_ms);
+        assert!(checked_count + 1 >= 60_000 / check_ms, "{checked_count} checks of {check_ms} ms");
+        assert!(max_delay_ms <= 500 + 2 * check_ms, "{max_delay_ms} ms with checks of {check_ms} ms");
+    }
+}
+
+#[test]
+fn idle_time_does_not_shrink_the_window_of_unchecked_transactions() {
+    let (mut fair_share, start, name) = (FairShare::default(), Instant::now(), "".into());
+    for (seconds, request_count) in [(0, 4), (10, 8), (20, 15)] {
+        let now = start + Duration::from_secs(seconds);
+        let grants = (0..request_count).map(|_| fair_share.request_grant(&name, Large, 2000, now).unwrap());
+        for mut grant in Vec::from_iter(grants) {
+            fair_share.record_checks(&mut grant, 0, now + Duration::from_millis(20));
+        }
+    }
 }

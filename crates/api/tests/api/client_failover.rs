@@ -8,6 +8,7 @@ use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use futures_util::future::join_all;
 use qledger_client::{NodeHealth, RawClient, RequestKind, TransactionOutcome};
+use qledger_replica::ReplicaStatus;
 use tempfile::TempDir;
 
 use crate::client_state::open_client;
@@ -66,16 +67,12 @@ async fn silent_node_is_bypassed_and_remembered() {
     assert_eq!([0, 1].map(|index| open().get_node_set().is_available(index)), [false, true]);
 }
 
-#[tokio::test]
-async fn submission_behind_a_backlog_reaches_at_most_two_nodes() {
+/// Submits one transfer to four nodes that never answer it. With a usual status, the third copy is sent after 4.5 s.
+async fn assert_at_most_two_copies(update_status: impl FnOnce(&mut ReplicaStatus)) {
     let node = TestNode::new();
-    node.update_status(|status| status.backlog_count = 10_000_000);
+    node.update_status(update_status);
     let api = node.serve_api().await;
-    let mut proxies = Vec::new();
-    for _ in 0..4 {
-        proxies.push(start_silent_node(&api, "/v1/transactions").await);
-    }
-    // Without the backlog, the third copy is sent after 4.5 s.
+    let proxies = join_all((0..4).map(|_| start_silent_node(&api, "/v1/transactions"))).await;
     let client = node.build_client(&Vec::from_iter(proxies.iter().map(|(proxy, _)| proxy)), Duration::from_secs(6));
     client.submit_transaction(&node.sign_transfer(1, 2, 5)).await;
     let copy_count: usize = proxies.iter().map(|(_, count)| count.load(Ordering::SeqCst)).sum();
@@ -83,16 +80,13 @@ async fn submission_behind_a_backlog_reaches_at_most_two_nodes() {
 }
 
 #[tokio::test]
+async fn submission_behind_a_backlog_reaches_at_most_two_nodes() {
+    assert_at_most_two_copies(|status| status.backlog_count = 10_000_000).await;
+}
+
+#[tokio::test]
 async fn submission_during_a_halt_reaches_at_most_two_nodes() {
-    let node = TestNode::new();
-    node.update_status(|status| status.finality_age_ms = 2500);
-    let api = node.serve_api().await;
-    let proxies = join_all((0..4).map(|_| start_silent_node(&api, "/v1/transactions"))).await;
-    // Without the halt, the third copy is sent after 4.5 s.
-    let client = node.build_client(&Vec::from_iter(proxies.iter().map(|(proxy, _)| proxy)), Duration::from_secs(6));
-    client.submit_transaction(&node.sign_transfer(1, 2, 5)).await;
-    let copy_count: usize = proxies.iter().map(|(_, count)| count.load(Ordering::SeqCst)).sum();
-    assert!((1..=2).contains(&copy_count), "{copy_count} copies");
+    assert_at_most_two_copies(|status| status.finality_age_ms = 2500).await;
 }
 
 #[tokio::test]

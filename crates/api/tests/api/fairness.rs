@@ -97,7 +97,9 @@ async fn forged_openings_use_no_budget() {
 #[tokio::test]
 async fn light_member_overtakes_large_requests_and_their_excess_is_refused() {
     let node = TestNode::new();
-    let limits = Limits { transactions_per_second: 1_000_000.try_into().unwrap(), ..Limits::default() };
+    // One large request would fill `max_admitting_transactions` if it held its part while it is paced.
+    let transactions_per_second = 1_000_000.try_into().unwrap();
+    let limits = Limits { transactions_per_second, max_admitting_transactions: 16_000, ..Limits::default() };
     let [heavy, light] = serve_two_members(&node, limits).await;
     node.verifies_signatures.store(false, std::sync::atomic::Ordering::SeqCst);
     let (transfers, light_transfers) = (node.build_unsigned_transfers(160_000), sign_transfers(&node, 1, 1, 2));

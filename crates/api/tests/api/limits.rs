@@ -216,6 +216,23 @@ async fn stalled_senders_and_readers_are_disconnected() {
     wait_until(is_released).await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn kernel_buffers_under_512_kib_for_a_stalled_reader() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.finalize_block(&node.build_unsigned_transfers(10_000), Vec::new()).await;
+    let mut socket = connect_socket(&api, "GET /v1/stream?cursor=1-0 HTTP/1.1\r\nhost: a\r\n\r\n").await;
+    socket.read_u8().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let [server_port, client_port] = [socket.peer_addr(), socket.local_addr()].map(|address| address.unwrap().port());
+    let prefix = format!(":{server_port:04X} 0100007F:{client_port:04X} 01 ");
+    // A listing can skip a socket while others close.
+    let mut tables = (0..100).map(|_| std::fs::read_to_string("/proc/net/tcp").unwrap());
+    let queued_bytes = tables.find_map(|table| u32::from_str_radix(&table.split_once(&prefix)?.1[..8], 16).ok());
+    assert!(queued_bytes.unwrap() < 512 << 10, "{queued_bytes:?}");
+}
+
 #[tokio::test]
 async fn shutdown_answers_waiting_requests() {
     let node = TestNode::new();
