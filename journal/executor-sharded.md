@@ -74,3 +74,7 @@ V22 takes five compressions per receipt instead of two, which is an estimated ha
 Growing the payment window to 100M hashes by write sets of 250,000 takes a median of 89 ms each and at most 161 ms. It
 uses 39.0 bytes per hash at 100M and 40.4 at 33M. The block that removes them all takes 1.3 ms, and an empty block that
 upgrades 40M accounts takes 0.13 ms. An empty block in the resource test of many buckets takes 0.9 ms.
+
+The replay window's resource test failed once under load with 58.9 bytes per hash. Work stealing decides which thread grows a bucket, and glibc
+reuses freed memory only within that thread's arena. Eight runs each gave 38.8 to 40.8 bytes, and 37.4 to 37.5 with one arena, which is now set
+(measured). That a shift between threads caused the outlier is inferred. The cost in allocator contention is not measured.

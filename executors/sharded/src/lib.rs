@@ -31,6 +31,7 @@ use std::process::ExitCode;
 
 /// Serves the executor protocol on standard input and output until end of input or the first failure.
 pub fn run() -> ExitCode {
+    memory::use_single_arena();
     match protocol::serve_standard_streams() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -1,4 +1,4 @@
-//! Anonymous mappings and cache prefetching.
+//! Anonymous mappings, the allocator and cache prefetching.
 
 use std::ops::{Deref, DerefMut};
 
@@ -45,6 +45,15 @@ impl DerefMut for Region {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.mapping[self.start..self.end]
+    }
+}
+
+/// Any thread may grow a window. With an arena per thread, one could not reuse what another's expired buckets freed.
+pub fn use_single_arena() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes no pointer and locks the allocator.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
     }
 }
 
