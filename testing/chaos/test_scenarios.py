@@ -3,8 +3,8 @@
 import os
 import re
 import shlex
-import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -14,7 +14,7 @@ from devnet_process import find_program
 SEED = 1
 TIMEOUT_SECONDS = 900
 # These scenarios limit wall-clock times and have no disk fault. Beside other tests, one fsync can take seconds.
-TIMED_SCENARIOS = {"overload"}
+TIMED_SCENARIOS = {"byzantine-collectors", "client-failover", "overload", "standing-swap", "withheld-batches"}
 MEMORY_DIRECTORY = Path("/dev/shm")
 MIN_FREE_MEMORY_BYTES = 4 << 30
 
@@ -33,9 +33,16 @@ def list_run_arguments() -> list[str]:
     return [*cases_by_name, *(f"{name} {case}" for name, cases in cases_by_name.items() for case in cases[1:])]
 
 
+def is_memory_directory_usable() -> bool:
+    if sys.platform != "linux" or not os.access(MEMORY_DIRECTORY, os.W_OK):
+        return False
+    status = os.statvfs(MEMORY_DIRECTORY)
+    return status.f_bavail * status.f_frsize >= MIN_FREE_MEMORY_BYTES and not status.f_flag & os.ST_NOEXEC
+
+
 def build_environment(scenario_name: str) -> dict[str, str]:
-    has_space = MEMORY_DIRECTORY.is_dir() and shutil.disk_usage(MEMORY_DIRECTORY).free >= MIN_FREE_MEMORY_BYTES
-    return os.environ | ({"TMPDIR": str(MEMORY_DIRECTORY)} if has_space and scenario_name in TIMED_SCENARIOS else {})
+    uses_memory = scenario_name in TIMED_SCENARIOS and is_memory_directory_usable()
+    return os.environ | ({"TMPDIR": str(MEMORY_DIRECTORY)} if uses_memory else {})
 
 
 def summarize_failure(output: str) -> str:
