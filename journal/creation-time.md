@@ -30,5 +30,8 @@ One function, `check_references`, now decides for every caller (K17). The reject
   a retry now looks up the earlier generations again.
 - Blocks of rule version 1 were assumed irrelevant, because they consume no payment id. They still settle references.
 
+`cancel` and `group sign` at first looked up even with a creation time. Consensus already decides both, and the entry node finds a settled body of version 1,
+as it does for a transfer, so those lookups were removed.
+
 `pay` looks rows up even with a creation time, in one request per node and 4,096 rows. That finds the rows that another copy has retried, and
 a file that has lost its marked senders. It needs only one answer, from any node.

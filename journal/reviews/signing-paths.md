@@ -56,8 +56,8 @@ The cost: once a batch is older than the window, its unpaid rows need an answer 
 
 ## Cost of a payment
 
-With a creation time that the window covers, a payment made one submission and no lookup before it. `pay` and `group sign` look up by design
-(K21, K22), and `hold create` looks up the hold's state afterwards. Without a creation time, the 12 paths in `PAYING_PATHS` settle beside a dead node.
+With a creation time that the window covers, a payment made one submission and no lookup before it. `pay` looks up by design
+(K22), and `hold create` looks up the hold's state afterwards. Without a creation time, the 12 paths in `PAYING_PATHS` settle beside a dead node.
 
 ## Review of that fix
 

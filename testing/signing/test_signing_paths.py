@@ -262,8 +262,8 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
         order = scenario.create_order(f"{name} with a creation time")
         record = scenario.run_attempt(PAYING_PATHS[name], order, has_creation_time=True)
         assert record.status == "Settled", record
-        # K21 and K22 require the lookups of `group sign` and `pay`.
-        if name not in ("pay", "group sign"):
+        # K22 requires the lookups of `pay`.
+        if name != "pay":
             paths = record.request_paths
             if name == "hold create":
                 # After the receipt, it looks up the hold's state for its output.
@@ -277,6 +277,13 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
         record = scenario.run_attempt(PAYING_PATHS[name], order, "dead,honest")
         assert record.status == "Settled" and scenario.count_debits(order) == 1, record
 
+    def cancel_orders(path: SigningPath) -> None:
+        record = scenario.run_attempt(path, scenario.create_order("cancel with a time"), has_creation_time=True)
+        assert (record.status, record.lookup_count, len(record.submissions)) == ("Cancelled", 0, 1), record
+        order = scenario.create_order("cancel of a paid order")
+        assert scenario.run_attempt(run_transfer, order, has_creation_time=True).status == "Settled", order
+        assert scenario.run_attempt(path, order, "lying,dead", has_creation_time=True).status == "Settled", order
+
     with (
         run_devnet(tmp_path / "devnet", "--block-interval-ms=100") as devnet,
         Client(devnet.genesis, devnet.urls[:1], timeout_s=60) as client,
@@ -284,6 +291,7 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
     ):
         scenario = Scenario(devnet, client, tmp_path)
         list(pool.map(pay_new_orders, PAYING_PATHS))
+        list(pool.map(cancel_orders, CANCELLING_PATHS.values()))
 
         order, directory = scenario.create_order("recent rejected row", balance=1), scenario.create_directory()
         assert scenario.run_attempt(run_pay, order, "dead,honest", directory=directory).status == "Failed"

@@ -1,6 +1,6 @@
 //! The entry node's own check that a payment id is unused, for the results that consensus may have forgotten.
 
-use qledger_schema::{ErrorCode, Refusal};
+use qledger_schema::{ErrorCode, ReceiptView, Refusal};
 use qledger_storage::{Ledger, LocatedReceipt, Outcome};
 use qledger_types::{Action, PaymentId, Reference, Transaction, TransactionBody};
 
@@ -56,26 +56,24 @@ pub fn apply_first_results(
 
 /// Fails unless `first`, the result of the payment id of `body`, is that of the same order. May read the disk.
 pub fn check_same_order(ledger: &Ledger, body: &TransactionBody, first: &LocatedReceipt) -> ApiResult<()> {
-    let LocatedReceipt { height, receipt, .. } = first;
-    let is_same = match body.parse_action() {
-        _ if receipt.kind != body.kind => Some(false),
-        Ok(Action::Transfer { to, amount }) => Some(receipt.to == to && receipt.amount == amount),
-        // Other receipts omit fields of the order.
-        _ => ledger.read_block_batches(*height)?.map(|batches| {
-            let mut bodies = batches.iter().flat_map(|batch| batch.get_transactions()).map(|stored| &stored.body);
-            bodies.any(|stored| {
-                (stored.reference, stored.amount, stored.target) == (body.reference, body.amount, body.target)
-                    && stored.compute_id(&ledger.get_chain_id()) == receipt.id
-            })
-        }),
-    };
-    let order = match is_same {
-        Some(true) => return Ok(()),
-        Some(false) => "a different order",
-        None => "an order that this node cannot compare",
+    let LocatedReceipt { height, index, receipt } = first;
+    let first_action = ReceiptView::new(*height, *index, receipt).extract_action();
+    let order = match first_action.map_or_else(|| read_action(ledger, first), |action| Ok(Some(action)))? {
+        Some(first_action) if body.parse_action().is_ok_and(|action| action.is_retry_of(first_action)) => return Ok(()),
+        None if receipt.kind == body.kind => "an order that this node cannot compare",
+        _ => "a different order",
     };
     let (reference, from, id) = (body.reference, body.from, receipt.id);
     let message =
         format!("reference {reference} of account {from} was used by {order}: transaction {id} at height {height}");
     Err(ApiError::new(ErrorCode::ReferenceUsed, message))
+}
+
+/// `None` if the node lacks the transactions of the receipt's block.
+fn read_action(ledger: &Ledger, located: &LocatedReceipt) -> ApiResult<Option<Action>> {
+    let (batches, receipt) = (ledger.read_block_batches(located.height)?.unwrap_or_default(), &located.receipt);
+    let mut bodies = batches.iter().flat_map(|batch| batch.get_transactions()).map(|stored| &stored.body);
+    let body = bodies
+        .find(|body| body.reference == receipt.reference && body.compute_id(&ledger.get_chain_id()) == receipt.id);
+    Ok(body.and_then(|body| body.parse_action().ok()))
 }

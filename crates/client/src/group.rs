@@ -107,12 +107,12 @@ fn get_signed_height(bodies: &[TransactionBody]) -> Height {
 
 impl Client {
     /// A sender must check bodies that another built before it signs any. Fails unless they are the legs of `group`,
-    /// and no sender has used its reference. Their deadlines are not checked.
+    /// and no sender's reference can settle twice. Their deadlines are not checked.
     pub async fn check_group(&self, group: &Group, bodies: &[TransactionBody]) -> Result<(), ClientError> {
         let mut payments = group.list_payments().map_err(build_config_error)?;
         // The preparer may have verified a later height than this client.
         self.get_signing_height().await?;
-        let options = CheckOptions { lookup_through: Some(get_signed_height(bodies)), find_alias: None };
+        let options = CheckOptions { min_unused_through: get_signed_height(bodies), ..CheckOptions::default() };
         let receipts = self.check_references(&mut payments, options).await?;
         if let Some(receipt) = payments.iter().find_map(|payment| receipts.get(&payment.id)) {
             let (reference, from, height) = (receipt.reference, receipt.from, receipt.height);

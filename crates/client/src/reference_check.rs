@@ -18,10 +18,16 @@ pub type AliasSearch<'a> = &'a (dyn Fn(PaymentId, &SentPayments) -> Option<Recei
 /// What a caller requires in addition to K17. No value weakens it.
 #[derive(Clone, Copy, Default)]
 pub struct CheckOptions<'a> {
-    /// Also looks up the payments that the window covers. `unused_through` then reaches this height, or the head.
-    pub lookup_through: Option<Height>,
+    /// Also asks the nodes for the results of the payments that the window covers. Any one answer suffices.
+    pub always_looks_up: bool,
+    /// `unused_through` must reach this height, or the head. A lower one takes steps 2 to 5 of K17.
+    pub min_unused_through: Height,
     /// For an order that takes a new reference after each rejection, because a statement omits the rejections.
     pub find_alias: Option<AliasSearch<'a>>,
+}
+
+impl CheckOptions<'_> {
+    pub const ALWAYS_LOOK_UP: Self = Self { always_looks_up: true, min_unused_through: 0, find_alias: None };
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,7 +52,8 @@ impl Client {
     }
 
     /// Returns the outcome of each payment that has a result. Gives each other one the `unused_through` with which it
-    /// can be signed, or fails. With both `options`, a payment that may have a hidden rejection keeps its bound.
+    /// can be signed, or fails. With `always_looks_up` and `find_alias`, a payment that may have a hidden rejection
+    /// keeps its bound.
     pub async fn check_payments(
         &self,
         payments: &mut [Payment],
@@ -61,17 +68,16 @@ impl Client {
     pub(crate) async fn check_references(
         &self,
         payments: &mut [Payment],
-        CheckOptions { lookup_through, find_alias }: CheckOptions<'_>,
+        CheckOptions { always_looks_up, min_unused_through, find_alias }: CheckOptions<'_>,
     ) -> Result<PaymentResults, ClientError> {
         self.resolve_bounds(payments).await?;
         let (window, mut receipts) = (self.get_window()?, HashMap::new());
-        let is_sufficient = |bound| window.covers_height(bound) && lookup_through.is_none_or(|height| bound >= height);
+        let is_sufficient = |bound| window.covers_height(bound) && bound >= min_unused_through;
         let (mut covered, mut uncovered) = (Vec::new(), Vec::new());
         for payment in payments {
             if !payment.unused_through.is_some_and(is_sufficient) {
                 uncovered.push(payment);
-            } else if lookup_through.is_some() || payment.action == Action::Cancel {
-                // A cancel would succeed after a settled body of version 1, which only the index records.
+            } else if always_looks_up {
                 covered.push(*payment);
             }
         }
@@ -89,7 +95,7 @@ impl Client {
                 // A statement omits rejections, and a rejected reference could settle beside its successor (K25).
                 if find_alias.is_none() || search.missing_urls.is_empty() {
                     payment.unused_through = Some(window.height);
-                } else if lookup_through.is_none() {
+                } else if !always_looks_up {
                     return Err(ClientError::UnverifiedReference(format!(
                         "no answer with the whole history came from {}, and a rejection of this row may be hidden. Run \
                          the same command again when every listed node answers, or list only archive nodes that do",

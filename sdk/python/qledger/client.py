@@ -227,7 +227,7 @@ class Client:
         return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
 
     def sign_group(self, key: SecretKey, group: Group, prepared: Sequence[Transaction]) -> list[Transaction]:
-        """Add the signatures of `key`, if `prepared` is exactly `group` and none of its senders used the reference."""
+        """Add the signatures of `key`, if `prepared` is exactly `group` and no sender's reference can settle twice."""
         prepared_height = max(order.unused_through or 0 for order in group.check_legs(self.chain_id, prepared))
         unused = self._require_unused(group.list_orders(), prepared_height)
         unused_through = min(order.unused_through or 0 for order in unused)

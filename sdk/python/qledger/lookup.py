@@ -38,7 +38,6 @@ Results = dict[PaymentId, Receipt]
 class Evidence(Enum):
     """What suffices to report that a payment has no result."""
 
-    ONE_ANSWER = auto()
     EVERY_NODE_OR_STATEMENT = auto()
     # The same, but a statement does not replace the answer of a node that is down.
     EVERY_NODE_ANSWERS = auto()
@@ -222,7 +221,7 @@ class Lookup:
         for order in list(self._undecided.values()):
             result = self._report.results.get(order.id)
             unused_through = result.height if result else order.unused_through or 0
-            is_denied = self._evidence == Evidence.ONE_ANSWER or (trusts_denials and highest <= unused_through)
+            is_denied = trusts_denials and highest <= unused_through
             is_denied |= order.id in self._completed_statement_ids and (trusts_statement or result is not None)
             if is_denied or self._has_final_result(order):
                 del self._undecided[order.id]

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from .actions import CANCEL_KIND
 from .coalescing import Steps
 from .lookup import Evidence, LookupReport, PaymentIndex
 from .transactions import Order
@@ -30,9 +29,6 @@ class ReferenceChecker:
             if (order.unused_through or 0) >= min_unused_through:
                 orders[index] = Order(*order[:4], self.window.select_lifetime(order.unused_through) or 0)
         report = yield from self.find_results([order for order in orders if not order.lifetime])
-        # A cancel would succeed after a settled body of version 1, which the payment window does not record.
-        if cancels := [order for order in orders if order.lifetime and order.action.kind == CANCEL_KIND]:
-            report.merge_report((yield from self.index.find_results(cancels, Evidence.ONE_ANSWER)))
         lifetime = self.window.select_lifetime(report.height) or max_lifetime
         return [
             order if order.lifetime else Order(*order[:3], report.height, lifetime)

@@ -40,7 +40,7 @@ impl Sender {
             }
         }
         let find_alias = build_alias_search(&orders, &self.batch_id, true);
-        let options = CheckOptions { lookup_through: None, find_alias: Some(&find_alias) };
+        let options = CheckOptions { find_alias: Some(&find_alias), ..CheckOptions::default() };
         self.raise_bounds(&mut payments, &mut outcomes, keys, options).await?;
 
         let mut is_decided = outcomes.iter().map(Option::is_some);
@@ -73,7 +73,7 @@ impl Sender {
             return Ok(());
         }
         let mut markers = self.list_cancels(rejection_heights.keys(), derive_marker_reference(&self.batch_id)).await?;
-        let outcomes = self.client.check_payments(&mut markers, CheckOptions::default()).await?;
+        let outcomes = self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?;
         for marker in outcomes.iter().filter_map(|outcome| outcome.as_ref()?.get_receipt()) {
             if marker.kind == TransactionKind::Cancel && marker.height < rejection_heights[&marker.from] {
                 rejection_heights.remove(&marker.from);
@@ -127,8 +127,8 @@ impl Sender {
                 .map(|(order, outcome)| (Order { generation, unused_through, ..*order }, outcome))
                 .map(|(order, outcome)| (order.build_payment(&self.batch_id), outcome))
                 .unzip();
-            let options = CheckOptions { lookup_through: Some(0), find_alias: None };
-            for (outcome, found) in open.into_iter().zip(self.client.check_payments(&mut payments, options).await?) {
+            let results = self.client.check_payments(&mut payments, CheckOptions::ALWAYS_LOOK_UP).await?;
+            for (outcome, found) in open.into_iter().zip(results) {
                 *outcome = found.filter(TransactionOutcome::is_settled);
             }
         }
@@ -151,8 +151,7 @@ impl Sender {
         };
         let indexes = list_uncovered(payments, outcomes);
         let mut checked = Vec::from_iter(indexes.iter().map(|index| payments[*index]));
-        let found =
-            self.client.check_payments(&mut checked, CheckOptions { lookup_through: Some(0), ..options }).await?;
+        let found = self.client.check_payments(&mut checked, CheckOptions { always_looks_up: true, ..options }).await?;
         for ((index, payment), outcome) in indexes.into_iter().zip(checked).zip(found) {
             (payments[index], outcomes[index]) = (payment, outcome);
         }
@@ -182,7 +181,8 @@ impl Sender {
         let build_marker = |from| Payment { unused_through, ..registration.build_marker(from, &self.batch_id) };
         let mut heights = self.settle_cancels(&Vec::from_iter(senders.into_iter().map(build_marker)), keys).await?;
         let mut fences = self.list_cancels(heights.keys(), derive_fence_reference(&self.batch_id)).await?;
-        let options = CheckOptions { lookup_through: heights.values().copied().max(), find_alias: None };
+        let min_unused_through = heights.values().copied().max().unwrap_or(0);
+        let options = CheckOptions { min_unused_through, ..CheckOptions::ALWAYS_LOOK_UP };
         let outcomes = self.client.check_payments(&mut fences, options).await?;
         for fence in outcomes.iter().filter_map(|outcome| outcome.as_ref()?.get_receipt()) {
             if fence.height <= heights[&fence.from] {

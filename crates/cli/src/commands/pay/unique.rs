@@ -75,7 +75,7 @@ impl Sender {
 
     /// Returns whether the ledger has any of `markers`.
     async fn remove_recorded_markers(&self, registration: &Registration, markers: &mut Vec<Payment>) -> Result<bool> {
-        let outcomes = self.client.check_payments(markers, CheckOptions::default()).await?;
+        let outcomes = self.client.check_payments(markers, CheckOptions::ALWAYS_LOOK_UP).await?;
         outcomes.iter().flatten().try_for_each(|outcome| self.check_marker(registration, outcome))?;
         let mut are_missing = outcomes.iter().map(Option::is_none);
         markers.retain(|_| are_missing.next() == Some(true));
@@ -174,7 +174,7 @@ impl Sender {
         let orders = Vec::from_iter(candidates.iter().map(|(order, _)| *order));
         let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
         let find_alias = build_alias_search(&orders, &self.batch_id, is_known_file);
-        let options = CheckOptions { lookup_through: Some(0), find_alias: Some(&find_alias) };
+        let options = CheckOptions { find_alias: Some(&find_alias), ..CheckOptions::ALWAYS_LOOK_UP };
         let outcomes = self.client.check_payments(&mut payments, options).await?;
         let (mut unused, mut found) = (Vec::new(), Vec::new());
         for (((order, index), payment), outcome) in candidates.into_iter().zip(payments).zip(outcomes) {
