@@ -11,7 +11,7 @@ use crate::{BatchEntry, Lane, Lanes};
 pub const TARGET_BLOCK_TRANSACTIONS: u64 = 32_768;
 /// What a block takes from all returning lanes together, per millisecond of the block interval.
 const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
-/// A tenth of the reporting stake may lack a returning lane's batch. A third could be a whole region, whose clients
+/// A tenth of the reporting and expected stake may lack a returning lane's batch. A third could be a whole region, whose clients
 /// would wait for it.
 const RETURNING_LACKING_DIVISOR: u64 = 10;
 
@@ -29,6 +29,8 @@ pub struct CutLimits<'a> {
     pub own_head: LaneCut,
     /// The lanes of which a validator holds nothing, unless it reports otherwise.
     pub returning_lanes: &'a BTreeSet<ValidatorId>,
+    /// The other validators that a cut of those lanes waits for. A far region's reports can arrive after a quorum's.
+    pub expected_reporters: &'a [ValidatorId],
 }
 
 pub struct Cut {
@@ -113,14 +115,18 @@ impl TipReports {
         let proposer_stake = membership.get_active(limits.own_head.lane).map_or(0, |proposer| proposer.stake);
         let open_lane = |(id, mut reports): (ValidatorId, Vec<(u64, u64)>)| {
             let is_returning = limits.returning_lanes.contains(&id);
-            let (mut holder_stake, mut max_lacking_stake) = (total_stake, total_stake);
+            let (mut holder_stake, mut min_holder_stake) = (total_stake, 0);
             if is_returning {
+                let is_reported = |expected: &ValidatorId| {
+                    self.reports
+                        .get(expected)
+                        .is_some_and(|(_, tips)| tips.binary_search_by_key(&id, |tip| tip.lane).is_ok())
+                };
+                let unreported = limits.expected_reporters.iter().copied().filter(|expected| !is_reported(expected));
+                reports.push((0, membership.sum_validator_stakes(unreported)));
                 holder_stake = reports.iter().map(|(_, stake)| *stake).chain([proposer_stake]).sum();
-                max_lacking_stake = holder_stake / RETURNING_LACKING_DIVISOR;
+                min_holder_stake = holder_stake.saturating_sub(holder_stake / RETURNING_LACKING_DIVISOR);
             }
-            let min_holder_stake = holder_stake.saturating_sub(max_lacking_stake);
-            // The first entry tests the stake that holds anything.
-            reports.push((0, 0));
             reports.sort_unstable();
             let limiting_report = reports.into_iter().find(|(_, stake)| {
                 holder_stake = holder_stake.saturating_sub(*stake);

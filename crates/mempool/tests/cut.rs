@@ -28,6 +28,7 @@ const NO_LIMITS: CutLimits = CutLimits {
     max_arrival_ms: 0,
     own_head: LaneCut { lane: 9, tip: LaneTip::EMPTY },
     returning_lanes: &BTreeSet::new(),
+    expected_reporters: &[],
 };
 
 /// The sequence number of each lane's cut and whether the block is full. Each report is a validator and the sequence
@@ -76,6 +77,10 @@ fn returning_lane_is_cut_only_as_far_as_nearly_all_reports_hold_it_and_at_a_limi
     assert_eq!(build_cut(&[(0, 3)]), [3, 2]);
     assert_eq!(build_cut(&[(0, 3), (1, 1)]), [1, 2]);
     assert_eq!(build_cut(&[(0, 30)]), [7, 2]);
+
+    let limits = CutLimits { expected_reporters: &[1], ..limits };
+    assert_eq!(build_limited_cut(&registry, &lanes, &[(0, 3)], limits).0, [2]);
+    assert_eq!(build_limited_cut(&registry, &lanes, &[(0, 3), (1, 3)], limits).0, [3, 2]);
 }
 
 #[test]

@@ -108,7 +108,9 @@ impl Cuts {
         ) {
             returning_lanes.clear();
         }
-        let limits = CutLimits { max_arrival_ms, own_head, returning_lanes: &returning_lanes };
+        let connected_ids = view.context.peers.list_validators().map(|(_, id, _)| id);
+        let expected_reporters = &Vec::from_iter(connected_ids.filter(|id| !returning_lanes.contains(id)));
+        let limits = CutLimits { max_arrival_ms, own_head, returning_lanes: &returning_lanes, expected_reporters };
         self.reports.build_cut(membership, view.lanes, limits)
     }
 
