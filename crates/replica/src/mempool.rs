@@ -104,7 +104,7 @@ impl Mempool {
     }
 
     pub fn get_backlog_count(&self) -> u64 {
-        self.lanes.get_backlog_count().saturating_add(self.isolation.count_deferred())
+        self.lanes.get_backlog_count().saturating_add(self.isolation.count_held())
     }
 
     /// Grows with every stored batch.
@@ -129,7 +129,7 @@ impl Mempool {
 
     /// The intake that the own lane may yet have to take.
     fn count_unrouted(&self) -> u64 {
-        self.forwarder.count_unsealed().saturating_add(self.isolation.count_deferred())
+        self.forwarder.count_unsealed().saturating_add(self.isolation.count_held())
     }
 
     /// The own lane must be able to take every forward that fails.
@@ -162,7 +162,7 @@ impl Mempool {
     }
 
     pub fn add_intake(&mut self, context: &Context, transactions: &[Transaction]) {
-        if !self.isolation.try_defer_intake(context, transactions) {
+        if !self.isolation.try_take_intake(context, transactions) {
             self.forwarder.add_intake(transactions);
         }
     }
@@ -387,9 +387,8 @@ impl Mempool {
             self.isolation.record_connection(context, outbox, peer).zip(context.validator)
         {
             self.cuts.record_return(context, lane, duration_ms);
-            // Live intake passes the backlog in other lanes, and blocks may omit what is in returning ones.
-            let end_ms = context.now.monotonic_ms.saturating_add(duration_ms);
-            (self.sealer.avoidance_end_ms, self.forwarder.catch_up_end_ms) = (end_ms, end_ms);
+            // Blocks may omit the forwards that are in other returning lanes.
+            self.forwarder.catch_up_end_ms = context.now.monotonic_ms.saturating_add(duration_ms);
         }
         let report = self.lanes.build_quota_report();
         if !report.is_empty() {

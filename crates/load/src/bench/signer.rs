@@ -115,6 +115,7 @@ fn sign_rows(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> Vec<Trans
         entry_node: row.node % run.get_nodes().count_nodes() as u32,
         answering_node: None,
         submission_count: 0,
+        limited_count: 0,
         result: TransferResult::Unresolved,
         certified: None,
         is_awaited: false,

@@ -49,6 +49,8 @@ pub struct Transfer {
     /// The node whose answer is `result`, or `None` if the result came from the certified blocks.
     pub answering_node: Option<u32>,
     pub submission_count: u16,
+    /// The submissions that were rate-limited.
+    pub limited_count: u16,
     /// The first terminal result that the client learned.
     pub result: TransferResult,
     /// The receipt in the certified blocks. Set only on the original row.

@@ -17,7 +17,7 @@ const MAX_DEFERRED_COUNT: u64 = 1 << 18;
 /// The time in which the remaining peers reconnect.
 const RELEASE_DELAY_MS: u64 = 1000;
 /// Keeps the batches few, although a whole region seals at once.
-const RELEASE_INTERVAL_MS: u64 = 200;
+const RELEASE_INTERVAL_MS: u64 = 100;
 /// The intake leaves this many times faster than it arrived, however many validators return together.
 const RELEASE_SPEEDUP: u64 = 4;
 const MAX_RELEASE_MS: u64 = 60_000;
@@ -39,8 +39,10 @@ pub(super) struct Isolation {
     deferred: SealQueue,
     /// When `deferred` was last empty.
     deferral_start_ms: u64,
+    /// The intake of the return since the last release.
+    live: Vec<Transaction>,
     next_release_ms: u64,
-    release_end_ms: u64,
+    release_period_ms: std::ops::Range<u64>,
     return_end_ms: u64,
 }
 
@@ -50,8 +52,8 @@ impl Isolation {
         Self { is_isolated: stored_count >= MAX_BATCH_TRANSACTIONS as u64, ..Self::default() }
     }
 
-    pub fn count_deferred(&self) -> u64 {
-        self.deferred.get_count()
+    pub fn count_held(&self) -> u64 {
+        self.deferred.get_count().saturating_add(self.live.len() as u64)
     }
 
     pub fn record_disconnection(&mut self, context: &Context) {
@@ -62,11 +64,12 @@ impl Isolation {
     pub fn record_connection(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey) -> Option<u64> {
         let (now_ms, was_isolated) = (context.now.monotonic_ms, self.is_isolated);
         if was_isolated {
-            let deferral_ms = if self.count_deferred() > 0 { now_ms.saturating_sub(self.deferral_start_ms) } else { 0 };
-            self.next_release_ms = now_ms.saturating_add(RELEASE_DELAY_MS);
-            self.release_end_ms =
-                self.next_release_ms.saturating_add(MAX_RELEASE_MS.min(deferral_ms / RELEASE_SPEEDUP));
-            self.return_end_ms = self.release_end_ms.saturating_add(FETCH_ALLOWANCE_MS);
+            let deferral_ms =
+                if self.deferred.get_count() > 0 { now_ms.saturating_sub(self.deferral_start_ms) } else { 0 };
+            let start_ms = now_ms.saturating_add(RELEASE_DELAY_MS);
+            self.release_period_ms =
+                start_ms..start_ms.saturating_add(MAX_RELEASE_MS.min(deferral_ms / RELEASE_SPEEDUP));
+            self.return_end_ms = self.release_period_ms.end.saturating_add(FETCH_ALLOWANCE_MS);
             self.is_isolated = is_isolated(context);
         }
         let duration_ms = self.return_end_ms.checked_sub(now_ms).filter(|duration_ms| *duration_ms > 0)?;
@@ -80,29 +83,34 @@ impl Isolation {
         Some(duration_ms)
     }
 
-    /// Returns whether it has taken `transactions`.
-    pub fn try_defer_intake(&mut self, context: &Context, transactions: &[Transaction]) -> bool {
-        let is_deferred = self.is_isolated && self.count_deferred() < MAX_DEFERRED_COUNT;
-        if is_deferred {
-            if self.count_deferred() == 0 {
+    /// Returns whether it has taken `transactions`. A return brings its clients' resends, which would delay another lane.
+    pub fn try_take_intake(&mut self, context: &Context, transactions: &[Transaction]) -> bool {
+        if self.is_isolated && self.deferred.get_count() < MAX_DEFERRED_COUNT {
+            if self.deferred.get_count() == 0 {
                 self.deferral_start_ms = context.now.monotonic_ms;
             }
             self.deferred.push_transactions(transactions);
+        } else if context.now.monotonic_ms < self.return_end_ms {
+            self.live.extend_from_slice(transactions);
+        } else {
+            return false;
         }
-        is_deferred
+        true
     }
 
-    /// Moves the intake that is due into the own lane. In another, it would delay that lane's live batches.
+    /// Moves the intake that is due into the own lane.
     pub fn release_intake(&mut self, context: &Context, outbox: &mut Outbox, sealer: &mut Sealer) {
-        let mut release_count = self.count_deferred();
-        if release_count > 0 && !sealer.is_stopping && context.validator.is_some() {
+        let (now_ms, mut release_count) = (context.now.monotonic_ms, self.deferred.get_count());
+        if self.count_held() > 0 && !sealer.is_stopping && context.validator.is_some() {
             if self.is_isolated || !outbox.timers.poll_timer(Timer::Forward, self.next_release_ms) {
                 return;
             }
             self.next_release_ms = outbox.timers.start_timer(Timer::Forward, RELEASE_INTERVAL_MS);
-            let step_count = self.release_end_ms.saturating_sub(context.now.monotonic_ms) / RELEASE_INTERVAL_MS;
-            release_count = release_count.div_ceil(step_count.max(1));
+            let step_count = self.release_period_ms.end.saturating_sub(now_ms) / RELEASE_INTERVAL_MS;
+            release_count =
+                if now_ms < self.release_period_ms.start { 0 } else { release_count.div_ceil(step_count.max(1)) };
         }
+        sealer.push_transactions(&std::mem::take(&mut self.live));
         while release_count > 0
             && let Some(payload) = self.deferred.pop_payload(release_count as usize)
         {

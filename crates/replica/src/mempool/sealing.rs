@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{Effect, SealRequest, Timer};
 
-/// After a sync that took this long, the lane is avoided for [`SLOW_DISK_AVOIDANCE_MS`].
+/// After a sync that took this long, the lane takes only what no other lane does, for [`SLOW_DISK_AVOIDANCE_MS`].
 const SLOW_SYNC_MS: u64 = 100;
 const SLOW_DISK_AVOIDANCE_MS: u64 = 5000;
 /// An owner whose lane has unfinalized batches, of which no block has taken any for this long, announces its head again.
@@ -40,8 +40,7 @@ pub(super) struct Sealer {
     requested_ordinal: u64,
     synced_ordinal: u64,
     sync_start_ms: Option<u64>,
-    /// Until this time, the lane takes only what no other lane does.
-    pub avoidance_end_ms: u64,
+    slow_disk_end_ms: u64,
     pub relays: Relays,
     bandwidth_bucket: TokenBucket,
     /// What each validator has forwarded. A reconnection does not reset it.
@@ -102,8 +101,8 @@ impl Sealer {
     pub fn compute_credit(&self, view: View) -> u64 {
         let quota = build_bandwidth_quota(view.pacing.bandwidth_rate);
         let credit = self.bandwidth_bucket.compute_credit(quota, view.context.now.monotonic_ms);
-        let is_avoided = view.context.now.monotonic_ms < self.avoidance_end_ms;
-        if self.is_caught_up && !is_avoided && self.is_open(view, 0) { credit } else { 0 }
+        let is_disk_slow = view.context.now.monotonic_ms < self.slow_disk_end_ms;
+        if self.is_caught_up && !is_disk_slow && self.is_open(view, 0) { credit } else { 0 }
     }
 
     /// Queues `transactions`, and charges them to the lane's bandwidth.
@@ -196,7 +195,7 @@ impl Sealer {
         }
         let now_ms = view.context.now.monotonic_ms;
         if self.sync_start_ms.is_some_and(|start_ms| now_ms >= start_ms.saturating_add(SLOW_SYNC_MS)) {
-            self.avoidance_end_ms = now_ms.saturating_add(SLOW_DISK_AVOIDANCE_MS).max(self.avoidance_end_ms);
+            self.slow_disk_end_ms = now_ms.saturating_add(SLOW_DISK_AVOIDANCE_MS);
         }
         self.sync_start_ms.take_if(|_| self.requested_ordinal <= self.synced_ordinal);
         if let Some((ordinal, _)) = self.unsent.back().filter(|_| self.requested_ordinal <= self.synced_ordinal) {

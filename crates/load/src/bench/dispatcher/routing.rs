@@ -65,7 +65,10 @@ impl Dispatcher {
             if self.resolve_from_blocks(row) {
                 continue;
             }
-            if self.has_timed_out(row) {
+            let transfer = &mut self.transfers[row];
+            transfer.limited_count = transfer.limited_count.saturating_add(1);
+            // A refused resend says nothing about a copy that a node has accepted.
+            if transfer.limited_count >= transfer.submission_count && self.has_timed_out(row) {
                 self.record_result(row, TransferResult::Refused(Refusal::BacklogFull), Some(node_index as u32));
                 continue;
             }
