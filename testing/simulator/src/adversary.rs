@@ -144,6 +144,11 @@ impl World {
         {
             return;
         }
+        let mut receivers = voter..voter + 1;
+        if self.adversary.has_behavior(Behavior::EndorseWrongResult) {
+            let is_faulty = self.scenario.bug.is_some_and(|bug| vote.attested.contains(bug.implementation));
+            receivers = 0..if is_faulty { self.nodes.len() } else { 0 };
+        }
         for colluder in self.list_byzantine_nodes() {
             for phase in [Phase::Prevote, Phase::Precommit] {
                 let (validator, attested) = (self.nodes[colluder].validator, ALL_IMPLEMENTATIONS);
@@ -153,7 +158,7 @@ impl World {
                 let cached = self.adversary.colluding_votes.get(&encoding).cloned();
                 let message = cached.unwrap_or_else(|| self.sign_vote(colluder, copy));
                 self.coverage.increment_count(Counter::ColludingVote);
-                self.transmit_message(colluder, voter, &message);
+                receivers.clone().for_each(|receiver| self.transmit_message(colluder, receiver, &message));
                 self.adversary.colluding_votes.insert(encoding, message);
             }
         }

@@ -70,6 +70,8 @@ pub enum Behavior {
     Equivocate,
     /// Every honest voter receives a prevote and a precommit for its own value that attest every implementation.
     Collude,
+    /// With [`Self::Collude`]: only a voter of the faulty implementation is answered, and every node receives the answer.
+    EndorseWrongResult,
     ForkLane,
     /// Only one side receives batches, requests for them are ignored, and proposals include them anyway.
     WithholdLane,

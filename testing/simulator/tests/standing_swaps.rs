@@ -60,3 +60,34 @@ fn byzantine_majority_implementation_cannot_fork_with_standing_declarations() {
         assert_ne!(count_events(&scenario, [Counter::ColludingVote]), [0]);
     }
 }
+
+#[test]
+fn standing_votes_finalize_through_collectors_and_early_proposals() {
+    for (seed, kind) in (0..).zip([BugKind::WrongStateRoot, BugKind::Crash]) {
+        let mut scenario = Scenario { block_interval_ms: 100, heal_ms: 10_000, ..build_scenario(seed, kind) };
+        (scenario.settings.max_direct_voters, scenario.max_latency_ms) = (0, 80);
+        scenario.bug = Some(ExecutorBug { implementation: 0, kind, start_ms: 0 });
+        let counters = [Counter::FinalizedOnStandingVotes, Counter::CertificatePublished, Counter::EarlyProposal];
+        let counts = count_events(&scenario, counters);
+        assert!(counts.iter().all(|count| *count >= 8), "{kind:?}: {counts:?}");
+    }
+}
+
+/// S2: one minority implementation is faulty, and the other two are Byzantine and vote for its result. So three
+/// implementations agree with a faulty cross-check, correct validators swap to it, and only Q3 prevents its finality.
+#[test]
+fn standing_swap_to_a_faulty_cross_check_finalizes_no_wrong_result() {
+    let mut swap_count = 0;
+    for (seed, (implementation, byzantine)) in (0..6).zip([(1, [3, 4]), (2, [2, 4]), (3, [2, 3])].into_iter().cycle()) {
+        let mut scenario = Scenario {
+            bug: Some(ExecutorBug { implementation, kind: BugKind::WrongStateRoot, start_ms: 3000 }),
+            byzantine: byzantine.into(),
+            behaviors: vec![Behavior::Collude, Behavior::EndorseWrongResult],
+            standing_swap_after_ms: Some(0),
+            ..build_scenario(seed, BugKind::WrongStateRoot)
+        };
+        scenario.settings.max_direct_voters = if seed < 3 { 0 } else { u64::MAX };
+        swap_count += count_events(&scenario, [Counter::StandingSwapBegun])[0];
+    }
+    assert!(swap_count > 0);
+}
