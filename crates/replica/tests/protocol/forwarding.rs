@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qledger_replica::{Effect, Event, Settings};
-use qledger_types::testing::{build_genesis, derive_validator_key};
+use qledger_types::testing::{build_genesis, derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Batch, Body, Hash, LaneCut, LaneMessage, LaneTip, Message, Probe, PublicKey, Records, Registry, Rules, Transaction,
-    ValidatorId,
+    Approval, ApprovedChange, Batch, Body, Change, ChangeAction, Hash, LaneCut, LaneMessage, LaneTip, Message,
+    Operation, Probe, PublicKey, Records, Registry, Rules, Signable, Transaction, ValidatorId,
 };
 
 use crate::fixture::{
@@ -171,6 +171,26 @@ fn isolated_validator_defers_its_intake_and_releases_it_gradually() {
         assert!(counts[0] == 0 && counts.iter().all(|count| *count < 8000), "{counts:?}");
         assert_eq!(counts.iter().sum::<usize>() + take_routed(&mut fixture).sealed_count, 20_000);
     }
+}
+
+#[test]
+fn membership_change_that_ends_an_isolation_releases_the_intake() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let far_keys = (1..VALIDATOR_COUNT).filter(|id| id % 4 > 0).map(get_validator_key);
+    far_keys.for_each(|key| fixture.deliver_event(Event::PeerDisconnected(key)));
+    fixture.deliver_event(Event::Intake(build_transactions(10)));
+    let change = Change { sequence: 1, action: ChangeAction::SetStake { validator: 4, stake: 20 } };
+    let approvals = Vec::from_iter((0..VALIDATOR_COUNT).map(derive_operator_key).map(|key| Approval {
+        operator_key: key.get_public_key(),
+        signature: change.clone().sign(&CHAIN_ID, &key).signature,
+    }));
+    let body = Body { operations: vec![Operation::Change(ApprovedChange { change, approvals })], ..Body::default() };
+    assert_eq!(take_routed(&mut fixture), Routed::default());
+    // The block comes from the first of them.
+    fixture.peer_ids.sort_by_key(|id| id % 4);
+    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, body));
+    fixture.advance_time(1000);
+    assert_eq!(take_routed(&mut fixture).sealed_count, 10);
 }
 
 #[test]
