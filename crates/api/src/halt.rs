@@ -201,12 +201,21 @@ fn build_swap_step(membership: &Membership, votes: &VoteReport, report: &ResultR
         0 => "more validators".into(),
         stake => format!("at least {} of the stake", format_share(stake, total_stake)),
     };
-    let text = format!(
+    let mut text = format!(
         "If the result of {} is correct, {required} must swap from {}. Operators: {}.",
         Vec::from_iter(list_names(report)).join(", "),
         swap_from.join(" or "),
         Vec::from_iter(listed.chain(omitted)).join(", ")
     );
+    let remaining_count = membership.implementations.len().saturating_sub(swap_from.len());
+    let min_count = usize::from(membership.parameters.min_implementations);
+    if remaining_count < min_count {
+        let patch_count = min_count - remaining_count;
+        text += &format!(
+            " Swaps alone do not suffice, because {min_count} implementations must agree: {patch_count} of these must \
+             be patched, and installed with `qledger swap --program`."
+        );
+    }
     NextStep { text, swap_from }
 }
 

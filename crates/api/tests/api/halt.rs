@@ -91,5 +91,7 @@ async fn reported_check_failure_rules_out_a_result_only_with_a_third_of_the_stak
         let steps = api.get_halt().await.unwrap().next_steps;
         assert_eq!(steps.iter().filter(|step| !step.swap_from.is_empty()).count(), expected_swap_count);
         assert_eq!(steps[0].swap_from, ["paged", "sharded", "tree"]);
+        let needs_patch = Vec::from_iter(steps.iter().map(|step| step.text.contains("must be patched")));
+        assert!(needs_patch[0] && !needs_patch[1..].contains(&true), "{steps:?}");
     }
 }
