@@ -39,8 +39,6 @@ Batching in isolation, per hash: 106 to 58 ns for 65 bytes, 147 to 90 ns for 145
 - **Shards of 2^18 accounts.** Accounts and digests fill exactly seven huge pages, and 40M accounts give 153 tasks.
 - **An undo log of digests.** Discard copies digests back and rehashes no shard.
 - **Linear hashing over small segments.** A single table would rehash 30M entries inside one block.
-- **No multi-lane SHA-256.** `sha2` has none, and the project writes no cryptography. Uniform blocks dirty the most
-  tree nodes, so they would gain the most from it.
 
 ## Rule version 2
 
@@ -78,3 +76,37 @@ upgrades 40M accounts takes 0.13 ms. An empty block in the resource test of many
 The replay window's resource test failed once under load with 58.9 bytes per hash. Work stealing decides which thread grows a bucket, and glibc
 reuses freed memory only within that thread's arena. Eight runs each gave 38.8 to 40.8 bytes, and 37.4 to 37.5 with one arena, which is now set
 (measured). That a shift between threads caused the outlier is inferred. The cost in allocator contention is not measured.
+
+## Full windows: batched SHA-256 and bulk loading
+
+**Problem.** With 40M accounts and 15M hashes in 20,000 buckets of each window, 40% of a large block was `sha2`
+compressing one message at a time, a small block visited every bucket four times, and one thread imported the payments.
+
+Measured through the pipe with 4 threads and unique Zipf(1.1) transfers, at load average 55 to 350. Cells are CPU time:
+the range over alternating runs of the median block, commit included. Equal runs differ by up to 80%, and wall times
+mostly measure the scheduler, so only large differences count. All variants gave identical replies.
+
+| Variant | Runs | 1,200 (ms) | 35,000 (µs each) | 200,000 (µs each) | Import (s) | Merged apply of 1.8M (s) |
+|---|---|---|---|---|---|---|
+| Before | 4 | 5.6–6.8 | 1.66–1.97 | 1.26–1.61 | 6.0–11.0 | 0.74–1.28 |
+| A: kernels, batches across shards, dirty bucket list, cached window leaves, multiply-shift fingerprints, bulk loading | 4 | 2.2–3.2 | 1.09–1.75 | 0.90–1.61 | 4.4–9.5 | 0.68–0.94 |
+| B, kept: A with payment lookups in the hashing stage, shorter chunks and size classes | 4 | 2.5–3.2 | 1.29–1.41 | 1.11–1.26 | 3.7–4.0 | 0.47–1.04 |
+| B without AVX-512 | 1 | 4.1 | 1.51 | 1.34 | 4.7 | 1.22 |
+| B with `sha2` alone | 1 | 4.2 | 1.92 | 1.73 | 6.3 | 1.16 |
+
+- **Kernels.** `sha2` has no multi-message interface. The last three rows give the kernels' own gain; the other parts
+  of A were not timed separately. SHA-256 is now 21% of a large block, and cache and TLB misses are most of the rest.
+- **Lookups in the hashing stage.** Sequential settlement falls from 20% to 9% of a large block's samples, which bounds
+  the wall time. Each index slot is now visited twice, so B probably costs more CPU time than A.
+- **Size classes for index segments** missed their goal: glibc's free-list search went only from 8.5% to 7.6% of a
+  small block.
+- **Slow blocks.** In 5,000 blocks of 1,200, the 99th percentile of CPU time is 1.8 to 1.9 times the median, and the six
+  slowest blocks differ between two runs on the same input. A payment takes 36 to 39 bytes up to 23M hashes.
+- **Not tried:** huge pages for the indexes, which need an allocator of their own, and mapping the checkpoint, which
+  would move page faults into blocks.
+
+**Restart roofline.** Copying the 2.64 GB checkpoint takes 0.2 s of CPU time. Its 56M compressions take about 0.9 s, an
+estimate from the profile, and 30M index insertions at an assumed 10 ns take 0.3 s. The first touch of 3.1 GiB of huge
+pages took 3.1 to 3.7 s in a separate program, but far less in some imports, probably when the hypervisor had already
+backed the pages. That term explains most of the import's range. The best restart took 3.5 s of CPU time, which
+extrapolates to about 1 s on 4 idle cores; the best wall time under load was 2.3 s. Peak memory is 3.42 GiB.

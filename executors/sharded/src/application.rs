@@ -26,7 +26,7 @@ enum Update<'a> {
 #[inline]
 pub fn apply_plan(ledger: &mut Ledger, receipts: &mut Vec<Receipt>, body: &Body, annotation: &Annotation, plan: &Plan) {
     if body.is_unique() && !matches!(plan, Plan::RejectUnconsumed(_)) {
-        ledger.payments.append_hash(&annotation.payment);
+        ledger.pending_payments.append_hash(&annotation.payment);
     }
     let mut receipt = build_receipt(body, annotation);
     match plan {

@@ -69,6 +69,8 @@ pub struct Annotation {
     pub transaction: LookupKey,
     /// Unspecified unless the body is unique.
     pub payment: LookupKey,
+    /// Whether an earlier block consumed `payment`. Unspecified unless the body is unique.
+    pub is_payment_in_window: bool,
     /// Unspecified if the body is malformed.
     pub kind: Kind,
     /// The length of the unit, a single body or a group, that starts here. 0 for a skipped body or a later leg.

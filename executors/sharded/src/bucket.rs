@@ -1,17 +1,18 @@
 //! One expiry height's transaction hashes (E3), with a lookup index and an incremental root.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 
 use crate::hash_index::{HashIndex, LookupKey, PREFETCH_BATCH_SIZE};
 use crate::hashing::Tag;
-use crate::merkle::{HASHES_PER_LEAF, MerkleTree, hash_commitment, hash_leaf};
-use crate::parallel::Schedule;
+use crate::merkle::{HASHES_PER_LEAF, MerkleTree, hash_commitment};
 use crate::records::{Digest, TransactionHash};
 
 /// The list is stored in chunks, so that growth never copies it.
 const HASHES_PER_CHUNK: usize = HASHES_PER_LEAF;
-/// The index stores list indexes as `u32`. E3 allows a failure above 2^29 hashes.
-const MAX_BUCKET_HASHES: usize = u32::MAX as usize;
+/// E3 allows a failure above 2^29 hashes. The `u32` list indexes leave room for a block beyond this limit.
+const MAX_BUCKET_HASHES: usize = 1 << 31;
 
 pub fn check_hash_count(hash_count: usize) -> Result<()> {
     ensure!(hash_count <= MAX_BUCKET_HASHES, "hash_count {hash_count} exceeds MAX_BUCKET_HASHES ({MAX_BUCKET_HASHES})");
@@ -69,32 +70,42 @@ impl Bucket {
     /// Appends a hash that the bucket does not contain.
     #[inline]
     pub fn append_hash(&mut self, key: &LookupKey) {
-        self.index.insert_entry(key.fingerprint, self.hash_count, self.hash_count, |_| true);
-        self.append_unindexed_hash(&key.hash);
+        self.index.insert_entry(key.fingerprint, self.hash_count, self.hash_count, |_| false);
+        self.reserve_chunk(1).push(key.hash);
+        self.hash_count += 1;
     }
 
+    /// Returns the last chunk, with capacity for `additional_count` more hashes, which must fit in one chunk.
     #[inline]
-    fn append_unindexed_hash(&mut self, hash: &TransactionHash) {
+    fn reserve_chunk(&mut self, additional_count: usize) -> &mut Vec<TransactionHash> {
         if self.hash_count.is_multiple_of(HASHES_PER_CHUNK) {
             self.chunks.push(Vec::new());
         }
         let chunk = &mut self.chunks[self.hash_count / HASHES_PER_CHUNK];
-        if chunk.len() == chunk.capacity() {
+        if chunk.len() + additional_count > chunk.capacity() {
             // Doubling would exceed 40 bytes per hash in a window of many small buckets.
-            chunk.reserve_exact((self.hash_count / 16).max(16).min(HASHES_PER_CHUNK - chunk.len()));
+            chunk.reserve_exact(
+                (self.hash_count / 256 * 16).max(16).max(additional_count).min(HASHES_PER_CHUNK - chunk.len()),
+            );
         }
-        chunk.push(*hash);
-        self.hash_count += 1;
+        chunk
     }
 
     /// Appends and commits every hash, duplicates included (E17, E18).
-    pub fn append_committed_hashes(&mut self, hashes: &[TransactionHash]) -> Result<()> {
+    pub fn append_committed_hashes(&mut self, mut hashes: &[TransactionHash]) -> Result<()> {
         check_hash_count(self.hash_count + hashes.len())?;
-        for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
-            for (hash, fingerprint) in batch.iter().zip(self.index.prefetch_batch(batch)) {
-                let key = LookupKey { hash: *hash, fingerprint };
-                if self.contains_hash(&key) { self.append_unindexed_hash(hash) } else { self.append_hash(&key) }
+        while !hashes.is_empty() {
+            let (part, rest) = hashes.split_at(hashes.len().min(HASHES_PER_CHUNK - self.hash_count % HASHES_PER_CHUNK));
+            self.reserve_chunk(part.len()).extend_from_slice(part);
+            for batch in part.chunks(PREFETCH_BATCH_SIZE) {
+                for (hash, fingerprint) in batch.iter().zip(self.index.prefetch_batch(batch)) {
+                    let is_match =
+                        |index: usize| self.chunks[index / HASHES_PER_CHUNK][index % HASHES_PER_CHUNK] == *hash;
+                    self.index.insert_entry(fingerprint, self.hash_count, self.hash_count, is_match);
+                    self.hash_count += 1;
+                }
             }
+            hashes = rest;
         }
         self.commit_block();
         Ok(())
@@ -126,17 +137,18 @@ impl Bucket {
         self.hashed_count = self.hashed_count.min(self.hash_count.saturating_sub(1));
     }
 
-    /// Hashes the stale suffix of the list. The bucket must not be empty.
-    pub fn update_root(&mut self) {
-        let leaf_count = self.hash_count.div_ceil(HASHES_PER_LEAF);
-        let leaf_indexes = self.hashed_count / HASHES_PER_LEAF..leaf_count;
-        let schedule = Schedule::from_record_count(self.hash_count - self.hashed_count);
-        let leaves = schedule.map_tasks(leaf_indexes, |leaf_index| {
-            let start = leaf_index * HASHES_PER_LEAF;
-            let hashes = &self.chunks[start / HASHES_PER_CHUNK][start % HASHES_PER_CHUNK..];
-            (leaf_index, hash_leaf(&hashes[..hashes.len().min(HASHES_PER_LEAF)]))
-        });
-        let merkle_root = self.tree.update_leaves(leaf_count, leaves.into_iter());
+    pub fn list_stale_leaves(&self) -> Range<usize> {
+        self.hashed_count / HASHES_PER_LEAF..self.chunks.len()
+    }
+
+    pub fn get_leaf_hashes(&self, leaf_index: usize) -> &[TransactionHash] {
+        &self.chunks[leaf_index]
+    }
+
+    /// Takes the digests of `list_stale_leaves`. The bucket must not be empty.
+    pub fn update_root(&mut self, leaf_digests: &[Digest]) {
+        let leaves = self.list_stale_leaves().zip(leaf_digests.iter().copied());
+        let merkle_root = self.tree.update_leaves(self.chunks.len(), leaves);
         self.root = hash_commitment(Tag::Bucket, self.hash_count, &merkle_root);
         self.hashed_count = self.hash_count;
     }

@@ -13,6 +13,7 @@ use crate::holds::Holds;
 use crate::ledger::Ledger;
 use crate::parallel::Schedule;
 use crate::payments::Payments;
+use crate::pending_payments::PendingPayments;
 use crate::records::{Account, HEIGHT_LIMIT, Hold, MAX_ACCOUNTS, MAX_HOLDS, RuleVersion, TransactionHash};
 use crate::state::State;
 use crate::table::Table;
@@ -41,6 +42,14 @@ struct BucketExtent {
     height: u64,
     offset: u64,
     hash_count: usize,
+    /// The number of hashes in the window's earlier buckets.
+    first_index: usize,
+}
+
+impl BucketExtent {
+    fn get_hash_offset(&self, list_index: usize) -> u64 {
+        self.offset + (list_index * size_of::<TransactionHash>()) as u64
+    }
 }
 
 pub fn load_checkpoint(path: &str) -> Result<State> {
@@ -88,9 +97,15 @@ pub fn load_checkpoint(path: &str) -> Result<State> {
         header.supply
     );
     let holds = Holds::from_slots(slots, accounts.get_record_count())?;
-    let ledger =
-        Ledger { version, accounts, holds, payments: payments?, supply, opened_counts: account_totals.member_counts };
-    Ok(State::new(height, ledger, Window::from_buckets(height, buckets.into_iter().collect::<Result<_>>()?)))
+    let ledger = Ledger {
+        version,
+        accounts,
+        holds,
+        pending_payments: PendingPayments::with_capacity(0),
+        supply,
+        opened_counts: account_totals.member_counts,
+    };
+    Ok(State::new(height, ledger, Window::from_buckets(height, buckets.into_iter().collect::<Result<_>>()?), payments?))
 }
 
 fn get_account_offset(id: u64) -> u64 {
@@ -139,7 +154,7 @@ fn read_bucket_extents(
     heights: RangeInclusive<u64>,
 ) -> Result<Vec<BucketExtent>> {
     let (mut min_height, max_height) = heights.into_inner();
-    let mut extents = Vec::new();
+    let (mut extents, mut first_index) = (Vec::new(), 0);
     for bucket_index in 0..bucket_count {
         let [height, hash_count] = read_record::<[U64; 2]>(file, *offset)?.map(U64::get);
         ensure!(
@@ -149,7 +164,8 @@ fn read_bucket_extents(
         ensure!(hash_count > 0, "bucket {bucket_index} has hash_count 0");
         check_hash_count(hash_count as usize)?;
         *offset += size_of::<[U64; 2]>() as u64;
-        extents.push(BucketExtent { height, offset: *offset, hash_count: hash_count as usize });
+        extents.push(BucketExtent { height, offset: *offset, hash_count: hash_count as usize, first_index });
+        first_index += hash_count as usize;
         *offset += hash_count * size_of::<TransactionHash>() as u64;
         min_height = height + 1;
     }
@@ -158,14 +174,18 @@ fn read_bucket_extents(
 
 fn load_payments(file: &File, extents: &[BucketExtent], payments_after: u64) -> Result<Payments> {
     let mut payments = Payments::with_capacity(extents.iter().map(|extent| extent.hash_count).sum(), payments_after)?;
-    let mut buffer = Vec::new();
-    for extent in extents {
-        for start in (0..extent.hash_count).step_by(HASHES_PER_READ) {
-            payments.append_hashes(read_hashes(file, extent, start, &mut buffer)?);
+    let buckets: Vec<_> = extents.iter().map(|extent| (extent.height, extent.hash_count)).collect();
+    payments.append_buckets(&buckets, |mut index, mut buffer| {
+        let mut extent_index = extents.partition_point(|extent| extent.first_index + extent.hash_count <= index);
+        while !buffer.is_empty() {
+            let extent = &extents[extent_index];
+            let start = index - extent.first_index;
+            let (hashes, rest) = buffer.split_at_mut(buffer.len().min(extent.hash_count - start));
+            read_bytes(file, extent.get_hash_offset(start), hashes.as_mut_bytes())?;
+            (index, extent_index, buffer) = (index + hashes.len(), extent_index + 1, rest);
         }
-        payments.finish_bucket(extent.height);
-        payments.commit_block(payments_after);
-    }
+        Ok(())
+    })?;
     Ok(payments)
 }
 
@@ -177,7 +197,7 @@ fn read_hashes<'a>(
     buffer: &'a mut Vec<TransactionHash>,
 ) -> Result<&'a [TransactionHash]> {
     buffer.resize(HASHES_PER_READ.min(extent.hash_count - start), TransactionHash::default());
-    read_bytes(file, extent.offset + (start * size_of::<TransactionHash>()) as u64, buffer.as_mut_bytes())?;
+    read_bytes(file, extent.get_hash_offset(start), buffer.as_mut_bytes())?;
     Ok(buffer)
 }
 

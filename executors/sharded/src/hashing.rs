@@ -1,13 +1,9 @@
 //! The tagged SHA-256 hashes of the specification.
 
-use std::sync::LazyLock;
-
-use sha2::block_api::{Sha256VarCore, compress256};
-use sha2::digest::block_api::{Block, Buffer};
-use sha2::digest::common::hazmat::SerializableState;
 use sha2::{Digest as _, Sha256};
 
 use crate::records::Digest;
+use crate::sha256::{BLOCK_BYTES, Block, LANE_COUNT, append_padding, hash_padded_messages};
 
 /// The first byte of every hash input (E5, E14 to E16, V8, V9, V20 to V22).
 #[derive(Clone, Copy)]
@@ -48,21 +44,36 @@ pub fn hash_tagged(tag: Tag, parts: &[&[u8]]) -> Digest {
 }
 
 /// The number of messages that a `BatchHasher` holds.
-pub const BATCH_SIZE: usize = 16;
-const BLOCK_BYTES: usize = 64;
-/// The SHA-256 initial state. `sha2` exposes it only as the first eight little-endian words of a serialized hasher.
-static INITIAL_STATE: LazyLock<[u32; 8]> = LazyLock::new(|| {
-    let serialized_state = Sha256::new().serialize();
-    std::array::from_fn(|index| u32::from_le_bytes(serialized_state.as_chunks().0[index]))
-});
+pub const BATCH_SIZE: usize = LANE_COUNT;
+
+/// Hashes `tag ‖ suffix` for each of at most `BATCH_SIZE` `items`. `append_suffix` may append any number of bytes.
+pub fn hash_variable_batch<T>(
+    tag: Tag,
+    items: &[T],
+    buffer: &mut Vec<u8>,
+    append_suffix: impl Fn(&T, &mut Vec<u8>),
+) -> [Digest; BATCH_SIZE] {
+    buffer.clear();
+    let mut offsets = [0; BATCH_SIZE + 1];
+    for (slot, item) in items.iter().enumerate() {
+        buffer.push(tag as u8);
+        append_suffix(item, buffer);
+        append_padding(buffer, offsets[slot]);
+        offsets[slot + 1] = buffer.len();
+    }
+    let mut messages: [&[Block]; BATCH_SIZE] = [&[]; BATCH_SIZE];
+    for slot in 0..items.len() {
+        messages[slot] = buffer[offsets[slot]..offsets[slot + 1]].as_chunks().0;
+    }
+    hash_padded_messages(&messages[..items.len()])
+}
 
 /// Hashes batches of equal-length messages that share a prefix.
 ///
-/// The prefix and the padding are written once, and a whole batch is written before any of it is read. That avoids
-/// store-forwarding stalls and lets the processor overlap the compressions of consecutive messages.
+/// The prefix and the padding are written once.
 pub struct BatchHasher {
     /// `BATCH_SIZE` padded messages of `block_count` blocks each.
-    blocks: Vec<[u8; BLOCK_BYTES]>,
+    blocks: Vec<Block>,
     block_count: usize,
     suffix_start: usize,
 }
@@ -73,18 +84,14 @@ impl BatchHasher {
         let mut message = [&[tag as u8], prefix].concat();
         let suffix_start = message.len();
         message.resize(suffix_start + suffix_length, 0);
-        let mut padded_message = Vec::new();
-        let mut append_blocks =
-            |blocks: &[Block<Sha256VarCore>]| padded_message.extend(blocks.iter().map(|block| block.0));
-        let mut buffer = Buffer::<Sha256VarCore>::default();
-        buffer.digest_blocks(&message, &mut append_blocks);
-        buffer.len64_padding_be(8 * message.len() as u64, |block| append_blocks(std::slice::from_ref(block)));
-        Self { blocks: padded_message.repeat(BATCH_SIZE), block_count: padded_message.len(), suffix_start }
+        append_padding(&mut message, 0);
+        let blocks: &[Block] = message.as_chunks().0;
+        Self { blocks: blocks.repeat(BATCH_SIZE), block_count: blocks.len(), suffix_start }
     }
 
     /// Hashes one message for each of at most `BATCH_SIZE` suffixes. Entries past the last suffix are unspecified.
     ///
-    /// `prefetch(slot)` runs before each message, which spreads the next batch's cache misses over this batch.
+    /// `prefetch(slot)` runs for each message before any is hashed, so the next batch's cache misses overlap this batch.
     #[inline]
     pub fn hash_batch<'a>(
         &mut self,
@@ -108,17 +115,9 @@ impl BatchHasher {
     /// Like `hash_batch`, for the first `message_count` messages as `write_suffix` left them.
     #[inline]
     pub fn hash_messages(&self, message_count: usize, prefetch: impl Fn(usize)) -> [Digest; BATCH_SIZE] {
-        let mut states = [*INITIAL_STATE; BATCH_SIZE];
-        let used_states = &mut states[..message_count];
-        for (slot, (state, message)) in
-            used_states.iter_mut().zip(self.blocks.chunks_exact(self.block_count)).enumerate()
-        {
-            prefetch(slot);
-            compress256(state, message);
-        }
-        for word in states.as_flattened_mut() {
-            *word = word.to_be();
-        }
-        zerocopy::transmute!(states)
+        (0..message_count).for_each(prefetch);
+        let messages: [&[Block]; BATCH_SIZE] =
+            std::array::from_fn(|slot| &self.blocks[slot * self.block_count..][..self.block_count]);
+        hash_padded_messages(&messages[..message_count])
     }
 }

@@ -171,7 +171,7 @@ impl Holds {
             return;
         }
         let fingerprint = compute_hold_fingerprint(slot.from, &slot.reference);
-        self.index.insert_entry(fingerprint, slot_index as usize, self.slots.get_record_count() as usize, |_| true);
+        self.index.insert_entry(fingerprint, slot_index as usize, self.slots.get_record_count() as usize, |_| false);
         self.hold_counts.add_record(slot, 1);
         if slot.expires_ms.get() != 0 {
             self.expiries.insert((slot.expires_ms.get(), slot_index));

@@ -1,7 +1,7 @@
 //! The part of the state that validation reads and that plans modify.
 
 use crate::holds::Holds;
-use crate::payments::Payments;
+use crate::pending_payments::PendingPayments;
 use crate::records::{Account, MemberCounts, RuleVersion};
 use crate::table::Table;
 
@@ -10,7 +10,7 @@ pub struct Ledger {
     pub version: RuleVersion,
     pub accounts: Table<Account>,
     pub holds: Holds,
-    pub payments: Payments,
+    pub pending_payments: PendingPayments,
     /// Can exceed 2^64 - 1 under version 1 only.
     pub supply: i128,
     pub opened_counts: MemberCounts,

@@ -7,6 +7,7 @@ mod admission;
 mod application;
 mod block;
 mod bucket;
+mod bucket_list;
 mod checkpoint;
 mod hash_index;
 mod hashing;
@@ -16,11 +17,18 @@ mod ledger;
 mod memory;
 mod merkle;
 mod parallel;
+mod payment_log;
 mod payments;
+mod pending_payments;
 mod pipeline;
 mod plan;
 mod protocol;
 mod records;
+mod sha256;
+#[cfg(target_arch = "x86_64")]
+mod sha256_avx512;
+#[cfg(target_arch = "x86_64")]
+mod sha256_sha_ni;
 mod shard;
 mod state;
 mod table;

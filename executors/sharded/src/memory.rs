@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use anyhow::{Context, Result};
 use memmap2::MmapMut;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Zero-initialized memory that is aligned to a huge page and becomes resident on first access.
@@ -68,6 +68,13 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     if byte_count > align_of_val(value) {
         prefetch_address(start.wrapping_add(byte_count - 1));
     }
+}
+
+/// Starts loading the memory of the element that follows `push_count` more pushes to `vector`.
+#[inline]
+pub fn prefetch_spare_capacity<T>(vector: &[T], push_count: usize) {
+    let start = vector.as_ptr_range().end.wrapping_add(push_count).cast::<i8>();
+    (0..size_of::<T>()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
 }
 
 #[inline]

@@ -1,10 +1,8 @@
 //! Merkle trees and record commitments (E14, E15).
 
-use std::mem::replace;
-
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::hashing::{BATCH_SIZE, BatchHasher, Tag, hash_tagged};
+use crate::hashing::{BATCH_SIZE, BatchHasher, Tag, hash_tagged, hash_variable_batch};
 use crate::memory::prefetch_value;
 use crate::parallel::Schedule;
 use crate::records::{Digest, Receipt};
@@ -14,10 +12,29 @@ pub const RECORDS_PER_LEAF: usize = 8;
 pub const HASHES_PER_LEAF: usize = 256;
 /// A power of two, so that each task's root is a node of the whole tree.
 const LEAVES_PER_TASK: usize = 128;
+const MAX_LEAF_TASK_COUNT: usize = 32;
 const RECEIPTS_PER_TASK: usize = 4 * LEAVES_PER_TASK;
 
-pub fn hash_leaf<T: IntoBytes + Immutable>(records: &[T]) -> Digest {
+fn hash_leaf<T: IntoBytes + Immutable>(records: &[T]) -> Digest {
     hash_tagged(Tag::Leaf, &[records.as_bytes()])
+}
+
+/// Returns one leaf digest per item. `append_records` appends the item's records, of any length, to its buffer.
+pub fn hash_leaves<T: Sync>(
+    items: &[T],
+    schedule: Schedule,
+    append_records: impl Fn(&T, &mut Vec<u8>) + Sync,
+) -> Vec<Digest> {
+    let mut digests = vec![Digest::default(); items.len()];
+    let task_length = BATCH_SIZE * items.len().div_ceil(BATCH_SIZE * MAX_LEAF_TASK_COUNT).max(1);
+    schedule.map_tasks(items.chunks(task_length).zip(digests.chunks_mut(task_length)), |(items, digests)| {
+        let mut buffer = Vec::new();
+        for (batch, digests) in items.chunks(BATCH_SIZE).zip(digests.chunks_mut(BATCH_SIZE)) {
+            digests
+                .copy_from_slice(&hash_variable_batch(Tag::Leaf, batch, &mut buffer, &append_records)[..batch.len()]);
+        }
+    });
+    digests
 }
 
 /// Hashes fixed-size groups of a list: records into leaves, or pairs of digests into parents.
@@ -41,43 +58,46 @@ pub fn create_node_hasher() -> GroupHasher<Digest, 2> {
 }
 
 impl<T: IntoBytes + Immutable, const GROUP_SIZE: usize> GroupHasher<T, GROUP_SIZE> {
-    /// For each of the ascending `indexes`, writes the digest of that group of `items` to `digests[index]`.
-    ///
-    /// `record_old_digest` receives each index with the digest that is overwritten.
-    pub fn update_digests(
-        &mut self,
-        items: &[T],
-        mut indexes: &[usize],
-        digests: &mut [Digest],
-        mut record_old_digest: impl FnMut(usize, Digest),
-    ) {
-        let (groups, partial_group) = items.as_chunks::<GROUP_SIZE>();
-        if let Some((&index, rest)) = indexes.split_last()
-            && index == groups.len()
-        {
-            record_old_digest(index, replace(&mut digests[index], (self.hash_partial_group)(partial_group)));
-            indexes = rest;
-        }
-        for (batch_index, batch) in indexes.chunks(BATCH_SIZE).enumerate() {
-            let new_digests = self.hasher.hash_batch(batch.iter().map(|&index| groups[index].as_bytes()), |slot| {
-                // In an aligned level, this also loads the sibling that the next level reads.
-                prefetch_value(&digests[batch[slot]]);
-                if let Some(&next_index) = indexes.get((batch_index + 1) * BATCH_SIZE + slot) {
-                    prefetch_value(&groups[next_index]);
-                }
-            });
-            for (&index, digest) in batch.iter().zip(&new_digests) {
-                record_old_digest(index, replace(&mut digests[index], *digest));
+    /// Hashes at most `BATCH_SIZE` groups of 1 to `GROUP_SIZE` items. Entries past the last group are unspecified.
+    #[inline]
+    pub fn hash_groups<'a>(&mut self, groups: impl ExactSizeIterator<Item = &'a [T]>) -> [Digest; BATCH_SIZE]
+    where
+        T: 'a,
+    {
+        let group_count = groups.len();
+        let mut partial_groups = Vec::new();
+        for (slot, group) in groups.enumerate() {
+            match group.first_chunk::<GROUP_SIZE>() {
+                Some(group) => self.hasher.write_suffix(slot, 0, group.as_bytes()),
+                None => partial_groups.push((slot, group)),
             }
+        }
+        let ends_with_partial_group = partial_groups.last().is_some_and(|&(slot, _)| slot + 1 == group_count);
+        let mut digests = self.hasher.hash_messages(group_count - usize::from(ends_with_partial_group), |_| {});
+        for (slot, group) in partial_groups {
+            digests[slot] = (self.hash_partial_group)(group);
+        }
+        digests
+    }
+
+    /// Writes the digest of each group of `items` to `digests`, which has one entry per group.
+    pub fn write_digests(&mut self, items: &[T], digests: &mut [Digest]) {
+        for (batch, digests) in items.chunks(BATCH_SIZE * GROUP_SIZE).zip(digests.chunks_mut(BATCH_SIZE)) {
+            digests.copy_from_slice(&self.hash_groups(batch.chunks(GROUP_SIZE))[..digests.len()]);
         }
     }
 
     fn hash_all_groups(&mut self, items: &[T]) -> Vec<Digest> {
-        let indexes: Vec<usize> = (0..items.len().div_ceil(GROUP_SIZE)).collect();
-        let mut digests = vec![Digest::default(); indexes.len()];
-        self.update_digests(items, &indexes, &mut digests, |_, _| {});
+        let mut digests = vec![Digest::default(); items.len().div_ceil(GROUP_SIZE)];
+        self.write_digests(items, &mut digests);
         digests
     }
+}
+
+/// Returns group `index` of `items`. The last group may be shorter than `group_size`.
+#[inline]
+pub fn get_group<T>(items: &[T], index: usize, group_size: usize) -> &[T] {
+    &items[index * group_size..items.len().min((index + 1) * group_size)]
 }
 
 /// Replaces ascending node indexes with the distinct indexes of their parents.
@@ -164,7 +184,12 @@ impl MerkleTree {
         for level_index in 0..depth {
             convert_to_parent_indexes(&mut dirty_indexes);
             let (lower_levels, upper_levels) = self.levels.split_at_mut(level_index + 1);
-            node_hasher.update_digests(&lower_levels[level_index], &dirty_indexes, &mut upper_levels[0], |_, _| {});
+            for batch in dirty_indexes.chunks(BATCH_SIZE) {
+                let pairs = batch.iter().map(|&index| get_group(&lower_levels[level_index], index, 2));
+                for (&index, digest) in batch.iter().zip(&node_hasher.hash_groups(pairs)) {
+                    upper_levels[0][index] = *digest;
+                }
+            }
         }
         self.levels[depth][0]
     }

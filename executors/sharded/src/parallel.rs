@@ -39,3 +39,16 @@ impl Schedule {
         }
     }
 }
+
+/// Yields the `items` at the strictly ascending `indexes`, which gives each task its own mutable reference.
+pub fn select_items<T>(
+    mut items: impl Iterator<Item = T>,
+    indexes: impl Iterator<Item = usize>,
+) -> impl Iterator<Item = T> {
+    let mut next_index = 0;
+    indexes.filter_map(move |index| {
+        let item = items.nth(index - next_index)?;
+        next_index = index + 1;
+        Some(item)
+    })
+}

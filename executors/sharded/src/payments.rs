@@ -8,28 +8,25 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 
-use crate::hash_index::{HashIndex, LookupKey, PREFETCH_BATCH_SIZE};
+use crate::bucket_list::BucketList;
+use crate::hash_index::{HashIndex, LookupKey, PREFETCH_BATCH_SIZE, compute_hash_fingerprint};
 use crate::hashing::Tag;
-use crate::merkle::{HASHES_PER_LEAF, commit_records, compute_root, hash_commitment, hash_leaf};
+use crate::merkle::{HASHES_PER_LEAF, compute_root, hash_commitment, hash_leaves};
 use crate::parallel::Schedule;
+use crate::payment_log::{HASHES_PER_CHUNK, PaymentLog};
 use crate::records::{BucketRecord, Digest, PaymentHash, WindowEntry};
 
-const HASHES_PER_CHUNK: usize = 2048;
 /// The index stores log offsets modulo this value, which also limits the number of hashes in the window.
 const OFFSET_MODULUS: usize = 1 << 31;
-/// Bounds the cost of a commit after a decrease of `max_lifetime`.
-const MAX_FREED_CHUNKS_PER_COMMIT: usize = 32;
 
 pub struct Payments {
     payments_after: u64,
-    chunks: VecDeque<Vec<PaymentHash>>,
-    /// The log offset of the first chunk's first hash.
-    base_offset: usize,
+    log: PaymentLog,
     /// The log offsets of the consumed hashes, pending ones included.
     live_offsets: Range<usize>,
     committed_end_offset: usize,
     index: HashIndex,
-    records: VecDeque<BucketRecord>,
+    records: BucketList,
     /// The log offset at which each bucket of `records` ends.
     end_offsets: VecDeque<usize>,
 }
@@ -56,12 +53,11 @@ impl Payments {
         check_payment_count(hash_count)?;
         Ok(Self {
             payments_after,
-            chunks: VecDeque::new(),
-            base_offset: 0,
+            log: PaymentLog::from_start_offset(0),
             live_offsets: 0..0,
             committed_end_offset: 0,
             index: HashIndex::with_capacity(hash_count),
-            records: VecDeque::new(),
+            records: BucketList::default(),
             end_offsets: VecDeque::new(),
         })
     }
@@ -71,8 +67,12 @@ impl Payments {
         self.payments_after
     }
 
-    pub fn check_capacity(&self, additional_count: usize) -> Result<()> {
-        check_payment_count(self.live_offsets.len() + additional_count)
+    /// Allocates memory for `additional_count` more hashes, so that appending them cannot fail.
+    pub fn reserve_hashes(&mut self, additional_count: usize) -> Result<()> {
+        check_payment_count(self.live_offsets.len() + additional_count)?;
+        // A huge page fault, which may wait for compaction, would stall a small block.
+        let use_huge_pages = additional_count >= HASHES_PER_CHUNK;
+        self.log.reserve_offsets(self.live_offsets.start..self.live_offsets.end + additional_count, use_huge_pages)
     }
 
     #[inline]
@@ -81,111 +81,98 @@ impl Payments {
     }
 
     #[inline]
-    fn get_hash(&self, offset: usize) -> &PaymentHash {
-        &self.chunks[(offset - self.base_offset) / HASHES_PER_CHUNK][offset % HASHES_PER_CHUNK]
-    }
-
-    /// Copies hashes from `start_offset` until `buffer` or the log ends, and returns them.
-    fn copy_hashes<'a>(&self, start_offset: usize, buffer: &'a mut [PaymentHash]) -> &'a [PaymentHash] {
-        let offsets = start_offset..self.live_offsets.end.min(start_offset + buffer.len());
-        buffer.iter_mut().zip(offsets.clone()).for_each(|(hash, offset)| *hash = *self.get_hash(offset));
-        &buffer[..offsets.len()]
-    }
-
-    #[inline]
     pub fn contains_hash(&self, key: &LookupKey) -> bool {
         let is_match = |residue| {
-            resolve_offset(&self.live_offsets, residue).is_some_and(|offset| *self.get_hash(offset) == key.hash)
+            resolve_offset(&self.live_offsets, residue).is_some_and(|offset| *self.log.get_hash(offset) == key.hash)
         };
         self.index.find_entry(key.fingerprint, is_match).is_some()
     }
 
-    #[inline]
-    pub fn append_hash(&mut self, key: &LookupKey) {
-        let offset = self.live_offsets.end;
-        let is_live = |residue| resolve_offset(&self.live_offsets, residue).is_some();
-        self.index.insert_entry(key.fingerprint, offset % OFFSET_MODULUS, self.live_offsets.len(), is_live);
-        if offset.is_multiple_of(HASHES_PER_CHUNK) {
-            let mut chunk = self.pop_expired_chunk().unwrap_or_else(|| Vec::with_capacity(HASHES_PER_CHUNK));
-            chunk.clear();
-            self.chunks.push_back(chunk);
-        }
-        self.chunks[(offset - self.base_offset) / HASHES_PER_CHUNK].push(key.hash);
-        self.live_offsets.end += 1;
+    /// Appends and commits `buckets`, each a height and a hash count, by ascending height.
+    ///
+    /// `read_hashes(index, buffer)` fills `buffer` from the `index`-th hash of the concatenated buckets on.
+    pub fn append_buckets(
+        &mut self,
+        buckets: &[(u64, usize)],
+        read_hashes: impl Fn(usize, &mut [PaymentHash]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let hash_count = buckets.iter().map(|&(_, hash_count)| hash_count).sum();
+        self.reserve_hashes(hash_count)?;
+        self.log.write_hashes(self.live_offsets.end..self.live_offsets.end + hash_count, read_hashes)?;
+        self.finish_buckets(buckets, hash_count);
+        self.committed_end_offset = self.live_offsets.end;
+        Ok(())
     }
 
-    pub fn append_hashes(&mut self, hashes: &[PaymentHash]) {
-        for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
-            for (&hash, fingerprint) in batch.iter().zip(self.index.prefetch_batch(batch)) {
-                self.append_hash(&LookupKey { hash, fingerprint });
-            }
+    /// Makes `hashes`, if there are any, the pending bucket of `height`. Follows `reserve_hashes`.
+    pub fn append_pending_bucket(&mut self, height: u64, hashes: &[PaymentHash]) {
+        if !hashes.is_empty() {
+            (self.live_offsets.end..).zip(hashes).for_each(|(offset, &hash)| self.log.set_hash(offset, hash));
+            self.finish_buckets(&[(height, hashes.len())], hashes.len());
         }
     }
 
-    fn pop_expired_chunk(&mut self) -> Option<Vec<PaymentHash>> {
-        if self.base_offset + HASHES_PER_CHUNK > self.live_offsets.start {
-            return None;
+    /// Indexes the `added_count` hashes that were written after the live ones, and divides them into `buckets`.
+    fn finish_buckets(&mut self, buckets: &[(u64, usize)], added_count: usize) {
+        let schedule = Schedule::from_record_count(added_count);
+        self.live_offsets.end += added_count;
+        let (mut leaves, mut tasks, mut start) = (Vec::new(), Vec::new(), self.committed_end_offset);
+        for &(height, hash_count) in buckets {
+            let (end, first_leaf_index) = (start + hash_count, leaves.len());
+            leaves
+                .extend((start..end).step_by(HASHES_PER_LEAF).map(|offset| offset..end.min(offset + HASHES_PER_LEAF)));
+            tasks.push((height, hash_count, first_leaf_index..leaves.len()));
+            self.end_offsets.push_back(end);
+            start = end;
         }
-        self.base_offset += HASHES_PER_CHUNK;
-        self.chunks.pop_front()
-    }
-
-    /// Makes the pending hashes, if there are any, the bucket of `height`.
-    pub fn finish_bucket(&mut self, height: u64) {
         let offsets = self.committed_end_offset..self.live_offsets.end;
-        if offsets.is_empty() {
-            return;
-        }
-        let schedule = Schedule::from_record_count(offsets.len());
-        let leaves = schedule.map_tasks(offsets.clone().step_by(HASHES_PER_LEAF), |start_offset| {
-            hash_leaf(self.copy_hashes(start_offset, &mut [PaymentHash::default(); HASHES_PER_LEAF]))
-        });
-        let root = hash_commitment(Tag::Bucket, offsets.len(), &compute_root(leaves));
-        self.records.push_back(BucketRecord { height: height.into(), root });
-        self.end_offsets.push_back(offsets.end);
-    }
-
-    fn count_expired_buckets(&self, payments_after: u64) -> usize {
-        self.records.partition_point(|record| record.height.get() <= payments_after)
+        let get_entry = |offset| (compute_hash_fingerprint(self.log.get_hash(offset)), offset % OFFSET_MODULUS);
+        let is_live = |residue| resolve_offset(&self.live_offsets, residue).is_some();
+        let ((), digests) = schedule.run_both(
+            || self.index.insert_entries(offsets, get_entry, self.live_offsets.len(), is_live),
+            || hash_leaves(&leaves, schedule, |offsets, buffer| self.log.copy_hashes(offsets.clone(), buffer)),
+        );
+        self.records.write_records(schedule.map_tasks(tasks.into_iter(), |(height, hash_count, leaf_indexes)| {
+            let root = hash_commitment(Tag::Bucket, hash_count, &compute_root(digests[leaf_indexes].to_vec()));
+            BucketRecord { height: height.into(), root }
+        }));
     }
 
     /// Returns `payments_root` (V21) over the buckets above `payments_after`.
     pub fn compute_root(&mut self, payments_after: u64, schedule: Schedule) -> Digest {
-        let expired_count = self.count_expired_buckets(payments_after);
-        commit_records(Tag::Window, &self.records.make_contiguous()[expired_count..], schedule)
+        self.records.compute_root(payments_after, schedule)
     }
 
     /// Keeps the pending bucket and removes the buckets at or below `payments_after`.
     pub fn commit_block(&mut self, payments_after: u64) {
-        let expired_count = self.count_expired_buckets(payments_after);
-        self.records.drain(..expired_count);
-        if let Some(end_offset) = self.end_offsets.drain(..expired_count).next_back() {
+        if let Some(end_offset) =
+            self.end_offsets.drain(..self.records.count_records_through(payments_after)).next_back()
+        {
             self.live_offsets.start = end_offset;
         }
+        self.records.remove_records_through(payments_after);
         self.payments_after = payments_after;
         self.committed_end_offset = self.live_offsets.end;
-        std::iter::from_fn(|| self.pop_expired_chunk()).take(MAX_FREED_CHUNKS_PER_COMMIT).for_each(drop);
+        // Freeing at most one chunk bounds the cost of a commit, and one expired chunk remains for reuse.
+        self.log.pop_chunk_before(self.live_offsets.start.saturating_sub(HASHES_PER_CHUNK));
     }
 
-    pub fn discard_block(&mut self) {
+    /// Removes the pending bucket, whose key is `height`.
+    pub fn discard_block(&mut self, height: u64) {
         let offsets = self.committed_end_offset..self.live_offsets.end;
         if offsets.is_empty() {
             return;
         }
-        let mut buffer = [PaymentHash::default(); PREFETCH_BATCH_SIZE];
-        for start_offset in offsets.clone().step_by(PREFETCH_BATCH_SIZE) {
-            let fingerprints = self.index.prefetch_batch(self.copy_hashes(start_offset, &mut buffer));
-            for (offset, fingerprint) in (start_offset..).zip(fingerprints) {
+        let mut buffer = Vec::new();
+        for start in offsets.clone().step_by(PREFETCH_BATCH_SIZE) {
+            buffer.clear();
+            self.log.copy_hashes(start..offsets.end.min(start + PREFETCH_BATCH_SIZE), &mut buffer);
+            for (offset, fingerprint) in (start..).zip(self.index.prefetch_batch(buffer.as_chunks().0)) {
                 self.index.remove_entry(fingerprint, offset % OFFSET_MODULUS);
             }
         }
-        let retained_count = offsets.start - self.base_offset;
-        self.chunks.truncate(retained_count.div_ceil(HASHES_PER_CHUNK));
-        if let Some(partial_chunk) = self.chunks.get_mut(retained_count / HASHES_PER_CHUNK) {
-            partial_chunk.truncate(retained_count % HASHES_PER_CHUNK);
-        }
         self.live_offsets.end = offsets.start;
-        self.records.pop_back();
+        self.records.remove_records(&[height]);
         self.end_offsets.pop_back();
     }
 
@@ -203,8 +190,7 @@ impl Payments {
             self.payments_after
         );
         self.commit_block(payments_after);
-        self.check_capacity(payments.len())?;
-        let mut min_height = height + 1;
+        let (mut min_height, mut buckets) = (height + 1, Vec::new());
         for bucket in payments.chunk_by(|left, right| left.height == right.height) {
             let bucket_height = bucket[0].height.get();
             ensure!(
@@ -213,12 +199,14 @@ impl Payments {
             );
             min_height = bucket_height;
             if bucket_height > payments_after {
-                self.append_hashes(&bucket.iter().map(|payment| payment.hash).collect::<Vec<_>>());
-                self.finish_bucket(bucket_height);
-                self.commit_block(payments_after);
+                buckets.push((bucket_height, bucket.len()));
             }
         }
-        Ok(())
+        let live_payments = &payments[payments.partition_point(|payment| payment.height.get() <= payments_after)..];
+        self.append_buckets(&buckets, |index, buffer| {
+            buffer.iter_mut().zip(&live_payments[index..]).for_each(|(hash, payment)| *hash = payment.hash);
+            Ok(())
+        })
     }
 }
 
@@ -228,21 +216,22 @@ mod tests {
 
     #[test]
     fn lookups_follow_expiry_and_discard_across_offset_wraparound() {
-        const BUCKET_LENGTH: u64 = 3001;
+        const BUCKET_LENGTH: u64 = 30_001;
         let create_key = |height: u64, index: u64| LookupKey::from_hash(zerocopy::transmute!([height, index, 0]));
-        let offset = OFFSET_MODULUS - 8 * HASHES_PER_CHUNK;
+        let offset = OFFSET_MODULUS - 2 * HASHES_PER_CHUNK;
         let mut payments = Payments {
-            base_offset: offset,
+            log: PaymentLog::from_start_offset(offset),
             live_offsets: offset..offset,
             committed_end_offset: offset,
             ..Payments::with_capacity(0, 0).unwrap()
         };
         for height in 1..=20_u64 {
-            (0..2 * BUCKET_LENGTH).rev().for_each(|index| payments.append_hash(&create_key(height, index)));
-            payments.finish_bucket(height);
-            payments.discard_block();
-            (0..BUCKET_LENGTH).for_each(|index| payments.append_hash(&create_key(height, index)));
-            payments.finish_bucket(height);
+            payments.reserve_hashes(2 * BUCKET_LENGTH as usize).unwrap();
+            let hashes: Vec<_> = (0..2 * BUCKET_LENGTH).rev().map(|index| create_key(height, index).hash).collect();
+            payments.append_pending_bucket(height, &hashes);
+            payments.discard_block(height);
+            let hashes: Vec<_> = (0..BUCKET_LENGTH).map(|index| create_key(height, index).hash).collect();
+            payments.append_pending_bucket(height, &hashes);
             payments.commit_block(height.saturating_sub(4));
             for bucket_height in 1..=height {
                 for index in 0..2 * BUCKET_LENGTH {
@@ -251,6 +240,6 @@ mod tests {
                 }
             }
         }
-        assert!(payments.chunks.len() <= 4 * BUCKET_LENGTH as usize / HASHES_PER_CHUNK + 2);
+        assert!(payments.log.count_chunks() <= 6 * BUCKET_LENGTH as usize / HASHES_PER_CHUNK + 2);
     }
 }

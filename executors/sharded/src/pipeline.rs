@@ -14,17 +14,18 @@ use crate::block::{Annotation, BlockHeader, Kind};
 use crate::hash_index::LookupKey;
 use crate::hashing::{BATCH_SIZE, BatchHasher, Tag, truncate_digest};
 use crate::ledger::Ledger;
-use crate::memory::prefetch_value;
+use crate::memory::{prefetch_spare_capacity, prefetch_value};
 use crate::parallel::Schedule;
+use crate::payments::Payments;
 use crate::plan::ReleaseCause;
 use crate::records::{Body, Digest, MAX_BLOCK_EXPIRIES, Receipt, Reference, RuleVersion};
 use crate::validation::{GroupBuffers, Validator};
 use crate::window::Window;
 
 const TARGET_CHUNK_COUNT: usize = 8;
-const MIN_CHUNK_LENGTH: usize = 1024;
+const MIN_CHUNK_LENGTH: usize = 416;
 const MAX_CHUNK_LENGTH: usize = 8192;
-const BODIES_PER_TASK: usize = 256;
+const BODIES_PER_TASK: usize = 208;
 /// Prefetching a whole batch in a tight loop overlaps its cache and TLB misses.
 const PREFETCH_BATCH_SIZE: usize = 64;
 
@@ -54,6 +55,7 @@ impl Pipeline {
         &mut self,
         ledger: &mut Ledger,
         window: &mut Window,
+        payments: &Payments,
         receipts: &mut Vec<Receipt>,
         chain_id: &Digest,
         BlockStream { header, body_count, mut input }: BlockStream<impl Read + Send>,
@@ -61,7 +63,7 @@ impl Pipeline {
         let schedule = Schedule::from_record_count(body_count);
         let chunk_length = body_count.div_ceil(TARGET_CHUNK_COUNT).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
         self.chunks.iter_mut().for_each(|chunk| chunk.bodies.clear());
-        let payments_after = ledger.payments.get_payments_after();
+        let payments_after = payments.get_payments_after();
         let mut unread_count = body_count;
         // The last rounds read empty chunks, which drains the pipeline.
         while unread_count > 0 || self.chunks[1..].iter().any(|chunk| !chunk.bodies.is_empty()) {
@@ -70,7 +72,7 @@ impl Pipeline {
                 || {
                     schedule.run_both(
                         || read_chunk(&mut input, &mut reading.bodies, chunk_length, unread_count),
-                        || hash_chunk(chain_id, header.version, hashing, schedule),
+                        || hash_chunk(chain_id, header.version, payments, hashing, schedule),
                     )
                 },
                 || {
@@ -121,8 +123,8 @@ fn read_chunk(
     }
 }
 
-/// Computes everything that does not depend on the state: E4, E5 and V7 to V9.
-fn hash_chunk(chain_id: &Digest, version: RuleVersion, chunk: &mut Chunk, schedule: Schedule) {
+/// Computes everything that does not depend on earlier bodies: E4, E5, V7 to V9 and the payment window lookup.
+fn hash_chunk(chain_id: &Digest, version: RuleVersion, payments: &Payments, chunk: &mut Chunk, schedule: Schedule) {
     chunk.annotations.resize(chunk.bodies.len(), Annotation::default());
     schedule.map_tasks(chunk.annotations.chunks_mut(BODIES_PER_TASK).enumerate(), |(task_index, annotations)| {
         let mut hasher = BatchHasher::new(Tag::Transaction, chain_id, size_of::<Body>());
@@ -130,19 +132,22 @@ fn hash_chunk(chain_id: &Digest, version: RuleVersion, chunk: &mut Chunk, schedu
         for (batch_index, annotations) in annotations.chunks_mut(BATCH_SIZE).enumerate() {
             let remaining_bodies = &chunk.bodies[task_index * BODIES_PER_TASK + batch_index * BATCH_SIZE..];
             let batch = &remaining_bodies[..annotations.len()];
+            let has_unique_body = batch.iter().any(Body::is_unique);
+            if has_unique_body {
+                hash_payment_ids(&mut payment_hasher, batch, annotations);
+                annotations.iter().for_each(|annotation| payments.prefetch_slot(annotation.payment.fingerprint));
+            }
             let digests = hasher.hash_batch(batch.iter().map(Body::as_bytes), |slot| {
                 remaining_bodies.get(BATCH_SIZE + slot).into_iter().for_each(prefetch_value);
             });
             for (slot, (annotation, digest)) in annotations.iter_mut().zip(&digests).enumerate() {
                 annotation.transaction = LookupKey::from_hash(truncate_digest(digest));
+                annotation.is_payment_in_window = has_unique_body && payments.contains_hash(&annotation.payment);
                 annotation.unit_length = 0;
                 if let Some(kind) = parse_kind(&batch[slot], version) {
                     annotation.kind = kind;
                     annotation.unit_length = find_unit_length(kind, &remaining_bodies[slot..]).unwrap_or(0) as u16;
                 }
-            }
-            if batch.iter().any(Body::is_unique) {
-                hash_payment_ids(&mut payment_hasher, batch, annotations);
             }
         }
     });
@@ -203,6 +208,7 @@ fn settle_chunk(
         if annotation.unit_length == 0 {
             continue;
         }
+        prefetch_spare_capacity(receipts, 4);
         let validator = Validator { ledger, header };
         if annotation.kind == Kind::Leg {
             let legs = get_transactions(annotation.unit_length.into());
@@ -228,7 +234,7 @@ fn prefetch_inputs(ledger: &Ledger, body: &Body, annotation: &Annotation) {
     ledger.accounts.prefetch_record(body.from.get());
     ledger.accounts.prefetch_record(body.get_recipient_id());
     if body.is_unique() {
-        ledger.payments.prefetch_slot(annotation.payment.fingerprint);
+        ledger.pending_payments.prefetch_slot(annotation.payment.fingerprint);
         match annotation.kind {
             Kind::Hold => ledger.holds.prefetch_hold(body.from, &body.reference),
             Kind::Post | Kind::Void => ledger.holds.prefetch_hold(body.from, &body.get_hold_reference()),

@@ -9,6 +9,8 @@ use crate::hashing::{Tag, hash_tagged, truncate_digest};
 use crate::ledger::Ledger;
 use crate::merkle::{commit_records, commit_salted_receipts};
 use crate::parallel::Schedule;
+use crate::payments::Payments;
+use crate::pending_payments::PendingPayments;
 use crate::pipeline::{BlockStream, Pipeline, release_expired_holds};
 use crate::records::{
     Account, Change, Digest, HEIGHT_LIMIT, Hold, MemberCounts, Receipt, RuleVersion, Summary, WindowEntry,
@@ -40,6 +42,7 @@ pub struct State {
     height: u64,
     ledger: Ledger,
     window: Window,
+    payments: Payments,
     pipeline: Pipeline,
     /// The ledger's `version`, `supply` and `opened_counts` before the pending block.
     undo_values: Option<(RuleVersion, i128, MemberCounts)>,
@@ -47,8 +50,16 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(height: u64, ledger: Ledger, window: Window) -> Self {
-        Self { height, ledger, window, pipeline: Pipeline::default(), undo_values: None, outputs: Outputs::default() }
+    pub fn new(height: u64, ledger: Ledger, window: Window, payments: Payments) -> Self {
+        Self {
+            height,
+            ledger,
+            window,
+            payments,
+            pipeline: Pipeline::default(),
+            undo_values: None,
+            outputs: Outputs::default(),
+        }
     }
 
     pub fn get_version(&self) -> RuleVersion {
@@ -57,11 +68,12 @@ impl State {
 
     /// Returns `state_root`. No block may be pending.
     pub fn compute_root(&mut self, schedule: Schedule) -> Digest {
-        let payments_after = self.ledger.payments.get_payments_after();
+        let payments_after = self.payments.get_payments_after();
         let window_roots = schedule.run_both(
             || self.window.compute_root(self.height, schedule),
-            || self.ledger.payments.compute_root(payments_after, schedule),
+            || self.payments.compute_root(payments_after, schedule),
         );
+        self.window.commit_block(self.height);
         self.hash_state(self.height, payments_after, window_roots)
     }
 
@@ -72,14 +84,14 @@ impl State {
         ensure!(height < HEIGHT_LIMIT, "block height {height} is not below 2^63");
         self.undo_values = Some((self.ledger.version, self.ledger.supply, self.ledger.opened_counts.clone()));
         self.select_version(header.version)?;
-        let Self { ledger, window, pipeline, outputs, .. } = self;
-        // Everything that can fail precedes the bodies, so applying a plan is infallible.
+        let Self { ledger, window, payments, pipeline, outputs, .. } = self;
+        // Memory is reserved before the bodies, so applying a plan is infallible.
         ledger.accounts.reserve_records(body_count)?;
-        window.check_capacity(body_count)?;
-        let mut payments_after = ledger.payments.get_payments_after();
+        let mut payments_after = payments.get_payments_after();
         if header.version == RuleVersion::V2 {
             ledger.holds.reserve_slots(body_count)?;
-            ledger.payments.check_capacity(body_count)?;
+            payments.reserve_hashes(body_count)?;
+            ledger.pending_payments = PendingPayments::with_capacity(body_count);
             payments_after = payments_after.max(height.saturating_sub(header.settings.max_lifetime));
         }
         let salt = truncate_digest(&hash_tagged(Tag::Salt, &[&height.to_le_bytes(), &ledger.accounts.get_root()]));
@@ -87,7 +99,8 @@ impl State {
         outputs.receipts.clear();
         outputs.hold_changes.clear();
         release_expired_holds(ledger, &mut outputs.receipts, header);
-        pipeline.process_bodies(ledger, window, &mut outputs.receipts, chain_id, block)?;
+        pipeline.process_bodies(ledger, window, payments, &mut outputs.receipts, chain_id, block)?;
+        window.check_hash_counts()?;
         outputs.summary =
             Summary { salt, supply: (ledger.supply as u64).into(), payments_after: payments_after.into() };
         Ok(self.finish_block(height, payments_after))
@@ -95,7 +108,7 @@ impl State {
 
     /// Collects the pending block's changes and returns its execution result (E16, V21, V22).
     fn finish_block(&mut self, height: u64, payments_after: u64) -> [Digest; 3] {
-        let Ledger { version, accounts, holds, payments, .. } = &mut self.ledger;
+        let Ledger { version, accounts, holds, pending_payments, .. } = &mut self.ledger;
         let Outputs { summary, receipts, changes, hold_changes } = &mut self.outputs;
         let schedule = Schedule::from_record_count(receipts.len());
         let mut hash_changes = || {
@@ -118,12 +131,13 @@ impl State {
             RuleVersion::V2 => commit_salted_receipts(receipts, &summary.salt, schedule),
         };
         let hash_payments = || {
-            payments.finish_bucket(height);
-            payments.compute_root(payments_after, schedule)
+            self.payments.append_pending_bucket(height, pending_payments.get_hashes());
+            self.payments.compute_root(payments_after, schedule)
         };
         let hash_windows = || schedule.run_both(|| self.window.compute_root(height, schedule), hash_payments);
         let (write_set_digest, (window_roots, receipts_root)) =
             schedule.run_both(hash_write_set, || schedule.run_both(hash_windows, hash_receipts));
+        *pending_payments = PendingPayments::with_capacity(0);
         [self.hash_state(height, payments_after, window_roots), receipts_root, write_set_digest]
     }
 
@@ -132,18 +146,18 @@ impl State {
         self.undo_values = None;
         self.ledger.accounts.commit_block();
         self.ledger.holds.commit_block();
-        self.ledger.payments.commit_block(self.outputs.summary.payments_after.get());
+        self.payments.commit_block(self.outputs.summary.payments_after.get());
         self.window.commit_block(self.height);
     }
 
     pub fn discard_block(&mut self) {
-        let Self { ledger, window, outputs, undo_values, .. } = self;
+        let Self { height, ledger, window, payments, outputs, undo_values, .. } = self;
         if let Some(values) = undo_values.take() {
             (ledger.version, ledger.supply, ledger.opened_counts) = values;
         }
         let schedule = Schedule::from_record_count(outputs.receipts.len());
         schedule.run_both(
-            || schedule.run_both(|| window.discard_block(schedule), || ledger.payments.discard_block()),
+            || schedule.run_both(|| window.discard_block(schedule), || payments.discard_block(*height + 1)),
             || {
                 ledger.accounts.discard_block(schedule);
                 ledger.holds.discard_block(&outputs.hold_changes, schedule);
@@ -163,7 +177,7 @@ impl State {
             || {
                 schedule.run_both(
                     || self.window.apply_ids(new_height, version.get_window_span(), ids, schedule),
-                    || ledger.payments.apply_payments(self.height, new_height, payments_after, payments),
+                    || self.payments.apply_payments(self.height, new_height, payments_after, payments),
                 )
             },
             || ledger.accounts.apply_changes(changes, schedule),

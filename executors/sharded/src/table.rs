@@ -4,9 +4,12 @@ use anyhow::{Result, ensure};
 use zerocopy::FromZeros;
 
 use crate::merkle::{MerkleTree, hash_commitment};
-use crate::parallel::Schedule;
+use crate::parallel::{Schedule, select_items};
 use crate::records::{Change, Digest, Record, Totals};
-use crate::shard::{SHARD_CAPACITY, Shard};
+use crate::shard::{SHARD_CAPACITY, Shard, rehash_shards};
+
+/// Consecutive shards form one task until they have this many changes, which fills the batches of hashes.
+const MIN_CHANGES_PER_TASK: usize = 112;
 
 pub struct Table<R> {
     /// Shards past `record_count` are empty and allocated ahead of use.
@@ -38,7 +41,7 @@ impl<R: Record> Table<R> {
         let schedule = Schedule::from_record_count(record_count);
         let results = schedule.map_tasks(table.shards.iter_mut().enumerate(), |(shard_index, shard)| {
             let first_id = shard_index * SHARD_CAPACITY;
-            shard.load_records(SHARD_CAPACITY.min(record_count - first_id), |buffer| read_records(first_id, buffer))
+            shard.load_records(SHARD_CAPACITY.min(record_count - first_id), &read_records)
         });
         let totals = results.into_iter().sum::<Result<Totals>>()?;
         table.update_root(0..table.shards.len());
@@ -105,7 +108,10 @@ impl<R: Record> Table<R> {
             remaining_changes = rest;
             (shard, shard_changes)
         });
-        schedule.map_tasks(tasks, |(shard, shard_changes)| shard.finish_block(shard_changes));
+        schedule.map_tasks(group_tasks(tasks, |changes| changes.len()), |(mut shards, groups)| {
+            shards.iter_mut().zip(groups).for_each(|(shard, group)| shard.collect_changes(group));
+            rehash_shards(&mut shards, true);
+        });
         self.update_root(self.dirty_shard_indexes.clone());
     }
 
@@ -145,7 +151,11 @@ impl<R: Record> Table<R> {
             remaining_changes = rest;
         }
         let tasks = select_shards(&mut self.shards, &shard_indexes).zip(groups);
-        let totals = schedule.map_tasks(tasks, |(shard, group)| shard.apply_changes(group));
+        let totals = schedule.map_tasks(group_tasks(tasks, |changes| changes.len()), |(mut shards, groups)| {
+            let totals: Totals = shards.iter_mut().zip(groups).map(|(shard, group)| shard.apply_changes(group)).sum();
+            rehash_shards(&mut shards, false);
+            totals
+        });
         self.update_root(shard_indexes);
         Ok(totals.into_iter().sum())
     }
@@ -157,15 +167,27 @@ impl<R: Record> Table<R> {
     }
 }
 
+/// Groups pairs of a shard and its changes into tasks of at least `MIN_CHANGES_PER_TASK` changes, except the last.
+fn group_tasks<S, C>(
+    mut pairs: impl Iterator<Item = (S, C)>,
+    count_changes: impl Fn(&C) -> usize,
+) -> impl Iterator<Item = (Vec<S>, Vec<C>)> {
+    std::iter::from_fn(move || {
+        let (mut shards, mut groups, mut change_count) = (Vec::new(), Vec::new(), 0);
+        while change_count < MIN_CHANGES_PER_TASK
+            && let Some((shard, changes)) = pairs.next()
+        {
+            change_count += count_changes(&changes);
+            shards.push(shard);
+            groups.push(changes);
+        }
+        (!shards.is_empty()).then_some((shards, groups))
+    })
+}
+
 /// Yields the shards at the strictly ascending `shard_indexes`.
 fn select_shards<'a, R>(shards: &'a mut [Shard<R>], shard_indexes: &[usize]) -> impl Iterator<Item = &'a mut Shard<R>> {
-    let mut remaining_shards = shards.iter_mut();
-    let mut next_index = 0;
-    shard_indexes.iter().filter_map(move |&shard_index| {
-        let shard = remaining_shards.nth(shard_index - next_index)?;
-        next_index = shard_index + 1;
-        Some(shard)
-    })
+    select_items(shards.iter_mut(), shard_indexes.iter().copied())
 }
 
 /// Checks the change ids against E17 and returns the record count after the changes.

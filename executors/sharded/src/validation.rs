@@ -31,7 +31,7 @@ pub struct Validator<'a> {
 }
 
 impl Validator<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn plan_body(&self, body: &Body, annotation: &Annotation) -> Plan {
         match self.authenticate_sender(body, annotation) {
             Ok(sender) => self.plan_effect(body, annotation.kind, sender).map_or_else(Plan::Reject, Plan::Settle),
@@ -84,12 +84,14 @@ impl Validator<'_> {
     fn authenticate_sender(&self, body: &Body, annotation: &Annotation) -> Checked<&Account> {
         let sender = self.get_sender(body)?;
         reject_if(sender.key != body.key, Rejection::WrongKey)?;
-        reject_if(body.is_unique() && self.ledger.payments.contains_hash(&annotation.payment), Rejection::Duplicate)?;
+        let is_consumed =
+            || annotation.is_payment_in_window || self.ledger.pending_payments.contains_hash(&annotation.payment);
+        reject_if(body.is_unique() && is_consumed(), Rejection::Duplicate)?;
         Ok(sender)
     }
 
     /// V14.
-    #[inline]
+    #[inline(always)]
     fn plan_effect(&self, body: &Body, kind: Kind, sender: &Account) -> Checked<Effect> {
         self.check_time(body.deadline_ms.get(), Rejection::DeadlinePassed)?;
         let value = body.value.get();

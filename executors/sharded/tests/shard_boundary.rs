@@ -1,31 +1,16 @@
 //! Covers what the conformance vectors are too small for: several shards, list chunks and parallel blocks.
 
+#[path = "support/commitments.rs"]
+mod commitments;
 mod support;
 
-use sha2::{Digest, Sha256};
+use commitments::{commit_records, hash_parts};
 use support::Executor;
 
 const SHARD_CAPACITY: u32 = 1 << 18;
 const INITIAL_ACCOUNT_COUNT: u32 = SHARD_CAPACITY - 3;
 const CHAIN_ID: [u8; 32] = [7; 32];
 const EXPIRY: u64 = 9;
-
-fn hash_parts(parts: &[&[u8]]) -> Vec<u8> {
-    Sha256::digest(parts.concat()).to_vec()
-}
-
-/// E14 and E15, computed from scratch.
-fn commit_records(tag: u8, records: &[u8], record_size: usize, group_size: usize) -> Vec<u8> {
-    let mut level: Vec<_> = records.chunks(record_size * group_size).map(|group| hash_parts(&[&[0], group])).collect();
-    while level.len() > 1 {
-        let hash_pair = |pair: &[Vec<u8>]| match pair {
-            [left, right] => hash_parts(&[&[1], left, right]),
-            _ => pair[0].clone(),
-        };
-        level = level.chunks(2).map(hash_pair).collect();
-    }
-    hash_parts(&[&[tag], &((records.len() / record_size) as u64).to_le_bytes(), &level[0]])
-}
 
 /// Encodes an execute request with outputs. From sequence number 3,000, every hundredth body opens an account.
 fn encode_block(height: u64, sequence_numbers: std::ops::Range<u32>) -> Vec<u8> {
