@@ -30,12 +30,30 @@ pub(crate) type Segment = Arc<[TransactionHash]>;
 pub(crate) struct FrozenBucket {
     pub size: BucketSize,
     pub segments: Vec<Segment>,
-    chunk_roots: Arc<[Hash]>,
+    chunk_roots: ChunkRoots,
+}
+
+/// Allocates nothing for one chunk. A small allocation that lives as long as its bucket fragments the heap.
+#[derive(Clone)]
+struct ChunkRoots {
+    preceding: Arc<[Hash]>,
+    last: Hash,
+}
+
+impl ChunkRoots {
+    fn new(roots: &[Hash]) -> Self {
+        let (last, preceding) = roots.split_last().expect("a bucket has a chunk");
+        Self { preceding: if preceding.is_empty() { Arc::default() } else { preceding.into() }, last: *last }
+    }
+
+    fn list_roots(&self) -> impl Iterator<Item = Hash> {
+        self.preceding.iter().copied().chain([self.last])
+    }
 }
 
 impl FrozenBucket {
     pub fn list_chunk_roots(&self) -> impl Iterator<Item = Hash> {
-        self.chunk_roots.iter().copied()
+        self.chunk_roots.list_roots()
     }
 
     /// What the checkpoint lacks, each hash with the bucket's key.
@@ -60,7 +78,7 @@ pub(crate) fn group_by_expiry(receipts: &[Receipt], height: Height, max_lifetime
 
 struct Bucket {
     hash_count: u64,
-    chunk_roots: Arc<[Hash]>,
+    chunk_roots: ChunkRoots,
     /// Empty in a payment bucket, which never grows: the incomplete leaf would take 3 KiB on average.
     last_chunk: ChunkAccumulator,
     root: Hash,
@@ -72,13 +90,14 @@ impl Bucket {
         let hash_count = ((chunk_roots.len() - 1) * CHUNK_HASHES) as u64 + last_chunk.count_records();
         let root = merkle::seal_root(HashTag::Bucket, hash_count, &merkle::compute_root(&chunk_roots));
         let last_chunk = if kind == WindowKind::Replay { last_chunk } else { ChunkAccumulator::default() };
-        Self { hash_count, chunk_roots: chunk_roots.into(), last_chunk, root, segments }
+        Self { hash_count, chunk_roots: ChunkRoots::new(&chunk_roots), last_chunk, root, segments }
     }
 
     /// `previous` followed by `hashes`, which is not empty and becomes the only segment.
     fn from_addition(previous: Option<&Self>, hashes: Vec<TransactionHash>, kind: WindowKind) -> Self {
-        let (mut chunk_roots, mut last_chunk) =
-            previous.map(|bucket| (bucket.chunk_roots.to_vec(), bucket.last_chunk.clone())).unwrap_or_default();
+        let (mut chunk_roots, mut last_chunk) = previous
+            .map(|bucket| (Vec::from_iter(bucket.chunk_roots.list_roots()), bucket.last_chunk.clone()))
+            .unwrap_or_default();
         let mut remaining = hashes.as_slice();
         while !remaining.is_empty() {
             if last_chunk.count_records() == CHUNK_HASHES as u64 {
@@ -146,7 +165,7 @@ impl Window {
     pub fn freeze_buckets(&self) -> Vec<FrozenBucket> {
         let freeze_bucket = |(expiry, bucket): (&Height, &Bucket)| FrozenBucket {
             size: BucketSize { expiry: *expiry, hash_count: bucket.hash_count },
-            chunk_roots: Arc::clone(&bucket.chunk_roots),
+            chunk_roots: bucket.chunk_roots.clone(),
             segments: bucket.segments.clone(),
         };
         self.buckets.iter().map(freeze_bucket).collect()
@@ -157,6 +176,7 @@ impl Window {
         for frozen in frozen_buckets.iter().filter(|frozen| !frozen.segments.is_empty()) {
             if let Some(bucket) = self.buckets.get_mut(&frozen.size.expiry) {
                 bucket.segments.drain(..frozen.segments.len());
+                bucket.segments.shrink_to_fit();
             }
         }
     }
