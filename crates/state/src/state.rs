@@ -82,8 +82,18 @@ pub struct CertifiedState {
 impl CertifiedState {
     /// Maps the checkpoint at `path` read-only, builds its tree and checks it against `state_root`.
     pub fn open(path: &Path, state_root: &Hash, thread_count: usize) -> Result<Self, StateError> {
+        Self::open_with_loaders(path, state_root, thread_count, thread_count)
+    }
+
+    /// Like [`Self::open`], but loads the checkpoint on `loader_count` threads.
+    pub fn open_with_loaders(
+        path: &Path,
+        state_root: &Hash,
+        thread_count: usize,
+        loader_count: usize,
+    ) -> Result<Self, StateError> {
+        let (checkpoint, chunks) = Checkpoint::open_with(path, state_root, &Workers::new(loader_count)?, load_chunk)?;
         let workers = Workers::new(thread_count)?;
-        let (checkpoint, chunks) = Checkpoint::open_with(path, state_root, &workers, load_chunk)?;
         let (mut shards, mut bucket_chunks) = (Vec::new(), Vec::new());
         for (chunk, root) in chunks.into_iter().zip(&checkpoint.get_manifest().chunk_roots) {
             match chunk {

@@ -1,6 +1,7 @@
 //! The checkpoint files, and the rule that picks their heights.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -26,6 +27,8 @@ const ACCOUNTS_PER_RECEIPT: u64 = 128;
 const MIN_RECEIPT_COUNT: u64 = 50_000;
 /// Beyond this, a worthwhile checkpoint waits for no interval, because only memory holds the changes after the last.
 const URGENT_RECEIPT_COUNT: u64 = 1 << 18;
+/// The disk writes each step of a copy during the next one.
+const COPY_STEP_BYTES: u64 = 32 << 20;
 const STATE_EXTENSION: &str = "state";
 const HEAD_EXTENSION: &str = "head";
 
@@ -239,9 +242,10 @@ impl CheckpointStore {
     pub fn import_copy(&self, source_path: &Path, head: &Head) -> Result<()> {
         let mut source = std::fs::File::open(source_path).map_read_error(source_path)?;
         let path = self.build_state_path(head.tip.height).with_added_extension("tmp");
-        std::fs::File::create(&path)
-            .and_then(|mut file| std::io::copy(&mut source, &mut file))
-            .map_write_error(&path)?;
+        let mut file = std::fs::File::create(&path).map_write_error(&path)?;
+        while std::io::copy(&mut (&mut source).take(COPY_STEP_BYTES), &mut file).map_write_error(&path)? > 0 {
+            qledger_files::start_writeback(&file, 0, 0);
+        }
         self.import_file(&path, head)
     }
 

@@ -54,6 +54,8 @@ fn main() -> ExitCode {
         worker::catches_up_from_the_ledger_before_executing,
         worker::reports_each_kind_of_contradiction,
         worker::refuses_a_program_of_another_implementation,
+        worker::reports_an_exit_without_a_further_request,
+        worker::imports_once_its_predecessor_has_stopped,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -2,7 +2,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qledger_execution::{ChainSource, ExecutorProcess, StateExport, Worker, WorkerOptions};
+use qledger_execution::{ChainSource, ExecutorProcess, Program, StateExport, Worker, WorkerOptions};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
 use qledger_types::WriteSet;
 use qledger_types::testing::derive_validator_key;
@@ -114,12 +114,16 @@ struct Fixture {
 
 impl Fixture {
     fn start(chain: Chain, name: &str) -> Self {
+        Self::start_program(chain, name, crate::build_flat_program(), None)
+    }
+
+    fn start_program(chain: Chain, name: &str, program: Program, predecessor: Option<&Worker>) -> Self {
         let ((event_sender, events), (step_sender, steps), chain) = (mpsc::channel(), mpsc::channel(), Arc::new(chain));
         let options = WorkerOptions {
             executor: ExecutorId { implementation: 0, generation: 0 },
             name: name.into(),
             registered_names: vec!["flat".into(), "tree".into()],
-            program: crate::build_flat_program(),
+            program,
             chain_id: CHAIN_ID,
             thread_count: 1,
             finalized_height: chain.state_height,
@@ -127,7 +131,7 @@ impl Fixture {
             send_event: Box::new(move |event| drop(event_sender.send(event))),
             record_duration: Box::new(move |step, _| _ = step_sender.send(step)),
         };
-        Self { chain, worker: Worker::start(options, None).unwrap(), events, steps }
+        Self { chain, worker: Worker::start(options, predecessor).unwrap(), events, steps }
     }
 
     fn start_ready(chain: Chain) -> Self {
@@ -198,4 +202,31 @@ pub fn reports_each_kind_of_contradiction() {
 pub fn refuses_a_program_of_another_implementation() {
     let event = Fixture::start(Chain::new(0), "tree").receive_event();
     assert!(matches!(&event, Event::ExecutorFailed { reason, .. } if reason.contains("implements flat")), "{event:?}");
+}
+
+fn build_shell_program(script: &str) -> Program {
+    Program { path: "/bin/sh".into(), arguments: vec!["-c".into(), script.into()] }
+}
+
+pub fn reports_an_exit_without_a_further_request() {
+    let chain = Chain::new(0);
+    let replies =
+        [&[1], &8_u64.to_le_bytes()[..], b"\x02\0\0\0flat\x02", &32_u64.to_le_bytes(), &chain.state_roots[0].0];
+    let escaped_replies = String::from_iter(replies.concat().iter().map(|byte| format!("\\{byte:03o}")));
+    // The hello and the import request, each after a header of 9 bytes.
+    let request_bytes = 9 + 40 + 9 + chain.directory.path().join("checkpoint").as_os_str().len();
+    let program = build_shell_program(&format!("printf '{escaped_replies}'; head -c {request_bytes} >/dev/null"));
+    let fixture = Fixture::start_program(chain, "flat", program, None);
+    assert!(matches!(fixture.receive_event(), Event::ExecutorReady(_)));
+    let event = fixture.receive_event();
+    assert!(matches!(&event, Event::ExecutorFailed { reason, .. } if reason.contains("exited")), "{event:?}");
+}
+
+pub fn imports_once_its_predecessor_has_stopped() {
+    let hung = Fixture::start_program(Chain::new(0), "flat", build_shell_program("exec sleep 600"), None);
+    let fixture = Fixture::start_program(Chain::new(0), "flat", crate::build_flat_program(), Some(&hung.worker));
+    // The predecessor's own timeout is 30 s.
+    fixture.events.recv_timeout(Duration::from_millis(500)).unwrap_err();
+    hung.worker.join_thread();
+    assert!(matches!(fixture.receive_event(), Event::ExecutorReady(_)));
 }

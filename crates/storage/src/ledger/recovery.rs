@@ -30,6 +30,8 @@ use crate::monitor::{Monitor, join_scoped};
 const REPLAY_QUEUE_LENGTH: usize = 2;
 /// After damage, a state sync is faster than replaying more than this many periods between idle checkpoints.
 const MAX_REPLAYED_PERIODS: u64 = 16;
+/// Nothing else runs while a state opens, so a large one uses every core.
+const ACCOUNTS_PER_LOADER: u64 = 2_000_000;
 
 type ThreadTask = Box<dyn FnOnce(&Shared) -> Result<()> + Send>;
 
@@ -151,8 +153,11 @@ impl Stores {
     }
 
     fn open_state(&self, path: &Path, head: &Head) -> Result<Arc<CertifiedState>> {
-        let open_files =
-            || CertifiedState::open(path, &head.tip.result.state_root, self.options.settings.state_thread_count);
+        let (thread_count, state_root) = (self.options.settings.state_thread_count, &head.tip.result.state_root);
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let useful_count = (self.options.genesis.account_count / ACCOUNTS_PER_LOADER) as usize;
+        let loader_count = useful_count.min(core_count).max(thread_count);
+        let open_files = || CertifiedState::open_with_loaders(path, state_root, thread_count, loader_count);
         let mut opened = open_files();
         if opened.is_err() && self.checkpoints.repair.repair_checkpoint(path)? {
             opened = open_files();
