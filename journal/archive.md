@@ -38,8 +38,11 @@ Neither run shows a flat disk for 30 minutes. The first was expected to, but its
 and 833 on the control. The second had a window of 60 s, and was flat from minute 2 to minute 4, at about 860 MiB of memory. Then blocks slowed down
 and grew, and memory rose on both nodes. Volumes and lifetimes count heights, so their size follows that of the blocks.
 
+`benchmarks/archive_soak.py --rate 30000 --seconds 900 --accounts 200000` then passed, in one run at a load average of 100 to 320. The archiving node's peak disk was
+460, 445 and 449 MiB by third of the run, and its anonymous memory 527, 555 and 562 MiB, against 408 to 479 on the controls. The archive took 143 bytes per transfer.
+A run of 360 s at 5,000/s failed the memory check, at 159, 174 and 194 MiB: memory still rises by a fifth after the windows are full, also on the controls.
+
 ## Known costs
 
 - A lookup of a new reference searches the archive for up to 2 s. Filters in the archive would shorten that.
-- A store that is slow but answers occupies the API's history workers, which also serve recent blocks.
 - The uploader packs each block and decodes it again, on one thread: at most about 300,000 transfers/s (extrapolated).

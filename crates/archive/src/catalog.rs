@@ -56,6 +56,10 @@ impl Catalog {
         self.volumes.iter().map(Volume::get_heights).collect()
     }
 
+    pub fn list_released_heights(&self) -> RangeSet<Height> {
+        self.volumes.iter().filter(|volume| volume.is_released).map(Volume::get_heights).collect()
+    }
+
     pub fn list_uploaded_heights(&self) -> RangeSet<Height> {
         let mut heights = self.list_heights();
         heights.extend(self.pending_segments.iter().map(ObjectReference::get_heights));

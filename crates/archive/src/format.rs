@@ -10,6 +10,8 @@ use sha2::{Digest, Sha256};
 use crate::index_tree::NodeReference;
 
 pub const VERSION_DIRECTORY: &str = "v1";
+pub const BLOCK_DIRECTORY: &str = "blocks";
+const GROUP_HEIGHTS: u64 = 1 << 20;
 pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 /// The size at which an index or a checkpoint starts its next object.
 pub const PART_BYTES: usize = 8 << 20;
@@ -26,8 +28,13 @@ pub struct ObjectReference {
     pub hash: Hash,
 }
 
+/// Bounds the entries of a directory: ext4 refuses more than a few million, which short blocks produce in a year.
+fn build_group_directory(kind: &str, height: Height) -> String {
+    format!("{kind}/{:06}", height.saturating_sub(1) / GROUP_HEIGHTS)
+}
+
 pub fn build_pack_directory(height: Height) -> String {
-    format!("blocks/{:012}", compute_segment_start(height))
+    format!("{}/{:012}", build_group_directory(BLOCK_DIRECTORY, height), compute_segment_start(height))
 }
 
 impl ObjectReference {
@@ -54,7 +61,7 @@ impl ObjectReference {
     }
 
     pub fn build_list_name(&self) -> String {
-        self.build_name("lists")
+        self.build_name(&build_group_directory("lists", self.first_height))
     }
 }
 

@@ -26,7 +26,7 @@ use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, limit_dura
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A search for payments returns what it has covered by then. Most such searches are for new references.
 const PAYMENT_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
-/// After an outage, reads fail at once for this long, so that they do not occupy the API's workers.
+/// After an outage, reads fail at once for this long, so that no queue of them forms.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_CHILDREN: usize = 8;
@@ -34,6 +34,7 @@ const OBJECT_CACHE_BYTES: u64 = 32 << 20;
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
 /// Charged to each cached block beside its records.
 const BLOCK_OVERHEAD_BYTES: usize = 64 << 10;
+const WRITTEN_VOLUMES_PER_SEGMENT: usize = 64;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ArchiveStatistics {
@@ -53,6 +54,8 @@ pub struct ArchivedHistory {
     chain_id: Hash,
     data_directory: PathBuf,
     catalog: Mutex<Arc<Catalog>>,
+    /// The heights of all volumes, and of the released ones. The ledger reads them after each block.
+    volume_heights: Mutex<[RangeSet<Height>; 2]>,
     objects: Mutex<ByteCache<Hash, Bytes>>,
     blocks: Mutex<ByteCache<Height, ArchivedBlock>>,
     request_permits: Semaphore,
@@ -64,6 +67,7 @@ pub struct ArchivedHistory {
 impl ArchivedHistory {
     /// Sends no request, so a node starts while its archive is down.
     pub fn open(config: &ArchiveConfig, chain_id: Hash, data_directory: &Path) -> anyhow::Result<Arc<Self>> {
+        let catalog = Catalog::load(data_directory)?;
         Ok(Arc::new(Self {
             config: config.clone(),
             store: Store::open(config, &chain_id)?,
@@ -71,7 +75,8 @@ impl ArchivedHistory {
             upload_lock: Mutex::new(()),
             chain_id,
             data_directory: data_directory.into(),
-            catalog: Mutex::new(Arc::new(Catalog::load(data_directory)?)),
+            volume_heights: Mutex::new([catalog.list_heights(), catalog.list_released_heights()]),
+            catalog: Mutex::new(Arc::new(catalog)),
             objects: Mutex::new(ByteCache::new(OBJECT_CACHE_BYTES)),
             blocks: Mutex::new(ByteCache::new(BLOCK_CACHE_BYTES)),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
@@ -101,6 +106,19 @@ impl ArchivedHistory {
         let mut catalog = Catalog::clone(&self.get_catalog());
         update(&mut catalog);
         catalog.save_files(&self.data_directory)?;
+        let volume_heights = [catalog.list_heights(), catalog.list_released_heights()];
+        *self.catalog.lock() = Arc::new(catalog);
+        *self.volume_heights.lock() = volume_heights;
+        Ok(())
+    }
+
+    /// The larger the catalog, the fewer segments cause a write. A restart uploads the others again.
+    pub(crate) fn record_segment(&self, segment: ObjectReference) -> anyhow::Result<()> {
+        let mut catalog = Catalog::clone(&self.get_catalog());
+        catalog.pending_segments.push(segment);
+        if catalog.pending_segments.len().is_multiple_of(1 + catalog.volumes.len() / WRITTEN_VOLUMES_PER_SEGMENT) {
+            catalog.save_files(&self.data_directory)?;
+        }
         *self.catalog.lock() = Arc::new(catalog);
         Ok(())
     }
@@ -139,8 +157,7 @@ impl ArchivedHistory {
             return Ok(bytes);
         }
         let _permit = self.request_permits.acquire().await;
-        // Copied, because a response can share a much larger receive buffer.
-        let bytes = Bytes::copy_from_slice(&self.store.read_object(name, range, hash).await?);
+        let bytes = self.store.read_object(name, range, hash).await?;
         self.response_count.fetch_add(1, Ordering::Relaxed);
         self.objects.lock().insert(*hash, bytes.clone(), bytes.len() as u64);
         Ok(bytes)
@@ -207,9 +224,9 @@ impl ArchivedHistory {
     }
 
     fn list_volumes(&self, heights: &Range<Height>) -> Vec<Volume> {
-        let mut volumes = self.get_catalog().volumes.clone();
-        volumes.retain(|volume| volume.get_heights().start < heights.end && heights.start < volume.get_heights().end);
-        volumes
+        let volumes = &self.get_catalog().volumes;
+        let volumes = &volumes[volumes.partition_point(|volume| volume.get_heights().end <= heights.start)..];
+        volumes[..volumes.partition_point(|volume| volume.get_heights().start < heights.end)].to_vec()
     }
 }
 
@@ -219,11 +236,11 @@ impl RemoteHistory for ArchivedHistory {
     }
 
     fn list_heights(&self) -> RangeSet<Height> {
-        self.get_catalog().list_heights()
+        self.volume_heights.lock()[0].clone()
     }
 
     fn list_released_heights(&self) -> RangeSet<Height> {
-        self.get_catalog().volumes.iter().filter(|volume| volume.is_released).map(Volume::get_heights).collect()
+        self.volume_heights.lock()[1].clone()
     }
 
     fn read_block(&self, height: Height) -> qledger_storage::Result<Option<ArchivedBlock>> {

@@ -11,7 +11,8 @@ use qledger_types::{Batch, FinalizedBlock, Hash, Height};
 
 use crate::config::ArchiveConfig;
 use crate::format::{
-    CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, build_checkpoint_part_name, build_pack_directory,
+    BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, build_checkpoint_part_name,
+    build_pack_directory,
 };
 use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, wait_for_future};
 
@@ -40,10 +41,13 @@ impl ArchiveListing {
     }
 
     pub fn find_last_height(&self) -> Result<Option<Height>> {
-        for start in self.store.list_names("blocks")?.iter().rev().filter_map(|name| name.parse().ok()) {
-            let packs = self.list_references(&build_pack_directory(start))?;
-            if let Some(height) = packs.iter().map(|pack| pack.last_height).max() {
-                return Ok(Some(height));
+        for group in self.store.list_names(BLOCK_DIRECTORY)?.iter().rev() {
+            let names = self.store.list_names(&format!("{BLOCK_DIRECTORY}/{group}"))?;
+            for start in names.iter().rev().filter_map(|name| name.parse().ok()) {
+                let packs = self.list_references(&build_pack_directory(start))?;
+                if let Some(height) = packs.iter().map(|pack| pack.last_height).max() {
+                    return Ok(Some(height));
+                }
             }
         }
         Ok(None)

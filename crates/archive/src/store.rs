@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig};
 use qledger_types::Hash;
 use tokio::runtime::Runtime;
 
@@ -56,6 +57,23 @@ pub async fn limit_duration<T>(timeout: Duration, future: impl Future<Output = A
     result.unwrap_or_else(|_| Err(ArchiveError::Unavailable(format!("no answer within {timeout:?}"))))
 }
 
+/// Returns `None` if the body is too long. `GetResult::bytes` would collect a stream of any length.
+async fn read_body(response: GetResult) -> object_store::Result<Option<Bytes>> {
+    let expected_length = response.range.end - response.range.start;
+    if expected_length > MAX_OBJECT_BYTES {
+        return Ok(None);
+    }
+    let GetResultPayload::Stream(mut chunks) = response.payload else { return response.bytes().await.map(Some) };
+    let mut bytes = Vec::with_capacity(expected_length as usize);
+    while let Some(chunk) = chunks.try_next().await? {
+        if (bytes.len() + chunk.len()) as u64 > expected_length {
+            return Ok(None);
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(Some(bytes.into()))
+}
+
 pub struct Store {
     objects: PrefixStore<Box<dyn ObjectStore>>,
     prefix: String,
@@ -83,10 +101,13 @@ impl Store {
         };
         // With both keys set, the client consults neither the environment nor an instance metadata service.
         let credentials = s3.read_credentials()?;
+        // The client follows redirects, which must not lead from https to http.
+        let endpoint = url::Url::parse(&s3.endpoint)?;
+        let options = ClientOptions::new().with_allow_http(endpoint.scheme() == "http").with_timeout(REQUEST_TIMEOUT);
         let backend = AmazonS3Builder::new()
-            .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(REQUEST_TIMEOUT))
+            .with_client_options(options)
             .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
-            .with_endpoint(url::Url::parse(&s3.endpoint)?.as_str().trim_end_matches('/'))
+            .with_endpoint(endpoint.as_str().trim_end_matches('/'))
             .with_region(&s3.region)
             .with_bucket_name(&s3.bucket)
             .with_access_key_id(&credentials[0])
@@ -125,9 +146,14 @@ impl Store {
 
     /// `hash` is that of `range`, or of the whole object.
     pub async fn read_object(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
+        let (path, min_size) = (name.into(), range.as_ref().map(|range| range.end));
         let request = async {
-            let response = self.objects.get_opts(&name.into(), GetOptions::new().with_range(range)).await?;
-            if response.meta.size > MAX_OBJECT_BYTES { Ok(None) } else { response.bytes().await.map(Some) }
+            match self.objects.get_opts(&path, GetOptions::new().with_range(range)).await {
+                Ok(response) => read_body(response).await,
+                // The library reports a range beyond the end of a truncated object like an outage.
+                Err(_) if min_size.is_some() && Some(self.objects.head(&path).await?.size) < min_size => Ok(None),
+                Err(error) => Err(error),
+            }
         };
         let bytes = self.send_request(name, request).await?;
         bytes.filter(|bytes| compute_hash(bytes) == *hash).ok_or_else(|| ArchiveError::Damaged(name.into()))

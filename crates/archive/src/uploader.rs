@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use qledger_storage::{Ledger, SEGMENT_HEIGHTS, ServedCheckpoint, pack_block, unpack_block};
+use qledger_storage::{Ledger, SEGMENT_HEIGHTS, ServedCheckpoint, is_packed_without_batches, pack_block, unpack_block};
 use qledger_types::{Hash, Height, encode};
 
 use crate::catalog::Catalog;
@@ -22,6 +22,8 @@ use crate::store::{ArchiveError, decode_object};
 const PACK_BYTES: usize = 1 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A retry sends the whole state again, during which no block is uploaded.
+const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_mins(5);
 /// How long backfill may make no progress before history is archived without the missing blocks and batches.
 const BACKFILL_TIMEOUT: Duration = Duration::from_hours(1);
 const NICE_INCREMENT: i32 = 5;
@@ -51,6 +53,7 @@ pub struct Uploader {
     backfill_wait: Option<BackfillWait>,
     /// Backfill is no longer awaited up to this height.
     abandoned_height: Height,
+    next_checkpoint_time: Instant,
     is_stopped: Arc<AtomicBool>,
 }
 
@@ -62,6 +65,7 @@ impl Uploader {
             backfill_timeout: (!needs_whole_history).then_some(BACKFILL_TIMEOUT),
             backfill_wait: None,
             abandoned_height: 0,
+            next_checkpoint_time: Instant::now(),
             is_stopped: Arc::default(),
         }
     }
@@ -90,9 +94,13 @@ impl Uploader {
         let archive = Arc::clone(&self.archive);
         let _guard = archive.upload_lock.lock();
         let (ledger, catalog) = (self.ledger.upgrade().context("the ledger is closed")?, archive.get_catalog());
-        Ok(self.upload_checkpoint(&ledger, &catalog)?
-            | self.release_volume(&ledger, &catalog)?
-            | self.extend_volume(&ledger, &archive.get_catalog())?)
+        // Each job runs even if another fails, or one unreadable object would stop the upload of new history.
+        let results = [
+            self.upload_due_checkpoint(&ledger, &catalog),
+            self.release_volume(&ledger, &catalog),
+            self.extend_volume(&ledger, &archive.get_catalog()),
+        ];
+        results.into_iter().try_fold(false, |had_work, result| Ok(had_work | result?))
     }
 
     /// Runs `transfer`, which returns its byte count, and then sleeps as `bytes_per_second` requires.
@@ -171,7 +179,7 @@ impl Uploader {
             return Ok(false);
         }
         let segment = self.upload_segment(ledger, heights)?;
-        self.archive.update_catalog(|catalog| catalog.pending_segments.push(segment)).map(|()| true)
+        self.archive.record_segment(segment).map(|()| true)
     }
 
     fn upload_segment(&self, ledger: &Ledger, heights: Range<Height>) -> Result<ObjectReference> {
@@ -215,19 +223,34 @@ impl Uploader {
         Ok(true)
     }
 
-    fn verify_volume(&self, volume: &Volume) -> Result<()> {
-        let store = &self.archive.store;
+    /// Fails with [`ArchiveError::Damaged`] unless the volume holds all that the ledger would prune.
+    fn verify_volume(&self, ledger: &Ledger, volume: &Volume) -> Result<()> {
+        let (store, stored, incomplete) =
+            (&self.archive.store, ledger.list_stored_heights(), ledger.list_incomplete_heights());
         let read_list = |list: &ObjectReference| {
             let name = list.build_list_name();
             decode_object::<Vec<ObjectReference>>(&name, &store.verify_object(&name, &list.hash)?)
         };
-        let verify_object =
-            |name: String, hash: &Hash| self.pace_transfer(|| Ok(store.verify_object(&name, hash)?.len()));
         for segment in read_list(&volume.segments)? {
-            read_list(&segment)?.iter().try_for_each(|pack| verify_object(pack.build_pack_name(), &pack.hash))?;
+            for pack in read_list(&segment)? {
+                self.pace_transfer(|| {
+                    let name = pack.build_pack_name();
+                    let bytes = store.verify_object(&name, &pack.hash)?;
+                    // Backfill can complete a block after it was archived without its batches.
+                    let is_outdated =
+                        pack.get_heights().zip(decode_object::<Vec<Vec<u8>>>(&name, &bytes)?).any(|(height, block)| {
+                            stored.contains(&height)
+                                && !incomplete.contains(&height)
+                                && is_packed_without_batches(&block)
+                        });
+                    if is_outdated { Err(ArchiveError::Damaged(name).into()) } else { Ok(bytes.len()) }
+                })?;
+            }
         }
-        let mut parts = (0..).zip(read_list(&volume.index_parts)?);
-        parts.try_for_each(|(index, part)| verify_object(build_index_part_name(&volume.segments, index), &part.hash))
+        (0..).zip(read_list(&volume.index_parts)?).try_for_each(|(index, part)| {
+            let name = build_index_part_name(&volume.segments, index);
+            self.pace_transfer(|| Ok(store.verify_object(&name, &part.hash)?.len()))
+        })
     }
 
     /// Reads the oldest unreleased volume again, because its upload may be a day old. A damaged one is uploaded again.
@@ -247,7 +270,7 @@ impl Uploader {
         if age_seconds < self.archive.config.local_seconds || is_backfilling {
             return Ok(false);
         }
-        if let Err(error) = self.verify_volume(&catalog.volumes[index]) {
+        if let Err(error) = self.verify_volume(ledger, &catalog.volumes[index]) {
             if !matches!(error.downcast_ref(), Some(ArchiveError::Damaged(_))) {
                 return Err(error);
             }
@@ -261,11 +284,20 @@ impl Uploader {
         }
         let mut backup = Catalog { volumes: catalog.volumes.clone(), ..Catalog::default() };
         backup.volumes[index].is_released = true;
-        self.write_referenced(heights.clone(), backup.encode_file(), |file| file.build_name("catalogs"))?;
+        let released_heights = backup.volumes[0].get_heights().start..heights.end;
+        self.write_referenced(released_heights, backup.encode_file(), |file| file.build_name("catalogs"))?;
         self.archive.update_catalog(|catalog| catalog.volumes = backup.volumes)?;
         tracing::info!(first_height = heights.start, last_height = heights.end - 1, "verified an archived volume");
         ledger.request_pruning();
         Ok(true)
+    }
+
+    fn upload_due_checkpoint(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+        if Instant::now() < self.next_checkpoint_time {
+            return Ok(false);
+        }
+        let result = self.upload_checkpoint(ledger, catalog);
+        result.inspect_err(|_| self.next_checkpoint_time = Instant::now() + CHECKPOINT_RETRY_INTERVAL)
     }
 
     fn upload_checkpoint(&self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {

@@ -32,7 +32,7 @@ pub use block_log::{SEGMENT_HEIGHTS, compute_segment_start};
 pub use block_record::BlockSummary;
 pub use cache::ByteCache;
 pub use checkpoints::{Head, ServedCheckpoint};
-pub use codec::{pack_block, unpack_block};
+pub use codec::{is_packed_without_batches, pack_block, unpack_block};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use error::{Result, StorageError};
 pub use index::posting::{Position, Posting, decode_position};

@@ -1,13 +1,13 @@
 //! An archive that is absent, silent or damaged, and invalid configurations.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use qledger_archive::{ArchiveConfig, ArchiveListing, ArchivedHistory, S3Config};
-use qledger_storage::StorageError;
+use qledger_storage::{StorageError, StorageEvent};
 use qledger_types::Hash;
 
 use crate::fixture::*;
@@ -91,6 +91,64 @@ fn silent_server_delays_one_read_and_raises_known_from() {
     assert_eq!(fixture.view.get_block(1), Err(StorageError::ArchiveUnavailable));
     assert_eq!(fixture.view.read_statement(0, 1, 9), Err(StorageError::ArchiveUnavailable));
     assert!(start_time.elapsed() < Duration::from_secs(5));
+}
+
+#[test]
+fn failing_checkpoint_upload_does_not_stop_pruning() {
+    let mut fixture = Fixture::create(|_| {});
+    let directory = fixture.get_directory().join(format!("{}/v1", fixture.ledger.get_chain_id()));
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("state"), "not a directory").unwrap();
+    assert!(fixture.uploader.run_step().is_err());
+    fixture.prune_history();
+    let statistics = fixture.archive.get_statistics();
+    assert_eq!((statistics.checkpoint_height, statistics.released_height), (0, KEPT_HEIGHT - 1));
+}
+
+#[test]
+fn truncated_object_fails_only_the_reads_that_need_it() {
+    let fixture = Fixture::create_pruned();
+    fixture.list_objects("index").iter().for_each(|path| fs::write(path, "x").unwrap());
+    assert_eq!(fixture.view.read_statement(0, 1, 9), Err(StorageError::ArchiveUnavailable));
+    assert_eq!(fixture.view.get_block(1).unwrap().as_ref(), Some(&CHAIN.get_block(1).finalized));
+}
+
+#[test]
+fn batches_that_arrive_after_the_upload_are_archived_before_pruning() {
+    let (node, config) = build_node();
+    let (ledger, block) = (node.open_ledger(&CHAIN), CHAIN.get_block(1));
+    ledger.queue_commit(block.finalized.clone(), block.tip.clone()).unwrap();
+    node.wait_for_event(StorageEvent::Committed { height: 1 });
+    node.commit_through_checkpoint(&ledger, &CHAIN, LAST_HEIGHT);
+    let mut fixture = Fixture::attach_ledger(ledger, node, ArchiveConfig { local_seconds: 9, ..config });
+    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.upload_history();
+    assert_eq!(fixture.archive.get_statistics().uploaded_height, LAST_HEIGHT);
+    fixture.ledger.insert_batches(1, &block.batches).unwrap();
+    fixture.config.local_seconds = 0;
+    let mut fixture = fixture.restart_node();
+    fixture.prune_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn response_is_not_read_beyond_its_range() {
+    const MAX_SENT_MIB: usize = 256;
+    let (mut fixture, listener) = (Fixture::create_pruned(), TcpListener::bind("127.0.0.1:0").unwrap());
+    fixture.config = build_s3_config(format!("http://{}", listener.local_addr().unwrap()), fixture.node.root.path());
+    let (fixture, (sender, sent_chunks)) = (fixture.restart_node(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        let mut stream = listener.accept()?.0;
+        let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+        let range = lines.find_map(|line| line.strip_prefix("range: bytes=").map(String::from)).unwrap_or_default();
+        write!(stream, "HTTP/1.1 206 Partial Content\r\nContent-Range: bytes {range}/9999999\r\n")?;
+        write!(stream, "Content-Length: {}\r\n\r\n", MAX_SENT_MIB << 20)?;
+        (0..MAX_SENT_MIB).try_for_each(|_| stream.write_all(&vec![0; 1 << 20]).map(|()| _ = sender.send(())))
+    });
+    let result = fixture.view.find_archived_outcome(&CHAIN.get_receipts(1)[0].id, LAST_HEIGHT);
+    assert_eq!(result, Err(StorageError::ArchiveUnavailable));
+    // The socket's buffers hold a few MiB.
+    assert!(sent_chunks.try_iter().count() < MAX_SENT_MIB / 2);
 }
 
 #[test]

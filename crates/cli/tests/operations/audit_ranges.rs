@@ -131,7 +131,7 @@ fn audit_resumes_after_a_failure_but_not_under_another_trusted_header() {
 fn ranges_of_two_certified_histories_do_not_form_one() {
     let (archive, other) = (TestArchive::create(1), TestArchive::create(2));
     archive.replace_checkpoint(&fs::read(&other.list_objects("checkpoints")[1]).unwrap());
-    let paths = [&archive, &other].map(|archive| archive.list_objects("blocks/000000000001").remove(0));
+    let paths = [&archive, &other].map(|archive| archive.list_objects("blocks/000000/000000000001").remove(0));
     let [first, second] =
         paths.each_ref().map(|path| borsh::from_slice::<Vec<Vec<u8>>>(&fs::read(path).unwrap()).unwrap());
     let pack = qledger_types::encode(&[&first[..32], &second[32..]].concat());

@@ -17,7 +17,7 @@ use qledger_types::{
 };
 
 pub use self::groups::{GROUP_ROWS, build_slice_reader};
-pub use self::packed_block::{pack_block, unpack_block};
+pub use self::packed_block::{is_packed_without_batches, pack_block, unpack_block};
 use self::receipts::DecodedReceipts;
 pub use self::receipts::read_receipts;
 pub use self::transactions::{decode_transactions, encode_transactions, read_transaction_group};

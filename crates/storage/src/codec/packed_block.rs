@@ -57,11 +57,19 @@ pub fn pack_block(chain_id: &Hash, finalized: &FinalizedBlock, batches: &[Arc<Ba
     encode(&(PACKED_BLOCK_VERSION, packed))
 }
 
+fn decode_packed(bytes: &[u8]) -> Option<PackedBlock> {
+    borsh::from_slice(bytes.strip_prefix(&[PACKED_BLOCK_VERSION])?).ok()
+}
+
+/// Whether the block has batches that `bytes` lack. Verifies nothing.
+pub fn is_packed_without_batches(bytes: &[u8]) -> bool {
+    decode_packed(bytes).is_none_or(|packed| packed.batches.len() < packed.block.body.cut.len())
+}
+
 /// Returns `None` unless each batch matches its header and the outputs match the certificate's result. The caller
 /// checks the block, the signatures, and that the batches are those of the block's cut.
 pub fn unpack_block(chain_id: &Hash, bytes: &[u8]) -> Option<(FinalizedBlock, Vec<Arc<Batch>>)> {
-    let PackedBlock { block, certificate, proposal, summary, receipt_count, outputs, batches } =
-        borsh::from_slice(bytes.strip_prefix(&[PACKED_BLOCK_VERSION])?).ok()?;
+    let PackedBlock { block, certificate, proposal, summary, receipt_count, outputs, batches } = decode_packed(bytes)?;
     let decode_batch = |(header, rows): (Signed<BatchHeader>, Vec<u8>)| {
         let transactions = decode_transactions(&rows, header.transaction_count as usize).ok()?;
         Batch::from_parts(header, transactions).ok().map(Arc::new)
