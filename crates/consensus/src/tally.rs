@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qledger_quorum::{Voter, evaluate_quorum, is_supermajority};
+use qledger_quorum::{Voter, evaluate_quorum, is_supermajority, trim_quorum};
 use qledger_types::{Certificate, Choice, Endorsement, Evidence, Hash, Membership, Signed, ValidatorId, Value, Vote};
 
 use crate::get_stake;
@@ -60,7 +60,9 @@ impl Tally {
             && is_supermajority(self.get_choice_stake(&choice), total_stake)
             && evaluate_quorum(membership, self.list_voters(value)).is_quorum()
         {
-            let endorsements = self.list_votes_for(value).map(Endorsement::from).collect();
+            let voters = trim_quorum(membership, self.list_voters(value).collect(), height);
+            let votes = voters.iter().filter_map(|voter| self.votes.get(&voter.validator));
+            let endorsements = votes.map(Endorsement::from).collect();
             self.certificate = Some(Certificate { height, round, phase, value, endorsements });
         }
     }

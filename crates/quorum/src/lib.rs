@@ -7,11 +7,13 @@ mod analysis;
 mod batch;
 mod certificate;
 mod cross_check;
+mod minimal;
 mod round_certificate;
 mod rule;
 
 pub use analysis::*;
 pub use certificate::*;
 pub use cross_check::*;
+pub use minimal::*;
 pub use round_certificate::*;
 pub use rule::*;

@@ -1,7 +1,7 @@
 //! Holds the quorum rule to S1, S2 and S3, and the analysis to an exhaustive search over the rule itself.
 
 use proptest::prelude::*;
-use qledger_quorum::{Voter, analyze_membership, can_form_quorum, compute_live_margin, evaluate_quorum};
+use qledger_quorum::{Voter, analyze_membership, can_form_quorum, compute_live_margin, evaluate_quorum, trim_quorum};
 use qledger_types::testing::{DEFAULT_STAKES, build_entry, build_genesis};
 use qledger_types::{Fraction, Hash, ImplementationSet, Membership, Validator, ValidatorEntry};
 
@@ -198,4 +198,29 @@ fn live_margin_shrinks_as_implementations_leave() {
     let membership = build_membership(&DEFAULT_STAKES);
     let margins = [&[0, 1, 2, 3][..], &[0, 1, 2], &[0, 1]].map(|live| compute_live_margin(&membership, live.to_vec()));
     assert_eq!(margins, [7, 4, 0]);
+}
+
+#[test]
+fn trimmed_quorum_of_320_validators_is_minimal_and_keeps_every_agreement() {
+    let counts = [198, 64, 35, 23];
+    let stakes: Vec<_> =
+        (0..).zip(counts).flat_map(|(implementation, count)| vec![(implementation, 1); count]).collect();
+    let membership = build_membership(&stakes);
+    // Without cross-checks, Q3 needs 107 voters beside the 132 with which the largest implementation agrees.
+    for (cross_checks, expected_count) in [(0b1111, 215), (0, 239)] {
+        let build_voter = |(id, (implementation, _)): (u16, &(u8, u64))| Voter {
+            attested: ImplementationSet(1 << implementation | cross_checks),
+            ..Voter::assume_best_case(id)
+        };
+        let voters: Vec<_> = (0..).zip(&stakes).map(build_voter).collect();
+        let subsets =
+            Vec::from_iter((0..320).step_by(5).map(|height| trim_quorum(&membership, voters.clone(), height)));
+        for subset in &subsets {
+            let evaluation = evaluate_quorum(&membership, subset.iter().copied());
+            assert!(evaluation.is_quorum() && evaluation.implementations.iter().all(|tally| tally.agrees));
+            assert!(subset.is_sorted_by_key(|voter| voter.validator));
+            assert_eq!(subset.len(), expected_count);
+        }
+        assert!(voters.iter().all(|voter| subsets.iter().any(|subset| subset.contains(voter))));
+    }
 }

@@ -105,7 +105,12 @@ impl Signer {
     fn build_stored_record(&self) -> SignerRecord {
         let early_height = self.early_proposal.map_or(0, |proposal| proposal.height);
         let skip_first_round_through = self.record.skip_first_round_through.max(early_height);
-        SignerRecord { skip_first_round_through, ..self.record.clone() }
+        let mut record = SignerRecord { skip_first_round_through, ..self.record.clone() };
+        // The parent's signatures only restore a damaged block. A lock proves that its voters store that block (C17).
+        if let Some(parent) = record.parent.as_mut().filter(|_| self.get_status().lock.is_some()) {
+            Arc::make_mut(parent).certificate.endorsements = Vec::new();
+        }
+        record
     }
 
     fn apply_request(&mut self, request: Request) -> Result<Output, Refusal> {

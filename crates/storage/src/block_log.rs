@@ -19,7 +19,7 @@ use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY};
 use crate::error::{IoContext, Result};
 use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, SEQUENCE_INTERVAL_HEIGHTS};
 use crate::member_outputs::MemberOutputs;
 use crate::monitor::Monitor;
 
@@ -352,6 +352,25 @@ impl BlockLog {
             Manifest::decode_compact(&file.read_payload(extent)?).ok_or_else(|| file.build_damage_error(extent.offset))
         };
         self.read_record(height, |slot| &mut slot.manifest, read_manifest)
+    }
+
+    /// Each lane's finalized sequence number after `height`, or `None` if a manifest that they follow from is absent.
+    pub fn read_lane_sequences(&self, height: Height) -> Result<Option<Vec<u64>>> {
+        let (mut lane_sequences, mut later_manifests) = (Vec::new(), Vec::new());
+        for height in (1..=height).rev() {
+            let Some(manifest) = self.read_manifest(height)? else { return Ok(None) };
+            if !manifest.lane_sequences.is_empty() || height % SEQUENCE_INTERVAL_HEIGHTS == 1 {
+                lane_sequences = manifest.lane_sequences;
+                break;
+            }
+            later_manifests.push(manifest);
+        }
+        later_manifests.iter().rev().for_each(|manifest| manifest.advance_sequences(&mut lane_sequences));
+        Ok(Some(lane_sequences))
+    }
+
+    pub fn has_manifest(&self, height: Height) -> bool {
+        self.coverage.lock().with_manifest.contains(&height)
     }
 
     /// Verifies the checksums of the block's own record, and returns its length.

@@ -52,7 +52,10 @@ pub struct Layout {
 
 /// Returns the part of the payload that precedes the encoded outputs.
 pub fn encode_prefix(FinalizedBlock { block, certificate, proposal, outputs }: &FinalizedBlock) -> (Layout, Vec<u8>) {
-    let prefix = encode(&(block, certificate, proposal, outputs.get_summary()));
+    let compact_endorsements = codec::encode_endorsements(&certificate.endorsements);
+    let endorsements = if compact_endorsements.is_some() { Vec::new() } else { certificate.endorsements.clone() };
+    let mut prefix = encode(&(block, Certificate { endorsements, ..*certificate }, proposal, outputs.get_summary()));
+    prefix.extend(compact_endorsements.unwrap_or_default());
     let layout = Layout {
         receipts_offset: prefix.len() as u32,
         receipt_count: outputs.get_receipts().len() as u32,
@@ -101,8 +104,11 @@ pub fn read_prefix(file: &LogFile, extent: Extent, layout: Layout) -> Result<(Bl
     let Layout { receipts_offset, receipt_count, change_count, is_plain } = layout;
     let bytes = file.read_range(extent, 0..receipts_offset as usize)?;
     let decode_prefix = |mut rest: &[u8]| {
-        let (block, certificate, proposal) = BorshDeserialize::deserialize(&mut rest).ok()?;
-        let output_summary = if is_plain { None } else { borsh::from_slice(rest).ok()? };
+        let (block, mut certificate, proposal) = <(_, Certificate, _)>::deserialize(&mut rest).ok()?;
+        let output_summary = if is_plain { None } else { BorshDeserialize::deserialize(&mut rest).ok()? };
+        if !is_plain && !rest.is_empty() {
+            certificate.endorsements = codec::decode_endorsements(rest)?;
+        }
         Some((BlockSummary { block, certificate, proposal, receipt_count, change_count }, output_summary))
     };
     decode_prefix(&bytes).ok_or_else(|| file.build_damage_error(extent.offset))

@@ -7,6 +7,9 @@ use crate::batch_log::BatchLocation;
 use crate::log_file::Extent;
 use crate::varint::{Decoder, Encoder};
 
+/// The first of every this many heights stores `lane_sequences`. It divides the heights of a segment.
+pub const SEQUENCE_INTERVAL_HEIGHTS: u64 = 16;
+
 /// A hash chain of finalized batches that this node lacks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct MissingBatches {
@@ -41,7 +44,8 @@ impl Chain {
 pub struct Manifest {
     /// No earlier batch segment holds a batch of this or a later block. `None` for a backfilled block.
     pub first_segment: Option<u64>,
-    /// Each lane's finalized sequence number after the block, from which the next manifest can be built.
+    /// Each lane's finalized sequence number after the block, from which the next manifest can be built. Empty in
+    /// most manifests, because it follows from the parent's.
     pub lane_sequences: Vec<u64>,
     chains: Vec<Chain>,
 }
@@ -50,17 +54,28 @@ pub fn list_lane_sequences(tip: &ChainTip) -> Vec<u64> {
     tip.registry.progress.lane_tips.iter().map(|lane_tip| lane_tip.sequence).collect()
 }
 
+/// Returns the lane's previous sequence number.
+fn set_sequence(lane_sequences: &mut Vec<u64>, lane: ValidatorId, sequence: u64) -> u64 {
+    lane_sequences.resize(lane_sequences.len().max(usize::from(lane) + 1), 0);
+    std::mem::replace(&mut lane_sequences[usize::from(lane)], sequence)
+}
+
 impl Manifest {
     /// Locates nothing yet. `lane_sequences` are those before the block; absent lanes are empty.
     pub fn new(body: &Body, mut lane_sequences: Vec<u64>, first_segment: Option<u64>) -> Self {
         let mut chains = Vec::with_capacity(body.cut.len());
         for cut in &body.cut {
-            let index = usize::from(cut.lane);
-            lane_sequences.resize(lane_sequences.len().max(index + 1), 0);
-            let parent_sequence = std::mem::replace(&mut lane_sequences[index], cut.tip.sequence);
+            let parent_sequence = set_sequence(&mut lane_sequences, cut.lane, cut.tip.sequence);
             chains.push(Chain { lane: cut.lane, parent_sequence, located: Vec::new(), next: cut.tip });
         }
         Self { first_segment, lane_sequences, chains }
+    }
+
+    /// Each lane's finalized sequence number after the block, given those before it.
+    pub fn advance_sequences(&self, lane_sequences: &mut Vec<u64>) {
+        for chain in &self.chains {
+            set_sequence(lane_sequences, chain.lane, chain.next.sequence + chain.located.len() as u64);
+        }
     }
 
     pub fn encode_compact(&self) -> Vec<u8> {

@@ -18,6 +18,21 @@ fn a_failed_sync_releases_no_signature_even_for_a_repeated_request() {
 }
 
 #[test]
+fn the_record_keeps_the_parents_signatures_until_it_holds_a_lock() {
+    let mut fixture = Fixture::start_active();
+    for _ in 0..2 {
+        let valid = fixture.build_valid(0, 1);
+        for (phase, expected_count) in [(Prevote, PEERS.len()), (Precommit, 0)] {
+            fixture.request_vote(phase, &valid).unwrap();
+            let parent = &fixture.synced_record.parent.as_ref().unwrap().certificate;
+            assert_eq!((parent.value, parent.endorsements.len()), (fixture.parent, expected_count));
+        }
+        assert_eq!(fixture.synced_record.lock, Some(valid));
+        fixture.enter_next_height(&PEERS);
+    }
+}
+
+#[test]
 fn a_slot_takes_one_choice_per_phase_and_repeats_it() {
     let mut fixture = Fixture::start_active();
     let [first, second] = [1, 2].map(|time_ms| fixture.build_valid(0, time_ms));

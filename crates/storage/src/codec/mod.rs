@@ -4,6 +4,7 @@
 //! the encodings hold no execution rule.
 
 mod changes;
+mod endorsements;
 mod groups;
 mod packed_block;
 mod receipts;
@@ -16,6 +17,7 @@ use qledger_types::{
     Hash, HoldChange, MemberId, OutputExtension, OutputSummary, Outputs, Records, Transaction, encode,
 };
 
+pub use self::endorsements::{decode_endorsements, encode_endorsements};
 pub use self::groups::{GROUP_ROWS, build_slice_reader};
 pub use self::packed_block::{is_packed_without_batches, pack_block, unpack_block};
 use self::receipts::DecodedReceipts;

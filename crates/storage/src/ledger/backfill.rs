@@ -25,9 +25,8 @@ impl Shared {
         let stored = blocks.read_manifest(height)?;
         let mut manifest = match stored.clone() {
             Some(manifest) => manifest,
-            None if height == 1 => Manifest::new(&summary.block.body, Vec::new(), None),
-            None => match blocks.read_manifest(height - 1)? {
-                Some(parent) => Manifest::new(&summary.block.body, parent.lane_sequences, None),
+            None => match blocks.read_lane_sequences(height - 1)? {
+                Some(lane_sequences) => Manifest::new(&summary.block.body, lane_sequences, None),
                 None => return Ok(None),
             },
         };

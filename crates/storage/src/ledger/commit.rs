@@ -13,7 +13,7 @@ use super::{Ledger, Shared};
 use crate::block_record::OutputEncoder;
 use crate::checkpoints::Head;
 use crate::error::{Result, StorageError};
-use crate::manifest::{Manifest, list_lane_sequences};
+use crate::manifest::{Manifest, SEQUENCE_INTERVAL_HEIGHTS, list_lane_sequences};
 use crate::monitor::StorageEvent;
 
 pub const MAX_QUEUED_COMMITS: usize = 8;
@@ -88,6 +88,9 @@ impl Shared {
         let first_segment = Some(self.batches.get_first_unfinalized_segment());
         let mut manifest = Manifest::new(&finalized.block.body, list_lane_sequences(parent), first_segment);
         manifest.extend_chains(|hash| self.batches.locate_batch(hash));
+        if !parent.height.is_multiple_of(SEQUENCE_INTERVAL_HEIGHTS) && self.stores.blocks.has_manifest(parent.height) {
+            manifest.lane_sequences.clear();
+        }
         let (chain_id, located) = (self.stores.options.directory.get_chain_id(), manifest.list_located().copied());
         let encoded_outputs =
             encoder.encode_outputs(&chain_id, &finalized.outputs, located.collect(), &self.batches)?;

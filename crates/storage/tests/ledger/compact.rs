@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use qledger_storage::{Ledger, MemberOutputs, Outcome, StorageEvent, pack_block, unpack_block};
+use qledger_storage::{Archive, Ledger, MemberOutputs, Outcome, StorageEvent, pack_block, unpack_block};
 use qledger_types::testing::derive_validator_key;
 use qledger_types::*;
 use zerocopy::FromBytes;
@@ -63,6 +63,30 @@ fn member_outputs_need_batches_only_if_the_member_has_a_changed_account() {
     fs::remove_file(&node.list_files("batches")[0]).unwrap();
     assert_eq!(ledger.read_member_outputs(1, 7).unwrap(), Some(MemberOutputs::default()));
     assert_eq!(ledger.read_member_outputs(1, 5).unwrap(), None);
+}
+
+#[test]
+fn a_certificate_reads_back_exactly_and_takes_65_bytes_per_voter() {
+    let chain = Chain::new(1);
+    let build_endorsement = |validator: u16| Endorsement {
+        validator,
+        attested: ImplementationSet(validator as u8),
+        declaration: None,
+        signature: build_arbitrary(validator.into()),
+    };
+    let ascending = Vec::from_iter((0..320).filter(|id| id % 3 != 1).map(build_endorsement));
+    let (mut declared, descending) = (ascending.clone(), ascending.iter().rev().cloned().collect());
+    let declaration = Declaration { validator: 8, implementation: 1, sequence: 1 };
+    declared[5].declaration = Some(declaration.sign(&Hash::ZERO, &derive_validator_key(8)));
+    let lengths = [Vec::new(), ascending, declared, descending].map(|endorsements| {
+        let (node, mut finalized) = (Node::new(), (*chain.get_block(1).finalized).clone());
+        finalized.certificate.endorsements = endorsements;
+        node.open_ledger(&chain).queue_commit(Arc::new(finalized.clone()), Arc::clone(&chain.tip)).unwrap();
+        let archive = Archive::open(&node.build_path(""), chain.genesis.compute_chain_id()).unwrap();
+        assert_eq!(archive.read_block(1).unwrap(), Some(finalized));
+        node.list_files("blocks")[0].metadata().unwrap().len()
+    });
+    assert!(lengths[1] - lengths[0] <= 213 * 65 + 60, "the lengths are {lengths:?}");
 }
 
 #[test]

@@ -55,6 +55,21 @@ fn a_snapshot_keeps_older_history_and_backfill_closes_the_gap() {
 }
 
 #[test]
+fn a_backfilled_block_takes_its_lanes_sequence_numbers_from_several_earlier_manifests() {
+    let (chain, node) = (Chain::new(30), Node::new());
+    let options = node.build_options(&chain);
+    // Of the heights with batches, 17 stores the sequence numbers, and 21 and 25 do not.
+    node.commit_blocks(&Ledger::open(options.clone()).unwrap().unwrap(), &chain, 1..=27);
+    let ledger = Ledger::open_snapshot(options.clone(), chain.write_snapshot(&options)).unwrap();
+    (28..=30).rev().for_each(|height| ledger.insert_block(&chain.get_block(height).finalized).unwrap());
+    let missing = ledger.list_missing_batches(9).unwrap();
+    assert_eq!(
+        Vec::from_iter(missing.iter().map(|chain| (chain.height, chain.lane, chain.count))),
+        [(29, 0, 2), (29, 2, 2)]
+    );
+}
+
+#[test]
 fn an_empty_directory_needs_a_snapshot() {
     let (chain, node) = (Chain::new(5), Node::new());
     let options = LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) };
