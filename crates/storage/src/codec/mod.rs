@@ -5,6 +5,7 @@
 
 mod changes;
 mod endorsements;
+mod entries;
 mod groups;
 mod packed_block;
 mod receipts;
