@@ -5,7 +5,6 @@
 
 mod changes;
 mod endorsements;
-mod entries;
 mod groups;
 mod packed_block;
 mod receipts;

@@ -10,15 +10,12 @@ use qledger_types::{
 };
 use zerocopy::{IntoBytes, transmute};
 
-use super::entries::{EntryHistory, EntryValues};
 use super::groups::{GROUP_ROWS, RangeReader, RowDelta, encode_section, split_words, visit_groups};
 use super::{BatchAddress, DecodeError, DecodeResult, TransactionSource};
 use crate::files::compute_checksum;
 use crate::varint::{Decoder, Encoder};
 
-/// A receipt's seven words, and for each side the distance to the entry that predicts it, which is predicted as 0.
-const WORD_COUNT: usize = 9;
-const FIRST_DISTANCE_WORD: usize = 7;
+const WORD_COUNT: usize = 7;
 const TYPICAL_ROW_BYTES: usize = 48;
 
 /// By receipt, the key in its transaction, if the receipt is derived.
@@ -37,14 +34,15 @@ struct Row {
     /// `None` if the receipt is derived.
     hash: Option<TransactionHash>,
     /// The sender's, then the recipient's.
-    entries: [EntryValues; 2],
+    balances: [u64; 2],
+    entry_counts: [u64; 2],
 }
 
 fn list_words(receipt: &Receipt) -> [u64; WORD_COUNT] {
     let Receipt { id, reference, kind, status, is_unique, detail, reserved, from, to, amount, .. } = *receipt;
     let codes = u64::from_le_bytes(transmute!([[status, kind], is_unique.to_bytes(), detail.to_bytes(), reserved]));
     let [reference_0, reference_1] = split_words(&reference.0);
-    [codes, from.get().into(), to.get().into(), amount.get(), reference_1, reference_0, id.get_expiry_height(), 0, 0]
+    [codes, from.get().into(), to.get().into(), amount.get(), reference_1, reference_0, id.get_expiry_height()]
 }
 
 /// The words of the receipt of a settled transfer.
@@ -52,11 +50,11 @@ fn predict_words(body: &TransactionBody) -> [u64; WORD_COUNT] {
     let codes = u64::from(body.kind) << 8 | u64::from(body.is_unique()) << 16;
     let ([reference_0, reference_1], [target]) = (split_words(&body.reference.0), split_words(&body.target[..8]));
     let (from, to) = (body.from.get().into(), (target as u32).into());
-    [codes, from, to, body.amount.get(), reference_1, reference_0, body.expiry_height.get(), 0, 0]
+    [codes, from, to, body.amount.get(), reference_1, reference_0, body.expiry_height.get()]
 }
 
 fn build_receipt(words: [u64; WORD_COUNT], hash: &TransactionHash, row: &Row) -> Receipt {
-    let [codes, from, to, amount, reference_1, reference_0, expiry, ..] = words;
+    let [codes, from, to, amount, reference_1, reference_0, expiry] = words;
     let [[status, kind], is_unique, detail, reserved]: [[u8; 2]; 4] = transmute!(codes.to_le_bytes());
     Receipt {
         id: TransactionId::new(expiry, hash),
@@ -69,10 +67,10 @@ fn build_receipt(words: [u64; WORD_COUNT], hash: &TransactionHash, row: &Row) ->
         from: (from as u32).into(),
         to: (to as u32).into(),
         amount: amount.into(),
-        from_balance: row.entries[0].balance.into(),
-        from_entry_count: row.entries[0].entry_count.into(),
-        to_balance: row.entries[1].balance.into(),
-        to_entry_count: row.entries[1].entry_count.into(),
+        from_balance: row.balances[0].into(),
+        from_entry_count: row.entry_counts[0].into(),
+        to_balance: row.balances[1].into(),
+        to_entry_count: row.entry_counts[1].into(),
     }
 }
 
@@ -109,25 +107,26 @@ pub fn encode_receipts(
         (match_transactions(chain_id, receipts, batches), Vec::with_capacity(receipts.len()));
     let bytes = encode_section(receipts.len(), TYPICAL_ROW_BYTES, |bytes, indexes| {
         write_spans(bytes, &Vec::from_iter(matches[indexes.clone()].iter().flatten().copied()), batches);
-        let (mut previous_words, mut history) = ([0; WORD_COUNT], EntryHistory::default());
+        let (mut previous_words, mut previous_balances) = ([0; WORD_COUNT], [0; 2]);
         for (receipt, row) in receipts[indexes.clone()].iter().zip(&matches[indexes]) {
             let body = row.map(|(batch_index, row_index)| &batches[batch_index].1[row_index].body);
-            let mut words = list_words(receipt);
-            let predicted = body.map_or_else(|| std::mem::replace(&mut previous_words, words), predict_words);
-            let entries = [
-                EntryValues { balance: receipt.from_balance.get(), entry_count: receipt.from_entry_count.get() },
-                EntryValues { balance: receipt.to_balance.get(), entry_count: receipt.to_entry_count.get() },
-            ];
-            let has_entries = entries != [EntryValues::default(); 2];
-            let accounts = [receipt.from.get(), receipt.to.get()];
-            let distances = if has_entries { history.find_distances(accounts, entries) } else { [0; 2] };
-            words[FIRST_DISTANCE_WORD..].copy_from_slice(&distances);
-            RowDelta::write_words(bytes, [body.is_none(), has_entries], &words, &predicted);
+            let words = list_words(receipt);
+            let balances = [receipt.from_balance.get(), receipt.to_balance.get()];
+            let entry_counts = [receipt.from_entry_count.get(), receipt.to_entry_count.get()];
+            let has_entries = [balances, entry_counts] != [[0; 2]; 2];
+            RowDelta::write_words(
+                bytes,
+                [body.is_none(), has_entries],
+                &words,
+                &body.map_or(previous_words, predict_words),
+            );
             if body.is_none() {
                 bytes.extend_from_slice(receipt.id.get_hash());
+                previous_words = words;
             }
-            if has_entries {
-                history.write_entries(bytes, entries, distances);
+            for side in (0..2).filter(|_| has_entries) {
+                bytes.write_delta(balances[side], std::mem::replace(&mut previous_balances[side], balances[side]));
+                bytes.write_varint(entry_counts[side]);
             }
             sender_keys.push(body.map(|body| body.key));
         }
@@ -163,17 +162,17 @@ fn parse_group(mut bytes: &[u8], spans: &mut Vec<Span>, rows: &mut Vec<Row>) -> 
             (usize::from(bytes.read_varint::<u16>()?), usize::from(bytes.read_varint::<u8>()?));
         spans.push(Span { address, rows: first_row..first_row + row_count, checksum: bytes.read_fixed()? });
     }
-    let mut history = EntryHistory::default();
+    let mut previous_balances = [0; 2];
     while !bytes.is_empty() && rows.len() < GROUP_ROWS {
         let delta = RowDelta::read_from(&mut bytes)?;
         let [has_hash, has_entries] = delta.flags;
         let hash = if has_hash { Some(bytes.read_fixed()?) } else { None };
-        let [.., from_distance, to_distance] = delta.apply_to(&[0; WORD_COUNT]);
-        let entries = match has_entries {
-            true => history.read_entries(&mut bytes, [from_distance, to_distance])?,
-            false => Default::default(),
-        };
-        rows.push(Row { delta, hash, entries });
+        let mut row = Row { delta, hash, balances: [0; 2], entry_counts: [0; 2] };
+        for side in (0..2).filter(|_| has_entries) {
+            previous_balances[side] = bytes.read_delta(previous_balances[side])?;
+            (row.balances[side], row.entry_counts[side]) = (previous_balances[side], bytes.read_varint()?);
+        }
+        rows.push(row);
     }
     bytes.is_empty().then_some(())
 }
