@@ -76,8 +76,60 @@ probes of those runs (computed). Filters that do not fit in memory still cost on
 - **The scrub can decode every block.** On 16 machines it then took 2.8 to 4.7 µs per transfer, against 2 to 3. It now verifies checksums, and decodes
   a sixteenth of the blocks and each one with a damaged batch. The gain was not measured.
 
-## What remains
+## An idle node of 320 validators
 
-The signing record holds its parent's certificate, and from the precommit on also the lock's. That is three certificates per block, beside the
-one in the block log: about 72 KB at 320 validators, or 62 GB a day (extrapolated). Without the parent's signatures it would be 38 GB. They stay,
-because a validator whose newest block is damaged restores that block's finality from them.
+The goals are 38 KB written and 14.5 KB kept per block, at 12 blocks/s. `cargo run --release -p qledger-storage --example measure_idle -- 230` runs a real signer
+and ledger for 1,100 empty blocks on ext4, with one checkpoint. On a local network of 100 validators, certificates had 67 to 82 voters, and 71 on average,
+so each quorum here forms with 230. Bytes per block, measured as `write_bytes`, with each row including those above it:
+
+| Change | Signer writes | Ledger writes | Kept |
+|---|--:|--:|--:|
+| 604e341 | 57,396 | 21,321 | 16,581 |
+| A locked signer omits its parent's signatures | 41,030 | 21,276 | 16,581 |
+| A certificate omits the voters that it does not need, which leaves 215 | 32,786 | 20,327 | 15,561 |
+| Voters as a bitmap, and the lanes' sequence numbers in every 16th manifest | 32,786 | 19,463 | 14,656 |
+
+`proposals` adds one page per block: 4,683 bytes on the 100 validators. So a day takes 59 GB of writes instead of 86, and keeps 15.2 GB instead of 17.2
+(extrapolated). Once every lane has been used, the last row saves up to 600 bytes more (computed).
+
+| What remains | Written | Kept |
+|---|--:|--:|
+| The block's 215 signatures | 13,760 | 13,760 |
+| Its header, proposal, voters, manifest and checksums | 900 | 900 |
+| The log's last page, which each sync writes again; the checkpoint's head | 4,800 | |
+| The signing record at the prevote, with the parent's certificate | 16,384 | |
+| The signing record at the precommit, with the lock | 16,384 | |
+| `proposals` | 4,700 | |
+
+Three certificates alone exceed the goal for writes. The lock's proves a statement (G8). The parent's lets a validator whose newest block is damaged finalize it again,
+which matters if no other node saw that certificate: its signer has left the height, and the quorum may need it. Without it a day would still take 46 GB.
+
+The guess was that certificates hold nearly 90% of the validators, for Q3. They held 71%, because cross-checks attest from the first block. The trimming keeps every
+implementation's agreement, because the replica reads it from certificates to find contradicted executors and to start standing swaps.
+
+A run on 320 machines gave 170 GB written and 76 GB kept, from 20 s directly after a load. That is 19 and 14 MB more than its blocks explain, or about one checkpoint
+of the load's last changes. It was not traced.
+
+## The rest of a transfer
+
+Measured on one node of 4, with 4M accounts, 70 ms blocks and 15,000 unique payments/s for 60 s. 4% of the transactions were resent copies.
+
+| Part | Bytes per transfer |
+|---|--:|
+| Signature | 66.5 |
+| The sender's key | 26.6 |
+| The transaction's other fields | 11.1 |
+| Batch headers, at 60 transactions each; manifests; block headers | 5.0 |
+| Balances, entry counts and spans | 10.1 |
+| The keys of recipients that sent nothing in the block, and the changes' ids | 18.8 |
+| Index and payment filter | 24.0 |
+| Total | 162 |
+
+On 16 machines batches are a third of that size, and the total is 184. None of these options was kept:
+
+| Option | Gain | Why not |
+|---|---|---|
+| Predict a balance and an entry count from the account's previous entry in the group (LOSER) | 1.2, measured | 90 lines for 0.7%. The guess was 5 |
+| Bit-packed index pages | 3 to 5, computed | A lookup decodes a third more postings per page |
+| A dictionary of the 4,096 busiest keys in each batch segment | 22 with Zipf accounts, and none with uniform ones, computed | A cold read needs the dictionary, and damage to it costs 64 MiB of history |
+| Take an unchanged key from the current state | 16, computed | A block would be unreadable without the state, and without every later key replacement |

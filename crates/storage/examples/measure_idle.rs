@@ -89,7 +89,7 @@ fn main() {
                 .unwrap();
         }
         let proposal =
-            Some(Proposal { height, round: 0, proposer: 0, block_hash: value.block_hash }.sign(&chain_id, &*key));
+            Some(Proposal { height, round: 0, proposer: 0, block_hash: value.block_hash }.sign(&chain_id, &key));
         chain.tip = Arc::new(qledger_registry::build_tip(&header, value.result, registry));
         let finalized = FinalizedBlock { block, certificate: certificate.clone(), proposal, outputs };
         ledger.queue_commit(Arc::new(finalized), Arc::clone(&chain.tip)).unwrap();
