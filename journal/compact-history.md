@@ -129,7 +129,7 @@ On 16 machines batches are a third of that size, and the total is 184. None of t
 
 | Option | Gain | Why not |
 |---|---|---|
-| Predict a balance and an entry count from the account's previous entry in the group (LOSER) | 1.2, measured | 90 lines for 0.7%. The guess was 5 |
+| Predict a balance and an entry count from the account's previous entry in the group (`d1e2c275`) | 1.2, measured | 90 lines for 0.7%. The guess was 5 |
 | Bit-packed index pages | 3 to 5, computed | A lookup decodes a third more postings per page |
 | A dictionary of the 4,096 busiest keys in each batch segment | 22 with Zipf accounts, and none with uniform ones, computed | A cold read needs the dictionary, and damage to it costs 64 MiB of history |
 | Take an unchanged key from the current state | 16, computed | A block would be unreadable without the state, and without every later key replacement |
