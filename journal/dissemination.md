@@ -127,3 +127,29 @@ so the first guesses, a suspected lane and block sync, were wrong. `qledger benc
 At the slow node that took 400 ms for each 100 ms block, which is under the hedge delay. Four intervals without a block also count as a halt, in which
 requests do not wait, so every result came from the lagging follower. With a 200 ms proxy before one of two APIs, d329190 gave 0.37 s in five runs and 23.9 s in one (measured).
 The original run's logs were not available, so this is a reproduction, not a trace. The follower now fetches up to 16 final blocks at once, and leaves a node at which it lags.
+
+## A returning region, traced
+
+Measured on 16 machines with 50 ms blocks, one run each. Region 1 is cut off for 25 s. Each figure is the worst 5 s window's p99 in the other regions.
+
+The guess had been that the returning nodes' requests overloaded their peers. The trace showed one or two blocks that far validators could not resolve
+for 0.4 to 0.6 s. A new TCP connection starts with a small window, so the near region held the returning lanes' batches seconds before the far ones did. A timer
+kept those lanes out of cuts for up to 5 s, and then a near proposer took all that it held. The simulator had one fixed window of 1.2 MB; with 120 KB it shows the fault.
+
+| Step | Worst window, ms | What was left |
+|---|--:|---|
+| Timers (604e341) | 911 | |
+| The owner announces its return. Its lane is cut as far as nine tenths of the reporters hold it, and its live intake is forwarded (f09ac2a) | 943 | The far region's reports arrived after an early proposal's cut, so it did not count |
+| Every connected validator counts, whether it has reported or not | 705 | On catching up, the region's clients resent their pending transfers. Those were forwarded, and burst into a healthy lane |
+| A returning validator forwards nothing (d3e18a2), on 64 machines | 470 | The backlog makes blocks about twice as large |
+
+In the simulator, forwarding the backlog itself gave 738 ms, and a plain supermajority of reports 582 ms, because the missing third was one whole region.
+
+**Catch-up** asked a random peer for each block, so most requests opened a connection. Preferring the fastest peers cut 330 missed blocks from 8 s to 3.5 s.
+
+**The start of an isolation** then cost 1,775 ms on 64 machines: the region's last proposal reached two thirds of the others, and a quorum needed nearly all.
+Collectors relayed a proposal on its arrival, but an early proposal arrives before any subscription, so they had relayed nothing. They now send it with each
+subscription, and without collectors a timeout is answered with it. The slowest transfer over 16 simulated cuts fell from 1,106 to 536 ms.
+
+**A slow link's lane** was cut optimistically even when most validators had been fetching it in vain for seconds. A stalled gap is now reported at once. The
+proposer's copy of a batch is sent last, and a block's first request also goes to the proposer. These three were not timed apart.

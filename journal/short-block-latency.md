@@ -30,8 +30,8 @@ These runs lasted 25 to 60 s.
 **A wrong set-up.** Assigning validators to regions round-robin put all of `paged` and `tree` into one edge region. Q2 then needs that region in every
 quorum, which cost about 30 ms, and cutting it off halted the chain, as it must. Collectors cost about 20 ms at 16 validators, so small networks keep direct votes.
 
-**A returning region is not solved.** Its worst window in the other regions was 622 (7c0e84e, region 2), 1,043 (59eac50, region 1) and 1,406 on Full. The simulator
-shows 251, so it lacks the cause.
+**A returning region** gave 622 (7c0e84e, region 2), 1,043 (59eac50, region 1) and 1,406 on Full, where the simulator showed 251.
+[dissemination.md](dissemination.md#a-returning-region-traced) has the cause.
 
 ## What got worse
 

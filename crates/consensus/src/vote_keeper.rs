@@ -74,6 +74,13 @@ impl VoteKeeper {
         self.rounds.get(&round)?.proposal.as_ref()
     }
 
+    /// The proposal of `round` with its block and justification, unless the block is invalid.
+    pub fn get_proposed_block(&self, round: Round) -> Option<(&Signed<Proposal>, &Arc<Block>, Option<&Certificate>)> {
+        let votes = self.rounds.get(&round)?;
+        let proposal = votes.proposal.as_ref()?;
+        Some((proposal, self.get_block(&proposal.block_hash)?, votes.justification.as_ref()))
+    }
+
     pub fn get_block(&self, block_hash: &Hash) -> Option<&Arc<Block>> {
         self.blocks.get(block_hash)
     }

@@ -33,6 +33,8 @@ use crate::outbox::Outbox;
 const WALK_STEPS_PER_UNIT: usize = 64;
 /// The time in which a returning validator reconnects to all others.
 const RECONNECTION_MS: u64 = 1500;
+/// How long a lane is reported after a stalled fetch.
+const STALLED_REPORT_MS: u64 = 3000;
 /// What an observer holds while no validator takes it.
 const MAX_OBSERVER_INTAKE: u64 = 65_536;
 
@@ -428,6 +430,9 @@ impl Mempool {
         self.fetches.send_requests(view, outbox, round);
         for late_lane in self.fetches.poll_late_lanes(view, outbox) {
             self.cuts.suspect_lane(context, late_lane);
+        }
+        for stalled_lane in self.fetches.list_stalled_lanes() {
+            self.cuts.report_lane(context, stalled_lane, STALLED_REPORT_MS);
         }
         let proposers = [round.proposers[0], round.proposers[1], self.next_proposer];
         self.cuts.send_report(view, outbox, round, proposers);

@@ -115,6 +115,13 @@ impl World {
                     self.network.impair_link(outer, inner, Impairment::Drop, self.now_ms + duration_ms);
                 }
             }
+            ScriptedFault::DropMessages { senders, receivers, duration_ms } => {
+                for (sender, receiver) in self.list_crossing_links(&senders) {
+                    if receivers.contains(&receiver) {
+                        self.network.impair_link(sender, receiver, Impairment::Drop, self.now_ms + duration_ms);
+                    }
+                }
+            }
             ScriptedFault::Disconnect { nodes } => self
                 .list_crossing_links(&nodes)
                 .into_iter()

@@ -154,6 +154,12 @@ pub enum ScriptedFault {
         nodes: Vec<usize>,
         duration_ms: u64,
     },
+    /// Drops every message from `senders` to `receivers`.
+    DropMessages {
+        senders: Vec<usize>,
+        receivers: Vec<usize>,
+        duration_ms: u64,
+    },
     /// Closes every connection between `nodes` and the others.
     Disconnect {
         nodes: Vec<usize>,

@@ -1,6 +1,6 @@
 //! Latency with short blocks under the cost model, while machines fail and return (C7, C13).
 
-use qledger_simulator::{Counter, MachineFault, Outcome, Scenario, run_scenario};
+use qledger_simulator::{Counter, MachineFault, Outcome, Scenario, ScriptedFault, run_scenario};
 
 const VALIDATOR_COUNT: usize = 40;
 
@@ -63,4 +63,26 @@ fn delayed_links_keep_latency_under_500_ms() {
 #[test]
 fn isolated_region_keeps_latency_under_500_ms() {
     check_fault(MachineFault::Isolation, &Vec::from_iter((3..VALIDATOR_COUNT).step_by(4)));
+}
+
+/// The region's last proposal and batches then reach only a part of the others, whose quorum needs nearly all of them.
+#[test]
+fn region_that_is_cut_off_gradually_keeps_latency_under_600_ms() {
+    let region = Vec::from_iter((3..VALIDATOR_COUNT).step_by(4));
+    let receivers = Vec::from_iter((0..VALIDATOR_COUNT).filter(|node| node % 4 != 3 && node % 3 == 0));
+    let mut latencies_ms = Vec::new();
+    for max_direct_voters in [u64::MAX, 0] {
+        for start_ms in (1000..1200).step_by(50) {
+            let mut scenario = build_scenario(VALIDATOR_COUNT, 1000, 1800);
+            scenario.settings.max_direct_voters = max_direct_voters;
+            let load_start_ms = scenario.load.as_ref().unwrap().period_ms.start;
+            let (senders, receivers) = (region.clone(), receivers.clone());
+            scenario
+                .script
+                .push((load_start_ms + start_ms, ScriptedFault::DropMessages { senders, receivers, duration_ms: 60 }));
+            scenario.add_machine_fault(MachineFault::Isolation, &region, start_ms + 60..3000);
+            latencies_ms.push(run_without_violation(&scenario).load_report.max_ms);
+        }
+    }
+    assert!(latencies_ms.iter().all(|max_ms| *max_ms < 600), "{latencies_ms:?}");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qledger_consensus::{RETAINED_ROUND_COUNT, VoteKeeper};
 use qledger_quorum::{verify_timeout, verify_vote};
 use qledger_registry::{check_block, select_proposer};
-use qledger_types::{Block, Certificate, Hash, Height, Message, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
+use qledger_types::{Block, Certificate, Hash, Height, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
 
 use super::early_proposal::has_tip_as_parent;
 use super::{Consensus, Finding};
@@ -73,11 +73,8 @@ impl Consensus {
             header_round if header_round > round => Err(InvalidInput::HeaderRound { header_round, round }),
             _ => check_block_rules(context, &block),
         };
-        if checked.is_ok() {
-            let (proposal, block, justification) = (proposal.clone(), Arc::clone(&block), justification.clone());
-            self.relay_proposal(context, outbox, proposer, &Message::Proposal { proposal, block, justification });
-        }
         self.votes.add_proposal(proposal, checked.is_ok().then_some(block), justification);
+        self.relay_proposal(context, outbox, round, self.list_subscribers());
         checked.map(|()| outbox.report_stage(height, Stage::ProposalReceived))
     }
 
@@ -125,10 +122,19 @@ impl Consensus {
     }
 
     /// The slot of `timeout` must not be a future one.
-    pub fn receive_timeout(&mut self, context: &Context, timeout: Signed<Timeout>) -> Result<(), InvalidInput> {
+    pub fn receive_timeout(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        timeout: Signed<Timeout>,
+    ) -> Result<(), InvalidInput> {
         let is_current = (timeout.height, timeout.round) >= (self.votes.get_height(), self.get_round());
         if is_current && self.votes.get_timeout(timeout.round, timeout.validator).is_none() {
             verify_timeout(context.get_membership(), &*context.verifier, &timeout)?;
+            // Its proposer may have failed during the broadcast. With collectors, R4 covers that.
+            if !context.uses_collectors() {
+                self.relay_proposal(context, outbox, timeout.round, [timeout.validator]);
+            }
             self.votes.add_timeout(timeout);
         }
         Ok(())

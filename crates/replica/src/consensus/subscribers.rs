@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_types::{Certificate, CollectedVotes, CollectorMessage, Height, Message, Phase, ValidatorId};
+use qledger_types::{Certificate, CollectedVotes, CollectorMessage, Height, Message, Phase, Round, ValidatorId};
 
 use super::Consensus;
 use crate::context::Context;
@@ -43,10 +43,15 @@ impl Consensus {
     ) {
         if (context.tip.height..=context.get_height().saturating_add(MAX_HEIGHT_LEAD)).contains(&height) {
             let subscribers = self.subscribers.entry(height).or_default();
-            if subscribers.ranks.insert(subscriber, rank).is_none()
-                && let Some(collected) = &subscribers.published
-            {
+            if subscribers.ranks.insert(subscriber, rank).is_some() {
+                return;
+            }
+            if let Some(collected) = &subscribers.published {
                 send_collected_votes(context, outbox, subscriber, collected);
+            }
+            // An early proposal precedes the subscriptions.
+            if height == context.get_height() {
+                self.relay_proposal(context, outbox, self.get_round(), [subscriber]);
             }
         }
     }
@@ -67,17 +72,25 @@ impl Consensus {
         ranked.into_iter().for_each(|(subscriber, _)| send_collected_votes(context, outbox, *subscriber, collected));
     }
 
-    /// `message` is a valid proposal of the current height from `proposer`.
+    /// Sends the valid proposal of `round` at the current height to each of `receivers` but its proposer.
     pub(super) fn relay_proposal(
         &self,
         context: &Context,
         outbox: &mut Outbox,
-        proposer: ValidatorId,
-        message: &Message,
+        round: Round,
+        receivers: impl IntoIterator<Item = ValidatorId>,
     ) {
-        let ranks = self.subscribers.get(&context.get_height()).into_iter().flat_map(|subscribers| &subscribers.ranks);
-        for (subscriber, _) in ranks.filter(|(subscriber, rank)| **rank == 0 && **subscriber != proposer) {
-            outbox.send_message(context.get_key(*subscriber), message.clone());
+        let Some((proposal, block, justification)) = self.votes.get_proposed_block(round) else { return };
+        for receiver in receivers.into_iter().filter(|receiver| *receiver != proposal.proposer) {
+            let (proposal, block, justification) = (proposal.clone(), Arc::clone(block), justification.cloned());
+            outbox.send_message(context.get_key(receiver), Message::Proposal { proposal, block, justification });
         }
+    }
+
+    pub(super) fn list_subscribers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.subscribers
+            .get(&self.votes.get_height())
+            .into_iter()
+            .flat_map(|subscribers| subscribers.ranks.keys().copied())
     }
 }

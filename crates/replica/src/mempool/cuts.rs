@@ -28,6 +28,8 @@ const RETURN_REPORT_MARGIN_MS: u64 = 1000;
 struct Suspicion {
     end_ms: u64,
     duration_ms: u64,
+    /// The lane is reported until this time, also for reasons that do not lengthen a later suspicion.
+    report_end_ms: u64,
 }
 
 #[derive(Default)]
@@ -36,8 +38,8 @@ pub(super) struct Cuts {
     /// When the return that each validator has announced ends, this one's included.
     return_ends_ms: BTreeMap<ValidatorId, u64>,
     suspicions: BTreeMap<ValidatorId, Suspicion>,
-    /// The latest end of any suspicion.
-    suspicion_end_ms: u64,
+    /// The latest `report_end_ms`.
+    report_end_ms: u64,
     /// The latest report of this round, with the lanes' last ordinal when it was last found current.
     sent_report: Option<(u64, Vec<HeldTip>)>,
     next_report_ms: u64,
@@ -135,6 +137,7 @@ impl Cuts {
             let doubled_ms = if is_repeated { suspicion.duration_ms.saturating_mul(2) } else { 0 };
             suspicion.duration_ms = doubled_ms.clamp(MIN_SUSPICION_MS, MAX_SUSPICION_MS);
             let duration_ms = suspicion.duration_ms;
+            suspicion.end_ms = now_ms.saturating_add(duration_ms);
             self.report_lane(context, lane, duration_ms);
         }
     }
@@ -145,12 +148,13 @@ impl Cuts {
     }
 
     /// Reports the held tip of `lane` for at least `duration_ms`.
-    fn report_lane(&mut self, context: &Context, lane: ValidatorId, duration_ms: u64) {
-        let end_ms = &mut self.suspicions.entry(lane).or_default().end_ms;
+    pub fn report_lane(&mut self, context: &Context, lane: ValidatorId, duration_ms: u64) {
+        let end_ms = &mut self.suspicions.entry(lane).or_default().report_end_ms;
+        let is_new = context.now.monotonic_ms >= *end_ms;
         *end_ms = context.now.monotonic_ms.saturating_add(duration_ms).max(*end_ms);
-        self.suspicion_end_ms = self.suspicion_end_ms.max(*end_ms);
+        self.report_end_ms = self.report_end_ms.max(*end_ms);
         // Like a new batch, it is reported at a limited rate, because any owner can cause it.
-        if let Some((ordinal, _)) = &mut self.sent_report {
+        if let Some((ordinal, _)) = self.sent_report.as_mut().filter(|_| is_new) {
             *ordinal = u64::MAX;
         }
     }
@@ -165,7 +169,7 @@ impl Cuts {
         if self.cut_time.0 != context.get_height() {
             self.cut_time = (context.get_height(), round.due_ms);
         }
-        if now_ms >= self.suspicion_end_ms {
+        if now_ms >= self.report_end_ms {
             return;
         }
         let update_ms = compute_next_due_ms(context, round).saturating_sub(REPORT_LEAD_MS).max(self.next_report_ms);
@@ -174,7 +178,7 @@ impl Cuts {
         {
             return;
         }
-        let is_suspected = |lane| self.suspicions.get(&lane).is_some_and(|suspicion| now_ms < suspicion.end_ms);
+        let is_suspected = |lane| self.suspicions.get(&lane).is_some_and(|suspicion| now_ms < suspicion.report_end_ms);
         let tips = lanes.list_held_tips(is_suspected);
         if self.sent_report.as_ref().is_none_or(|(_, sent)| *sent != tips) {
             self.next_report_ms = now_ms.saturating_add((lanes.get_active_count() / 8).clamp(4, 40));

@@ -1,6 +1,6 @@
 //! Fetches missing batches, headers newest first and then payloads oldest first, and serves such requests (C30).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_mempool::{Ancestry, BatchSource, Lane, Lanes, MAX_LANE_BATCHES, REGION_GAP_MS};
 use qledger_types::{
@@ -179,12 +179,19 @@ impl Fetch {
             Purpose::Gap => ([id, proposer], MAX_GAP_TIMEOUT_MS, view.lanes.compute_admission_credit(lane)),
         };
         let (request, transaction_count) = self.build_request(id, lane, oldest, credit);
-        // One near peer may be the relay that dropped the batch, or in its group. A light load can afford a second reply.
-        let is_hedged = self.asked_peer.is_none() && !self.is_announced && view.pacing.lanes_per_region == 1;
+        let (is_first, is_repeated) = (self.asked_peer.is_none(), self.unanswered_count > 0);
         self.asked_peer = self.select_peer(view, outbox, likely_holders);
-        let second_peer =
-            is_hedged.then(|| select_near_peer(view, outbox)).flatten().filter(|peer| Some(*peer) != self.asked_peer);
-        for peer in self.asked_peer.into_iter().chain(second_peer) {
+        let mut peers = BTreeSet::from_iter(self.asked_peer);
+        // A light load can afford more replies. One near peer may be the relay that dropped the batch, or in its group,
+        // and the proposer may be the only holder or may have failed.
+        if view.pacing.lanes_per_region == 1 {
+            let is_for_block = purpose == Purpose::Block;
+            if (is_first && !self.is_announced) || (is_repeated && is_for_block) {
+                peers.extend(select_near_peer(view, outbox));
+            }
+            peers.extend(Some(proposer).filter(|id| is_first && is_for_block && view.get_round_trip_ms(*id).is_some()));
+        }
+        for peer in peers {
             outbox.send_message(view.context.get_key(peer), request.clone());
         }
         let wait_ms = view.pacing.fetch_delay_ms.saturating_mul(2 << self.unanswered_count.min(8)).min(max_timeout_ms);
@@ -363,6 +370,13 @@ impl Fetches {
         let is_held =
             |id: &ValidatorId, tip: &mut LaneTip| view.lanes.get_lane(*id).is_some_and(|lane| lane.is_held(tip));
         self.late_tips.extract_if(.., is_held).map(|(id, _)| id).collect()
+    }
+
+    /// The lanes with a gap that neither a near peer nor the owner has filled in time.
+    pub fn list_stalled_lanes(&self) -> impl Iterator<Item = ValidatorId> {
+        let stalled =
+            self.active.iter().filter(|((purpose, _), fetch)| *purpose == Purpose::Gap && fetch.unanswered_count > 2);
+        stalled.map(|((_, lane), _)| *lane)
     }
 
     pub fn send_requests(&mut self, view: View, outbox: &mut Outbox, round: &RoundView) {

@@ -193,7 +193,7 @@ impl Replica {
                 }
                 self.record_claim(peer, height.saturating_sub(1), 0, None);
             }
-            (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, timeout)?,
+            (Message::Timeout(timeout), _) => self.consensus.receive_timeout(context, outbox, timeout)?,
             (Message::RoundCertificate(certificate), _) => {
                 self.consensus.receive_round_certificate(context, certificate)?
             }
