@@ -33,6 +33,9 @@ impl Execution {
     pub fn contradict_executor(&mut self, outbox: &mut Outbox, id: ExecutorId, height: Height) {
         if self.executors.record_contradiction(id, height, outbox) {
             self.request_plan();
+            if self.is_diverged() {
+                self.revert_standing_swap(outbox);
+            }
             if Some(id.implementation) == self.get_primary() {
                 outbox.push_report(Report::Diverged { height });
             }

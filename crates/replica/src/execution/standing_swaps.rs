@@ -154,12 +154,19 @@ impl Execution {
         }
     }
 
-    fn begin_standing_swap(&mut self, outbox: &mut Outbox, declaration: Signed<Declaration>) {
+    pub(super) fn begin_standing_swap(&mut self, outbox: &mut Outbox, declaration: Signed<Declaration>) {
         let target = Some(declaration.implementation);
         self.standing.active = Some(declaration);
         self.executors.promote_executor(target);
         self.request_plan();
         outbox.push_report(Report::StandingSwap { target });
+    }
+
+    /// Call this when the primary is contradicted. Byzantine prevotes may have started a swap to a faulty cross-check.
+    pub(super) fn revert_standing_swap(&mut self, outbox: &mut Outbox) {
+        if !self.executors.was_contradicted(self.standing.registered) {
+            self.end_standing_swap_from(outbox, self.standing.registered);
+        }
     }
 
     /// Makes `implementation` the primary again, if a standing swap has replaced it.

@@ -116,3 +116,17 @@ fn crashed_executor_restarts_and_its_late_events_are_ignored() {
     collect_effects(&fixture.context, |outbox| fixture.execution.contradict_executor(outbox, crashed, 1));
     assert!(!fixture.execution.is_diverged());
 }
+
+/// Byzantine prevotes can start a standing swap to a faulty cross-check, while a certificate for the correct result exists.
+#[test]
+fn standing_swap_ends_when_its_new_primary_is_contradicted() {
+    for (contradicted, expected_primary, expected_can_vote) in [(&[2][..], 0, true), (&[0, 2], 2, false)] {
+        let mut fixture = Fixture::new();
+        let declaration = Declaration::build_standing(0, 2).sign(&CHAIN_ID, &derive_operator_key(0));
+        collect_effects(&fixture.context, |outbox| fixture.execution.begin_standing_swap(outbox, declaration));
+        contradicted.iter().for_each(|implementation| fixture.contradict_executor(*implementation));
+        let Fixture { context, execution, .. } = &fixture;
+        assert_eq!((execution.get_primary(), execution.can_vote()), (Some(expected_primary), expected_can_vote));
+        assert_eq!(execution.get_vote_declaration(context).is_none(), expected_can_vote);
+    }
+}
