@@ -4,33 +4,26 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use qledger_network::{BoxFuture, Channel, Handler, RateLimiter, Role};
+use qledger_network::{BoxFuture, Channel, Handler, Role};
 use qledger_replica::Event;
 use qledger_types::{BatchHeader, Message, PublicKey};
 
+use crate::control_limiter::ControlLimiter;
 use crate::inbox::Input;
 use crate::ingress_budget::IngressBudgets;
 use crate::node::Node;
 use crate::sync_server::SyncServer;
 
-/// Keeps a flood from occupying the replica thread. An honest validator sends at most a few hundred.
-const CONTROL_MESSAGES_PER_SECOND: u32 = 1000;
-const CONTROL_BURST_COUNT: u32 = 500;
-/// Decrypting, decoding and hashing this much costs about as much as a vote, so a larger message counts as several.
-const BYTES_PER_CONTROL_MESSAGE: usize = 4096;
-
 pub struct Ingress {
     node: Arc<Node>,
     sync_server: SyncServer,
     budgets: IngressBudgets,
-    /// By validator. All other peers share `None`, so that their number does not raise the load.
-    control_limiter: RateLimiter<Option<PublicKey>>,
+    control_limiter: ControlLimiter,
 }
 
 impl Ingress {
     pub fn new(node: Arc<Node>, sync_server: SyncServer) -> Self {
-        let control_limiter = RateLimiter::new(CONTROL_MESSAGES_PER_SECOND, CONTROL_BURST_COUNT);
-        Self { node, sync_server, budgets: IngressBudgets::default(), control_limiter }
+        Self { node, sync_server, budgets: IngressBudgets::default(), control_limiter: ControlLimiter::new() }
     }
 
     /// Anyone can replay a finalized batch, so it must not use its owner's budget.
@@ -60,8 +53,7 @@ impl Ingress {
             return;
         }
         if !is_bulk {
-            let slot_count = bytes.len().div_ceil(BYTES_PER_CONTROL_MESSAGE).max(1) as u32;
-            let delay = self.control_limiter.reserve_slots(is_validator.then_some(peer), slot_count, Instant::now());
+            let delay = self.control_limiter.reserve_delay(is_validator.then_some(peer), bytes.len(), Instant::now());
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }

@@ -14,6 +14,7 @@ mod batch_sealer;
 mod batch_sender;
 mod chain_source;
 pub mod config;
+mod control_limiter;
 mod dependency_check;
 mod dispute_file;
 mod driver;
