@@ -36,6 +36,8 @@ pub(crate) struct BlockSync {
     claim_bound: Height,
     /// When each outstanding request was made.
     requests: BTreeMap<Height, BTreeMap<PublicKey, u64>>,
+    /// How often each validator was asked for each height.
+    attempt_counts: BTreeMap<Height, BTreeMap<PublicKey, u64>>,
     /// Unverified, because a block can only be checked on top of its parent.
     fetched: BTreeMap<Height, (PublicKey, Box<FinalizedBlock>)>,
     /// When this node learned that the current height is finalized elsewhere.
@@ -44,7 +46,7 @@ pub(crate) struct BlockSync {
     unavailable: BTreeSet<PublicKey>,
     /// When any peer far ahead first failed to serve it.
     unavailable_since_ms: Option<u64>,
-    /// How long each connected peer took to send its latest block, or has failed to.
+    /// How long each validator took to send its latest block, or has failed to. A reconnection does not reset it.
     reply_times_ms: BTreeMap<PublicKey, u64>,
     /// No block is requested from a connected peer before this time.
     backoff_ends_ms: BTreeMap<PublicKey, u64>,
@@ -59,6 +61,7 @@ impl BlockSync {
 
     pub fn start_height(&mut self, height: Height) {
         self.requests = self.requests.split_off(&height);
+        self.attempt_counts = self.attempt_counts.split_off(&height);
         self.fetched = self.fetched.split_off(&height);
         self.behind_since_ms = None;
         self.unavailable.clear();
@@ -68,7 +71,6 @@ impl BlockSync {
     /// The connection to `peer` has opened or closed.
     pub fn reset_peer(&mut self, peer: &PublicKey) {
         self.backoff_ends_ms.remove(peer);
-        self.reply_times_ms.remove(peer);
     }
 
     fn start_fetch_backoff(&mut self, context: &Context, peer: &PublicKey, delay_ms: u64) {
@@ -78,8 +80,8 @@ impl BlockSync {
     }
 
     fn record_reply_time(&mut self, context: &Context, peer: PublicKey, request_ms: u64) {
-        if context.peers.get_peer(&peer).is_some() {
-            self.reply_times_ms.insert(peer, context.now.monotonic_ms.saturating_sub(request_ms));
+        if self.reply_times_ms.insert(peer, context.now.monotonic_ms.saturating_sub(request_ms)).is_none() {
+            self.reply_times_ms.retain(|key, _| context.peers.get_validator_id(key).is_some());
         }
     }
 
@@ -102,11 +104,13 @@ impl BlockSync {
         let Some(request_ms) = self.requests.get_mut(&height).and_then(|requests| requests.remove(&peer)) else {
             return;
         };
+        // A slow failure counts against a peer, and a fast one does not count for it.
+        let elapsed_ms = context.now.monotonic_ms.saturating_sub(request_ms);
+        if reply.is_some() || elapsed_ms > self.estimate_reply_ms(context, &peer) {
+            self.record_reply_time(context, peer, request_ms);
+        }
         match reply {
-            Some(finalized) => {
-                self.record_reply_time(context, peer, request_ms);
-                self.fetched.entry(height).or_insert((peer, finalized));
-            }
+            Some(finalized) => _ = self.fetched.entry(height).or_insert((peer, finalized)),
             None if context
                 .peers
                 .get_peer(&peer)
@@ -204,6 +208,10 @@ impl BlockSync {
         let (holders, are_validators) = self.poll_preferred_holders(context, outbox, decision, height);
         if let Some(peer) = outbox.select_peer(&holders).filter(|_| are_validators || may_ask_observer) {
             self.requests.entry(height).or_default().insert(peer, context.now.monotonic_ms);
+            if are_validators {
+                let count = self.attempt_counts.entry(height).or_default().entry(peer).or_default();
+                *count = count.saturating_add(1);
+            }
             outbox.timers.start_timer(Timer::BlockRequestHedge, HEDGE_DELAY_MS);
             outbox.push_effect(Effect::FetchBlock { peer, height });
         }
@@ -240,11 +248,26 @@ impl BlockSync {
             }
         }
         // Anyone can connect as an observer and claim a height, so observers are asked only when no validator can be.
-        let are_validators = !validators.is_empty();
-        let mut holders = if are_validators { validators } else { observers };
+        if validators.is_empty() {
+            return (observers, false);
+        }
+        (self.select_fastest_validators(context, height, validators), true)
+    }
+
+    fn select_fastest_validators(
+        &self,
+        context: &Context,
+        height: Height,
+        mut holders: Vec<PublicKey>,
+    ) -> Vec<PublicKey> {
+        // Otherwise two near validators could fail in turn for ever.
+        let counts = self.attempt_counts.get(&height);
+        let count_attempts = |key: &PublicKey| counts.and_then(|counts| counts.get(key));
+        let min_count = holders.iter().map(count_attempts).min().flatten();
+        holders.retain(|key| count_attempts(key) == min_count);
         // Peers of one region differ little, and many returning nodes must not all select the same one.
         let min_reply_ms = holders.iter().map(|key| self.estimate_reply_ms(context, key)).min().unwrap_or(0);
         holders.retain(|key| self.estimate_reply_ms(context, key) <= min_reply_ms.saturating_mul(5) / 4);
-        (holders, are_validators)
+        holders
     }
 }

@@ -94,6 +94,35 @@ fn blocks_are_requested_from_the_peers_that_reply_soonest() {
     assert!(count_requests([20, 60, 80], [HEDGE_DELAY_MS - 1, 65, 85])[0] <= FETCH_WINDOW as usize);
 }
 
+/// Validators 0 and 1 are nearest, and end each request without a valid block before it would be repeated.
+#[test]
+fn two_peers_that_fail_in_turn_do_not_exclude_a_slower_one() {
+    for (delay_ms, is_reconnecting, has_invalid_block) in
+        [(HEDGE_DELAY_MS - 1, false, false), (50, false, false), (50, true, false), (50, true, true)]
+    {
+        let mut fixture = Fixture::new(&[0, 1, 2], 1);
+        let keys = [0, 1, 2].map(|id| fixture.context.get_key(id));
+        for (key, round_trip_ms) in keys.iter().zip([5, 5, 60]) {
+            fixture.context.peers.get_mut(key).unwrap().round_trip_ms = Some(round_trip_ms);
+        }
+        fixture.request_blocks(0);
+        let (mut time_ms, mut asked_peers) = (250, Vec::new());
+        for _ in 0..3 {
+            let [(1, peer)] = fixture.request_blocks(time_ms)[..] else { panic!("expected one request") };
+            asked_peers.push(peer);
+            time_ms += delay_ms;
+            fixture.context.now.monotonic_ms = time_ms;
+            let reply = has_invalid_block.then(|| build_unverified_block(&fixture.context));
+            fixture.block_sync.receive_fetched_block(&fixture.context, peer, 1, reply);
+            assert!(!matches!(fixture.block_sync.take_fetched_block(&fixture.context), Some(Ok(_))));
+            if is_reconnecting {
+                fixture.block_sync.reset_peer(&peer);
+            }
+        }
+        assert!(asked_peers.contains(&keys[2]), "{:?}", (delay_ms, is_reconnecting, has_invalid_block));
+    }
+}
+
 #[test]
 fn largest_claim_prompts_one_window_of_requests_and_no_state_sync() {
     let mut fixture = Fixture::new(&[1], Height::MAX);
