@@ -124,15 +124,11 @@ class Client:
 
     def send_payment(self, key: SecretKey, payment: Payment) -> Outcome:
         """Safe to repeat: a retry returns the first receipt. After OutcomeUnknown, call it again or cancel."""
-        return self._components.session.run_steps(self._send_payment(key, payment))
-
-    def _send_payment(self, key: SecretKey, payment: Payment) -> Steps[Outcome]:
         order = payment.encode_order()
-        keys = select_keys(key, [order])
-        if not order.action.kept_flags:
-            return (yield from self._components.payer.decide_chunk(keys, False, [order]))[0]
-        yield OWN_THREAD
-        return self._components.freezes.send_freeze(keys[payment.sender], order)
+        key = key if isinstance(key, SecretKey) else select_keys(key, [order])[payment.sender]
+        if order.action.kept_flags:
+            return self._components.freezes.send_freeze(key, order)
+        return self._components.single_payer.send_payment(key, order)
 
     def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
         """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""

@@ -11,13 +11,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Generator
 from contextlib import suppress
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 from .workers import WorkerPool
 
 MAX_BATCH_SIZE = 4096
 # Every thread that waits for the interpreter lock polls it, and delays the threads that send requests.
-MAX_WAKING_THREADS = 8
+MAX_WAKING_THREADS = 2
 # Above this many running batches the interval grows in proportion, so that a delay causes fewer requests, not more.
 BASE_BATCH_COUNT = 4
 START_INTERVAL_S = 0.005
@@ -26,8 +26,9 @@ T = TypeVar("T")
 
 
 Signal = queue.SimpleQueue[None]
-# Yields a coalescer, an item and its size. A generator shares its thread, so it yields OWN_THREAD before it blocks.
-Steps = Generator[tuple["Coalescer[Any]", Any, int] | None, None, T]
+# A coalescer, an item and its size. A generator shares its thread, so it yields OWN_THREAD before it blocks.
+Request = tuple["Coalescer[Any]", Any, int] | None
+Steps = Generator[Request, None, T]
 OWN_THREAD = None
 
 
@@ -70,8 +71,11 @@ class Task(Generic[T]):
         self._ended = threading.Lock()
         self._result: T | Exception
 
+    def has_ended(self) -> bool:
+        return self._ended.locked()
+
     def run_step(self, error: Exception | None = None) -> None:
-        if self._ended.locked():
+        if self.has_ended():
             return
         try:
             if (request := self._steps.throw(error) if error else next(self._steps)) is None:
@@ -85,9 +89,12 @@ class Task(Generic[T]):
         if self._ended.acquire(blocking=False):
             self._wakeups.schedule_wakeup(self._signal)
 
-    def wait_for_result(self, starter: "Coalescer[None]") -> T:
+    def wait_for_result(self, first_request: Request) -> T:
         try:
-            starter.add_waiter(Waiter(None, 0, self))
+            if first_request is None:
+                self._workers.start_task(self.run_step)
+            else:
+                first_request[0].add_waiter(Waiter(first_request[1], first_request[2], self))
             self._signal.get()
         finally:
             if not self._ended.acquire(blocking=False):
@@ -104,6 +111,10 @@ class Waiter(Generic[T]):
 
     def __init__(self, item: T, size: int, task: Task[Any]) -> None:
         self.item, self.size, self._task, self._resumed = item, size, task, threading.Lock()
+
+    def is_abandoned(self) -> bool:
+        """Whether the caller was interrupted."""
+        return self._task.has_ended()
 
     def resume_call(self, error: Exception | None = None) -> None:
         """Run the call's next step, unless that was done already."""
@@ -177,4 +188,12 @@ class Scheduler:
 
     def run_steps(self, steps: Steps[T]) -> T:
         """Run `steps` on worker threads, and return its result or raise its exception."""
-        return Task(steps, self._workers, self._wakeups).wait_for_result(self._starter)
+        return Task(steps, self._workers, self._wakeups).wait_for_result((self._starter, None, 0))
+
+    def run_from_caller(self, steps: Steps[T]) -> T:
+        """Like `run_steps`, but the calling thread runs the first step."""
+        try:
+            request = next(steps)
+        except StopIteration as stop:
+            return cast(T, stop.value)
+        return Task(steps, self._workers, self._wakeups).wait_for_result(request)

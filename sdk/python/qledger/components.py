@@ -19,6 +19,7 @@ from .references import ReferenceChecker
 from .resolver import OutcomeResolver
 from .schema import Genesis
 from .session import Session
+from .single_payments import SinglePayer
 from .state import ChainState
 from .statement_index import StatementIndex
 from .submission import Submitter
@@ -59,4 +60,5 @@ class Components:
         self.resolver = OutcomeResolver(self.index, ResultComparator(self.session))
         self.views = ViewReader(self.index, self.resolver.comparator)
         self.payer = Payer(self.chain.chain_id, self.references, self.submitter, self.resolver)
+        self.single_payer = SinglePayer(self.payer)
         self.freezes = FreezeSender(self.accounts, self.payer)

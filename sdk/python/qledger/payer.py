@@ -46,8 +46,13 @@ class Payer:
     resolver: OutcomeResolver
 
     def decide_chunk(
-        self, keys: Mapping[int, SecretKey], is_cancel: bool, orders: Sequence[Order]
+        self,
+        keys: Mapping[int, SecretKey],
+        is_cancel: bool,
+        orders: Sequence[Order],
+        trackers: list[Tracker] | None = None,
     ) -> Steps[list[Outcome]]:
+        """With `trackers`, the orders have been signed and submitted once."""
         requests: dict[PaymentId, Order] = {}
         for order in orders:
             requests.setdefault(order.id, order._replace(action=CANCEL, deadline_ms=0) if is_cancel else order)
@@ -55,7 +60,8 @@ class Payer:
         unknown: dict[PaymentId, Outcome] = {}
         signed_actions: dict[bytes, EncodedAction] = {}
         try:
-            trackers = yield from self._send_orders(keys, list(requests.values()), results, unknown, reads_head=False)
+            if not trackers:
+                trackers = yield from self._send_orders(keys, [*requests.values()], results, unknown, reads_head=False)
             if stale := [requests[item.transaction.payment_id] for item in trackers if has_stale_heights(item)]:
                 stale_ids = {order.id for order in stale}
                 trackers = [tracker for tracker in trackers if tracker.transaction.payment_id not in stale_ids]

@@ -22,19 +22,31 @@ class ReferenceChecker:
         Consensus detects a result after a height that the payment window covers. Any other order is looked up, and so
         is one that is not known to be unused through `min_unused_through`.
         """
-        yield from self.window.refresh_head(is_forced=reads_head)
-        max_lifetime = self.window.get_max_lifetime()
-        orders = yield from self.resolve_heights(orders)
-        for index, order in enumerate(orders):
-            if (order.unused_through or 0) >= min_unused_through:
-                orders[index] = Order(*order[:4], self.window.select_lifetime(order.unused_through) or 0)
+        orders = yield from self.assign_lifetimes(orders, reads_head, min_unused_through)
         report = yield from self.find_results([order for order in orders if not order.lifetime])
-        lifetime = self.window.select_lifetime(report.height) or max_lifetime
+        lifetime = self.window.select_lifetime(report.height) or self.window.get_max_lifetime()
         return [
             order if order.lifetime else Order(*order[:3], report.height, lifetime)
             for order in orders
             if order.id not in report.results and order.id not in report.errors
         ], report
+
+    def assign_lifetimes(
+        self, orders: Sequence[Order], reads_head: bool, min_unused_through: int
+    ) -> Steps[list[Order]]:
+        """Set `lifetime` in each order that the window covers, which is then safe to sign without a lookup."""
+        yield from self.window.refresh_head(is_forced=reads_head)
+        # Fails under rule version 1.
+        self.window.get_max_lifetime()
+        heights = yield from self._list_heights(orders)
+        lifetimes = {
+            height: self.window.select_lifetime(height) if (height or 0) >= min_unused_through else None
+            for height in set(heights)
+        }
+        return [
+            Order(order.id, order.action, order.deadline_ms, height, lifetimes[height] or 0)
+            for order, height in zip(orders, heights, strict=True)
+        ]
 
     def find_results(self, orders: Sequence[Order]) -> Steps[LookupReport]:
         """Also report an error for each order that a body of version 1 may still pay (K26)."""
@@ -54,7 +66,12 @@ class ReferenceChecker:
         return report
 
     def resolve_heights(self, orders: Sequence[Order]) -> Steps[list[Order]]:
-        """Set `unused_through` to the lowest of the stated one, that of `created_at`, and the verified height."""
+        """Replace each order's `created_at_ms` by the `unused_through` that it implies."""
+        heights = yield from self._list_heights(orders)
+        return [Order(*order[:3], height) for order, height in zip(orders, heights, strict=True)]
+
+    def _list_heights(self, orders: Sequence[Order]) -> Steps[list[int | None]]:
+        """Return for each order the lowest of its `unused_through`, the height of `created_at`, and the verified height."""
         verified_height, chain = self.index.session.get_verified_height(), self.index.session.chain
         creation_times_ms = {order.created_at_ms for order in orders if order.created_at_ms is not None}
         creation_heights = yield from self.window.find_creation_heights(creation_times_ms)
@@ -70,4 +87,4 @@ class ReferenceChecker:
                     return height
             return min(creation_heights[order.created_at_ms], verified_height if height is None else height)
 
-        return [Order(*order[:3], resolve_height(order)) for order in orders]
+        return list(map(resolve_height, orders))

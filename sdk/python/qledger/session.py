@@ -37,7 +37,8 @@ class Session:
         self.timeout_s, self._min_height = timeout_s, min_height
         self._trusted_header = None if trusted_header is None else parse_trusted_header(trusted_header)
         self._survey_time: float | None = None
-        self.run_steps = Scheduler(self.nodes.workers).run_steps
+        scheduler = Scheduler(self.nodes.workers)
+        self.run_steps, self.run_from_caller = scheduler.run_steps, scheduler.run_from_caller
         self._survey_lock = threading.Lock()
 
     def get_verified_height(self) -> int:

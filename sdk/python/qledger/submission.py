@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
+from typing import TypeVar
 
 from .coalescing import Coalescer, Steps, Waiter
 from .errors import ApiError, QledgerError, VerificationError, sanitize_text
@@ -65,7 +66,7 @@ class Tracker:
 Rows = list[tuple[Tracker, Transaction]]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Unit:
     """What a node admits whole. With `key` it is a bulk, any rows of which can be signed again with the same ids."""
 
@@ -97,21 +98,29 @@ class Response:
     errors: list[ApiError]
 
 
-Batch = list[Waiter[Sequence[Unit]]]
+@dataclass(slots=True)
+class Submission:
+    """What one call sends."""
+
+    units: Sequence[Unit]
+
+
+S = TypeVar("S", bound=Submission)
 
 
 class Submitter:
     def __init__(self, session: Session, reader: Reader) -> None:
         self.session, self.reader = session, reader
-        self._coalescer = Coalescer(session.nodes.workers, SUBMISSION_INTERVAL_S, self._submit_batch)
+        self._coalescer = Coalescer[Submission](session.nodes.workers, SUBMISSION_INTERVAL_S, self.submit_batch)
 
     def submit_units(self, units: Sequence[Unit]) -> Steps[None]:
         """Return once every tracker is closed, or has a `failure`. The head that proves a receipt is then durable."""
         if units:
-            yield self._coalescer, units, sum(len(unit.trackers) for unit in units)
+            yield self._coalescer, Submission(units), sum(len(unit.trackers) for unit in units)
 
-    def _submit_batch(self, batch: Batch) -> None:
-        trackers = [tracker for waiter in batch for unit in waiter.item for tracker in unit.trackers]
+    def submit_batch(self, batch: list[Waiter[S]]) -> None:
+        """Block until every call's submission has ended. A call may be resumed earlier, once its own has."""
+        trackers = [tracker for waiter in batch for unit in waiter.item.units for tracker in unit.trackers]
         kind = RequestKind.from_block_interval(self.session.nodes.block_interval_s, len(trackers))
         try:
             self.session.run_call(kind, partial(self._submit_to_node, batch), is_local=True)
@@ -141,17 +150,17 @@ class Submitter:
                 raise ApiError(404, "not_found", sanitize_text(message, 512))
             time.sleep(max(0, next_request_time - time.monotonic()))
 
-    def _submit_to_node(self, batch: Batch, node: Node) -> None:
+    def _submit_to_node(self, batch: list[Waiter[S]], node: Node) -> None:
         """Return when every tracker is closed. Keep a request open while `node` reports a transaction as pending."""
         nodes, next_request_time, refusal = self.session.nodes, 0.0, None
-        units = [unit for waiter in batch for unit in waiter.item]
+        units = [unit for waiter in batch for unit in waiter.item.units]
         while True:
             limit = (nodes.health[node.url].max_body_size - LIST_HEADER.size) // TRANSACTION_SIZE
             requests = pack_lists((rows for unit in units for rows in unit.iterate_open_rows(limit)), limit)
             if not requests:
                 return
             for waiter in batch:
-                if all(tracker.is_closed for unit in waiter.item for tracker in unit.trackers):
+                if all(tracker.is_closed for unit in waiter.item.units for tracker in unit.trackers):
                     waiter.resume_call()
             if refusal:
                 raise refusal
