@@ -27,6 +27,21 @@ The best runs, pinned, settled every payment at 2,870 to 2,880/s with p99 0.51 s
 **The limit.** The SDK's own steps take 73 µs per payment in one thread, signature included. The benchmark with a sleep in place of the call takes 205 µs
 unpinned, for two thread wakeups. Only an API without a thread per call would remove those.
 
+### One pass for each batch
+
+A profile showed 62% of the CPU time in the interpreter, of which a fifth was garbage collection, 19% in the kernel and 12% in signing. Each call ran the whole
+payer through two coalescers. `SinglePayer` now checks, signs and submits a batch in one pass, every 20 ms. The verification is unchanged. These figures are measured in
+three alternating rounds of 5 s, at a load average of 85 to 130:
+
+| Change | µs per payment, pinned | Unpinned | p99 in ms, unpinned |
+|---|---|---|---|
+| Before | 307; 288; 280 | 417; 361; 403 | 3,170; 750; 1,101 |
+| One pass | 206; 200; 196 | 276; 329; 388 | 1,115; 402; 414 |
+| And 2 wakeups at once instead of 8 | 195; 201; 185 | 265; 315; 386 | 509; 313; 399 |
+
+One wakeup at once was no better than two. Signing with libsodium (18 µs) or OpenSSL (26 µs) instead of `ed25519-zebra` (30 µs) showed no gain unpinned, in two rounds.
+The rate cannot exceed the thread count divided by the latency, so 200 threads reach 3,000/s only below 67 ms.
+
 ## Wrong guesses and failures
 
 | Guess | Result |

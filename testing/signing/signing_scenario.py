@@ -11,8 +11,9 @@ from typing import Any
 
 from devnet_keys import GenesisAccountKey
 from faulty_nodes import LOOKUP_PATH, SUBMISSION_PATH, FaultyNode
-from qledger import Client, OpenAccount, Receipt, SecretKey, Settled, UnavailableError
+from qledger import Client, OpenAccount, Receipt, SecretKey, Settled, Transaction, UnavailableError
 from qledger.actions import Action, encode_action
+from qledger.client import DEFAULT_LIFETIME
 from qledger.devnet import Devnet
 from qledger.transactions import BODY, sign_bulk
 from signing_paths import AMOUNT, Attempt, Order, SigningPath
@@ -45,14 +46,17 @@ class Scenario:
     def create_directory(self) -> Path:
         return Path(tempfile.mkdtemp(dir=self.output_directory))
 
-    def settle_version_1(self, action: Action, order: Order | None = None) -> Receipt:
-        """Settle a body of version 1, which both rule versions execute. Without `order`, account 0 sends it."""
-        order = order or Order("setup", 0, GenesisAccountKey(0))
-        (kind, value, target, _), expiry_height = encode_action(action), self.client.compute_expiry_height()
+    def sign_version_1(self, action: Action, order: Order, lifetime: int = DEFAULT_LIFETIME) -> Transaction:
+        (kind, value, target, _), expiry_height = encode_action(action), self.client.compute_expiry_height(lifetime)
         body = BODY.pack(
             1, kind, 0, order.sender, value, expiry_height, 0, order.reference, order.key.public_key, target
         )
-        outcome = self.client.submit_transaction(sign_bulk(self.client.chain_id, order.key, [body])[0])
+        return sign_bulk(self.client.chain_id, order.key, [body])[0]
+
+    def settle_version_1(self, action: Action, order: Order | None = None) -> Receipt:
+        """Settle a body of version 1, which both rule versions execute. Without `order`, account 0 sends it."""
+        order = order or Order("setup", 0, GenesisAccountKey(0))
+        outcome = self.client.submit_transaction(self.sign_version_1(action, order))
         assert isinstance(outcome, Settled), outcome
         return outcome.receipt
 

@@ -284,6 +284,14 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
         assert scenario.run_attempt(run_transfer, order, has_creation_time=True).status == "Settled", order
         assert scenario.run_attempt(path, order, "lying,dead", has_creation_time=True).status == "Settled", order
 
+    def hide_later_generation() -> None:
+        order, directory = scenario.create_order("hidden later generation", balance=1), scenario.create_directory()
+        run_with_journal = partial(scenario.run_attempt, run_pay, order, has_creation_time=True, directory=directory)
+        assert run_with_journal().status == "Failed", order
+        scenario.settle_version_1(Transfer(order.sender, 100))
+        assert scenario.run_attempt(retry_rejected, order).status == "Settled", order
+        assert (record := run_with_journal("lying,dead")).status == "Settled", record.outputs
+
     with (
         run_devnet(tmp_path / "devnet", "--block-interval-ms=100") as devnet,
         Client(devnet.genesis, devnet.urls[:1], timeout_s=60) as client,
@@ -292,6 +300,7 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
         scenario = Scenario(devnet, client, tmp_path)
         list(pool.map(pay_new_orders, PAYING_PATHS))
         list(pool.map(cancel_orders, CANCELLING_PATHS.values()))
+        hide_later_generation()
 
         order, directory = scenario.create_order("recent rejected row", balance=1), scenario.create_directory()
         assert scenario.run_attempt(run_pay, order, "dead,honest", directory=directory).status == "Failed"

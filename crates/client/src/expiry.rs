@@ -20,19 +20,27 @@ impl Client {
         for (sender, bodies) in bodies_by_sender {
             outcomes.extend(bodies.keys().map(|id| (*id, TransactionOutcome::Expired)));
             let after_height = bodies.values().map(|body| body.list_heights().start() - 1).fold(height, u64::min);
-            let (unique_ids, payments): (Vec<_>, Vec<_>) =
-                bodies.iter().filter_map(|(id, body)| Some((*id, Payment::from_body(body)?))).unzip();
+            let (ids, payments): (Vec<_>, Vec<_>) =
+                bodies.iter().filter_map(|(id, body)| Some((*id, Payment::from_any_body(body)?))).unzip();
             let list_results = |sent: &SentPayments| {
                 let receipts = sent.list_receipts().filter(|receipt| bodies.contains_key(&receipt.id));
                 outcomes.extend(receipts.map(|receipt| (receipt.id, TransactionOutcome::Executed(receipt))));
-                let find_result = |payment: &Payment| Some((payment.id, sent.find_receipt(&payment.id.reference)?));
-                payments.iter().filter_map(find_result).collect()
+                // Bodies of version 1 that repeat a reference are separate payments.
+                let find_result = |(id, payment): (&TransactionId, &Payment)| {
+                    let receipt = sent.find_receipt(&payment.id.reference)?;
+                    (receipt.unique || bodies[id].is_unique()).then_some((payment.id, receipt))
+                };
+                ids.iter().zip(&payments).filter_map(find_result).collect()
             };
             // Other bytes may have paid the same reference.
             let results = self.read_sent_payments(sender, after_height, height, list_results).await?;
             let payment_outcomes = self.compare_results(&payments, &results, bodies).await?;
-            let pairs = unique_ids.into_iter().zip(payment_outcomes);
-            outcomes.extend(pairs.filter_map(|(id, outcome)| Some((id, outcome?))));
+            for (id, outcome) in ids.into_iter().zip(payment_outcomes).filter_map(|(id, outcome)| Some((id, outcome?)))
+            {
+                if outcomes[&id] == TransactionOutcome::Expired {
+                    outcomes.insert(id, outcome);
+                }
+            }
         }
         Ok(outcomes)
     }

@@ -42,7 +42,13 @@ impl Payment {
 
     /// `None` unless `body` is unique and well-formed.
     pub fn from_body(body: &TransactionBody) -> Option<Self> {
-        let (id, action) = (body.get_payment_id()?, body.parse_action().ok()?);
+        Self::from_any_body(body).filter(|_| body.is_unique())
+    }
+
+    /// Also for a body of version 1 with a nonzero reference: the order that a unique retry would have.
+    pub(crate) fn from_any_body(body: &TransactionBody) -> Option<Self> {
+        let id = PaymentId { from: body.from.get(), reference: body.reference };
+        let action = body.parse_action().ok().filter(|_| body.is_unique() || id.reference != Reference::ZERO)?;
         let unused_through = Some(body.list_heights().start() - 1);
         Some(Self { id, action, deadline_ms: body.deadline_ms.get(), unused_through, created_at_ms: None })
     }

@@ -203,11 +203,15 @@ pub(crate) fn insert_result(results: &mut PaymentResults, id: PaymentId, receipt
 
 /// The lowest rank is the result, so that no node can hide a settlement behind a cancel or a rejection.
 fn rank_result(receipt: &ReceiptView) -> (bool, Height, u32) {
-    (receipt.reason.is_some() || receipt.kind == TransactionKind::Cancel, receipt.height, receipt.index)
+    (!is_settlement(receipt), receipt.height, receipt.index)
+}
+
+pub(crate) fn is_settlement(receipt: &ReceiptView) -> bool {
+    receipt.reason.is_none() && receipt.kind != TransactionKind::Cancel
 }
 
 /// Waits out a rate limit, because a call that has another node's answer does not ask a failed node again.
-async fn fetch_statuses(node: &RawClient, ids: &[PaymentId]) -> Result<Vec<PaymentStatus>, ClientError> {
+pub(crate) async fn fetch_statuses(node: &RawClient, ids: &[PaymentId]) -> Result<Vec<PaymentStatus>, ClientError> {
     loop {
         match node.find_payments(ids).await {
             Err(error) if matches!(error.get_code(), Some(ErrorCode::RateLimited | ErrorCode::Overloaded)) => {

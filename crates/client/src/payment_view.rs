@@ -41,7 +41,7 @@ impl Client {
         let height = self.get_latest_header().await?.height;
         let attempt = |node: RawClient| async move {
             let node = node.with_min_height(height);
-            let status = node.find_payments(&[hold.get_payment_id()]).await?.remove(0);
+            let status = crate::payment_lookup::fetch_statuses(&node, &[hold.get_payment_id()]).await?.remove(0);
             node.check_min_height(status.height)?;
             if status.release.is_none() && status.known_from > hold.height {
                 let message = format!("the node lacks blocks since the hold of height {}", hold.height);

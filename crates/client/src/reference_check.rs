@@ -7,7 +7,7 @@ use qledger_schema::{MAX_PAYMENT_LOOKUPS, ReceiptView};
 use qledger_types::{AccountId, Action, Height, MAX_LIFETIME, PaymentId};
 use tokio::time::Instant;
 
-use crate::payment_lookup::{IndexSearch, PaymentResults, insert_result};
+use crate::payment_lookup::{IndexSearch, PaymentResults, insert_result, is_settlement};
 use crate::{Client, ClientError, Payment, RETRY_DELAY, SentPayments, TransactionOutcome};
 
 const MAX_CONCURRENT_STATEMENTS: usize = 16;
@@ -153,10 +153,14 @@ impl Client {
             return Ok(search);
         }
         let mut payments_by_sender = BTreeMap::<AccountId, Vec<Payment>>::new();
-        let payments_after = self.get_window().map_or(0, |window| window.payments_after);
+        let (payments_after, upgrade_height) =
+            self.get_window().map_or((0, 0), |window| (window.payments_after, window.upgrade_height));
         for payment in payments {
             let unused_through = match search.receipts.get(&payment.id) {
                 None => payment.unused_through,
+                Some(receipt) if is_settlement(receipt) || payment.is_marker() => continue,
+                // A body of version 1 may have settled before the cancel or the rejection.
+                Some(_) if payment.unused_through.unwrap_or(0) < upgrade_height => payment.unused_through,
                 // Once the window has dropped a rejection, a client from which it was hidden can settle the reference.
                 Some(receipt) if receipt.reason.is_some() && receipt.height <= payments_after => Some(receipt.height),
                 Some(_) => continue,

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, Height, Receipt, Reference};
+use qledger_types::{AccountId, Height, Receipt, Reference, TransactionKind};
 
 use crate::{Client, ClientError};
 
@@ -28,7 +28,7 @@ pub struct SentPayments {
 }
 
 impl SentPayments {
-    /// The earliest settlement with `reference`.
+    /// The earliest settlement with `reference`, or else its earliest cancel (K18).
     pub fn find_receipt(&self, reference: &Reference) -> Option<ReceiptView> {
         let (height, index, receipt) = &self.receipts[*self.indexes_by_reference.get(reference)?];
         Some(ReceiptView::new(*height, *index, receipt))
@@ -45,7 +45,11 @@ impl SentPayments {
 
     fn insert_receipt(&mut self, height: Height, index: u32, receipt: Receipt) {
         if let Some(id) = receipt.get_decided_payment() {
-            self.indexes_by_reference.entry(id.reference).or_insert(self.receipts.len());
+            let first_index = self.indexes_by_reference.entry(id.reference).or_insert(self.receipts.len());
+            let is_cancel = |receipt: &Receipt| receipt.kind == TransactionKind::Cancel as u8;
+            if !is_cancel(&receipt) && self.receipts.get(*first_index).is_some_and(|(_, _, first)| is_cancel(first)) {
+                *first_index = self.receipts.len();
+            }
         }
         self.recipients_and_amounts.insert((receipt.to.get(), receipt.amount.get()));
         self.receipts.push((height, index, receipt));

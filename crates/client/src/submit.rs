@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use qledger_schema::{
     BlockProof, CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
 };
-use qledger_types::{SignatureLibrary, Transaction, pack_units, split_units};
+use qledger_types::{SignatureLibrary, Transaction, TransactionBody, pack_units, split_units};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -17,7 +17,7 @@ use crate::fetch::ReceiptClaim;
 use crate::payment_lookup::MISSING_RESULT_MESSAGE;
 use crate::splitting::send_in_parts;
 use crate::tracker::{Progress, Sharing, Tracker};
-use crate::{Client, ClientError, RawClient, RequestKind, TransactionOutcome};
+use crate::{Client, ClientError, Payment, PaymentWindow, RawClient, RequestKind, TransactionOutcome};
 
 /// How long one request waits at a node for the results.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
@@ -60,8 +60,12 @@ impl Client {
                 progress: Mutex::default(),
             }));
         }
-        let trackers = Arc::from(trackers);
-        let submitted = self.submit_coalesced(&trackers).await;
+        let trackers = Arc::<[_]>::from(trackers);
+        let submitted = async {
+            self.check_unprotected_bodies(&trackers).await?;
+            self.submit_coalesced(&trackers).await
+        };
+        let submitted = submitted.await;
         let submitted = submitted.and(self.adopt_payment_results(&trackers).await);
         // Exempt from the call's timeout: a command keeps no progress, so a long statement would never be finished.
         let decided = if policy == ExpiryPolicy::ReadStatement {
@@ -84,6 +88,39 @@ impl Client {
             is_durable && !matches!(outcome, TransactionOutcome::Executed(receipt) if receipt.is_duplicate())
         };
         outcomes.into_iter().map(|outcome| outcome.filter(is_result).unwrap_or_else(|| unknown.clone())).collect()
+    }
+
+    /// Looks up the bodies that consensus would not match with an earlier result, and withholds each unit that has
+    /// one: those of version 1, and those whose `unused_through` precedes the upgrade (K26).
+    async fn check_unprotected_bodies(&self, trackers: &[Tracker]) -> Result<(), ClientError> {
+        if !self.has_current_survey() {
+            Box::pin(self.prepare_submission()).await?;
+        }
+        let Ok(PaymentWindow { height, upgrade_height, .. }) = self.get_window() else { return Ok(()) };
+        let select_payment = |body: &TransactionBody| {
+            let (first_height, expiry_height) = body.list_heights().into_inner();
+            let is_protected = expiry_height <= height || (body.is_unique() && first_height > upgrade_height);
+            if is_protected { None } else { Payment::from_any_body(body) }
+        };
+        let (selected, payments): (Vec<_>, Vec<_>) =
+            trackers.iter().filter_map(|tracker| Some((tracker, select_payment(&tracker.transaction.body)?))).unzip();
+        for (selected, payments) in selected.chunks(MAX_PAYMENT_LOOKUPS).zip(payments.chunks(MAX_PAYMENT_LOOKUPS)) {
+            for (tracker, outcome) in selected.iter().zip(Box::pin(self.find_outcomes(payments)).await?) {
+                // Bodies of version 1 that repeat a reference are separate payments.
+                let is_result = |receipt: &ReceiptView| receipt.unique || tracker.transaction.body.is_unique();
+                tracker.progress.lock().outcome =
+                    outcome.filter(|outcome| outcome.get_receipt().is_some_and(is_result));
+            }
+        }
+        for unit in trackers.chunk_by(|tracker, _| tracker.transaction.is_linked()) {
+            if !selected.is_empty() && !unit.iter().all(Tracker::is_open) {
+                let unknown = TransactionOutcome::from_error(Refusal::UsedReference);
+                unit.iter()
+                    .filter(|tracker| tracker.is_open())
+                    .for_each(|tracker| tracker.set_outcome(unknown.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Gives each unique transaction that did not consume its reference the result of the one that did.

@@ -16,7 +16,7 @@ from .cutoff import CutoffReader
 from .errors import QledgerError
 from .groups import Group, build_group_bodies
 from .keys import SecretKey
-from .outcomes import Outcome
+from .outcomes import Expired, Outcome
 from .payer import Keys, select_keys
 from .payments import Payment
 from .records import Account, Receipt, StatementEntry
@@ -160,7 +160,12 @@ class Client:
         self._check_chain_ids([transaction])
         if not transaction.is_unique():
             raise ValueError("transaction is not a unique transaction, so it cannot be cancelled")
-        return self._decide_orders(key, [transaction.decode_order()], is_cancel=True)[0]
+        order = transaction.decode_order()
+        # `sign_transaction` returns such bytes for a reference with a result, which may be a body of version 1.
+        if order.lifetime == 1 and transaction.list_heights()[-1] <= self.get_latest_header().height:
+            if not isinstance(outcome := self.submit_transaction(transaction), Expired):
+                return outcome
+        return self._decide_orders(key, [order], is_cancel=True)[0]
 
     def _check_chain_ids(self, transactions: Sequence[Transaction]) -> None:
         for index, transaction in enumerate(transactions):

@@ -121,16 +121,18 @@ class PaymentIndex:
             statuses += page
         return statuses
 
+    def prove_positions(self, node: Node, positions: Sequence[ReceiptPosition]) -> list[Receipt]:
+        try:
+            return self.reader.fetch_receipts(node, positions)
+        except NODE_ERRORS:
+            node.check_call_is_open()
+            # The node may be honest and have failed or reached a rate limit, so another copy of the block decides.
+            return [self.reader.get_block_receipts(item.height).get_receipt(item.index) for item in positions]
+
     def verify_claims(self, node: Node, orders: Sequence[Order], statuses: Sequence[PaymentStatus]) -> list[Receipt]:
         claims = [(status.receipt, order.id) for order, status in zip(orders, statuses, strict=True) if status.receipt]
         claims.sort(key=lambda claim: claim[0].height)
-        positions = [position for position, _ in claims]
-        try:
-            receipts = self.reader.fetch_receipts(node, positions)
-        except NODE_ERRORS:
-            node.check_call_is_open()
-            # The node may be honest and have failed since, so another node's copy of the block decides.
-            receipts = [self.reader.get_block_receipts(item.height).get_receipt(item.index) for item in positions]
+        receipts = self.prove_positions(node, [position for position, _ in claims])
         for (position, payment_id), receipt in zip(claims, receipts, strict=True):
             if not receipt.is_result_of(payment_id):
                 raise VerificationError(f"receipt {position.height}-{position.index} is not the payment's result")
@@ -182,7 +184,7 @@ class Lookup:
         finally:
             self._ended.set()
         for order in self._undecided.values():
-            if not self._has_final_result(order):
+            if self._get_search_start(order) is not None:
                 self._report.results.pop(order.id, None)
                 self._report.errors[order.id] = self._describe_failure(order)
         self._undecided.clear()
@@ -204,10 +206,18 @@ class Lookup:
             waiter.resume_call()
         self._waiters = remaining
 
-    def _has_final_result(self, order: Order) -> bool:
-        """Once the window has dropped a rejection, a client from which it was hidden can settle the reference."""
-        result = self._report.results.get(order.id)
-        return result is not None and (not result.reason or result.height > self._session.chain.get_payments_after())
+    def _get_search_start(self, order: Order) -> int | None:
+        """Return the height after which a settlement may be hidden, or None if the known result is final."""
+        result, chain, unused_through = (
+            self._report.results.get(order.id),
+            self._session.chain,
+            order.unused_through or 0,
+        )
+        # A body of version 1 may have settled before a cancel or a rejection.
+        if result is None or (not result.is_settlement() and unused_through < chain.last_version_1_height):
+            return unused_through
+        # Once the window has dropped a rejection, a client from which it was hidden can settle the reference.
+        return result.height if result.reason and result.height <= chain.get_payments_after() else None
 
     def _decide_orders(self) -> None:
         awaited_urls = (url for url in self._open_urls - self._node_errors.keys() if self._nodes.is_available(url))
@@ -219,11 +229,14 @@ class Lookup:
         lowest, highest = min(self._pruned_heights.values()), max(self._pruned_heights.values())
         orders_by_sender: dict[int, list[Order]] = {}
         for order in list(self._undecided.values()):
-            result = self._report.results.get(order.id)
-            unused_through = result.height if result else order.unused_through or 0
+            if (unused_through := self._get_search_start(order)) is None:
+                del self._undecided[order.id]
+                continue
             is_denied = trusts_denials and highest <= unused_through
-            is_denied |= order.id in self._completed_statement_ids and (trusts_statement or result is not None)
-            if is_denied or self._has_final_result(order):
+            is_denied |= order.id in self._completed_statement_ids and (
+                trusts_statement or order.id in self._report.results
+            )
+            if is_denied:
                 del self._undecided[order.id]
             # A statement omits rejections, so one node must deny those. None consumed a reference under version 1.
             elif lowest <= max(unused_through, self._session.chain.last_version_1_height):

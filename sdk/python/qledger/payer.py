@@ -157,5 +157,37 @@ class Payer:
 
     def _submit_transactions(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
         units = [Unit.from_transactions(unit) for unit in split_units(transactions)]
-        yield from self.submitter.submit_units(units)
+        try:
+            unsafe_ids = yield from self._check_unprotected_bodies(units)
+        except QledgerError as error:
+            return [build_unknown(error)] * len(transactions)
+        yield from self.submitter.submit_units([unit for unit in units if unit.trackers[0].id not in unsafe_ids])
         return (yield from self.resolver.resolve_trackers([tracker for unit in units for tracker in unit.trackers]))
+
+    def _check_unprotected_bodies(self, units: Sequence[Unit]) -> Steps[set[bytes]]:
+        """Look up the bodies that consensus would not match with an earlier result (K26).
+
+        Give each its result, and return the ids in the units that must therefore not be sent.
+        """
+        session, chain = self.submitter.session, self.submitter.session.chain
+        if not session.has_recent_survey():
+            yield from self.references.window.refresh_head(is_forced=False)
+
+        def is_unprotected(transaction: Transaction) -> bool:
+            if (heights := transaction.list_heights()).stop <= chain.head.height + 1:
+                return False
+            if transaction.is_unique():
+                return heights.start <= chain.last_version_1_height
+            return any(transaction.payment_id[1]) and chain.get_max_lifetime() is not None
+
+        trackers = [tracker for unit in units for tracker in unit.trackers if is_unprotected(tracker.transaction)]
+        report = yield from self.references.index.find_results([item.transaction.decode_order() for item in trackers])
+        report.require_complete()
+        for tracker in trackers:
+            receipt = report.results.get(tracker.transaction.payment_id)
+            # Bodies of version 1 that repeat a reference are separate payments.
+            tracker.receipt = receipt if receipt and (receipt.is_unique or tracker.transaction.is_unique()) else None
+        withheld = [item for unit in units if any(item.receipt for item in unit.trackers) for item in unit.trackers]
+        for tracker in withheld:
+            tracker.failure = "the reference of another transaction of the bulk or group has a result"
+        return {tracker.id for tracker in withheld}

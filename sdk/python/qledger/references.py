@@ -71,7 +71,7 @@ class ReferenceChecker:
         return [Order(*order[:3], height) for order, height in zip(orders, heights, strict=True)]
 
     def _list_heights(self, orders: Sequence[Order]) -> Steps[list[int | None]]:
-        """Return for each order the lowest of its `unused_through`, the height of `created_at`, and the verified height."""
+        """Return each order's lowest of `unused_through`, the height of `created_at`, and the verified height."""
         verified_height, chain = self.index.session.get_verified_height(), self.index.session.chain
         creation_times_ms = {order.created_at_ms for order in orders if order.created_at_ms is not None}
         creation_heights = yield from self.window.find_creation_heights(creation_times_ms)

@@ -71,7 +71,7 @@ class ViewReader:
             if hold and status.known_from > hold.height:
                 raise ApiError(410, "history_unavailable", f"the node has blocks only from height {status.known_from}")
             return None
-        [release] = self.index.reader.fetch_receipts(node, [status.release])
+        [release] = self.index.prove_positions(node, [status.release])
         is_earlier = hold is not None and (release.height, release.index) < (hold.height, hold.index)
         if (release.kind, release.sender, release.reference) != ("release", *hold_id) or is_earlier:
             raise VerificationError(f"receipt {release.height}-{release.index} is not the release of the hold")

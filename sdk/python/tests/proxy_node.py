@@ -57,7 +57,8 @@ class ProxyNode:
         statuses = json.loads(response.content)["payments"]
         return {
             "payments": [
-                item | {"receipt": None, "known_from": self.known_from or item["known_from"]} for item in statuses
+                item | {"receipt": None, "release": None, "known_from": self.known_from or item["known_from"]}
+                for item in statuses
             ]
         }
 

@@ -18,6 +18,7 @@ from qledger import (
     Cancelled,
     Client,
     Group,
+    Hold,
     Leg,
     OutcomeUnknown,
     Payment,
@@ -25,6 +26,7 @@ from qledger import (
     Settled,
     Transfer,
     UnavailableError,
+    Void,
     sign_transaction,
 )
 from qledger.devnet import Devnet
@@ -128,6 +130,17 @@ def test_lookup_waits_out_a_rate_limit(devnet: Devnet, old_payment: OldPayment, 
     proxies.append(create_proxy(devnet.urls[2], rate_limited_until=time.monotonic() + 4))
     with create_client(devnet, *proxies) as client:
         assert client.find_payment(payment.sender, payment.reference) == outcome.receipt
+
+
+def test_release_counts_although_its_node_refuses_the_proof(devnet: Devnet, create_proxy: ProxyFactory) -> None:
+    (account, key), reference = devnet.open_funded_account(10), uuid4()
+    with devnet.create_client() as client:
+        hold = client.send_payment(key, Payment(account, reference, Hold(1, 5)))
+        assert isinstance(hold, Settled)
+        assert isinstance(client.send_payment(key, Payment(account, uuid4(), Void(reference))), Settled)
+    proxies = create_proxy(devnet.urls[0], denies_results=True), create_proxy(devnet.urls[1], failing_path="receipts")
+    with create_client(devnet, *proxies) as client:
+        assert client.get_payment_view(hold.receipt).state == "voided"
 
 
 def test_group_is_not_signed_after_another_senders_cancel(devnet: Devnet, create_proxy: ProxyFactory) -> None:

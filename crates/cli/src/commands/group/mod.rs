@@ -225,8 +225,10 @@ async fn submit_variant(client: &Client, variants: &[Vec<Transaction>]) -> Resul
     };
     client.get_signing_height().await?;
     loop {
-        let outcomes = client.submit_transactions(find_executable().unwrap_or(&variants[0])).await;
-        if !outcomes.contains(&TransactionOutcome::Expired) || find_executable().is_none() {
+        // An expiry is final only if no variant was executable before the statement was read.
+        let executable = find_executable();
+        let outcomes = client.submit_transactions(executable.unwrap_or(&variants[0])).await;
+        if !outcomes.contains(&TransactionOutcome::Expired) || executable.is_none() {
             return Ok(outcomes);
         }
     }

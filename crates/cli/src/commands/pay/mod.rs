@@ -199,6 +199,7 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
         !sender.arguments.cancel || sender.list_unresolved(Attempt::get_transaction).is_empty(),
         "nothing was sent: rows that are signed under rule version 1 cannot be cancelled"
     );
+    mark_unknown(sender.check_unique_retries(&matches).await)?;
     sender.resend_transactions().await?;
     match sender.stop_reason.get() {
         Some(_) => Ok(()),

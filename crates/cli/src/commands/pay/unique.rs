@@ -24,8 +24,7 @@ pub type Candidate = (Order, Option<usize>);
 impl Sender {
     pub async fn send_orders(self: &Arc<Self>, matches: Vec<Option<usize>>) -> Result<()> {
         let (stored, is_registered) = self.journal.lock().get_registration();
-        let has_version_1_rows = self.journal.lock().get_attempts().iter().any(|attempt| attempt.get_order().is_none());
-        let registration = stored.clone().unwrap_or_else(|| Registration::new(&self.rows, has_version_1_rows));
+        let (registration, has_version_1_rows) = self.build_registration();
         let mut markers = if is_registered { Vec::new() } else { registration.list_markers(&self.batch_id) };
         let bound = self.get_bound().await?;
         markers.iter_mut().for_each(|marker| marker.unused_through = bound);
@@ -40,8 +39,10 @@ impl Sender {
             mark_unknown(sender_record.iter().try_for_each(SenderRecord::check_senders))?;
         }
         // Each copy of a journal of version 1 has the same markers, and may lack transactions of another copy.
-        if !is_known_file || has_version_1_rows {
-            mark_unknown(self.check_version_1_history(&candidates).await)?;
+        if has_version_1_rows || !(has_marker || is_registered) {
+            let journaled = self.list_unresolved(Attempt::get_order).into_iter().map(|(_, order)| order);
+            let orders = Vec::from_iter(journaled.chain(candidates.iter().map(|(order, _)| *order)));
+            mark_unknown(self.check_version_1_history(&orders).await)?;
         }
         if candidates.iter().any(|(_, index)| index.is_none()) && !self.journal.lock().get_attempts().is_empty() {
             mark_unknown(self.close_removed_rows().await)?;
@@ -63,18 +64,37 @@ impl Sender {
             self.send_markers(&registration, &markers, &keys).await?;
         }
         let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk);
-        self.run_chunks("sent", &self.list_unresolved(Attempt::get_order), MAX_CONCURRENT_CHUNKS, send_chunk).await?;
+        let (orders, start_height) = (self.list_unresolved(Attempt::get_order), self.client.get_verified_height());
+        self.run_chunks("sent", &orders, MAX_CONCURRENT_CHUNKS, send_chunk).await?;
         // Another copy may have retried a row whose rejection this journal has only now recorded.
         let is_unpaid = |(index, _): &(usize, Order)| !self.journal.lock().get_attempts()[*index].may_have_settled();
-        if self.stop_reason.get().is_none() && earlier_orders.iter().any(is_unpaid) {
+        let was_rejected_earlier = |(index, _): &(usize, Order)| {
+            self.journal.lock().get_attempts()[*index]
+                .get_rejection_height()
+                .is_some_and(|height| height <= start_height)
+        };
+        let may_have_retry = earlier_orders.iter().any(is_unpaid) || orders.iter().any(was_rejected_earlier);
+        if self.stop_reason.get().is_none() && may_have_retry {
             let matches = match_attempts(&self.rows, self.journal.lock().get_attempts())?;
             self.find_new_orders(matches, true).await?;
         }
         Ok(())
     }
 
+    /// Also returns whether the journal has bodies of version 1.
+    pub fn build_registration(&self) -> (Registration, bool) {
+        let journal = self.journal.lock();
+        let has_version_1_rows = journal.get_attempts().iter().any(|attempt| attempt.get_order().is_none());
+        let stored = journal.get_registration().0;
+        (stored.unwrap_or_else(|| Registration::new(&self.rows, has_version_1_rows)), has_version_1_rows)
+    }
+
     /// Returns whether the ledger has any of `markers`.
-    async fn remove_recorded_markers(&self, registration: &Registration, markers: &mut Vec<Payment>) -> Result<bool> {
+    pub async fn remove_recorded_markers(
+        &self,
+        registration: &Registration,
+        markers: &mut Vec<Payment>,
+    ) -> Result<bool> {
         let outcomes = self.client.check_payments(markers, CheckOptions::ALWAYS_LOOK_UP).await?;
         outcomes.iter().flatten().try_for_each(|outcome| self.check_marker(registration, outcome))?;
         let mut are_missing = outcomes.iter().map(Option::is_none);
@@ -174,7 +194,9 @@ impl Sender {
         let orders = Vec::from_iter(candidates.iter().map(|(order, _)| *order));
         let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
         let find_alias = build_alias_search(&orders, &self.batch_id, is_known_file);
-        let options = CheckOptions { find_alias: Some(&find_alias), ..CheckOptions::ALWAYS_LOOK_UP };
+        // A successor may only be reported, not signed, so consensus would not expose a false denial.
+        let min_unused_through = if orders.iter().any(|order| order.generation > 0) { Height::MAX } else { 0 };
+        let options = CheckOptions { always_looks_up: true, min_unused_through, find_alias: Some(&find_alias) };
         let outcomes = self.client.check_payments(&mut payments, options).await?;
         let (mut unused, mut found) = (Vec::new(), Vec::new());
         for (((order, index), payment), outcome) in candidates.into_iter().zip(payments).zip(outcomes) {

@@ -3,16 +3,40 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use qledger_client::SentPayments;
+use anyhow::{Context, Result, bail, ensure};
+use qledger_client::{CheckOptions, SentPayments};
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
+use qledger_types::{AccountId, Height, MAX_LIFETIME, TransactionKind};
 
 use super::attempt::Attempt;
+use super::batch::{Order, build_alias_search};
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
-use super::unique::Candidate;
 
 impl Sender {
+    /// Fails if journaled bytes can still settle beside the unique payments of another copy (K26).
+    pub async fn check_unique_retries(&self, matches: &[Option<usize>]) -> Result<()> {
+        let (window, unresolved) = (self.client.get_window()?, self.list_unresolved(Attempt::get_transaction));
+        let expiry_height = unresolved.iter().map(|(_, transaction)| transaction.body.expiry_height.get()).max();
+        let Some(expiry_height) = expiry_height.filter(|height| *height > window.height) else { return Ok(()) };
+        let ((registration, _), unused_through) = (self.build_registration(), Some(window.upgrade_height));
+        let mut markers = registration.list_markers(&self.batch_id);
+        markers.iter_mut().for_each(|marker| marker.unused_through = unused_through);
+        self.remove_recorded_markers(&registration, &mut markers).await?;
+        let is_version_1 = |index: usize| self.journal.lock().get_attempts()[index].get_order().is_none();
+        let rows = self.rows.iter().zip(matches).filter(|(_, index)| index.is_some_and(is_version_1));
+        let orders = Vec::from_iter(rows.map(|(&row, _)| Order { row, generation: 0, unused_through }));
+        let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
+        let find_alias = build_alias_search(&orders, &self.batch_id, true);
+        let options =
+            CheckOptions { always_looks_up: true, min_unused_through: Height::MAX, find_alias: Some(&find_alias) };
+        ensure!(
+            self.client.check_payments(&mut payments, options).await?.iter().all(Option::is_none),
+            "another copy of the file has signed a row that this journal holds under rule version 1. Run the same \
+             command again after height {expiry_height}, when those transactions have expired"
+        );
+        Ok(())
+    }
+
     /// Sends the journaled bytes of every transaction that has no result.
     pub async fn resend_transactions(self: &Arc<Self>) -> Result<()> {
         let unresolved = self.list_unresolved(Attempt::get_transaction);
@@ -24,8 +48,8 @@ impl Sender {
         self.run_chunks("sent again", &unresolved, MAX_CONCURRENT_CHUNKS, resend_chunk).await.map(drop)
     }
 
-    /// Fails if a run with another journal may have paid one of `candidates` before the upgrade (K23).
-    pub async fn check_version_1_history(&self, candidates: &[Candidate]) -> Result<()> {
+    /// Fails if a run with another journal may have paid one of `orders` before the upgrade (K23).
+    pub async fn check_version_1_history(&self, orders: &[Order]) -> Result<()> {
         let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_window()?.upgrade_height);
         if bound >= upgrade_height {
             return Ok(());
@@ -35,7 +59,7 @@ impl Sender {
             .filter_map(|attempt| Some(attempt.get_transaction()?.body.compute_id(&self.client.get_chain_id())))
             .collect();
         let mut rows_by_sender = BTreeMap::<AccountId, HashSet<_>>::new();
-        for (order, _) in candidates {
+        for order in orders {
             rows_by_sender.entry(order.row.from).or_default().insert((Some(order.row.to), order.row.amount));
         }
         for (from, rows) in rows_by_sender {

@@ -1,0 +1,27 @@
+"""Tries to get a second debit or a wrong outcome for an order that was signed under rule version 1."""
+
+import subprocess
+from pathlib import Path
+
+import httpx
+
+from devnet_process import find_program, wait_until
+from faulty_nodes import PRUNED_INDEX
+from test_signing_paths import advance_cases, run_scenario
+from version_1_bodies import list_version_1_cases
+
+
+def test_no_body_of_version_1_pays_or_misstates_a_retried_order(tmp_path: Path) -> None:
+    with run_scenario(tmp_path, "--rule-version=1") as scenario:
+        cases = list_version_1_cases(scenario)
+        failures = advance_cases(cases, 16)
+        upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={scenario.devnet.directory}"]
+        wait_until(lambda: subprocess.run(upgrade).returncode == 0)
+        height = scenario.client.get_latest_header().height
+        wait_until(lambda: scenario.client.get_latest_header().height > height + 2)
+        failures += advance_cases(cases, 8)
+        height = scenario.client.get_latest_header().height
+        url = f"{scenario.devnet.urls[PRUNED_INDEX]}/v1/accounts/0/payments/{'1' * 32}"
+        wait_until(lambda: httpx.get(url, trust_env=False, timeout=60).json().get("known_from", 0) > height, 180)
+        failures += advance_cases(cases, len(cases))
+    assert not failures, "\n".join(failures)
