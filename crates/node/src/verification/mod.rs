@@ -1,8 +1,9 @@
 //! The signature verification pool. It joins lane batches, forwards and API intake into groups, because the cost
-//! per signature falls with the group's size. Only peers' batches wait for a group to form, and only while no
-//! proposal depends on them.
+//! per signature falls with the group's size. Under a high load every job waits for a group to form. Otherwise
+//! only peers' batches do, and only while no proposal depends on them.
 
 mod check;
+mod load;
 mod queue;
 #[cfg(test)]
 mod relay_tests;
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Batch, Hash, LaneTip, Message, PublicKey, Records, SignatureLibrary, Transaction, pack_units};
+use qledger_types::{Batch, Hash, LaneTip, Message, PublicKey, Records, Signature, SignatureLibrary, Transaction, pack_units};
 use tokio::sync::oneshot;
 
 use self::check::Checker;
@@ -164,14 +165,18 @@ impl VerificationPool {
         self.shared.checker.verify_header(batch)
     }
 
-    /// Batches are verified at once while this node is about to propose.
+    /// Under a low load, batches are verified at once while this node is about to propose.
     pub fn set_proposing(&self, is_proposing: bool) {
         self.update_queue(|queue| queue.is_proposing = is_proposing);
     }
 
-    /// Batches are verified at once from the receipt of a proposal until its batches are resolved.
+    /// The receipt of a proposal makes the waiting batches due. Under a low load, later ones are verified at once too,
+    /// until the proposal's batches are resolved.
     pub fn set_resolving(&self, is_resolving: bool) {
-        self.update_queue(|queue| queue.is_resolving = is_resolving);
+        self.update_queue(|queue| {
+            queue.is_resolving = is_resolving;
+            queue.proposal_time = is_resolving.then(Instant::now);
+        });
     }
 
     pub fn count_queued_transactions(&self) -> usize {
@@ -215,15 +220,17 @@ fn run_worker(shared: &Shared) {
             continue;
         };
         shared.wake_worker(&queue);
-        let results = parking_lot::MutexGuard::unlocked(&mut queue, || {
+        let (results, signature_count) = parking_lot::MutexGuard::unlocked(&mut queue, || {
             let start = Instant::now();
             let results = shared.checker.check_group(&group.jobs.iter().map(|job| &job.work).collect::<Vec<_>>());
             let oldest = group.jobs.iter().map(|job| job.arrival_time).min().unwrap_or(start);
             shared.metrics.record_step("verification_queue", start - oldest);
             shared.metrics.record_step("verification", start.elapsed());
             shared.metrics.verified_signatures.inc_by(group.transaction_count as u64);
-            results
+            let transactions = group.jobs.iter().flat_map(|job| job.work.get_transactions());
+            (results, transactions.filter(|transaction| transaction.signature != Signature::CONTINUED).count())
         });
+        queue.load.record_signatures(signature_count, Instant::now());
         queue.finish_group(group, results);
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use qledger_replica::VerifiedBulk;
 use qledger_types::{Hash, LaneTip, PublicKey};
 
+use super::load::Load;
 use super::{CheckResult, Work};
 
 /// The cost per signature stops falling at about this size.
@@ -62,6 +63,9 @@ pub(super) struct Queue {
     pub waiting_count: usize,
     pub is_proposing: bool,
     pub is_resolving: bool,
+    /// The arrival of the latest proposal, which may depend on any earlier job.
+    pub proposal_time: Option<Instant>,
+    pub load: Load,
     /// Whether a worker waits for the end of [`Self::compute_delay`].
     pub has_timer: bool,
     pub is_closed: bool,
@@ -129,12 +133,18 @@ impl Queue {
         if !self.can_start_group() {
             return None;
         }
-        if self.is_proposing || self.is_resolving || self.waiting_count >= GROUP_TRANSACTIONS {
+        if self.waiting_count >= GROUP_TRANSACTIONS {
             return Some(Duration::ZERO);
         }
-        let compute_job_delay = |job: &Job| match job.key {
-            Some(_) => (job.arrival_time + MAX_BATCH_DELAY).saturating_duration_since(now),
-            None => Duration::ZERO,
+        let load_delay = self.load.compute_delay(now);
+        let batch_delay = if self.is_proposing || self.is_resolving { Duration::ZERO } else { MAX_BATCH_DELAY };
+        let compute_job_delay = |job: &Job| {
+            let delay = match job.key {
+                Some(_) if Some(job.arrival_time) <= self.proposal_time => Duration::ZERO,
+                Some(_) => load_delay.max(batch_delay),
+                None => load_delay,
+            };
+            delay.saturating_sub(now.saturating_duration_since(job.arrival_time))
         };
         self.rotation.iter().flat_map(|source| &self.sources[source].waiting).map(compute_job_delay).min()
     }

@@ -3,6 +3,7 @@ use std::sync::mpsc;
 use qledger_types::testing::derive_validator_key;
 use qledger_types::{Action, Batch, LaneTip, Reference, TransactionBody, encode};
 
+use super::load::{Load, MAX_LOAD_DELAY};
 use super::queue::MAX_BATCH_DELAY;
 use super::*;
 
@@ -151,6 +152,42 @@ fn only_a_batch_that_no_proposal_depends_on_is_delayed() {
         fixture.push_message(1, 1, build_batch(1, &[build_transaction(1)]));
         assert!(fixture.queue.compute_delay(start) >= Some(MAX_BATCH_DELAY));
         assert_eq!(fixture.queue.compute_delay(Instant::now() + MAX_BATCH_DELAY), Some(Duration::ZERO));
+        update(&mut fixture);
+        assert_eq!(fixture.queue.compute_delay(start), Some(Duration::ZERO));
+    }
+}
+
+/// Records `rate` signatures per second for 5 s, and returns the time of the last record.
+fn record_rate(load: &mut Load, rate: usize) -> Instant {
+    let (start, interval) = (Instant::now(), Duration::from_millis(10));
+    (1..=500).for_each(|index| load.record_signatures(rate / 100, start + interval * index));
+    start + interval * 500
+}
+
+#[test]
+fn load_delay_is_zero_at_ordinary_rates_bounded_at_high_ones_and_ends_with_the_load() {
+    for (rate, expected_ms) in [(15_000, 0), (29_000, 0), (90_000, 14), (400_000, MAX_LOAD_DELAY.as_millis())] {
+        let mut load = Load::default();
+        let end = record_rate(&mut load, rate);
+        assert_eq!(load.compute_delay(end).as_millis(), expected_ms, "rate is {rate}");
+        assert_eq!(load.compute_delay(end + Duration::from_secs(2)), Duration::ZERO);
+    }
+}
+
+#[test]
+fn under_a_high_load_jobs_wait_for_a_full_group_a_proposal_or_the_delay() {
+    let updates: [fn(&mut Fixture); 2] = [
+        |fixture| fixture.queue.proposal_time = Some(Instant::now()),
+        |fixture| fixture.push_message(2, 3, build_batch(2, &vec![build_transaction(1); GROUP_TRANSACTIONS - 2])),
+    ];
+    for update in updates {
+        let (mut fixture, start) = (Fixture::new(), Instant::now());
+        record_rate(&mut fixture.queue.load, 400_000);
+        fixture.queue.is_proposing = true;
+        fixture.push_message(1, 1, build_batch(1, &[build_transaction(1)]));
+        fixture.push_message(1, 2, Message::Forward([build_transaction(1)][..].into()));
+        assert_eq!(fixture.queue.compute_delay(start), Some(MAX_LOAD_DELAY));
+        assert_eq!(fixture.queue.compute_delay(Instant::now() + MAX_LOAD_DELAY), Some(Duration::ZERO));
         update(&mut fixture);
         assert_eq!(fixture.queue.compute_delay(start), Some(Duration::ZERO));
     }
