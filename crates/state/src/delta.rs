@@ -11,12 +11,15 @@ use qledger_types::{Account, AccountChange, Hash, HashTag};
 use zerocopy::IntoBytes;
 
 use crate::Checkpoint;
+use crate::prefetch::prefetch_value;
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard};
 
 /// Changes per delta: enough to fill the hash lanes at every level, few enough to stay in cache.
 const TARGET_CHANGE_COUNT: usize = 2048;
 /// Leaves that are prefetched and hashed together.
 const LEAF_BATCH_SIZE: usize = 32;
+/// Inner nodes whose children are prefetched while the previous ones are hashed.
+const PAIR_BATCH_SIZE: usize = 32;
 
 pub(crate) type SharedShard = Arc<RwLock<Shard>>;
 
@@ -199,10 +202,14 @@ fn hash_parents(shards: &LockedShards, level: usize, node_count: usize, children
         };
         pairs.push(if index % 2 == 0 { [digest, sibling] } else { [sibling, digest] });
     }
-    // Copying in a loop without branches lets the cache misses overlap.
-    let pairs: Vec<[Hash; 2]> = pairs.into_iter().map(|[left, right]| [*left, *right]).collect();
-    let mut digests = Vec::with_capacity(indexes.len());
-    merkle::hash_many(HashTag::Inner, pairs.iter().map(IntoBytes::as_bytes), &mut digests);
+    let (mut digests, mut inputs) = (Vec::with_capacity(indexes.len()), Vec::with_capacity(PAIR_BATCH_SIZE));
+    let mut batches = pairs.chunks(PAIR_BATCH_SIZE).peekable();
+    while let Some(batch) = batches.next() {
+        inputs.clear();
+        inputs.extend(batch.iter().map(|[left, right]| [**left, **right]));
+        batches.peek().into_iter().flat_map(|batch| batch.as_flattened()).for_each(|node| prefetch_value(&node.0[0]));
+        merkle::hash_many(HashTag::Inner, inputs.iter().map(IntoBytes::as_bytes), &mut digests);
+    }
     digests.extend(unpaired);
     Level { indexes, digests }
 }

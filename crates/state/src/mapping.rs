@@ -14,7 +14,7 @@ use std::{io, mem, ptr};
 
 use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 
-use crate::shard::prefetch_bytes;
+use crate::prefetch::prefetch_bytes;
 
 const UNMAP_STEP_BYTES: usize = 16 << 20;
 

@@ -5,6 +5,7 @@ use qledger_types::{Account, Hash, PublicKey};
 use zerocopy::IntoBytes;
 
 use crate::piece::{KEY_BYTES, VALUE_BYTES};
+use crate::prefetch::prefetch_value;
 use crate::{Checkpoint, StateError};
 
 /// The level of a shard's root. Leaves are at level 0.
@@ -14,7 +15,6 @@ pub(crate) const SHARD_ACCOUNTS: usize = GROUP_SIZE << SHARD_DEPTH;
 const BLOCK_DEPTH: usize = SHARD_DEPTH / 2;
 /// 4 KiB.
 const BLOCK_NODES: usize = 2 << BLOCK_DEPTH;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Items by their offset in the shard. An empty array allocates nothing.
 struct SparseArray<T> {
@@ -85,10 +85,17 @@ impl Overlay {
     }
 }
 
+/// Two siblings in one cache line.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct NodePair([Hash; 2]);
+
+const ZERO_PAIR: NodePair = NodePair([Hash::ZERO; 2]);
+
 #[derive(Default)]
 pub(crate) struct Shard {
     /// The nodes below the shard's root, in the order of [`locate_node`]. The top tree holds the root.
-    nodes: Vec<Hash>,
+    pairs: Vec<NodePair>,
     pub overlay: Overlay,
 }
 
@@ -103,8 +110,8 @@ fn locate_node(level: usize, index: usize) -> usize {
 impl Shard {
     /// Returns the shard's root too.
     pub fn from_leaves(leaves: Vec<Hash>) -> (Hash, Self) {
-        let nodes = vec![Hash::ZERO; (1 + leaves.len().div_ceil(1 << BLOCK_DEPTH)) * BLOCK_NODES];
-        let (mut shard, mut digests) = (Self { nodes, ..Self::default() }, leaves);
+        let pairs = vec![ZERO_PAIR; (1 + leaves.len().div_ceil(1 << BLOCK_DEPTH)) * BLOCK_NODES / 2];
+        let (mut shard, mut digests) = (Self { pairs, ..Self::default() }, leaves);
         for level in 0..SHARD_DEPTH {
             digests.iter().enumerate().for_each(|(index, digest)| shard.set_node(level, index, *digest));
             digests = merkle::build_parent_level(&digests);
@@ -113,15 +120,15 @@ impl Shard {
     }
 
     pub fn get_node(&self, level: usize, index: usize) -> &Hash {
-        &self.nodes[locate_node(level, index)]
+        &self.pairs[locate_node(level, index) / 2].0[index % 2]
     }
 
     pub fn set_node(&mut self, level: usize, index: usize, digest: Hash) {
-        let position = locate_node(level, index);
-        if position >= self.nodes.len() {
-            self.nodes.resize((position + 1).next_multiple_of(BLOCK_NODES), Hash::ZERO);
+        let pair_index = locate_node(level, index) / 2;
+        if pair_index >= self.pairs.len() {
+            self.pairs.resize((pair_index + 1).next_multiple_of(BLOCK_NODES / 2), ZERO_PAIR);
         }
-        self.nodes[position] = digest;
+        self.pairs[pair_index].0[index % 2] = digest;
     }
 
     /// Overwrites the accounts in `group`, the base's version of a leaf, that have changed since.
@@ -158,25 +165,3 @@ impl Shard {
         Ok(())
     }
 }
-
-/// Starts loading `value` into the cache, so that the misses of many random reads overlap.
-pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
-}
-
-pub(crate) fn prefetch_bytes(start: *const i8, length: usize) {
-    let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + length).step_by(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
-    }
-}
-
-#[cfg(target_arch = "x86_64")]
-fn prefetch_line(address: *const i8) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: a prefetch never faults, and every x86-64 processor has SSE.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line(_address: *const i8) {}
