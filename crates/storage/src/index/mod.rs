@@ -37,6 +37,8 @@ pub const MERGE_FACTOR: u64 = 16;
 /// The heights per run after each later merge. Each has its own thread.
 pub const LARGE_MERGE_SPANS: [u64; 3] = [256, 4096, 65_536];
 const SCRUB_STEP_PAGES: usize = 2048;
+/// How many queries ahead a search prefetches a run's payment filter.
+const PREFETCH_DISTANCE: usize = 32;
 
 pub struct Query {
     /// A range that starts at a payment key must hold no other key.
@@ -272,8 +274,12 @@ fn search_run(
         }
         last_probe.1 && is_overlapping(&query.heights, &run.heights)
     };
-    let mut matching_queries =
-        query_indexes.iter().map(|index| (*index, &queries[*index])).filter(|(_, query)| may_match(query)).peekable();
+    let all_queries = query_indexes.iter().map(|index| (*index, &queries[*index]));
+    let mut later_queries = all_queries.clone().skip(PREFETCH_DISTANCE);
+    let mut matching_queries = all_queries
+        .inspect(|_| later_queries.next().into_iter().for_each(|(_, query)| run.prefetch_filter(query.postings.start)))
+        .filter(|(_, query)| may_match(query))
+        .peekable();
     if matching_queries.peek().is_none() {
         return Ok(ControlFlow::Continue(()));
     }

@@ -4,7 +4,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 
-use qledger_state::Mapping;
+use qledger_state::{Mapping, prefetch_value};
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::U64;
 
@@ -52,13 +52,26 @@ impl PaymentFilter {
             .map(Self::Mapped)
     }
 
-    pub fn may_contain(&self, key: u64) -> bool {
+    /// The index and the byte offset of the block of `key`.
+    fn locate_block(&self, key: u64) -> (u64, usize) {
         let byte_count = match self {
             Self::Memory(bytes) => bytes.len(),
             Self::Mapped(mapping) => mapping.count_bytes(),
         };
         let block_index = compute_block_index(key, (byte_count / size_of::<Block>()) as u64);
-        let (mut block, offset) = (Block::default(), block_index as usize * size_of::<Block>());
+        (block_index, block_index as usize * size_of::<Block>())
+    }
+
+    pub fn prefetch_block(&self, key: u64) {
+        let (_, offset) = self.locate_block(key);
+        match self {
+            Self::Memory(bytes) => prefetch_value(&bytes[offset..][..size_of::<Block>()]),
+            Self::Mapped(mapping) => mapping.prefetch_range(offset..offset + size_of::<Block>()),
+        }
+    }
+
+    pub fn may_contain(&self, key: u64) -> bool {
+        let (mut block, (block_index, offset)) = (Block::default(), self.locate_block(key));
         match self {
             Self::Memory(bytes) => block.as_mut_bytes().copy_from_slice(&bytes[offset..][..size_of::<Block>()]),
             Self::Mapped(mapping) => mapping.copy_bytes(offset, block.as_mut_bytes()),

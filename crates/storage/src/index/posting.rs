@@ -98,9 +98,10 @@ pub fn build_statement_range(account: AccountId, first_entry: u64) -> Range<Post
 }
 
 /// A unique payment shares the key of its release receipt, so that one search finds both. Any number of bodies of
-/// version 1 can have one reference, so they take the adjacent key.
-pub fn compute_payment_key(payment: &PaymentId, is_unique: bool) -> TransactionId {
-    build_payment_key(&payment.compute_hash(), is_unique)
+/// version 1 can have one reference, so they take the adjacent key. Returns both keys of each payment, in that order.
+pub fn compute_payment_keys(payments: &[PaymentId]) -> Vec<TransactionId> {
+    let hashes = compute_payment_hashes(payments.iter().copied());
+    hashes.iter().flat_map(|hash| [true, false].map(|is_unique| build_payment_key(hash, is_unique))).collect()
 }
 
 fn build_payment_key(payment_hash: &TransactionHash, is_unique: bool) -> TransactionId {
@@ -115,7 +116,7 @@ pub fn build_payments_range() -> Range<Posting> {
     encode_id_key(0, 0)..encode_id_key(1, 0)
 }
 
-/// The key in a payment filter, which both keys of [`compute_payment_key`] share.
+/// The key in a payment filter, which both keys of [`compute_payment_keys`] share.
 pub fn get_filter_key(posting: Posting) -> Option<u64> {
     build_payments_range().contains(&posting).then(|| decode_id_key(posting).1 >> 1)
 }

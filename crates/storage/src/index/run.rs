@@ -122,6 +122,13 @@ impl Run {
         self.payment_filter.get().zip(get_filter_key(posting)).is_none_or(|(filter, key)| filter.may_contain(key))
     }
 
+    /// Prepares [`Self::may_contain`].
+    pub fn prefetch_filter(&self, posting: Posting) {
+        if let Some((filter, key)) = self.payment_filter.get().zip(get_filter_key(posting)) {
+            filter.prefetch_block(key);
+        }
+    }
+
     /// Maps the payment filter's file, or builds the filter. Only a durable run's filter has a file.
     pub fn load_filter(&self, monitor: &Monitor) -> Result<()> {
         if self.payment_filter.get().is_some() {

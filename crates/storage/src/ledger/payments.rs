@@ -11,7 +11,7 @@ use super::lookup::MAX_UNINDEXED_HEIGHTS;
 use super::{Ledger, LocatedReceipt, Shared};
 use crate::error::Result;
 use crate::index::count_heights;
-use crate::index::posting::{Position, compute_payment_key};
+use crate::index::posting::{Position, compute_payment_keys};
 
 /// The history that a node fetches by default, and needs before it admits a payment without a waiver: one day.
 pub const PAYMENT_HORIZON_MS: u64 = 24 * 60 * 60 * 1000;
@@ -85,8 +85,7 @@ impl Ledger {
     /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view also
     /// searches the archive. Fails with `IndexLagging` rather than omit a stored block of the last day.
     pub fn find_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
-        let ids: Vec<_> =
-            payments.iter().flat_map(|id| [true, false].map(|is_unique| compute_payment_key(id, is_unique))).collect();
+        let ids = compute_payment_keys(payments);
         self.repeat_until_stable(|| self.try_find_payments(payments, &ids))
     }
 
