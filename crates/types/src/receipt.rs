@@ -103,6 +103,7 @@ impl Receipt {
     }
 
     /// The sender's entry, then the recipient's (V15). A rejected receipt has none.
+    #[inline]
     pub fn list_entries(&self) -> impl Iterator<Item = Entry> + use<> {
         let amount = i128::from(self.amount.get());
         let (from_change, to_change) = match self.get_kind() {

@@ -1,6 +1,7 @@
 //! Account changes, predicted from the block's receipts and its senders' keys.
 
 use hashbrown::HashMap;
+use qledger_state::prefetch_value;
 use qledger_types::{Account, AccountChange, AccountId, MemberId, PublicKey, Receipt, Records};
 
 use super::groups::RowDelta;
@@ -9,6 +10,8 @@ use crate::varint::{Decoder, Encoder};
 const HAS_KEY: u64 = 1;
 const HAS_WORDS: u64 = 2;
 const FLAG_BITS: u32 = 2;
+/// Changes that are looked up in one loop, so that their cache misses overlap.
+const PREFETCH_BATCH_SIZE: usize = 32;
 
 #[derive(Clone, Copy, Default)]
 struct Prediction<'a> {
@@ -17,27 +20,41 @@ struct Prediction<'a> {
     key: Option<&'a PublicKey>,
 }
 
-/// Returns a function that predicts an account's change.
-fn build_predictor<'a>(
+struct Predictor<'a> {
     receipts: &'a [Receipt],
     sender_keys: &'a [Option<PublicKey>],
-) -> impl Fn(AccountId) -> Prediction<'a> {
-    // The receipt indexes of each account's last entry and last known key. Indexes keep the table in the CPU cache.
-    let mut indexes = HashMap::<AccountId, (u32, u32)>::with_capacity(2 * receipts.len());
-    for (index, (receipt, sender_key)) in (0..).zip(receipts.iter().zip(sender_keys)) {
-        receipt.list_entries().for_each(|entry| {
-            let (entry_index, key_index) = indexes.entry(entry.account).or_insert((index, u32::MAX));
-            *entry_index = index;
-            if sender_key.is_some() && receipt.from == entry.account {
-                *key_index = index;
-            }
-        });
+    /// The receipt indexes of each account's last entry and last known key. Indexes keep the table in the CPU cache.
+    indexes: HashMap<AccountId, (u32, u32)>,
+}
+
+impl<'a> Predictor<'a> {
+    /// `account_count` is an estimate.
+    fn new(receipts: &'a [Receipt], sender_keys: &'a [Option<PublicKey>], account_count: usize) -> Self {
+        let mut indexes = HashMap::with_capacity(account_count);
+        for (index, (receipt, sender_key)) in (0..).zip(receipts.iter().zip(sender_keys)) {
+            receipt.list_entries().for_each(|entry| {
+                let (entry_index, key_index) = indexes.entry(entry.account).or_insert((index, u32::MAX));
+                *entry_index = index;
+                if sender_key.is_some() && receipt.from == entry.account {
+                    *key_index = index;
+                }
+            });
+        }
+        Self { receipts, sender_keys, indexes }
     }
-    move |account| {
-        let Some((entry_index, key_index)) = indexes.get(&account).copied() else { return Prediction::default() };
-        let entry = receipts[entry_index as usize].list_entries().filter(|entry| entry.account == account).last();
+
+    fn prefetch_account(&self, account: AccountId) {
+        if let Some((entry_index, key_index)) = self.indexes.get(&account).copied() {
+            prefetch_value(&self.receipts[entry_index as usize]);
+            self.sender_keys.get(key_index as usize).into_iter().for_each(prefetch_value);
+        }
+    }
+
+    fn predict_account(&self, account: AccountId) -> Prediction<'a> {
+        let Some((entry_index, key_index)) = self.indexes.get(&account).copied() else { return Prediction::default() };
+        let entry = self.receipts[entry_index as usize].list_entries().filter(|entry| entry.account == account).last();
         let words = entry.map_or([0; 3], |entry| [entry.balance, entry.entry_count, 0]);
-        Prediction { words, key: sender_keys.get(key_index as usize).and_then(Option::as_ref) }
+        Prediction { words, key: self.sender_keys.get(key_index as usize).and_then(Option::as_ref) }
     }
 }
 
@@ -47,9 +64,12 @@ pub fn encode_changes(
     receipts: &[Receipt],
     sender_keys: &[Option<PublicKey>],
 ) {
-    let (predict_account, mut previous_id) = (build_predictor(receipts, sender_keys), 0);
+    let (predictor, mut previous_id) = (Predictor::new(receipts, sender_keys, changes.len()), 0);
+    let prefetch_batch =
+        |batch: &&[AccountChange]| batch.iter().for_each(|change| predictor.prefetch_account(change.id.get()));
+    let changes = changes.chunks(PREFETCH_BATCH_SIZE).inspect(prefetch_batch).flatten();
     for AccountChange { id, account: Account { key, balance, entry_count, attributes } } in changes {
-        let prediction = predict_account(id.get());
+        let prediction = predictor.predict_account(id.get());
         let words = [balance.get(), entry_count.get(), attributes.get().into()];
         let (has_key, has_words) = (prediction.key != Some(key), prediction.words != words);
         let id_difference = u64::from(id.get().wrapping_sub(std::mem::replace(&mut previous_id, id.get())));
@@ -90,9 +110,9 @@ pub fn decode_changes(
     receipts: &[Receipt],
     sender_keys: &[Option<PublicKey>],
 ) -> Option<Records<AccountChange>> {
-    let (predict_account, mut changes) = (build_predictor(receipts, sender_keys), Records::default());
+    let (predictor, mut changes) = (Predictor::new(receipts, sender_keys, 2 * receipts.len()), Records::default());
     visit_changes(bytes, |id, key, delta| {
-        let prediction = predict_account(id);
+        let prediction = predictor.predict_account(id);
         let words = delta.map_or(prediction.words, |delta| delta.apply_to(&prediction.words));
         let account = build_account(key.or(prediction.key.copied())?, words);
         changes.extend_from_slice(&[AccountChange { id: id.into(), account }]);
