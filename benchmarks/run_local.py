@@ -158,6 +158,7 @@ def run_case(options: argparse.Namespace, case: Case) -> dict[str, Any]:
         "passed": result.returncode == 0,
         "report": report,
         "verifications_per_transfer": round(verified_count / report["sent"] / len(nodes), 2),
+        "transfers_per_verification_group": round(verified_count * 1e6 / max(timings["verification", "count"], 1)),
         "mean_ms": {
             name: round(1000 * timings[name, "sum"] / count, 1)
             for (name, kind), count in sorted(timings.items())

@@ -17,7 +17,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use qledger_replica::VerifiedBulk;
-use qledger_types::{Batch, Hash, LaneTip, Message, PublicKey, Records, Signature, SignatureLibrary, Transaction, pack_units};
+use qledger_types::{
+    Batch, Hash, LaneTip, Message, PublicKey, Records, Signature, SignatureLibrary, Transaction, pack_units,
+};
 use tokio::sync::oneshot;
 
 use self::check::Checker;

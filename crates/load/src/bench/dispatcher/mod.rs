@@ -3,6 +3,7 @@
 //! An unresolved row is in exactly one of: a node's queue, the overflow queue, the backoff queue, or a
 //! tracked submission.
 
+mod backlog;
 mod results;
 mod retirement;
 mod routing;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
+use self::backlog::Backlog;
 use super::signer::Slice;
 use super::summary::RetiredRows;
 use super::{BlockRecord, Progress, Run, TransferLog};
@@ -115,6 +117,7 @@ pub struct Dispatcher {
     last_hedge_check_us: u64,
     /// A block that was not full has passed over the submissions from before this time.
     passed_over_us: u64,
+    backlog: Backlog,
     counters: Counters,
 }
 
@@ -149,6 +152,7 @@ impl Dispatcher {
             last_block_us: 0,
             last_hedge_check_us: 0,
             passed_over_us: 0,
+            backlog: Backlog::default(),
             counters: Counters { followed_height: first_height, ..Counters::default() },
             run,
             events,

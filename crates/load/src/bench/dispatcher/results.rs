@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use qledger_client::{BatchOutcomes, ClientError, MAX_RETRY_DELAY};
-use qledger_schema::{ErrorCode, Outcome, Refusal};
+use qledger_client::{BatchOutcomes, ClientError, MAX_RETRY_DELAY, RequestKind};
+use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode, Outcome, Refusal};
 use qledger_types::{Action, Height, Receipt, STATUS_DUPLICATE, TransactionBody};
 
 use super::{Dispatcher, Submission};
@@ -112,6 +112,7 @@ impl Dispatcher {
         }
         let transfer = &mut self.transfers[row];
         transfer.id = receipt.id;
+        self.backlog.record_row(transfer.scheduled_us);
         if let Some(earlier) = transfer.certified {
             return self.run.record_violation(|| format!("row {row} executed at {earlier:?} and in block {height}"));
         }
@@ -131,10 +132,12 @@ impl Dispatcher {
         let mut retries = std::mem::take(&mut self.unawaited_retries);
         retries.retain(|row| !self.resolve_from_blocks(*row));
         self.unawaited_retries = retries;
+        let largest_request = RequestKind::Submission { transaction_count: CLIENT_BATCH_TRANSACTIONS };
+        self.backlog.finish_block(self.now_us, self.run.get_nodes().get_hedge_delay(largest_request, 0));
         // After a full block, or while this client lags, a missing receipt does not mean that the transfer is late.
         let is_full = block.receipt_count as u64 > self.run.membership.get_block_limit() * 7 / 8;
         if !is_full && network_height <= block.height + self.run.count_blocks_in(Duration::from_millis(500)) / 2 {
-            self.passed_over_us = previous_block_us;
+            self.passed_over_us = self.backlog.limit_passed_over_us(previous_block_us);
         }
         self.record_bypassed_nodes();
     }

@@ -107,14 +107,14 @@ impl Dispatcher {
         let run = self.run.clone();
         let node_set = run.get_nodes();
         let healths = Vec::from_iter((0..self.nodes.len()).map(|index| node_set.get_health(index)));
-        let has_healthy_node = healths.contains(&NodeHealth::Healthy);
+        let may_hedge_early = healths.contains(&NodeHealth::Healthy) && !self.backlog.is_present;
         let mut next_id = 0;
         while let Some((_, submission)) = self.submissions.range(next_id..).next() {
             let (submission, kind) = (submission.clone(), submission.get_kind());
             let Submission { id, node_index, sent_us, .. } = *submission;
             next_id = id + 1;
             let is_passed_over = sent_us < self.passed_over_us;
-            if !is_passed_over && !has_healthy_node {
+            if !is_passed_over && !may_hedge_early {
                 break;
             }
             let Some(row) = submission.rows.iter().copied().find(|row| !self.is_row_resolved(*row)) else {
@@ -124,7 +124,7 @@ impl Dispatcher {
             let hedge_count = u32::from(self.transfers[row].submission_count) - 1;
             let age = Duration::from_micros(self.now_us - sent_us);
             let is_late = is_passed_over && age > node_set.get_hedge_delay(kind, hedge_count);
-            if !is_late && healths[node_index] == NodeHealth::Healthy {
+            if !is_late && (!may_hedge_early || healths[node_index] == NodeHealth::Healthy) {
                 continue;
             }
             let next_index = self.find_accepting_after(node_index).unwrap_or(node_index);
