@@ -71,7 +71,7 @@ impl Overlay {
     }
 
     /// `account` is the base's version.
-    fn update_account(&self, offset: usize, account: &mut Account) {
+    pub fn update_account(&self, offset: usize, account: &mut Account) {
         if let Some(value) = self.values.get_item(offset) {
             account.as_mut_bytes()[KEY_BYTES..].copy_from_slice(value);
             if let Some(key) = self.keys.get_item(offset) {

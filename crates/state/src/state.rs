@@ -189,9 +189,9 @@ impl CertifiedState {
             if let Some(unmerged) = Delta::find_covering(&head.deltas, id).and_then(|delta| delta.get_account(id)) {
                 return Ok(*unmerged);
             }
-            let mut group = head.checkpoint.read_group(id / GROUP_SIZE)?;
-            head.shards[id / SHARD_ACCOUNTS].read().update_group(id / GROUP_SIZE, &mut group);
-            Ok(group[id % GROUP_SIZE])
+            let mut account = head.checkpoint.read_group(id / GROUP_SIZE)?[id % GROUP_SIZE];
+            head.shards[id / SHARD_ACCOUNTS].read().overlay.update_account(id % SHARD_ACCOUNTS, &mut account);
+            Ok(account)
         };
         for batch in ids.chunks(LOOKUP_BATCH_SIZE) {
             let batch = batch.iter().map(|id| Some(*id as usize).filter(is_known));
@@ -200,6 +200,7 @@ impl CertifiedState {
                 head.checkpoint.prefetch_group(id / GROUP_SIZE);
                 head.checkpoint.get_group_checksum(id / GROUP_SIZE).into_iter().for_each(prefetch_value);
             }
+            batch.clone().flatten().for_each(|id| head.shards[id / SHARD_ACCOUNTS].read().prefetch_changed_account(id));
             for id in batch {
                 accounts.push(id.map(read_known).transpose()?);
             }
