@@ -18,7 +18,7 @@ One function, `check_references`, now decides for every caller (K17). The reject
 | A row whose rejections are hidden | Stopping at the first unused generation: a node hides generation 0, and the row is paid beside generation 1 | All generations, which are therefore limited to 128 |
 | A rejected row is corrected | Only looking up its next generation: another copy can retry the original just afterwards | A marker consumes that generation first. It carries the corrected file's digest, so two different corrections exclude each other too |
 | A batch of rule version 1, without its journal | A lookup: its references were random | A search of the statement for equal transfers. Next month's equal payroll is refused too, until it has a creation time |
-| The same batch id with another sender | Searching the recipients' statements: two members may both use `payroll-01` | A record on the paying machine. Elsewhere it is another batch |
+| The same batch id with another sender | Searching the recipients' statements: they can show that another sender paid an equal row under this batch id, but two members may both use `payroll-01`, and nothing on the ledger says that two accounts have one owner | A record on the paying machine. Elsewhere it is another batch |
 | A prepared group when the block interval is lowered | One long lifetime: it is not executable before the change. An expiry in time: it needs a new rule version | Signatures for each doubling of the lifetime, eight per leg by default. Steps of four leave heights at which none is executable |
 | The proof of an expiry | Every block of the lifetime: 1.6 GB at 15,000 transfers per second, calculated. The nodes' word: a false `expired` invites a new reference | The sender's statement. It omits a rejection, which is unpaid too |
 

@@ -32,7 +32,6 @@ or gives its own height. This was found by reading, and its tests were written w
 
 ## Open at the time of the review
 
-- The Python client does not wait out a rate limit during a lookup, as the Rust client does, so fewer nodes may answer (read).
 - A read error in the last batch segment or the membership log fails the rewrite of its tail, and so the start (read).
 
 Reading found no defect in round and dispute certificates, the clock rule, the read barrier, the cache of verified votes, rule activation or

@@ -52,6 +52,9 @@ async fn late_submission_goes_to_a_second_node() {
     // The silent node must rank first.
     let distant = start_distant_node(&api).await;
     let (client, transfer) = (node.build_client(&[&silent, &distant], CALL_TIMEOUT), node.sign_transfer(1, 2, 5));
+    // On a loaded machine, the survey can measure a longer round trip to the silent node than to the distant one.
+    client.get_latest_header().await.unwrap();
+    client.get_node_set().record_bypass(1);
     let (outcome, ()) = tokio::join!(client.submit_transaction(&transfer), node.finalize_intake(1));
     assert!(matches!(outcome, TransactionOutcome::Executed(_)), "{outcome:?}");
     assert_ne!(client.get_node_set().get_health(0), NodeHealth::Healthy);
