@@ -42,6 +42,23 @@ and grew, and memory rose on both nodes. Volumes and lifetimes count heights, so
 460, 445 and 449 MiB by third of the run, and its anonymous memory 527, 555 and 562 MiB, against 408 to 479 on the controls. The archive took 143 bytes per transfer.
 A run of 360 s at 5,000/s failed the memory check, at 159, 174 and 194 MiB: memory still rises by a fifth after the windows are full, also on the controls.
 
+## Searching seven years
+
+A statement page searched every volume before its first entry, and on until it was full, within 5 s. It then failed, and a retry started again.
+Seven years are 220.9 million seconds: 3,371 volumes of 65,536 one-second blocks, or 67,415 of 50 ms blocks. The rate sets only a volume's size. At 15,000/s that is
+983 or 49 million transfers, and about four levels of index in both cases. With 64 reads in flight at 20 ms each, a scan covers 800 volumes/s, so 5 s are 4,000 volumes,
+not the 5,000 that the review computed. A lookup by reference has two keys, and covers half as many. All of these figures are computed.
+
+| Option | Gain | Decision |
+|---|---|---|
+| An empty page with a cursor that the client returns | No state in the node | Rejected. Released clients treat an empty page before the last entry as a lie, and a program that follows only `next_after_entry` would never advance |
+| The node caches, per search, an upper bound of the postings in each volume. A page without an entry is a 503 | Every retry advances, also for released clients and lookups by reference | Chosen. A cache miss costs only time |
+| One cached height per account | Smaller | Rejected. Two readers at different entries would overwrite each other's progress |
+| Probing 64 volumes per round for an earlier entry | An active account's entry takes 3 rounds instead of a scan of up to 84 s | Chosen. A volume without the account says nothing, so an account with few entries gains little |
+| An index over many volumes, or each account's entry count at each volume's end | A logarithmic search for every account | Not built. The first must read archived indexes again, and the second adds a row per account to every volume |
+
+Only the chosen options were built. Tests cover 10 real volumes with a limit of 2, and a catalog of 67,415 empty ones. No store of that size was measured.
+
 ## Known costs
 
 - A lookup of a new reference searches the archive for up to 2 s. Filters in the archive would shorten that.

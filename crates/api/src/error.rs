@@ -54,9 +54,9 @@ impl ApiError {
 impl From<StorageError> for ApiError {
     fn from(error: StorageError) -> Self {
         match error {
-            StorageError::IndexLagging { .. } | StorageError::ArchiveUnavailable => {
-                Self::new(ErrorCode::Overloaded, error)
-            }
+            StorageError::IndexLagging { .. }
+            | StorageError::ArchiveUnavailable
+            | StorageError::ArchiveSearchIncomplete => Self::new(ErrorCode::Overloaded, error),
             StorageError::Stopped(_) => Self::new(ErrorCode::Unhealthy, "the node's storage has stopped"),
             StorageError::StateDamaged(_) => Self::from_damage(),
             _ => Self::from_internal(error),

@@ -1,6 +1,7 @@
 //! The node's own record of what it has verified in the archive.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -50,6 +51,12 @@ impl Catalog {
         FILE_NAMES.iter().map(|name| data_directory.join(name)).try_for_each(|path| {
             qledger_files::write_atomically(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))
         })
+    }
+
+    /// The volumes that overlap `heights`.
+    pub fn get_volumes(&self, heights: &Range<Height>) -> &[Volume] {
+        let volumes = &self.volumes[self.volumes.partition_point(|volume| volume.get_heights().end <= heights.start)..];
+        &volumes[..volumes.partition_point(|volume| volume.get_heights().start < heights.end)]
     }
 
     pub fn list_heights(&self) -> RangeSet<Height> {

@@ -99,3 +99,18 @@ pub struct CheckpointDescriptor {
 pub fn build_checkpoint_part_name(height: Height, hash: &Hash) -> String {
     format!("state/{height:012}/{hash}")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packs_and_lists_start_a_new_directory_after_group_heights() {
+        for (height, group) in [(1, "000000"), (1 << 20, "000000"), ((1 << 20) + 1, "000001"), (1 << 32, "004095")] {
+            let reference = ObjectReference::new(height..height + 1, &[]);
+            let names = [reference.build_pack_name(), reference.build_list_name()];
+            assert!(names[0].starts_with(&format!("blocks/{group}/")), "{names:?}");
+            assert!(names[1].starts_with(&format!("lists/{group}/")), "{names:?}");
+        }
+    }
+}

@@ -3,15 +3,13 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use qledger_storage::{
-    ArchivedBlock, ByteCache, Position, Posting, RemoteHistory, StorageError, decode_index_page, decode_position,
-    unpack_block,
+    ArchivedBlock, ByteCache, Position, PositionQuery, Posting, RemoteHistory, StorageError, unpack_block,
 };
 use qledger_types::{Hash, Height};
 use rangemap::RangeSet;
@@ -19,17 +17,15 @@ use tokio::sync::Semaphore;
 
 use crate::catalog::Catalog;
 use crate::config::ArchiveConfig;
-use crate::format::{ObjectReference, Volume, build_index_part_name};
-use crate::index_tree::{NodeReference, select_children};
+use crate::format::{ObjectReference, Volume};
+use crate::search::MAX_SEARCHED_VOLUMES;
+use crate::search_cache::SearchCache;
 use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, limit_duration, wait_for_future};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// A search for payments returns what it has covered by then. Most such searches are for new references.
-const PAYMENT_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// After an outage, reads fail at once for this long, so that no queue of them forms.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
-const MAX_CONCURRENT_REQUESTS: usize = 64;
-const MAX_CONCURRENT_CHILDREN: usize = 8;
+pub const MAX_CONCURRENT_REQUESTS: usize = 64;
 const OBJECT_CACHE_BYTES: u64 = 32 << 20;
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
 /// Charged to each cached block beside its records.
@@ -46,6 +42,9 @@ pub struct ArchiveStatistics {
 }
 
 pub struct ArchivedHistory {
+    /// The volumes that one search scans. At least 2.
+    pub max_searched_volumes: AtomicUsize,
+    pub(crate) searches: SearchCache,
     pub(crate) config: ArchiveConfig,
     pub(crate) store: Store,
     pub(crate) uploaded_bytes: AtomicU64,
@@ -69,6 +68,8 @@ impl ArchivedHistory {
     pub fn open(config: &ArchiveConfig, chain_id: Hash, data_directory: &Path) -> anyhow::Result<Arc<Self>> {
         let catalog = Catalog::load(data_directory)?;
         Ok(Arc::new(Self {
+            max_searched_volumes: MAX_SEARCHED_VOLUMES.into(),
+            searches: SearchCache::new(),
             config: config.clone(),
             store: Store::open(config, &chain_id)?,
             uploaded_bytes: 0.into(),
@@ -128,7 +129,7 @@ impl ArchivedHistory {
         tracing::warn!(error = format!("{error:#}"), "an archive operation failed");
     }
 
-    fn run_read<T>(
+    pub(crate) fn run_read<T>(
         &self,
         timeout: Duration,
         read: impl Future<Output = ArchiveResult<T>>,
@@ -152,7 +153,7 @@ impl ArchivedHistory {
         })
     }
 
-    async fn read_cached(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
+    pub(crate) async fn read_cached(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
         if let Some(bytes) = self.objects.lock().get(hash) {
             return Ok(bytes);
         }
@@ -178,56 +179,6 @@ impl ArchivedHistory {
             bytes.and_then(|bytes| unpack_block(&self.chain_id, bytes)).ok_or(ArchiveError::Damaged(name))?;
         Ok(ArchivedBlock { finalized: Arc::new(finalized), batches })
     }
-
-    /// Returns the first `limit` postings of `ranges` below `node`.
-    async fn search_node(
-        &self,
-        volume: &Volume,
-        node: NodeReference,
-        ranges: &[Range<Posting>],
-        limit: usize,
-    ) -> ArchiveResult<Vec<Posting>> {
-        let name = build_index_part_name(&volume.segments, node.part_index);
-        let bytes = self.read_cached(&name, Some(node.get_byte_range()), &node.hash).await?;
-        let mut postings = Vec::new();
-        if node.level == 0 {
-            let page = decode_index_page(&bytes).ok_or(ArchiveError::Damaged(name))?;
-            let find_index = |bound| page.partition_point(|posting| *posting < bound);
-            postings.extend(ranges.iter().flat_map(|range| &page[find_index(range.start)..find_index(range.end)]));
-        } else {
-            let children = select_children(&decode_object::<Vec<_>>(&name, &bytes)?, ranges);
-            let mut results = stream::iter(children)
-                .map(|(child, ranges)| Box::pin(self.search_node(volume, child, ranges, limit)))
-                .buffered(if node.level == 1 || ranges.len() > 1 { MAX_CONCURRENT_CHILDREN } else { 1 });
-            while postings.len() < limit
-                && let Some(result) = results.next().await
-            {
-                postings.extend(result?);
-            }
-        }
-        postings.truncate(limit);
-        Ok(postings)
-    }
-
-    async fn search_volume(
-        &self,
-        volume: &Volume,
-        ranges: &[Range<Posting>],
-        limit: usize,
-    ) -> ArchiveResult<Vec<(Posting, Position)>> {
-        let Some(root) = volume.index_root else { return Ok(Vec::new()) };
-        let postings = self.search_node(volume, root, ranges, limit).await?;
-        Ok(postings
-            .into_iter()
-            .map(|posting| (posting, decode_position(posting, volume.get_heights().start)))
-            .collect())
-    }
-
-    fn list_volumes(&self, heights: &Range<Height>) -> Vec<Volume> {
-        let volumes = &self.get_catalog().volumes;
-        let volumes = &volumes[volumes.partition_point(|volume| volume.get_heights().end <= heights.start)..];
-        volumes[..volumes.partition_point(|volume| volume.get_heights().start < heights.end)].to_vec()
-    }
 }
 
 impl RemoteHistory for ArchivedHistory {
@@ -247,34 +198,16 @@ impl RemoteHistory for ArchivedHistory {
         if let Some(block) = self.blocks.lock().get(&height) {
             return Ok(Some(block));
         }
-        let Some(volume) = self.list_volumes(&(height..height + 1)).pop() else { return Ok(None) };
+        let Some(volume) = self.get_catalog().get_volumes(&(height..height + 1)).first().copied() else {
+            return Ok(None);
+        };
         let block = self.run_read(READ_TIMEOUT, self.fetch_block(&volume, height))?;
         self.blocks.lock().insert(height, block.clone(), (block.count_bytes() + BLOCK_OVERHEAD_BYTES) as u64);
         Ok(Some(block))
     }
 
-    fn find_oldest_positions(
-        &self,
-        range: Range<Posting>,
-        heights: Range<Height>,
-        limit: usize,
-    ) -> qledger_storage::Result<Vec<Position>> {
-        let (volumes, ranges, mut positions) = (self.list_volumes(&heights), [range], Vec::new());
-        if volumes.is_empty() {
-            return Ok(positions);
-        }
-        self.run_read(READ_TIMEOUT, async {
-            let searches = stream::iter(&volumes).map(|volume| self.search_volume(volume, &ranges, limit));
-            let mut results = searches.buffered(MAX_CONCURRENT_REQUESTS);
-            while positions.len() < limit
-                && let Some(result) = results.next().await
-            {
-                let found = result?.into_iter().map(|(_, position)| position);
-                positions.extend(found.filter(|position| heights.contains(&position.height)));
-            }
-            positions.truncate(limit);
-            Ok(positions)
-        })
+    fn find_oldest_positions(&self, query: &PositionQuery) -> qledger_storage::Result<(Vec<Position>, bool)> {
+        self.search_ascending(query)
     }
 
     fn search_newest_postings(
@@ -283,23 +216,28 @@ impl RemoteHistory for ArchivedHistory {
         heights: Range<Height>,
         limit: usize,
     ) -> (Vec<(Posting, Position)>, Height) {
-        let (volumes, mut found, mut first_height) = (self.list_volumes(&heights), Vec::new(), heights.end);
-        // An error leaves `first_height` above the volume that failed.
-        _ = self.run_read(PAYMENT_SEARCH_TIMEOUT, async {
-            let searches = stream::iter(volumes.iter().rev()).map(|volume| self.search_volume(volume, ranges, limit));
-            let mut results = searches.buffered(MAX_CONCURRENT_REQUESTS.div_ceil(ranges.len().max(1)));
-            for volume_heights in volumes.iter().rev().map(Volume::get_heights) {
-                let postings = results.next().await.expect("each volume has a search")?;
-                if found.len() + postings.len() >= limit {
-                    break;
-                }
-                found.extend(postings.into_iter().filter(|(_, position)| heights.contains(&position.height)));
-                if volume_heights.end >= first_height {
-                    first_height = volume_heights.start;
-                }
-            }
-            Ok(())
+        self.search_descending(ranges, heights, limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn catalog_of_128_volumes_is_written_for_every_third_segment() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = ArchiveConfig { directory: Some(directory.path().into()), ..ArchiveConfig::default() };
+        let archive = ArchivedHistory::open(&config, Hash::ZERO, directory.path()).unwrap();
+        let build_segment = |index: u64| ObjectReference::new(64 * index + 1..64 * index + 65, &[]);
+        let build_volume = |segments| Volume { segments, index_parts: segments, index_root: None, is_released: true };
+        let volumes = (0..128).map(build_segment).map(build_volume).collect();
+        archive.update_catalog(|catalog| catalog.volumes = volumes).unwrap();
+        let written_counts = (128..134).map(|index| {
+            archive.record_segment(build_segment(index)).unwrap();
+            Catalog::load(directory.path()).unwrap().pending_segments.len()
         });
-        (found, first_height)
+        assert_eq!(written_counts.collect::<Vec<_>>(), [0, 0, 3, 3, 3, 6]);
+        assert_eq!(archive.get_statistics().uploaded_height, 134 * 64);
     }
 }

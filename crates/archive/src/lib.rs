@@ -8,6 +8,8 @@ mod format;
 mod history;
 mod index_tree;
 mod listing;
+mod search;
+mod search_cache;
 mod store;
 mod uploader;
 

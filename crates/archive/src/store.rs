@@ -74,6 +74,11 @@ async fn read_body(response: GetResult) -> object_store::Result<Option<Bytes>> {
     Ok(Some(bytes.into()))
 }
 
+/// The client follows redirects, which must not lead from https to http.
+fn build_client_options(endpoint: &url::Url) -> ClientOptions {
+    ClientOptions::new().with_allow_http(endpoint.scheme() == "http").with_timeout(REQUEST_TIMEOUT)
+}
+
 pub struct Store {
     objects: PrefixStore<Box<dyn ObjectStore>>,
     prefix: String,
@@ -101,11 +106,9 @@ impl Store {
         };
         // With both keys set, the client consults neither the environment nor an instance metadata service.
         let credentials = s3.read_credentials()?;
-        // The client follows redirects, which must not lead from https to http.
         let endpoint = url::Url::parse(&s3.endpoint)?;
-        let options = ClientOptions::new().with_allow_http(endpoint.scheme() == "http").with_timeout(REQUEST_TIMEOUT);
         let backend = AmazonS3Builder::new()
-            .with_client_options(options)
+            .with_client_options(build_client_options(&endpoint))
             .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
             .with_endpoint(endpoint.as_str().trim_end_matches('/'))
             .with_region(&s3.region)
@@ -185,5 +188,20 @@ impl Store {
         let mut names: Vec<_> = paths.filter_map(|path| path.filename().map(String::from)).collect();
         names.sort_unstable();
         Ok(names)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ClientConfigKey;
+
+    use super::*;
+
+    #[test]
+    fn client_of_an_https_endpoint_does_not_allow_http() {
+        for (endpoint, expected) in [("https://localhost", "false"), ("http://localhost", "true")] {
+            let options = build_client_options(&endpoint.parse().unwrap());
+            assert_eq!(options.get_config_value(&ClientConfigKey::AllowHttp).unwrap(), expected, "{endpoint}");
+        }
     }
 }

@@ -30,6 +30,8 @@ pub enum StorageError {
     /// The node's log has the cause, which can name the store.
     #[error("the node's archive is unavailable or damaged; retry later, or ask another node")]
     ArchiveUnavailable,
+    #[error("the search of the node's archive reached its limit for one request; repeat the request to continue it")]
+    ArchiveSearchIncomplete,
     #[error("storage has stopped: {0}")]
     Stopped(String),
 }

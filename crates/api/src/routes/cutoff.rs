@@ -101,7 +101,9 @@ pub async fn get_balance(
     let search = move |ledger: &Ledger| {
         let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
         let is_before = |number| Ok(read_entry(number)?.is_some_and(|entry| entry.located.height <= height));
-        let next = read_entry(find_partition_point(1..current.entry_count + 1, is_before)?)?;
+        let next_number = find_partition_point(1..current.entry_count + 1, is_before)?;
+        // A search for an entry that does not exist would scan the archive to its end.
+        let next = if next_number <= current.entry_count { read_entry(next_number)? } else { None };
         // Checked last, because a block can be pruned or found damaged during the search.
         require_history_after(ledger, height)?;
         let next = next.and_then(|entry| entry.located.receipt.find_entry(id));

@@ -13,7 +13,7 @@ use qledger_replica::{NodeState, ReplicaStatus, VoteSummary};
 use qledger_schema::{ErrorCode, Outcome};
 use qledger_state::StateError;
 use qledger_state::testing::ModelState;
-use qledger_storage::{DataDirectory, Ledger, LedgerOptions, Snapshot};
+use qledger_storage::{DataDirectory, Ledger, LedgerOptions, Snapshot, StorageSettings};
 use qledger_types::testing::{DEFAULT_STAKES, build_certificate, build_genesis};
 use qledger_types::*;
 use tempfile::TempDir;
@@ -126,20 +126,24 @@ impl NodeHandle for TestNode {
 
 impl TestNode {
     pub fn new() -> Arc<Self> {
-        Self::build_node(None, None)
+        Self::build_node(None, None, StorageSettings::default())
     }
 
     /// For admission only: the test executor implements rule version 1.
     pub fn with_rules(rules: Rules) -> Arc<Self> {
-        Self::build_node(None, Some(rules))
+        Self::build_node(None, Some(rules), StorageSettings::default())
     }
 
     /// Has the latest state of `source` without its blocks, as after a state sync.
     pub fn from_snapshot(source: &Self) -> Arc<Self> {
-        Self::build_node(Some(source), source.genesis.rules.clone())
+        Self::build_node(Some(source), source.genesis.rules.clone(), StorageSettings::default())
     }
 
-    fn build_node(source: Option<&Self>, rules: Option<Rules>) -> Arc<Self> {
+    pub fn with_settings(settings: StorageSettings) -> Arc<Self> {
+        Self::build_node(None, None, settings)
+    }
+
+    fn build_node(source: Option<&Self>, rules: Option<Rules>, settings: StorageSettings) -> Arc<Self> {
         let directory = TempDir::new().unwrap();
         let build_account = |id| Account {
             key: derive_key(id).get_public_key(),
@@ -158,7 +162,7 @@ impl TestNode {
             directory: DataDirectory::open(&directory.path().join("data"), chain_id).unwrap(),
             genesis: Arc::clone(&genesis),
             genesis_checkpoint: Some(checkpoint_path),
-            settings: Default::default(),
+            settings,
             on_event: Arc::new(drop),
         };
         let ledger = match source {

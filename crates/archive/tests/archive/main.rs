@@ -2,6 +2,7 @@
 
 mod faults;
 mod fixture;
+mod long_history;
 mod reads;
 #[path = "../../../storage/tests/support/mod.rs"]
 mod support;

@@ -134,6 +134,13 @@ fn gap_delays_the_upload_until_backfill_is_abandoned_and_is_then_reported() {
     assert_eq!(fixture.view.find_archived_outcome(&CHAIN.get_receipts(100)[0].id, LAST_HEIGHT), Ok(Outcome::Unknown));
 }
 
+#[test]
+fn name_of_a_catalog_backup_spans_all_released_volumes() {
+    let paths = Fixture::create_pruned().list_objects("catalogs");
+    let spans: Vec<_> = paths.iter().map(|path| &path.file_name().unwrap().to_str().unwrap()[..25]).collect();
+    assert_eq!(spans, ["000000000001-000000000128", "000000000001-000000000256"]);
+}
+
 /// The catalog's hashes cover every pack, list and index page. A change needs a new version and a reader for this one.
 #[test]
 fn format_version_1_is_frozen() {

@@ -31,7 +31,7 @@ use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
 use self::payments::PaymentTable;
 pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
-pub use self::remote::{ArchivedBlock, RemoteHistory};
+pub use self::remote::{ArchivedBlock, PositionQuery, RemoteHistory};
 use crate::batch_log::BatchLog;
 use crate::block_log::{BlockLog, clamp_indexes};
 use crate::block_record::BlockSummary;

@@ -45,6 +45,14 @@ impl ArchivedBlock {
     }
 }
 
+pub struct PositionQuery {
+    pub postings: Range<Posting>,
+    /// Postings that ascend with their heights and precede `postings`: a statement's earlier entries. Can be empty.
+    pub earlier_postings: Range<Posting>,
+    pub heights: Range<Height>,
+    pub limit: usize,
+}
+
 /// Returns only verified data. The first three methods do no I/O.
 pub trait RemoteHistory: Send + Sync {
     /// The number of heights that are released together.
@@ -53,12 +61,8 @@ pub trait RemoteHistory: Send + Sync {
     /// The heights that the ledger may delete.
     fn list_released_heights(&self) -> RangeSet<Height>;
     fn read_block(&self, height: Height) -> Result<Option<ArchivedBlock>>;
-    fn find_oldest_positions(
-        &self,
-        range: Range<Posting>,
-        heights: Range<Height>,
-        limit: usize,
-    ) -> Result<Vec<Position>>;
+    /// Returns the first positions, and whether they are all. A search that ends early continues when it is repeated.
+    fn find_oldest_positions(&self, query: &PositionQuery) -> Result<(Vec<Position>, bool)>;
     /// Searches the sorted, disjoint `ranges` from the end of `heights` down, until an error, a timeout or `limit`
     /// postings. Also returns the height from which every later one was searched.
     fn search_newest_postings(
@@ -102,8 +106,8 @@ impl RemoteHistory for OfflineHistory {
         self.refuse_heights(height..height + 1).map(|()| None)
     }
 
-    fn find_oldest_positions(&self, _: Range<Posting>, heights: Range<Height>, _: usize) -> Result<Vec<Position>> {
-        self.refuse_heights(heights).map(|()| Vec::new())
+    fn find_oldest_positions(&self, query: &PositionQuery) -> Result<(Vec<Position>, bool)> {
+        self.refuse_heights(query.heights.clone()).map(|()| (Vec::new(), true))
     }
 
     fn search_newest_postings(
@@ -219,11 +223,21 @@ impl Ledger {
             return Ok(outcome);
         }
         let heights = lifetime.start..lifetime.end.min(self.get_pruned_heights().end);
-        for position in archive.find_oldest_positions(build_id_range(id), heights, MAX_SEARCHED_POSTINGS)? {
+        let query = PositionQuery {
+            postings: build_id_range(id),
+            earlier_postings: 0..0,
+            heights,
+            limit: MAX_SEARCHED_POSTINGS,
+        };
+        let (positions, is_complete) = archive.find_oldest_positions(&query)?;
+        for position in positions {
             let located = require_block(archive, position.height)?.locate_receipt(position)?;
             if located.receipt.id == *id {
                 return Ok(Outcome::Executed(located));
             }
+        }
+        if !is_complete {
+            return Err(StorageError::ArchiveSearchIncomplete);
         }
         let is_expired = id.get_expiry_height() <= height && was_covered && is_covered();
         Ok(if is_expired { Outcome::Expired } else { Outcome::Unknown })
@@ -237,8 +251,14 @@ impl Ledger {
         limit: usize,
     ) -> Result<(Vec<LocatedReceipt>, bool)> {
         let Some(archive) = self.get_archive() else { return Ok((Vec::new(), true)) };
-        let range = build_statement_range(account, first_entry);
-        let positions = archive.find_oldest_positions(range, self.get_pruned_heights(), limit)?;
+        let postings = build_statement_range(account, first_entry);
+        let earlier_postings = build_statement_range(account, 1).start..postings.start;
+        let query = PositionQuery { postings, earlier_postings, heights: self.get_pruned_heights(), limit };
+        let (positions, is_complete) = archive.find_oldest_positions(&query)?;
+        // An empty page would claim that no entry follows.
+        if positions.is_empty() && !is_complete && limit > 0 {
+            return Err(StorageError::ArchiveSearchIncomplete);
+        }
         let (deadline, mut byte_count, mut receipts) = (Instant::now() + BLOCK_READS_TIMEOUT, 0, Vec::new());
         for group in positions.chunk_by(|left, right| left.height == right.height).take(MAX_PAGE_BLOCKS) {
             let block = require_block(archive, group[0].height)?;
@@ -248,7 +268,7 @@ impl Ledger {
                 break;
             }
         }
-        let is_complete = receipts.len() == positions.len() && positions.len() < limit;
+        let is_complete = is_complete && receipts.len() == positions.len();
         Ok((receipts, is_complete))
     }
 
