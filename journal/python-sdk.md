@@ -39,6 +39,9 @@ three alternating rounds of 5 s, at a load average of 85 to 130:
 | One pass | 206; 200; 196 | 276; 329; 388 | 1,115; 402; 414 |
 | And 2 wakeups at once instead of 8 | 195; 201; 185 | 265; 315; 386 | 509; 313; 399 |
 
+Three further rounds of 10 s gave 283 to 306 µs before and 189 to 199 µs after, pinned, and 344 to 464 and 281 to 335 µs unpinned. The p99 was then
+164 to 180 ms pinned and 370 to 515 ms unpinned, against 117 ms for `bench`.
+
 One wakeup at once was no better than two. Signing with libsodium (18 µs) or OpenSSL (26 µs) instead of `ed25519-zebra` (30 µs) showed no gain unpinned, in two rounds.
 The rate cannot exceed the thread count divided by the latency, so 200 threads reach 3,000/s only below 67 ms.
 
