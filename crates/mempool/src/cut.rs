@@ -14,6 +14,8 @@ const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
 /// A tenth of the reporting and expected stake may lack a returning lane's batch. A third could be a whole region, whose clients
 /// would wait for it.
 const RETURNING_LACKING_DIVISOR: u64 = 10;
+/// Bounds the delay that validators cause by withholding their reports.
+const MAX_CONFIRMATION_WAIT_MS: u64 = 4000;
 
 /// Each validator's latest report, with the height at which it arrived. It lists only the lanes that it suspects.
 #[derive(Debug, Default)]
@@ -47,13 +49,17 @@ struct OpenLane<'a> {
     /// The highest sequence number of the preferred branch that a supermajority may hold.
     last_sequence: u64,
     max_arrival_ms: u64,
-    is_returning: bool,
+    /// Of a returning lane, the highest sequence number that nearly all validators report holding.
+    confirmed_sequence: Option<u64>,
 }
 
 impl OpenLane<'_> {
     fn get_next_batch(&self) -> Option<(LaneTip, &BatchEntry)> {
         let batch = self.lane.get_preferred(self.next_sequence).filter(|batch| batch.sequence <= self.last_sequence)?;
-        Some((batch, self.lane.get_entry(&batch).filter(|entry| entry.arrival_ms <= self.max_arrival_ms)?))
+        let is_unconfirmed = self.confirmed_sequence.is_some_and(|sequence| batch.sequence > sequence);
+        let max_arrival_ms =
+            self.max_arrival_ms.checked_sub(if is_unconfirmed { MAX_CONFIRMATION_WAIT_MS } else { 0 })?;
+        Some((batch, self.lane.get_entry(&batch).filter(|entry| entry.arrival_ms <= max_arrival_ms)?))
     }
 }
 
@@ -85,7 +91,7 @@ impl TipReports {
                     is_full = true;
                     return false;
                 }
-                if open.is_returning {
+                if open.confirmed_sequence.is_some() {
                     let Some(remaining) = returning_capacity.checked_sub(count) else { return false };
                     returning_capacity = remaining;
                 }
@@ -97,6 +103,10 @@ impl TipReports {
         }
         is_full |= lanes.get_cut_limit().saturating_sub(capacity) > TARGET_BLOCK_TRANSACTIONS;
         Cut { lanes: tips.into_iter().map(|(lane, tip)| LaneCut { lane, tip }).collect(), is_full }
+    }
+
+    fn has_report(&self, reporter: ValidatorId, lane: ValidatorId) -> bool {
+        self.reports.get(&reporter).is_some_and(|(_, tips)| tips.binary_search_by_key(&lane, |tip| tip.lane).is_ok())
     }
 
     fn list_open_lanes<'a>(&self, membership: &Membership, lanes: &'a Lanes, limits: CutLimits) -> Vec<OpenLane<'a>> {
@@ -114,23 +124,17 @@ impl TipReports {
         let total_stake = membership.sum_stake();
         let proposer_stake = membership.get_active(limits.own_head.lane).map_or(0, |proposer| proposer.stake);
         let open_lane = |(id, mut reports): (ValidatorId, Vec<(u64, u64)>)| {
-            let is_returning = limits.returning_lanes.contains(&id);
-            let (mut holder_stake, mut min_holder_stake) = (total_stake, 0);
-            if is_returning {
-                let is_reported = |expected: &ValidatorId| {
-                    self.reports
-                        .get(expected)
-                        .is_some_and(|(_, tips)| tips.binary_search_by_key(&id, |tip| tip.lane).is_ok())
-                };
-                let unreported = limits.expected_reporters.iter().copied().filter(|expected| !is_reported(expected));
-                reports.push((0, membership.sum_validator_stakes(unreported)));
-                holder_stake = reports.iter().map(|(_, stake)| *stake).chain([proposer_stake]).sum();
-                min_holder_stake = holder_stake.saturating_sub(holder_stake / RETURNING_LACKING_DIVISOR);
-            }
             reports.sort_unstable();
-            let limiting_report = reports.into_iter().find(|(_, stake)| {
-                holder_stake = holder_stake.saturating_sub(*stake);
-                holder_stake < min_holder_stake || !is_supermajority(holder_stake, total_stake)
+            let held_sequence = find_widely_held(&reports, total_stake, |stake| is_supermajority(stake, total_stake));
+            let confirmed_sequence = limits.returning_lanes.contains(&id).then(|| {
+                let unreported =
+                    limits.expected_reporters.iter().copied().filter(|expected| !self.has_report(*expected, id));
+                reports.insert(0, (0, membership.sum_validator_stakes(unreported)));
+                let counted_stake: u64 = reports.iter().map(|(_, stake)| *stake).chain([proposer_stake]).sum();
+                let min_stake = counted_stake.saturating_sub(counted_stake / RETURNING_LACKING_DIVISOR);
+                find_widely_held(&reports, counted_stake, |stake| {
+                    stake >= min_stake && is_supermajority(stake, total_stake)
+                })
             });
             let sent_sequence = if id == limits.own_head.lane { limits.own_head.tip.sequence } else { u64::MAX };
             let lane = lanes.get_lane(id)?;
@@ -138,13 +142,23 @@ impl TipReports {
                 id,
                 lane,
                 next_sequence: lane.get_finalized().sequence.saturating_add(1),
-                last_sequence: limiting_report.map_or(sent_sequence, |(sequence, _)| sequence.min(sent_sequence)),
+                last_sequence: held_sequence.min(sent_sequence),
                 max_arrival_ms: limits.max_arrival_ms,
-                is_returning,
+                confirmed_sequence,
             })
         };
         (0..).zip(reports_by_lane).filter_map(open_lane).collect()
     }
+}
+
+/// The highest sequence number whose holders are enough. `reports` are ascending sequence numbers with their stakes,
+/// and the rest of `holder_stake` holds everything.
+fn find_widely_held(reports: &[(u64, u64)], mut holder_stake: u64, is_enough: impl Fn(u64) -> bool) -> u64 {
+    let limiting_report = reports.iter().find(|(_, stake)| {
+        holder_stake = holder_stake.saturating_sub(*stake);
+        !is_enough(holder_stake)
+    });
+    limiting_report.map_or(u64::MAX, |(sequence, _)| *sequence)
 }
 
 /// The full sequence number of a reported tip, unless it is below the finalized tip or on another branch.

@@ -81,6 +81,10 @@ fn returning_lane_is_cut_only_as_far_as_nearly_all_reports_hold_it_and_at_a_limi
     let limits = CutLimits { expected_reporters: &[1], ..limits };
     assert_eq!(build_limited_cut(&registry, &lanes, &[(0, 3)], limits).0, [2]);
     assert_eq!(build_limited_cut(&registry, &lanes, &[(0, 3), (1, 3)], limits).0, [3, 2]);
+    // A withheld report delays a batch by 4 s.
+    for (max_arrival_ms, expected) in [(3999, vec![2]), (4000, vec![3, 2])] {
+        assert_eq!(build_limited_cut(&registry, &lanes, &[(0, 3)], CutLimits { max_arrival_ms, ..limits }).0, expected);
+    }
 }
 
 #[test]
