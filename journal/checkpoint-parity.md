@@ -24,7 +24,13 @@ None of the losers was built. Their costs are calculated.
 - **The scrub reads with `O_DIRECT`.** A checkpoint stays in the page cache for months, so bad sectors would otherwise collect unseen until a restart.
 - **Parity is computed only from verified pieces.** The parity of a damaged file would make the scrub undo a restoration from a backup.
 - **A refused block is checked twice.** The node's check reads leaves without checksums, and verifies them only after a wrong root. Once that
-  verification repairs, it passes, and the first version would have blamed the executor for the damage.
+  verification repairs, it passes, so a single check blames the executor for the damage.
+
+## Cost
+
+With 20M accounts at 15,000/s, 2,036 MB of checkpoint files had 66 MB of parity (measured). That is about 3 more bytes written per transfer (calculated),
+and one more sync for each file. At 200,000/s, where a checkpoint is due every 2 s, a node wrote 17 to 18 in a minute, against 18 to 30 before, and skipped
+the others (measured, three runs each).
 
 ## Found on the way
 

@@ -292,6 +292,18 @@ impl CheckpointStore {
         self.catalog.lock().served.clone()
     }
 
+    /// A served checkpoint that needs the file at `path`.
+    pub fn find_served_by_file(&self, path: &PathBuf) -> Option<Arc<Checkpoint>> {
+        let catalog = self.catalog.lock();
+        let needs_file = |height| catalog.entries.get(&height).is_some_and(|entry| entry.files.contains(path));
+        catalog
+            .served
+            .iter()
+            .map(|served| &served.checkpoint)
+            .find(|checkpoint| needs_file(checkpoint.get_height()))
+            .cloned()
+    }
+
     pub fn get_newest_height(&self) -> Height {
         self.catalog.lock().served.first().map_or(0, |served| served.head.tip.height)
     }

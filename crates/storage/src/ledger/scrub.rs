@@ -97,8 +97,7 @@ impl Shared {
         Box::new(paths.into_iter().flat_map(move |path| {
             (0..count_segments(&path)).map_while(move |index| {
                 // The checkpoint keeps the file from being deleted during the step.
-                let mut checkpoints = store.list_served().into_iter().map(|served| served.checkpoint);
-                let checkpoint = checkpoints.find(|checkpoint| checkpoint.list_files().any(|other| *other == path))?;
+                let checkpoint = store.find_served_by_file(&path)?;
                 Some(store.repair.scrub_segment(&checkpoint, &path, index))
             })
         }))
