@@ -28,8 +28,9 @@ swaps and an executor bug.
 
 | Sweep | Seeds | Blocks on standing votes | Result |
 |---|--:|--:|---|
-| From 71,000,000, on `0aa9f40b` | 11,999 | Not counted | 71,010,697 is the second finding. The one seed with 320 validators was stopped after 28 minutes |
+| From 71,000,000, on `0aa9f40b` | 11,999 | Not counted | 71,010,697 is the second finding. The one seed with 320 validators had no result after 28 minutes, nor after 13 with the fixes. It used 14 GB, and the cause is unknown |
 | From 71,006,000, on `c70456ca` | 8,000 | 5,167 | 71,006,238 is the first finding, and passes with the fix |
+| From 71,004,980, with the fixes and 40 validators | 60 | 10 | No seed failed |
 | From 72,000,000, with the fixes: one minority implementation is faulty, and the other two are Byzantine, up to a third of the stake | 4,000 | 379 | 693 swaps began, and no seed failed |
 
 `testing/simulator/tests/standing_swaps.rs` fails if standing votes count as independent for Q3, if they enter Q2, or if two other implementations suffice.
