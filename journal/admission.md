@@ -101,3 +101,18 @@ CPU, and afterwards none of its functions reached 0.4%. A validator could also s
 | Refuse while the oldest request is 0.5 s old | Rejected by reasoning: ten times the capacity queues 5 s of checks before the first refusal |
 | Completions per busy time, and a first window of 15,000 | With six runs on one CPU, the first burst's checks outlasted the client's timeout of 10 s in 5 of 36 runs |
 | The same, and 8,192 | Chosen |
+
+## A lower tolerance
+
+Measured once each on 32 cores without AVX-512 IFMA, with 100 ms blocks: 8 s for the usual p99 of 121 to 133 ms, and 20 s beside the other member.
+Each cell is the light p99, its ratio to the usual one, and the heavy rate. The runs with today's rule had a starved host and are void.
+
+| Tolerance; the delay that is compared | 1M rows | Bulks | Singles |
+|---|---|---|---|
+| 4%; the median of five blocks | 159 ms, 1.23, 47,000/s | 159, 1.28, 36,000 | 164, 1.23, 22,000 |
+| 15%; each block | 158, 1.24, 49,000 | 165, 1.36, 60,000 | 178, 1.42, 27,000 |
+| 10%; each block | 155, 1.24, 49,000 | 159, 1.24, 42,000 | 174, 1.38, 19,000 |
+| 7%; each block, and half the increase | 149, 1.18, 38,000 | 176, 1.45, 38,000 | 157, 1.28, 19,000 |
+
+None was kept. Only the first meets 1.3 in all three, partly through a slow usual run, and it lowers the model's heavy rate from 62,500 to 16,800/s (simulated).
+The light p50 rises by 14 to 32 ms in every run, also where the heavy rate is near its floor. The cause was not found.
