@@ -1,6 +1,8 @@
 //! Failure detection and reconnection.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use qledger_network::Channel::{Bulk, Control};
 use qledger_network::{Config, Limits};
@@ -8,6 +10,31 @@ use qledger_network::{Config, Limits};
 use crate::fixture::Event::{Connected, Disconnected};
 use crate::fixture::*;
 use crate::proxy::Proxy;
+
+/// Sums the timer lag above 50 ms of the test's only runtime thread, which the nodes share. It is zero on an idle machine.
+struct LagMeter(Arc<AtomicU64>);
+
+impl LagMeter {
+    fn start() -> Self {
+        let (total_ms, mut previous_time) = (Arc::new(AtomicU64::new(0)), Instant::now());
+        let meter = Self(Arc::clone(&total_ms));
+        tokio::spawn(async move {
+            loop {
+                sleep_ms(1).await;
+                let gap = previous_time.elapsed();
+                previous_time += gap;
+                total_ms.fetch_add((gap.as_millis() as u64).saturating_sub(50), Ordering::Relaxed);
+            }
+        });
+        meter
+    }
+
+    async fn read_lag(&self) -> Duration {
+        // Lets the task record a lag that has just ended.
+        sleep_ms(5).await;
+        Duration::from_millis(self.0.load(Ordering::Relaxed))
+    }
+}
 
 fn build_short_limits() -> Limits {
     Limits { silence_timeout_ms: 600, stall_timeout_ms: 600, ..Limits::default() }
@@ -25,23 +52,28 @@ async fn a_stopped_peer_is_reported_at_once_and_redialed_when_it_returns() {
     let peer = Node::spawn(Config { listen_address: ([127, 0, 77, 1], 0).into(), ..build_config(1) });
     let node = Node::spawn(build_config(0));
     node.connect_to(&peer).await;
+    let meter = LagMeter::start();
     peer.network.shut_down();
     let detection_time = wait_until("the event", || node.get_events(&peer) == [Connected, Disconnected]).await;
-    assert!(detection_time < Duration::from_millis(500), "{detection_time:?}");
+    assert!(detection_time < Duration::from_millis(500) + meter.read_lag().await, "{detection_time:?}");
     sleep_ms(1500).await;
     let peer = Node::spawn(Config { listen_address: peer.network.get_local_address(), ..build_config(1) });
+    let meter = LagMeter::start();
     let reconnection_time = wait_for_session(&node, &peer).await;
     println!("detection {detection_time:?}, reconnection {reconnection_time:?}");
-    assert!(reconnection_time < Duration::from_secs(1), "{reconnection_time:?}");
+    assert!(reconnection_time < Duration::from_secs(1) + meter.read_lag().await, "{reconnection_time:?}");
 }
 
 #[tokio::test]
 async fn a_silent_peer_is_reported_after_the_default_timeout() {
+    let meter = LagMeter::start();
     let (dialer, listener, proxy) = connect_through_proxy(Limits::default()).await;
     proxy.freeze_connection(0);
     let detection_time = wait_until("the event", || dialer.get_events(&listener).contains(&Disconnected)).await;
     println!("detection {detection_time:?}");
-    assert!((2500..5000).contains(&detection_time.as_millis()), "{detection_time:?}");
+    // The timeout grows by 8 times the lag (`spec/network.md`), and does not advance during it.
+    let limit = Duration::from_secs(5) + 9 * meter.read_lag().await;
+    assert!((Duration::from_millis(2500)..limit).contains(&detection_time), "{detection_time:?}, limit {limit:?}");
     wait_for_session(&dialer, &listener).await;
 }
 
