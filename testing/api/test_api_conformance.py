@@ -10,8 +10,9 @@ import httpx
 import openapi_spec_validator
 import pytest
 
-from api_node import find_free_port, is_ready
+from api_node import is_ready
 from devnet_process import find_program, require_program, run_command, run_devnet, wait_until
+from ports import find_free_port
 from qledger import Client, Receipt, Settled, Transfer
 from qledger.devnet import Devnet
 from qledger.stream import Cursor

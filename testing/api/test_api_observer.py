@@ -3,8 +3,9 @@
 import subprocess
 from pathlib import Path
 
-from api_node import find_free_port, is_ready
+from api_node import is_ready
 from devnet_process import find_program, run_devnet, wait_until
+from ports import find_free_port
 from qledger import Client, SecretKey, Settled, Transfer
 
 CONFIGURATION = """

@@ -16,7 +16,7 @@ from typing import Any
 import httpx
 import pytest
 
-from api_node import find_free_port, is_ready, is_running, restart_node
+from api_node import is_ready, is_running, restart_node
 from devnet_process import (
     delay_disk_syncs,
     find_program,
@@ -28,6 +28,7 @@ from devnet_process import (
     signal_nodes,
     wait_until,
 )
+from ports import find_free_port
 from qledger.devnet import Devnet
 
 # The other three validators finalize without it.

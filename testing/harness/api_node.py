@@ -63,11 +63,6 @@ def raise_descriptor_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
-
-
 def open_socket(url: str, request: str = "") -> socket.socket:
     address = httpx.URL(url)
     connection = socket.create_connection((address.host, address.port), timeout=30)

@@ -1,16 +1,16 @@
 """Runs SeaweedFS as an S3 server on loopback."""
 
 import json
-import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import httpx
 
 from devnet_process import require_program, wait_until
+from ports import find_free_port
 
 ACCESS_KEY_ID = "test-access-key-id"
 SECRET_ACCESS_KEY = "test-secret-access-key"
@@ -24,18 +24,13 @@ class S3Server:
     endpoint: str
 
 
-def find_free_ports(names: list[str]) -> dict[str, int]:
-    with ExitStack() as stack:
-        return {name: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for name in names}
-
-
 @contextmanager
 def run_s3_server(directory: Path) -> Iterator[S3Server]:
     directory.mkdir()
     credentials = [{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]
     identity = {"name": "node", "credentials": credentials, "actions": ["Read", "Write", "List"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    ports = find_free_ports([f"{service}.{option}" for service in SERVICES for option in ("port", "port.grpc")])
+    ports = {f"{service}.{option}": find_free_port() for service in SERVICES for option in ("port", "port.grpc")}
     command = [require_program("weed"), "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"]
     command += ["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false"]
     command += ["-master.volumeSizeLimitMB=1024", "-volume.max=64", "-volume.minFreeSpace=0"]

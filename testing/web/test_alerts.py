@@ -7,7 +7,6 @@ import json
 import os
 import re
 import signal
-import socket
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -29,6 +28,7 @@ from devnet_process import (
     signal_nodes,
     wait_until,
 )
+from ports import find_free_port
 from qledger.devnet import Devnet
 
 RULES_PATH = REPOSITORY / "deploy/alerts.yml"
@@ -72,8 +72,7 @@ def prometheus(devnet: Devnet, tmp_path: Path) -> Iterator[Prometheus]:
     }
     config_path = tmp_path / "prometheus.yml"
     config_path.write_text(json.dumps(config))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = f"127.0.0.1:{find_free_port()}"
     arguments = [f"--config.file={config_path}", f"--storage.tsdb.path={tmp_path / 'tsdb'}", "--log.level=warn"]
     with (
         run_process(require_program("prometheus"), f"--web.listen-address={address}", *arguments),

@@ -1,0 +1,33 @@
+"""Loopback ports for programs that a test starts later.
+
+A port from `bind(0)` is ephemeral, so any outgoing connection may take it first. These are below the ephemeral
+range and the devnets' range. A listener on a block's first port locks the block against other test processes.
+"""
+
+import random
+import socket
+from collections.abc import Iterator
+from contextlib import suppress
+
+BLOCK_SIZE = 32
+LOCK_PORTS = range(4096, 6144, BLOCK_SIZE)
+
+# Held until the process ends.
+_locks: list[socket.socket] = []
+
+
+def _iterate_free_ports() -> Iterator[int]:
+    for lock_port in random.SystemRandom().sample(LOCK_PORTS, len(LOCK_PORTS)):
+        with suppress(OSError):
+            _locks.append(socket.create_server(("127.0.0.1", lock_port)))
+            for port in range(lock_port + 1, lock_port + BLOCK_SIZE):
+                socket.create_server(("127.0.0.1", port)).close()
+                yield port
+
+
+_free_ports = _iterate_free_ports()
+
+
+def find_free_port() -> int:
+    """Never returns a port twice."""
+    return next(_free_ports)
