@@ -34,13 +34,11 @@ Rule version 2 executes bodies of version 1, which neither consume nor check a p
 | The entry node refuses such a body after a unique result | Built. It stops a resend, but not a body that a node already holds |
 | **Wait if the order says that it is older. Without a bound, require every listed node's answer (K26)** | Built. It leaves an order without a bound whose body a running node withholds, or holds in a backlog |
 
-An independent model-written review then paid twice or misstated an order in eight more ways, which `version_1_bodies.py` and `test_signing_paths.py` hold. **The wrong
-guess** was that only signing needs a check: stored bytes, and a journal's, were sent without one. Two findings remain, and the fault model states them.
+An independent model-written review then paid twice or misstated an order in nine more ways, which `version_1_bodies.py` and `test_signing_paths.py` hold. **The wrong
+guess** was that only signing needs a check: stored bytes, and a journal's, were sent without one. A creation time in the first minute after the upgrade
+at first counted as none, so that new orders did not wait. Its clock may be that far ahead, so it paid twice, and those orders now wait too.
 
-| Finding | Why it remains |
-|---|---|
-| A creation time in the first minute after the upgrade counts as none, although its clock may be that far ahead | Refusing it stops every order of that minute for 1,024 blocks, while an order without a time is paid at once |
-| A node hides the rejected marker of d329190, and a copy pays another version of the file | That copy sees exactly a new batch |
+One finding remains, and the fault model states it: a node hides the rejected marker of d329190, and a copy pays another version of the file. That copy sees exactly a new batch.
 
 ## The lifetime of a group's extension
 

@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
-from datetime import UTC, datetime
 from functools import partial
 from itertools import product, takewhile
 from pathlib import Path
@@ -158,7 +157,7 @@ def retry_order_in_flight(scenario: Scenario, name: str) -> Case:
     order, path = scenario.create_order(f"{name} in flight at the upgrade"), ALL_PATHS[name]
     yield
     dated = scenario.run_attempt(path, order, has_creation_time=True)
-    assert "the order precedes the upgrade" in dated.outputs[-1], dated
+    assert "the order may precede the upgrade" in dated.outputs[-1], dated
     for record in (dated, scenario.run_attempt(path, order, "dead,honest", timeout_s=SHORT_TIMEOUT_S)):
         assert record.status == "OutcomeUnknown" and not record.submissions, record
     scenario.settle_version_1(Transfer(RECIPIENT, AMOUNT), order)
@@ -168,11 +167,10 @@ def retry_order_in_flight(scenario: Scenario, name: str) -> Case:
     assert scenario.count_debits(order) == 1, order
 
 
-def pay_new_order_after_upgrade(scenario: Scenario, name: str, has_creation_time: bool) -> Case:
+def pay_new_order_after_upgrade(scenario: Scenario, name: str) -> Case:
     order = scenario.create_order(f"{name}, new after the upgrade")
     yield
-    order.created_at = datetime.now(UTC).isoformat()
-    record = scenario.run_attempt(PAYING_PATHS[name], order, has_creation_time=has_creation_time)
+    record = scenario.run_attempt(PAYING_PATHS[name], order)
     assert record.status == "Settled" and scenario.count_debits(order) == 1, record
 
 
@@ -240,8 +238,7 @@ def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path) -> Non
         names = "transfer", "send_payment", "sign_transaction", *CANCELLING_PATHS
         cases = [retry_order_in_flight(scenario, name) for name in (*names, "pay", "group send", "send_group")]
         cases += [retry_after_upgrade(scenario, name) for name in names]
-        for name, has_creation_time in product(("transfer", "send_payment", "pay"), (False, True)):
-            cases.append(pay_new_order_after_upgrade(scenario, name, has_creation_time))
+        cases += [pay_new_order_after_upgrade(scenario, name) for name in ("transfer", "send_payment", "pay")]
         if program := os.environ.get("QLEDGER_PREVIOUS_PROGRAM"):
             cases.append(retry_previous_client(scenario, program))
         failures = advance_cases(cases, 16)

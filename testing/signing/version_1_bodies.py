@@ -5,6 +5,7 @@ import os
 import struct
 import zlib
 from dataclasses import replace
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
@@ -128,6 +129,20 @@ def submit_offline_retry(scenario: Scenario, name: str) -> Case:
     assert (record.status, count := scenario.count_debits(order)) == ("Settled", 1), (order.name, count, record.outputs)
 
 
+def retry_with_later_creation_time(scenario: Scenario, name: str, retry: SigningPath) -> Case:
+    """The creation time follows the upgrade, within the 60 s that K16 allows its clock. A node withholds the body."""
+    order = scenario.create_order(f"{name} with a creation time just after the upgrade")
+    withheld = scenario.sign_version_1(TRANSFER, order, MAX_LIFETIME)
+    yield
+    scenario.client.get_latest_header()
+    upgrade_time_ms = scenario.client._components.chain.get_transition(0).certified.header.time_ms
+    order.created_at = datetime.fromtimestamp((upgrade_time_ms + 2) / 1000, UTC).isoformat()
+    scenario.run_attempt(retry, order, has_creation_time=True)
+    yield
+    post_to_pruned_node(scenario, withheld)
+    assert (debit_count := scenario.count_debits(order)) <= 1, (order.name, debit_count)
+
+
 def sign_and_cancel(attempt: Attempt) -> str:
     order = attempt.order
     with attempt.create_client() as client:
@@ -170,5 +185,8 @@ def list_version_1_cases(scenario: Scenario) -> list[Case]:
             resend_unsent_body(scenario, name, PAYING_PATHS["transfer"], lifetime) for lifetime in (1, MAX_LIFETIME)
         ]
         cases.append(submit_offline_retry(scenario, name))
+    cases += [
+        retry_with_later_creation_time(scenario, name, PAYING_PATHS[name]) for name in ("transfer", "send_payment")
+    ]
     cases += [show_superseded_cancel(scenario, name, path) for name, path in CANCELLING_PATHS.items()]
     return [*cases, resume_interrupted_copy(scenario), cancel_signed_retry(scenario)]

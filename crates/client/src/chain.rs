@@ -136,11 +136,10 @@ impl VerifiedChain {
         heights.zip(std::iter::once(&self.genesis_membership).chain(later_memberships))
     }
 
-    /// The height and time of the last block under rule version 1, if the chain was upgraded.
-    pub fn find_upgrade(&self) -> Option<(Height, u64)> {
+    /// The height of the last block under rule version 1, if the chain was upgraded.
+    pub fn find_upgrade_height(&self) -> Option<Height> {
         let epoch_count = self.list_epoch_ends().take_while(|(_, membership)| membership.rules.is_none()).count();
-        let header = &self.transitions[..epoch_count].last()?.0.header;
-        Some((header.height, header.time_ms))
+        Some(self.transitions[..epoch_count].last()?.0.header.height)
     }
 
     /// The highest cached header whose time is at most `time_ms`.

@@ -115,7 +115,7 @@ impl Client {
         find_alias: Option<AliasSearch<'_>>,
     ) -> Result<IndexSearch, ClientError> {
         let deadline = Instant::now() + self.node_set.options.timeout;
-        let upgrade_height = self.state.chain.lock().find_upgrade().map(|(height, _)| height);
+        let upgrade_height = self.state.chain.lock().find_upgrade_height();
         let Some(upgrade_height) = upgrade_height.filter(|upgrade_height| height < upgrade_height + MAX_LIFETIME)
         else {
             return self.search_history(payments, height, find_alias).await;
@@ -126,7 +126,7 @@ impl Client {
                 payments.iter().filter(|payment| !payment.is_marker() && !search.receipts.contains_key(&payment.id));
             let mut bounds = unused.map(|payment| payment.unused_through);
             if bounds.clone().flatten().any(|bound| bound < upgrade_height) {
-                break "the order precedes the upgrade".into();
+                break "the order may precede the upgrade".into();
             } else if search.silent_urls.is_empty() || bounds.all(|bound| bound.is_some()) {
                 return Ok(search);
             } else if Instant::now() >= deadline {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use qledger_schema::ErrorCode;
-use qledger_types::{Height, MAX_LIFETIME, TransactionBody};
+use qledger_types::{Height, TransactionBody};
 
 use crate::{Client, ClientError, Payment};
 
@@ -70,7 +70,7 @@ impl Client {
         let chain = self.state.chain.lock();
         let max_lifetime = chain.get_latest_membership().get_max_lifetime();
         let max_lifetime = max_lifetime.ok_or_else(|| ClientError::Config(message.into()))?;
-        let (height, (upgrade_height, _)) = (chain.get_head().height, chain.find_upgrade().unwrap_or_default());
+        let (height, upgrade_height) = (chain.get_head().height, chain.find_upgrade_height().unwrap_or(0));
         // The latest membership has executed no block while the head ends an epoch.
         let has_new_epoch = chain.list_epoch_ends().last().is_some_and(|(end_height, _)| end_height == height);
         let payments_after = (chain.list_epoch_ends())
@@ -125,13 +125,7 @@ impl Client {
         }
         for payment in payments {
             let Some(time_ms) = payment.created_at_ms.take() else { continue };
-            // The margin for clock skew alone must not make a new order wait for the bodies of version 1 (K26).
-            let is_misplaced = window.height < window.upgrade_height + MAX_LIFETIME
-                && heights[&time_ms] < window.upgrade_height
-                && self.state.chain.lock().find_upgrade().is_some_and(|(_, upgrade_ms)| time_ms > upgrade_ms);
-            if !is_misplaced {
-                payment.unused_through = Some(heights[&time_ms].min(payment.unused_through.unwrap_or(Height::MAX)));
-            }
+            payment.unused_through = Some(heights[&time_ms].min(payment.unused_through.unwrap_or(Height::MAX)));
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ class VerifiedChain:
         self._transitions: list[Transition] = []
         self._first_trusted_epoch = 0
         # No block up to this height consumed a reference. It is final once rule version 2 has begun.
-        self.last_version_1_height = self.last_version_1_time_ms = 0
+        self.last_version_1_height = 0
         # The payment window covers no lower height, even if the longest lifetime has grown since (V11).
         self.min_unused_through = 0
         self._headers: dict[int, VerifiedHeader] = {}
@@ -172,7 +172,6 @@ class VerifiedChain:
             self.head = self._headers[height]
             if (max_lifetime := self.get_max_lifetime()) is None:
                 self.last_version_1_height = self.min_unused_through = height
-                self.last_version_1_time_ms = certified.header.time_ms
             else:
                 self.min_unused_through = max(self.min_unused_through, height - max_lifetime)
             self._transitions.append(transition)

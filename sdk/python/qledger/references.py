@@ -58,8 +58,8 @@ class ReferenceChecker:
             is_before_upgrade = (order.unused_through or 0) < self.index.session.chain.last_version_1_height
             if is_before_upgrade and order.id not in report.results:
                 report.errors[order.id] = (
-                    "the order precedes the upgrade, and a transaction that was signed under rule version 1 can settle "
-                    f"until height {expiry_height}; try again after that height"
+                    "the order may precede the upgrade, and a transaction that was signed under rule version 1 can "
+                    f"settle until height {expiry_height}; try again after that height"
                 )
         unbounded = [order for order in orders if order.unused_through is None]
         report.merge_report((yield from self.index.find_results(unbounded, Evidence.EVERY_NODE_ANSWERS)))
@@ -72,7 +72,7 @@ class ReferenceChecker:
 
     def _list_heights(self, orders: Sequence[Order]) -> Steps[list[int | None]]:
         """Return each order's lowest of `unused_through`, the height of `created_at`, and the verified height."""
-        verified_height, chain = self.index.session.get_verified_height(), self.index.session.chain
+        verified_height = self.index.session.get_verified_height()
         creation_times_ms = {order.created_at_ms for order in orders if order.created_at_ms is not None}
         creation_heights = yield from self.window.find_creation_heights(creation_times_ms)
 
@@ -80,11 +80,6 @@ class ReferenceChecker:
             height = None if order.unused_through is None else min(order.unused_through, verified_height)
             if order.created_at_ms is None:
                 return height
-            # The margin for clock skew alone must not make a new order wait for the bodies of version 1 (K26).
-            is_before_upgrade = creation_heights[order.created_at_ms] < chain.last_version_1_height
-            if is_before_upgrade and order.created_at_ms > chain.last_version_1_time_ms:
-                if self.window.get_version_1_expiry() is not None:
-                    return height
             return min(creation_heights[order.created_at_ms], verified_height if height is None else height)
 
         return list(map(resolve_height, orders))
