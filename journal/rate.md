@@ -4,7 +4,7 @@
 
 The targets are 8 µs per transfer and validator (18 without AVX-512), 400,000 transfers/s and 1,000,000/s in bulks, for four validators on
 16 cores. d329190 needs 25 µs without AVX-512, and its check takes 105 ms between prevote and precommit. At 15,000/s on 16 machines, signatures took
-25 to 33 µs per transfer. **None of the three targets is shown to hold.** The serial part of a block is much shorter; the total CPU at high rates is not lower.
+25 to 33 µs per transfer. **None of the three targets is shown to hold.** The serial part of a block is much shorter; the total CPU at high rates is only a little lower.
 
 All figures are measured. The only quiet machine had no AVX-512. The one with it had a load average above 100, so it gave profiles and CPU times only.
 
@@ -74,9 +74,60 @@ and state take about 0.7 µs more. The compact log's encoding costs 0.4 µs and 
 - The duplicate counter uses foldhash, not SipHash: the replica thread fell from 0.25-0.31 to 0.22-0.23 µs in bulks.
 - Receipts are hashed by at most four threads, not one per core: 0.62-0.71 to 0.59-0.62 µs with the pipes.
 - **Shared memory for the executors was not built.** The kernel's copies on both sides of the pipes take under 0.2 µs, and the protocol is released.
-- Allocators and LTO were not tried again: `performance.md` found no gain. Page faults take about 0.3 µs.
+- LTO was not tried again: `performance.md` found no gain.
+
+## Larger groups and fewer cache misses
+
+With 604e341, 16 four-core machines with IFMA were 80% busy at 140,000/s, and signatures took 6.5 to 7.3 µs in groups of about 1,600.
+
+Four validators on 16 cores without AVX-512, 10M accounts, unique payments, 250 ms blocks, three alternations of 8 to 10 s.
+"Before" has the other changes since 604e341, the executors' included. The machine was about a tenth faster during its third run.
+
+| | 604e341 | Before | After |
+|---|---|---|---|
+| 130,000/s: total, µs | 30.7, 28.6, 28.5 | 28.1, 28.8, 25.4 | 26.1, 25.3, 26.2 |
+| Verification, µs | 19.8, 19.5, 19.4 | 19.3, 19.8, 17.4 | 17.4, 16.9, 17.6 |
+| Mean group size | | 798-897 | 2,664-2,675 |
+| p99, ms | 980, 535, 518 | 514, 521, 439 | **604, 581, 597** |
+| Proposal to its batches, ms | 10-41 | 7-11 | **31-33** |
+| 210,000/s, which none sustains: total, µs | 27.8, 24.0, 24.8 | 24.4, 23.7, 21.3 | 22.1, 23.6, 22.8 |
+| p99, s | 7.4, 4.8, 6.1 | 6.2, 5.3, 2.6 | 3.2, 4.3, 3.5 |
+| Verifications per transfer | 1.02-1.04 | 1.04-1.05 | 1.01-1.05 |
+
+Each change alone, on a machine with IFMA and a load average of 50 to 260, which makes differences under a tenth uncertain:
+
+| Change | Measurement | Before | After |
+|---|---|---|---|
+| Every job waits for its group: 0 ms at 30,000 signatures/s, rising to 28 ms at 150,000/s | Verification at 110,000/s, the one pair of three without a backlog | 3.62 µs, groups of 640 | 3.23 µs, groups of 2,223, p50 52 ms higher |
+| Siblings share a cache line, and are prefetched while earlier pairs are hashed | The check of 35,000 Zipf transfers over 20M accounts, one thread, two pairs | 569, 544 ns | 537, 513 ns |
+| Payment filters are prefetched | `may_contain` in bulks, one profile each | 0.11 µs | 0.04 µs, without the prefetch itself |
+| The log's predictor has a smaller table, and prefetches receipts | Its functions in the same profiles | 0.43 µs | 0.25 µs |
+| Admission hashes payment ids in lanes, and reads one account from the overlay instead of eight | Not timed alone | | |
+
+**The delay does not raise the highest rate.** Under a backlog the groups were full already. It frees CPU time below that rate, for about 80 ms of latency.
+At 15,000/s the delay is zero.
+
+`bench` hedged up to its budget in an overload, because blocks were not full and no node reported a backlog of a million. It now takes the age of a
+block's rows as evidence. The gain is within the noise above, because the first guess was mostly wrong: `resent` (34-76% there) also counts retries of refused
+requests, which no node verifies, and real copies were at most 5%. The client libraries do not follow blocks, and keep only their budget (K11).
+
+Tried without a gain:
+
+| Option | Result |
+|---|---|
+| Groups of 8,191 or 16,000 instead of 4,095, with IFMA | 2.34 and 2.15 µs against 2.35. Groups of 1,600 take 2.68, and of 256, 4.31 |
+| tape-sha256 in one codegen unit, with or without overflow checks | An inner node takes 42 ns against 39 with AVX-512, and 50 against 52 with SHA-NI |
+| Forcing its AVX-512 lanes | It selects them on family 26, where they win by a quarter. On family 25 it selects SHA-NI, by its authors' measurements |
+| The tag inside each message, not as a prefix | 4 ns per hash, for a copy of every input that is hashed in place |
+| One codegen unit for commonware's SHA-512 | 2.26-2.67 µs against 2.34-2.43 |
+| glibc with an mmap threshold of 32 MiB and a trim threshold of 64 MiB | 51 page faults per 1,000 transfers in the node, against 64, in one pair. Its growth alone needs about 50 |
+| A cache of decompressed keys | Not built. Both libraries decompress a repeated key once per group, and this would need a fork of one |
 
 ## What remains
 
-Without AVX-512, signatures take 16 to 18 µs, so 18 in all needs another signature library. In bulks, a height is mostly execution: `paged` and `tree` cost 1.1 to
+Without AVX-512, signatures take 16 to 18 µs, so 18 in all needs another signature library.
+No faster one that follows ZIP-215 is known.
+The first seconds at 140,000/s have twice the later p99 on 16 machines. The cause is not established; fresh memory takes about 14 µs a page on such machines.
+
+In bulks, a height is mostly execution: `paged` and `tree` cost 1.1 to
 1.5 µs per validator, against 0.5 for the others, and their largest item is SHA-256 of one message at a time. At 9 µs, four cores allow 450,000/s.
