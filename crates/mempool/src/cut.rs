@@ -14,8 +14,8 @@ const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
 /// A tenth of the reporting and expected stake may lack a returning lane's batch. A third could be a whole region, whose clients
 /// would wait for it.
 const RETURNING_LACKING_DIVISOR: u64 = 10;
-/// Bounds the delay that validators cause by withholding their reports.
-const MAX_CONFIRMATION_WAIT_MS: u64 = 4000;
+/// Bounds the delay that validators cause by withholding their reports, or by filling the returning lanes' capacity.
+const MAX_RETURN_DELAY_MS: u64 = 4000;
 
 /// Each validator's latest report, with the height at which it arrived. It lists only the lanes that it suspects.
 #[derive(Debug, Default)]
@@ -56,10 +56,13 @@ struct OpenLane<'a> {
 impl OpenLane<'_> {
     fn get_next_batch(&self) -> Option<(LaneTip, &BatchEntry)> {
         let batch = self.lane.get_preferred(self.next_sequence).filter(|batch| batch.sequence <= self.last_sequence)?;
-        let is_unconfirmed = self.confirmed_sequence.is_some_and(|sequence| batch.sequence > sequence);
-        let max_arrival_ms =
-            self.max_arrival_ms.checked_sub(if is_unconfirmed { MAX_CONFIRMATION_WAIT_MS } else { 0 })?;
-        Some((batch, self.lane.get_entry(&batch).filter(|entry| entry.arrival_ms <= max_arrival_ms)?))
+        let entry = self.lane.get_entry(&batch).filter(|entry| entry.arrival_ms <= self.max_arrival_ms)?;
+        self.get_return_limit(entry).is_none_or(|sequence| batch.sequence <= sequence).then_some((batch, entry))
+    }
+
+    /// `None` unless the limits of a returning lane apply to `entry`.
+    fn get_return_limit(&self, entry: &BatchEntry) -> Option<u64> {
+        self.confirmed_sequence.filter(|_| self.max_arrival_ms < entry.arrival_ms.saturating_add(MAX_RETURN_DELAY_MS))
     }
 }
 
@@ -91,7 +94,7 @@ impl TipReports {
                     is_full = true;
                     return false;
                 }
-                if open.confirmed_sequence.is_some() {
+                if open.get_return_limit(entry).is_some() {
                     let Some(remaining) = returning_capacity.checked_sub(count) else { return false };
                     returning_capacity = remaining;
                 }

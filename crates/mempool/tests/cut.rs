@@ -88,6 +88,14 @@ fn returning_lane_is_cut_only_as_far_as_nearly_all_reports_hold_it_and_at_a_limi
 }
 
 #[test]
+fn false_return_with_a_backlog_delays_another_returning_lane_by_at_most_4_s() {
+    let (mut registry, lanes) = build_lanes(0, [30, 2, 0, 0]);
+    std::sync::Arc::make_mut(&mut registry.membership).parameters.block_interval_ms = 100;
+    let limits = CutLimits { returning_lanes: &BTreeSet::from([0, 1]), max_arrival_ms: 4000, ..NO_LIMITS };
+    assert_eq!(build_limited_cut(&registry, &lanes, &[], limits).0, [30, 2]);
+}
+
+#[test]
 fn recent_and_unsent_batches_are_left_out() {
     let (registry, mut lanes) = build_lanes(0, [3, 0, 0, 0]);
     let signer = registry.membership.validators[1].key;
