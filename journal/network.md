@@ -49,6 +49,8 @@ The sync threads took requests first in, first out, two per peer. Each peer that
 They now use start-time fair queuing. In a model with requests that cost 200 times a joiner's, the joiner got 1/200 of an equal share, and now gets one.
 The first version ordered peers by their decayed total usage, so a crowd of new peers would have starved a joiner for minutes.
 
-N13 still lets faster readers close a slow peer's large transfer. Closing the transfer of the peer that has held the most time was rejected: if closed
-transfers are charged, an honest peer's retries count against it, and if not, new transfers stay free. Requests for ranges of a block would remove the
-limit, but each range would read and decode the whole block again.
+Until blocks travelled in ranges (Y13), at most 32 responses above 4 MiB were written at once, and a further one closed the slowest, so 16 faster readers could
+close a slow peer's transfer. Closing the transfer of the peer that has held the most time was rejected: if closed transfers are charged, an honest peer's
+retries count against it, and if not, new transfers stay free. Ranges need no eviction, and lower the bound on unsent responses of 100 validators from 5,648 MiB
+to 840 MiB plus a 512 MiB cache (calculated). The response limit is 6 MiB and not 4, because the largest transition exceeds 4 MiB. Without the cache,
+each range would read and decode the whole block again.

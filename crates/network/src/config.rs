@@ -29,7 +29,7 @@ pub struct Limits {
     pub max_unknown_peers: usize,
     /// Inbound handshakes in progress, in addition to two for each validator.
     pub max_pending_handshakes: usize,
-    /// Validators' requests that are served at once, in addition to one each. Also their large responses.
+    /// Validators' requests that are served at once, in addition to one each.
     pub max_validator_requests: usize,
     /// Observers' requests that are served at once.
     pub max_observer_requests: usize,

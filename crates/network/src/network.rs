@@ -33,7 +33,7 @@ const MAX_LAG_ALLOWANCE_MS: u64 = 30_000;
 pub struct Network(pub(crate) Arc<Shared>);
 
 /// A bound socket, to be passed to [`Network::start_tasks`].
-pub struct Listener(std::net::TcpListener);
+pub struct Listener(pub(crate) std::net::TcpListener);
 
 pub(crate) struct Shared {
     pub config: Config,

@@ -11,7 +11,7 @@ use crate::error::ConnectionError;
 
 pub const WIRE_VERSION: u16 = 3;
 pub const MAX_REQUEST_BYTES: usize = 256 << 10;
-pub const MAX_RESPONSE_BYTES: usize = 160 << 20;
+pub const MAX_RESPONSE_BYTES: usize = 6 << 20;
 /// The limit on everything except messages, request bodies and response bodies.
 const MAX_RECORD_BYTES: usize = 2048;
 /// Keeps [`ResponseHeader::Refused`] within [`MAX_RECORD_BYTES`].

@@ -5,14 +5,14 @@ use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use qledger_api::NodeHandle;
 use qledger_network::{BoxFuture, Channel, Handler, Limits, Network};
-use qledger_sync::Transport;
-use qledger_sync::protocol::Request;
+use qledger_sync::protocol::{Request, Status, encode_block_range, encode_response};
+use qledger_sync::{Transport, request_block_bytes};
 use qledger_test_support::poll_async;
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
 use qledger_types::{Batch, Hash, LaneTip, Message, PublicKey, Records, RelayedBatch, SecretKey, Transaction, encode};
@@ -26,9 +26,10 @@ use crate::node::Node;
 use crate::run::start_node;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
-const OVERSIZED_BYTES: usize = (16 << 20) + 1;
+/// One byte above 16 MiB. No two ranges are equal.
+static LARGE_BLOCK: LazyLock<Vec<u8>> = LazyLock::new(|| (0..=16 << 20).map(|index| (index % 251) as u8).collect());
 
-/// Answers every request with [`OVERSIZED_BYTES`].
+/// Serves [`LARGE_BLOCK`] at every height.
 struct PeerHandler;
 
 impl Handler for PeerHandler {
@@ -40,8 +41,11 @@ impl Handler for PeerHandler {
         Box::pin(async {})
     }
 
-    fn handle_request(&self, _peer: PublicKey, _request: Bytes) -> BoxFuture<'_, Result<Bytes, String>> {
-        Box::pin(async { Ok(vec![0; OVERSIZED_BYTES].into()) })
+    fn handle_request(&self, _peer: PublicKey, request: Bytes) -> BoxFuture<'_, Result<Bytes, String>> {
+        Box::pin(async move {
+            let Request::Block { index, .. } = Request::decode_bytes(&request)? else { return Err("absent".into()) };
+            Ok(encode_response(Status::Found, &encode_block_range(&LARGE_BLOCK, index).unwrap()).into())
+        })
     }
 }
 
@@ -140,20 +144,15 @@ async fn flooding_unknown_peers_share_one_limit() {
 }
 
 #[tokio::test]
-async fn only_a_block_may_be_large_and_from_an_unknown_peer_only_the_next_one() {
+async fn large_block_arrives_in_ranges_and_from_an_unknown_peer_only_at_the_next_height() {
     let fixture = Fixture::start().await;
     let ((_network, unknown_peer), validator) =
         (fixture.connect_unknown_peer().await, derive_validator_key(0).get_public_key());
     // Without a state, height 0 is the next one.
-    for (peer, request, is_accepted) in [
-        (validator, Request::Block { height: 1 }, true),
-        (validator, Request::Offers { min_height: 0 }, false),
-        (unknown_peer, Request::Block { height: 0 }, true),
-        (unknown_peer, Request::Block { height: 1 }, false),
-    ] {
-        match fixture.node.request(peer, request.encode_bytes()).await {
-            Ok(response) => assert!(is_accepted && response.len() == OVERSIZED_BYTES, "{request:?}"),
-            Err(error) => assert!(!is_accepted && error.contains("the limit is 16777216"), "{request:?}: {error}"),
+    for (peer, height, is_accepted) in [(validator, 1, true), (unknown_peer, 0, true), (unknown_peer, 1, false)] {
+        match request_block_bytes(&*fixture.node, peer, height, 120_000).await {
+            Ok(block) => assert!(is_accepted && block == *LARGE_BLOCK, "height {height}"),
+            Err(error) => assert!(!is_accepted && error.to_string().contains("the limit is 16777216"), "{error}"),
         }
     }
 }

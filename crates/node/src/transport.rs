@@ -5,24 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use qledger_network::Role;
 use qledger_sync::Transport;
-use qledger_sync::protocol::{MAX_SMALL_RESPONSE_BYTES, Request};
+use qledger_sync::protocol::{MAX_BLOCK_BYTES, MAX_RESPONSE_BYTES};
 use qledger_types::{Height, Membership, PublicKey};
 
 use crate::node::Node;
 
 /// A backstop: `qledger_sync` applies shorter timeouts itself.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// The limit of Y2, which the mesh applies before it buffers a response. A block above `next_height` stays in memory
-/// until its parent is verified, so only a validator or a seed may send a large one.
-fn compute_response_limit(request: Request, role: Role, next_height: Height) -> usize {
-    match request {
-        Request::Block { height } if matches!(role, Role::Observer | Role::Unknown) && height > next_height => {
-            MAX_SMALL_RESPONSE_BYTES
-        }
-        _ => request.get_max_response_bytes(),
-    }
-}
+const MAX_UNTRUSTED_BLOCK_BYTES: usize = 16 << 20;
+const _: () = assert!(MAX_RESPONSE_BYTES <= qledger_network::MAX_RESPONSE_BYTES);
 
 impl Transport for Node {
     fn list_peers(&self) -> Vec<PublicKey> {
@@ -30,10 +21,18 @@ impl Transport for Node {
     }
 
     async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
-        let next_height = self.get_status().map_or(0, |status| status.finalized_height + 1);
-        let limit = compute_response_limit(Request::decode_bytes(&request)?, self.network.get_role(&peer), next_height);
-        let response = self.network.send_request(&peer, request.into(), limit, REQUEST_TIMEOUT).await;
+        let response = self.network.send_request(&peer, request.into(), MAX_RESPONSE_BYTES, REQUEST_TIMEOUT).await;
         response.map_err(|error| error.to_string())
+    }
+
+    /// A block above the next height stays in memory until its parent is verified, so only a validator or a seed may
+    /// send a large one.
+    fn get_max_block_bytes(&self, peer: PublicKey, height: Height) -> usize {
+        let next_height = self.get_status().map_or(0, |status| status.finalized_height + 1);
+        match self.network.get_role(&peer) {
+            Role::Observer | Role::Unknown if height > next_height => MAX_UNTRUSTED_BLOCK_BYTES,
+            _ => MAX_BLOCK_BYTES,
+        }
     }
 
     fn update_membership(&self, membership: &Membership) {

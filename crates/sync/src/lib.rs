@@ -3,6 +3,7 @@
 //! `machine`, `peers`, `schedule` and `trust` make the decisions of a state sync without I/O. `driver` runs them.
 
 mod backfill;
+mod block_ranges;
 mod conflict;
 mod driver;
 mod history;
@@ -17,6 +18,7 @@ mod trust;
 mod trusted_peers;
 
 pub use backfill::run_backfill;
+pub use block_ranges::request_block_bytes;
 pub use conflict::{Conflict, ConflictKind, watch_conflicts};
 pub use driver::{SyncError, SyncOptions, sync_state};
 pub use history::read_block_hash;

@@ -6,22 +6,23 @@ use qledger_types::{CertifiedHeader, Hash, Height, Progress, encode};
 
 pub const SYNC_VERSION: u16 = 1;
 pub const MAX_REQUEST_BYTES: usize = 4096;
+/// Holds the largest item that is not split: a transition of 2,048 validators with 64 former keys each.
+pub const MAX_RESPONSE_BYTES: usize = 6 << 20;
 /// Holds a full block's outputs.
-pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
-/// A list of batches or transitions ends with the item that reaches this size.
-pub const LIST_TARGET_BYTES: usize = 4 << 20;
+pub const MAX_BLOCK_BYTES: usize = 128 << 20;
+pub const BLOCK_RANGE_BYTES: usize = 4 << 20;
+/// The limit for the items of a list of batches or transitions, unless it has only one.
+pub const MAX_LIST_BYTES: usize = 4 << 20;
 pub const MAX_OFFERS: usize = 8;
 pub const MAX_TRANSITIONS: usize = 32;
-/// The limit for every response but a block.
-pub const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_REASON_BYTES: usize = 256;
 const PREFIX_BYTES: usize = 3;
 
 /// Each variant names the payload of its response.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// A `FinalizedBlock`.
-    Block { height: Height },
+    /// The length of the encoded `FinalizedBlock` as a `u32`, then the bytes of its range `index`.
+    Block { height: Height, index: u32 },
     /// A `Vec<Batch>`: the batch `hash` of the block at `height`, then its ancestors, at most `count` in all.
     Batches { height: Height, hash: Hash, count: u64 },
     /// A `Vec<MembershipTransition>` into the epochs that follow `after_epoch`.
@@ -96,15 +97,10 @@ impl Request {
         borsh::from_slice(strip_version(bytes)?).map_err(|error| format!("the request is malformed: {error}"))
     }
 
-    pub fn get_max_response_bytes(&self) -> usize {
-        if matches!(self, Self::Block { .. }) { MAX_RESPONSE_BYTES } else { MAX_SMALL_RESPONSE_BYTES }
-    }
-
     /// Returns the payload of a response to this request.
     pub fn open_response(&self, response: &Bytes) -> Result<Bytes, Failure> {
-        let max_bytes = self.get_max_response_bytes();
-        if !(PREFIX_BYTES..=max_bytes).contains(&response.len()) {
-            let reason = format!("it has {} bytes, expected {PREFIX_BYTES} to {max_bytes}", response.len());
+        if !(PREFIX_BYTES..=MAX_RESPONSE_BYTES).contains(&response.len()) {
+            let reason = format!("it has {} bytes, expected {PREFIX_BYTES} to {MAX_RESPONSE_BYTES}", response.len());
             return Err(Failure::Invalid(reason));
         }
         let (status, payload) = strip_version(response).map_err(Failure::Unavailable)?.split_at(1);
@@ -121,6 +117,12 @@ impl Request {
 
 pub fn encode_response(status: Status, payload: &[u8]) -> Vec<u8> {
     [&encode(&(SYNC_VERSION, status)), payload].concat()
+}
+
+/// The payload for [`Request::Block`]. `None` if `block` has no range `index`.
+pub fn encode_block_range(block: &[u8], index: u32) -> Option<Vec<u8>> {
+    let range = block.chunks(BLOCK_RANGE_BYTES).nth(index as usize)?;
+    Some([&u32::try_from(block.len()).ok()?.to_le_bytes(), range].concat())
 }
 
 pub(crate) fn decode_payload<T: BorshDeserialize>(payload: &[u8]) -> Result<T, Failure> {

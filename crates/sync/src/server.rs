@@ -11,8 +11,9 @@ use qledger_storage::{Ledger, ServedCheckpoint, StorageError};
 use qledger_types::{Batch, Hash, Height, encode};
 use tokio::time::Instant;
 
+use crate::block_ranges::BlockCache;
 use crate::history::{build_digest, read_header};
-use crate::protocol::{LIST_TARGET_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_response};
+use crate::protocol::{MAX_LIST_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_response};
 use crate::transport::run_blocking;
 
 /// How long after its last request a checkpoint is still served, although the ledger has replaced it.
@@ -25,16 +26,17 @@ pub struct Server {
     ledger: Arc<Ledger>,
     /// With the time of the last request, most recent first.
     leases: Mutex<Vec<(ServedCheckpoint, Instant)>>,
+    blocks: BlockCache,
 }
 
 impl Server {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, leases: Mutex::default() }
+        Self { ledger, leases: Mutex::default(), blocks: BlockCache::default() }
     }
 
     /// Reads the disk, so call it from a bounded pool of blocking threads. Errors are encoded in the response.
     pub fn serve_request(&self, request: &[u8]) -> Vec<u8> {
-        self.release_idle_checkpoints();
+        self.release_idle_items();
         let request = match Request::decode_bytes(request) {
             Ok(request) => request,
             Err(reason) => return encode_response(Status::Refused, reason.as_bytes()),
@@ -53,12 +55,13 @@ impl Server {
         loop {
             tokio::time::sleep(RELEASE_INTERVAL).await;
             let server = Arc::clone(self);
-            run_blocking(move || server.release_idle_checkpoints()).await;
+            run_blocking(move || server.release_idle_items()).await;
         }
     }
 
-    /// Lets the ledger delete checkpoints that no joiner reads any more. May block.
-    fn release_idle_checkpoints(&self) {
+    /// Lets the ledger delete checkpoints that no joiner reads any more, and frees idle cached blocks. May block.
+    fn release_idle_items(&self) {
+        self.blocks.release_idle_blocks();
         let is_idle = |(_, last_use): &mut (ServedCheckpoint, Instant)| last_use.elapsed() >= LEASE_DURATION;
         let idle: Vec<_> = self.leases.lock().extract_if(.., is_idle).collect();
         // Unmapping is slow, so it happens outside the lock.
@@ -68,7 +71,9 @@ impl Server {
     fn build_response(&self, request: Request) -> Result<Option<Vec<u8>>, StorageError> {
         let wrap_payload = |payload: &[u8]| encode_response(Status::Found, payload);
         let payload = match request {
-            Request::Block { height } => self.ledger.read_encoded_block(height)?,
+            Request::Block { height, index } => {
+                self.blocks.read_range(height, index, || self.ledger.read_encoded_block(height))?
+            }
             Request::Batches { height, hash, count } => {
                 Some(self.load_batches(height, hash, count)?).filter(|list| !list.is_empty()).map(|list| encode(&list))
             }
@@ -76,9 +81,9 @@ impl Server {
                 let mut transitions = self.ledger.list_transitions(after_epoch, MAX_TRANSITIONS)?;
                 let mut byte_count = 0;
                 transitions.retain(|transition| {
-                    let previous_count = byte_count;
+                    let is_first = byte_count == 0;
                     byte_count += encode(transition).len();
-                    previous_count < LIST_TARGET_BYTES
+                    is_first || byte_count <= MAX_LIST_BYTES
                 });
                 (!transitions.is_empty()).then(|| encode(&transitions))
             }
@@ -98,11 +103,13 @@ impl Server {
     fn load_batches(&self, height: Height, mut hash: Hash, count: u64) -> Result<Vec<Arc<Batch>>, StorageError> {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         while (batches.len() as u64) < count
-            && byte_count < LIST_TARGET_BYTES
             && let Some(batch) = self.ledger.load_finalized_batch(height, &hash)?
         {
             hash = batch.get_header().parent;
-            byte_count += size_of_val(batch.get_header()) + size_of_val(batch.get_transactions());
+            byte_count += encode(&batch).len();
+            if byte_count > MAX_LIST_BYTES {
+                break;
+            }
             batches.push(batch);
         }
         Ok(batches)

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use qledger_types::{FinalizedBlock, Height, Membership, PublicKey};
 
-use crate::protocol::{Failure, Request, decode_payload};
+use crate::block_ranges::request_block_bytes;
+use crate::protocol::{Failure, MAX_BLOCK_BYTES, Request, decode_payload};
 
 /// Lets a full block cross 100 Mbit/s.
 pub(crate) const HISTORY_TIMEOUT_MS: u64 = 10_000;
@@ -16,6 +17,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Returns what the peer's [`crate::Server`] answers. The future is dropped when it times out.
     fn request(&self, peer: PublicKey, request: Vec<u8>) -> impl Future<Output = Result<Bytes, String>> + Send;
+
+    /// The limit for the encoded block at `height` from `peer`.
+    fn get_max_block_bytes(&self, _peer: PublicKey, _height: Height) -> usize {
+        MAX_BLOCK_BYTES
+    }
 
     /// A state sync verified a later membership, whose validators are worth connecting to.
     fn update_membership(&self, _membership: &Membership) {}
@@ -49,7 +55,7 @@ pub(crate) async fn request_block(
     height: Height,
     timeout_ms: u64,
 ) -> Result<Box<FinalizedBlock>, Failure> {
-    let payload = request_payload(transport, peer, Request::Block { height }, timeout_ms).await?;
+    let payload = request_block_bytes(transport, peer, height, timeout_ms).await?;
     let finalized: Box<FinalizedBlock> = run_blocking(move || decode_payload(&payload)).await?;
     match finalized.block.header.height {
         actual if actual == height => Ok(finalized),

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use qledger_storage::{Ledger, StorageError};
 use qledger_types::{
-    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Membership, PublicKey, TrustedHeader,
+    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Height, Membership, PublicKey, TrustedHeader,
 };
 use tokio::sync::SetOnce;
 
@@ -41,6 +41,10 @@ impl<T: Transport> Transport for TrustedPeers<T> {
 
     async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
         self.transport.request(peer, request).await
+    }
+
+    fn get_max_block_bytes(&self, peer: PublicKey, height: Height) -> usize {
+        self.transport.get_max_block_bytes(peer, height)
     }
 
     fn update_membership(&self, membership: &Membership) {

@@ -48,17 +48,21 @@ async fn validators_that_do_not_read_block_no_other_validator() {
 }
 
 #[tokio::test]
-async fn large_responses_stay_within_the_limit_and_the_slowest_is_closed() {
+async fn faster_readers_do_not_close_a_slow_transfer() {
     let network = start_node(Limits { max_validator_requests: 2, ..Limits::default() });
     set_validators(&network, 1..=3);
     let (mut slow, _) = start_request(&network, 1).await;
-    let (mut fast, _) = start_request(&network, 2).await;
-    assert!(try_read_bytes(&mut fast, RESPONSE_BYTES / 2).await);
-    // A shared permit is free, but only a reserved one closes another transfer.
-    assert_eq!(start_request(&network, 1).await.1, ResponseHeader::Busy);
-    let (mut last, _) = start_request(&network, 3).await;
-    assert!(!try_read_bytes(&mut slow, RESPONSE_BYTES).await);
-    assert!(try_read_bytes(&mut fast, RESPONSE_BYTES / 2).await && try_read_bytes(&mut last, RESPONSE_BYTES).await);
+    let mut stalled = Vec::new();
+    for expected in [BODY, BODY, BODY, ResponseHeader::Busy] {
+        let (stream, header) = start_request(&network, 2).await;
+        assert_eq!(header, expected);
+        stalled.push(stream);
+    }
+    for _ in 0..4 {
+        let (mut fast, _) = start_request(&network, 3).await;
+        assert!(try_read_bytes(&mut fast, RESPONSE_BYTES).await);
+    }
+    assert!(try_read_bytes(&mut slow, RESPONSE_BYTES).await);
 }
 
 #[tokio::test]

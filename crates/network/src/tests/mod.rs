@@ -21,7 +21,7 @@ const CHAIN_ID: Hash = Hash([1; 32]);
 const TIMEOUT: Duration = Duration::from_secs(20);
 const LOCALHOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 /// More than the kernel's send and receive buffers hold.
-const RESPONSE_BYTES: usize = 16 << 20;
+const RESPONSE_BYTES: usize = MAX_RESPONSE_BYTES;
 
 /// Answers every request with the same body.
 struct ConstantHandler(Bytes);
@@ -53,6 +53,8 @@ fn start_node(limits: Limits) -> Network {
     let listen_address = (LOCALHOST, 0).into();
     let config = Config { chain_id: CHAIN_ID, key: Arc::new(derive_key(0)), listen_address, seeds: vec![], limits };
     let (network, listener) = Network::bind(config).unwrap();
+    // Accepted sockets inherit the size.
+    socket2::SockRef::from(&listener.0).set_send_buffer_size(128 << 10).unwrap();
     network.set_observers((1..=6).map(|index| derive_key(index).get_public_key()));
     let handler = ConstantHandler(vec![0; RESPONSE_BYTES].into());
     network.start_tasks(listener, Arc::new(handler), &tokio::runtime::Handle::current());

@@ -76,7 +76,7 @@ async fn an_oversized_response_is_rejected_at_its_header() {
         }
     });
     let error = network.send_request(&key.get_public_key(), Bytes::new(), usize::MAX, TIMEOUT).await.unwrap_err();
-    assert!(error.to_string().contains("4294967295 bytes, and the limit is 167772160"), "{error}");
+    assert!(error.to_string().contains("4294967295 bytes, and the limit is 6291456"), "{error}");
 }
 
 #[tokio::test]

@@ -24,7 +24,7 @@ async fn sizes_are_accepted_up_to_their_limits() {
         assert!(spawn_request(&client, &server, length).await.unwrap().unwrap() == build_payload(length));
     }
     let error = spawn_request(&client, &server, MAX_RESPONSE_BYTES + 1).await.unwrap().unwrap_err();
-    assert_eq!(error, RequestError::Refused("response has 167772161 bytes, and the limit is 167772160".into()));
+    assert_eq!(error, RequestError::Refused("response has 6291457 bytes, and the limit is 6291456".into()));
     let send_request =
         |length| client.network.send_request(&server.key, "x".repeat(length).into(), usize::MAX, TIMEOUT);
     assert_eq!(send_request(MAX_REQUEST_BYTES).await, Err(RequestError::Refused("x".repeat(1024))));

@@ -11,9 +11,9 @@ use crate::fixture::*;
 fn build_signature_forger(server: &Arc<Server>) -> Responder {
     build_lying_responder(server, |request, mut payload| {
         if let Request::Block { .. } = request {
-            let mut finalized: FinalizedBlock = borsh::from_slice(&payload).unwrap();
+            let mut finalized: FinalizedBlock = borsh::from_slice(&payload[4..]).unwrap();
             finalized.certificate.endorsements[0].signature.0[0] ^= 1;
-            return Some(encode(&finalized));
+            return qledger_sync::protocol::encode_block_range(&encode(&finalized), 0);
         }
         if let Request::Transitions { .. } = request {
             let mut transitions: Vec<MembershipTransition> = borsh::from_slice(&payload).unwrap();
@@ -31,7 +31,7 @@ fn build_wrong_height_responder(chain: &TestChain, server: &Arc<Server>) -> Resp
     let (honest, hash) = (build_honest_responder(server), chain.get_entry(9).batches[0].compute_hash());
     Arc::new(move |request| match request {
         Request::Batches { count, .. } => honest(Request::Batches { height: 9, hash, count }),
-        _ => honest(Request::Block { height: 9 }),
+        _ => honest(Request::Block { height: 9, index: 0 }),
     })
 }
 

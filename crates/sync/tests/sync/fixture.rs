@@ -27,6 +27,8 @@ pub const CHECKPOINT_INTERVAL: Height = 4;
 pub const EVIDENCE_HEIGHT: Height = 3;
 /// A chain with this seed never changes its membership.
 pub const STATIC_SEED: u64 = 2000;
+/// The blocks of a chain with this seed exceed one range.
+pub const LARGE_BLOCK_SEED: u64 = 3000;
 /// Three account chunks.
 pub const ACCOUNT_COUNT: u64 = 66_000;
 /// Enough that a ledger writes a checkpoint in every interval.
@@ -170,8 +172,9 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
         body.operations.clear();
     }
     let build_change = |id: u32| AccountChange { id: id.into(), account: build_account(seed + height) };
+    let receipt_count = RECEIPTS_PER_BLOCK * if seed == LARGE_BLOCK_SEED { 8 } else { 1 };
     let receipts =
-        (0..RECEIPTS_PER_BLOCK).map(|index| build_receipt(height + 100 + index % 3, height << 32 | index)).collect();
+        (0..receipt_count).map(|index| build_receipt(height + 100 + index % 3, height << 32 | index)).collect();
     let outputs = Outputs::new(receipts, [5, 40_000, 65_999].map(build_change).into_iter().collect());
     let result = outputs.build_result(model.apply_outputs(&outputs));
     let (header, registry) = build_header(parent, verifier, 0, height, &body).unwrap();

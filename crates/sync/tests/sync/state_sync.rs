@@ -341,8 +341,10 @@ async fn server_answers_absent_items_and_refuses_malformed_requests() {
     let (transport, peer) = (MockTransport::new([build_honest_responder(&server)]), build_peer_key(0));
     assert_eq!(fetch_block(&*transport, peer, 3).await.as_deref(), Some(&*chain.get_entry(3).finalized));
     let absent = [
-        Request::Block { height: 0 },
-        Request::Block { height: u64::MAX },
+        Request::Block { height: 0, index: 0 },
+        Request::Block { height: 3, index: 1 },
+        Request::Block { height: 3, index: u32::MAX },
+        Request::Block { height: u64::MAX, index: 0 },
         Request::Batches { height: u64::MAX, hash: chain.verifier.0, count: u64::MAX },
         Request::Transitions { after_epoch: u64::MAX },
         Request::Manifest { height: 3 },
