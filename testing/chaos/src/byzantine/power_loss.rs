@@ -39,6 +39,8 @@ struct State {
     unfinalized_batches: Vec<(u64, BatchHeader)>,
     /// The latest block that the triggering validator proposed with its own lane.
     trigger_hash: Option<Hash>,
+    /// The last batches of that block's lanes.
+    trigger_tips: Vec<Hash>,
     locked_hash: Option<Hash>,
     has_lost_power: bool,
 }
@@ -61,6 +63,7 @@ impl PowerLossNode {
             && block.body.cut.iter().any(|cut| cut.lane == owner)
         {
             state.trigger_hash = Some(proposal.block_hash);
+            state.trigger_tips = block.body.cut.iter().map(|cut| cut.tip.hash).collect();
         }
     }
 
@@ -84,7 +87,12 @@ impl PowerLossNode {
         state.has_lost_power = true;
         let last_kept_ordinal = if self.plan.loses_synced_batches { 0 } else { state.synced_ordinal };
         let lost = state.unfinalized_batches.iter().filter(|(ordinal, _)| *ordinal > last_kept_ordinal);
-        let batches = lost.map(|(_, header)| header.compute_hash()).collect();
+        let mut batches = Vec::from_iter(lost.map(|(_, header)| header.compute_hash()));
+        if self.plan.loses_synced_batches {
+            // `unfinalized_batches` lacks those that the node loaded at its start.
+            state.trigger_tips.retain(|hash| !batches.contains(hash));
+            batches.append(&mut state.trigger_tips);
+        }
         [Effect::DropBatches { batches, resubmit: false }, Effect::SyncBatches { ordinal: FINAL_SYNC_ORDINAL }]
     }
 }
