@@ -34,12 +34,13 @@ def send_rejected_marker_and_row(scenario: Scenario, order: Order) -> None:
 
 
 @contextmanager
-def withhold_row(run_attempt: Callable[..., Record]) -> Iterator[None]:
+def withhold_row(run_attempt: Callable[..., Record], withholds_markers: bool = False) -> Iterator[None]:
     """Run an attempt until it submits a transfer or ends. The transfer reaches its node when the context exits."""
     is_waiting, is_released = threading.Event(), threading.Event()
 
     def delay_transfer(request_body: bytes) -> None:
-        if struct.pack("<I", RECIPIENT) + bytes(28) in request_body and struct.pack("<Q", AMOUNT) in request_body:
+        has_row = struct.pack("<I", RECIPIENT) + bytes(28) in request_body and struct.pack("<Q", AMOUNT) in request_body
+        if has_row or withholds_markers:
             is_waiting.set()
             is_released.wait(120)
 
@@ -70,7 +71,7 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
     assert "1 rejected" in record.outputs[0], record
     scenario.settle_version_1(Transfer(order.sender, 100))
     yield
-    path = pay_correction if variant == "concurrent correction" else retry_rejected
+    path = pay_correction if variant.startswith("concurrent correction") else retry_rejected
     if variant == "stale journal":
         assert scenario.run_attempt(retry_rejected, order).status == "Settled", order
         assert run_with_journal(pay_correction, nodes="lying,dead").status == "OutcomeUnknown", order
@@ -89,7 +90,7 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
         assert run_copy("lying").status == "Settled", order
         record = run_with_journal(path)
     else:
-        with withhold_row(partial(run_copy, "lying,dead")):
+        with withhold_row(partial(run_copy, "lying,dead"), variant.endswith("late marker")):
             record = run_with_journal(path)
     if origin != "settled marker" and record.status != "Settled":
         # The copy's marker delays the next generation by one window.
@@ -106,4 +107,5 @@ def list_race_cases(scenario: Scenario) -> list[Case]:
     variants = "journaled retry", "concurrent retry", "concurrent correction", "retry in flight"
     pairs = [*product(("settled marker", "rejected marker"), variants), ("other senders", "concurrent retry")]
     pairs += [("settled marker", "stale journal"), ("settled marker", "only a lying node")]
+    pairs += [("settled marker", f"concurrent {action}, late marker") for action in ("retry", "correction")]
     return [race_rejected_row(scenario, *pair) for pair in pairs]

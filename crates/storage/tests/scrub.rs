@@ -2,8 +2,10 @@
 
 mod support;
 
-use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use qledger_storage::{Ledger, Outcome, StorageError, StorageEvent};
 use qledger_types::{Operation, encode};
@@ -78,19 +80,23 @@ fn the_scrub_restores_index_runs_heads_and_evidence() {
 }
 
 /// Returns whether the file exists. Callers repeat it, because the scrub can write new parity between its two steps.
-fn truncate_without_parity(path: &std::path::Path) -> bool {
+fn damage_without_parity(path: &Path, damage_file: impl FnOnce(fs::File) -> io::Result<()>) -> bool {
     _ = fs::remove_file(path.with_added_extension("parity"));
-    fs::File::options().write(true).truncate(true).open(path).is_ok()
+    fs::File::options().write(true).open(path).and_then(damage_file).is_ok()
 }
 
 #[test]
 fn the_scrub_withdraws_an_older_checkpoint_and_reports_the_newest() {
     let (chain, node, ledger) = start_scrubbed_ledger();
     let path = node.build_path("checkpoints/000000000048.manifest");
-    wait_until("the older checkpoint is deleted", || !truncate_without_parity(&path));
+    let flipped_byte = fs::read(&path).unwrap()[50] ^ 4;
+    let write_flipped_byte = |file: fs::File| file.write_all_at(&[flipped_byte], 50);
+    wait_until("the older checkpoint is deleted", || !damage_without_parity(&path, write_flipped_byte));
     assert!(ledger.list_checkpoints().len() == 1 && !ledger.is_state_damaged());
     let path = node.build_path("checkpoints/000000000064.0.part");
-    wait_until("the state is damaged", || truncate_without_parity(&path) && ledger.is_state_damaged());
+    wait_until("the state is damaged", || {
+        damage_without_parity(&path, |file| file.set_len(0)) && ledger.is_state_damaged()
+    });
     drop(ledger);
     assert_eq!(node.open_ledger(&chain).get_head().tip, chain.tip);
 }

@@ -240,6 +240,6 @@ mod tests {
                 }
             }
         }
-        assert!(payments.log.count_chunks() <= 6 * BUCKET_LENGTH as usize / HASHES_PER_CHUNK + 2);
+        assert!(payments.log.count_chunks() <= 4 * BUCKET_LENGTH as usize / HASHES_PER_CHUNK + 2);
     }
 }
