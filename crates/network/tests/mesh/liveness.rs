@@ -11,18 +11,31 @@ use crate::fixture::Event::{Connected, Disconnected};
 use crate::fixture::*;
 use crate::proxy::Proxy;
 
+/// The total time for which this thread has run or waited for a core, if the kernel reports it.
+fn read_runnable_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let times_ns = statistics.split(' ').take(2).map(|field| field.parse::<u64>().ok());
+    times_ns.sum::<Option<u64>>().filter(|total_ns| *total_ns > 0).map(Duration::from_nanos)
+}
+
 /// Sums the timer lag above 50 ms of the test's only runtime thread, which the nodes share. It is zero on an idle machine.
+/// Time in a blocking call is excluded, so that a node cannot extend its own limit with one.
 struct LagMeter(Arc<AtomicU64>);
 
 impl LagMeter {
     fn start() -> Self {
         let (total_ms, mut previous_time) = (Arc::new(AtomicU64::new(0)), Instant::now());
         let meter = Self(Arc::clone(&total_ms));
+        let mut previous_runnable_time = read_runnable_time();
         tokio::spawn(async move {
             loop {
                 sleep_ms(1).await;
-                let gap = previous_time.elapsed();
+                let (mut gap, runnable_time) = (previous_time.elapsed(), read_runnable_time());
                 previous_time += gap;
+                if let Some((start, end)) = previous_runnable_time.zip(runnable_time) {
+                    gap = gap.min(end - start);
+                }
+                previous_runnable_time = runnable_time;
                 total_ms.fetch_add((gap.as_millis() as u64).saturating_sub(50), Ordering::Relaxed);
             }
         });
