@@ -239,6 +239,7 @@ def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path) -> Non
         cases = [retry_order_in_flight(scenario, name) for name in (*names, "pay", "group send", "send_group")]
         cases += [retry_after_upgrade(scenario, name) for name in names]
         cases += [pay_new_order_after_upgrade(scenario, name) for name in ("transfer", "send_payment", "pay")]
+        cases += [retry_after_window(scenario, name) for name in ALL_PATHS]
         if program := os.environ.get("QLEDGER_PREVIOUS_PROGRAM"):
             cases.append(retry_previous_client(scenario, program))
         failures = advance_cases(cases, 16)
