@@ -130,3 +130,39 @@ so it does not cover the waits, slices and separate threads of `admission.rs`.
 
 Another model reviewer read the later test changes. c6e3798 is as strict, and 6be94d7 stricter. **The overload test is not as strict as its first version:** its light member
 sends 200/s instead of 15,000/s, and no test bounds that member's latency on real nodes.
+
+## After 604e341
+
+A model that wrote none of these changes reviewed them through 3b8a6c06.
+
+**Weaker, and now restored.** The product passes each restored test.
+
+| Change | Restoration |
+|---|---|
+| The mesh's liveness limits grew by the lag of the nodes' own runtime thread, so a blocking call extended its own limit | Only time spent running or waiting for a core counts. A sleep of 700 ms in the disconnection handler passed before, and fails now. A busy loop still counts as lag |
+| The scrub test truncated a manifest instead of flipping one bit | The bit flip, without parity |
+| `sharded`'s payment log could keep 6 bucket lengths instead of 4 | 4 |
+| The races of `pay` delayed only the copy's row, not its first submission | Two cases delay the marker too |
+| The retry of every signing path moved to a chain that was never upgraded | It runs on both chains |
+
+**Still weaker**
+
+- Five timed scenarios keep their files in `/dev/shm` under pytest, so the suite no longer sees an `fsync` added to their critical path. Their limits and seeds are unchanged.
+  On disk, other tests' writes had failed `overload`. Each passed one run on disk with seed 1, at a load average above 100 (measured).
+- The races of `pay` and the member commands no longer run just after an upgrade, where K26 refuses new orders beside a dead node.
+- The fuzz target `sync_response` decodes a whole block, and skips the new range prefix. `block_ranges.rs` tests false lengths.
+
+**As strict, or justified**
+
+| Change | Verdict |
+|---|---|
+| `scripts/test` runs Rust targets in parallel | Cargo's unit graphs for its 61 options hold the same 154 test units as `cargo test --workspace`, each once and with the same features. Only the build of nine examples is gone; they have no tests, and Clippy checks them. `.ci/run` keeps every step |
+| `lost-batches` repeats its injection up to four times | Only an attempt whose fault did not occur is repeated. The checks after the fault are unchanged. The repetition has not been seen to run |
+| Recovery tests delete the parity, or damage more bytes | They reach the same fallbacks. `repair.rs` covers small damage with parity |
+| `rejected_generation_that_settled_later_is_not_retried` is deleted | "only a lying node" in `row_races.py` requires the same single debit. Entry nodes now refuse the old setup's body, as for `cancel_finds_a_settled_body_of_version_1` |
+| A validator key may replace an operator key | A deliberate rule change, with a test of its reason. The command's refusal is tested |
+| The tests of transfer eviction, of the 16 MiB limit for offers, and of `tree`'s vacant entry are deleted | Their mechanisms are gone. Every response is limited to 6 MiB, and each replacement has a test |
+| Lane tests and the simulator use `fixed_lane_limits` | The same explicit values; defaults are 5% to 12% higher. On even seeds a third of the nodes halve their own limits. No check or random draw changed |
+| `late_submission_goes_to_a_second_node`; the fairness test's smaller limit; the restart's unindexed count; two defect patches; port allocation; the executors' unit tests | The same assertions or stricter ones |
+
+No skip was added, and no new test without a check was found. One new test needs progress in wall-clock time: Python's prepared group must settle within its 64 s.
