@@ -22,6 +22,8 @@ use crate::{Client, ClientError, Payment, PaymentWindow, RawClient, RequestKind,
 /// How long one request waits at a node for the results.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
+/// Calls that look up unprotected bodies. Each has its own connections, which count against the process's limit.
+static LOOKUP_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(32);
 
 /// How a report of `expired` is decided.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,6 +107,7 @@ impl Client {
         let (selected, payments): (Vec<_>, Vec<_>) =
             trackers.iter().filter_map(|tracker| Some((tracker, select_payment(&tracker.transaction.body)?))).unzip();
         for (selected, payments) in selected.chunks(MAX_PAYMENT_LOOKUPS).zip(payments.chunks(MAX_PAYMENT_LOOKUPS)) {
+            let _permit = LOOKUP_PERMITS.acquire().await;
             for (tracker, outcome) in selected.iter().zip(Box::pin(self.find_outcomes(payments)).await?) {
                 // Bodies of version 1 that repeat a reference are separate payments.
                 let is_result = |receipt: &ReceiptView| receipt.unique || tracker.transaction.body.is_unique();
