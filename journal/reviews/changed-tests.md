@@ -133,7 +133,7 @@ sends 200/s instead of 15,000/s, and no test bounds that member's latency on rea
 
 ## After 604e341
 
-A model that wrote none of these changes reviewed them through 3b8a6c06.
+A model that wrote none of these changes reviewed them through 4bf4db58.
 
 **Weaker, and now restored.** The product passes each restored test.
 
@@ -158,6 +158,7 @@ A model that wrote none of these changes reviewed them through 3b8a6c06.
 |---|---|
 | `scripts/test` runs Rust targets in parallel | Cargo's unit graphs for its 61 options hold the same 154 test units as `cargo test --workspace`, each once and with the same features. Only the build of nine examples is gone; they have no tests, and Clippy checks them. `.ci/run` keeps every step |
 | `lost-batches` repeats its injection up to four times | Only an attempt whose fault did not occur is repeated. The checks after the fault are unchanged. The repetition has not been seen to run |
+| `every-copy` also drops the locked block's last batches if the node loaded them at its start | Stricter: the injection sometimes left a copy |
 | Recovery tests delete the parity, or damage more bytes | They reach the same fallbacks. `repair.rs` covers small damage with parity |
 | `rejected_generation_that_settled_later_is_not_retried` is deleted | "only a lying node" in `row_races.py` requires the same single debit. Entry nodes now refuse the old setup's body, as for `cancel_finds_a_settled_body_of_version_1` |
 | A validator key may replace an operator key | A deliberate rule change, with a test of its reason. The command's refusal is tested |
@@ -166,3 +167,4 @@ A model that wrote none of these changes reviewed them through 3b8a6c06.
 | `late_submission_goes_to_a_second_node`; the fairness test's smaller limit; the restart's unindexed count; two defect patches; port allocation; the executors' unit tests | The same assertions or stricter ones |
 
 No skip was added, and no new test without a check was found. One new test needs progress in wall-clock time: Python's prepared group must settle within its 64 s.
+4bf4db58 limits the client's concurrent lookups without a regression test.
