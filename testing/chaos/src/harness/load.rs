@@ -11,7 +11,9 @@ use qledger_client::{Client, TransactionOutcome};
 use qledger_load::keys::sign_bodies;
 use qledger_load::traffic::Traffic;
 use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
-use qledger_types::{Action, Hash, Height, MAX_LIFETIME, PublicKey, Reference, TransactionBody};
+use qledger_types::{
+    Action, Hash, Height, MAX_LIFETIME, PublicKey, Reference, TransactionBody, UNIQUE_TRANSACTION_VERSION,
+};
 use tokio::runtime::Handle;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -136,14 +138,19 @@ impl Load {
             let history = self.history.lock();
             (history.submissions.len(), history.get_height())
         };
+        let client = self.client.lock().clone();
         for (offset, body) in bodies.iter_mut().enumerate() {
             body.reference = encode_reference(submission_index, offset);
             body.expiry_height = (height + MAX_LIFETIME / 2).into();
+            // The client signs only unique bodies, and looks up any other before it sends it (K26).
+            if client.is_some() {
+                (body.version, body.lifetime) = (UNIQUE_TRANSACTION_VERSION, ((MAX_LIFETIME / 2) as u16).into());
+            }
         }
         edit_bodies(&mut bodies);
         let transactions = sign_bodies(&self.chain_id, &bodies);
         self.history.lock().add_submission(transactions);
-        let (load, client) = (Arc::clone(self), self.client.lock().clone());
+        let load = Arc::clone(self);
         self.runtime.spawn(async move {
             if let Some(client) = client {
                 load.call_client(&client, submission_index).await;
