@@ -49,7 +49,9 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Mutation>)| {
     match kind % 4 {
         0 => {
             let original = FinalizedBlock { certificate: CERTIFIED.certificate.clone(), ..(*block.finalized).clone() };
-            let Some(received) = mutate_response(Request::Block { height: 1, index: 0 }, &original, &mutations) else { return };
+            let Some(received) = mutate_response(Request::Block { height: 1, index: 0 }, &original, &mutations) else {
+                return;
+            };
             let is_valid = qledger_registry::check_block(&CHAIN.genesis.build_tip(), &verifier, &received.block)
                 .is_ok()
                 && is_final(&received.block.header, &received.certificate)

@@ -7,10 +7,12 @@ mod equivocation;
 mod flood;
 mod isolated_witness;
 mod power_loss;
+mod relay_loss;
 mod split_brain;
 mod sync_lie;
 mod withholding;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -52,6 +54,10 @@ pub enum Behavior {
         signal_path: PathBuf,
     },
     PowerLoss(PowerLoss),
+    /// The node stays honest.
+    RelayLoss {
+        proposers: BTreeSet<ValidatorId>,
+    },
     SyncLie(SyncLie),
     Withholding(Withholding),
 }
@@ -101,6 +107,10 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
             Arc::new(isolated_witness::IsolatedWitness::new(offender, signal_path))
         }
         Behavior::PowerLoss(plan) => Arc::new(power_loss::PowerLossNode::new(plan, Identity::load(&config)?.validator)),
+        Behavior::RelayLoss { proposers } => {
+            let keys = (0..).zip(config.load_genesis()?.validators).map(|(id, validator)| (id, validator.key));
+            Arc::new(relay_loss::RelayLoss { proposer_keys: keys.filter(|(id, _)| proposers.contains(id)).collect() })
+        }
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {
             Arc::new(equivocation::Equivocator::new(plan, Identity::load(&config)?, node_directory)?)

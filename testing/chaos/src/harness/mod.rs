@@ -208,8 +208,9 @@ impl Harness {
         };
         command.extend(["--config".into(), self.devnet.get_layout().get_config_path(node_index).display().to_string()]);
         let mut history = self.history.lock();
-        history.nodes[node_index].is_byzantine = behavior.is_some();
-        history.former_byzantine_nodes.extend(behavior.map(|_| node_index));
+        let is_byzantine = !matches!(behavior, None | Some(Behavior::RelayLoss { .. }));
+        history.nodes[node_index].is_byzantine = is_byzantine;
+        history.former_byzantine_nodes.extend(is_byzantine.then_some(node_index));
         self.devnet.set_command(node_index, command)
     }
 

@@ -37,6 +37,12 @@ pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -
         omits_evidence,
     });
     byzantine.iter().try_for_each(|&node_index| harness.set_behavior(node_index, Some(&behavior)))?;
+    if timing == Timing::Simultaneous {
+        let relay_loss = Behavior::RelayLoss { proposers: list_validator_ids(harness, "byzantine") };
+        for node_index in (0..harness.devnet.count_nodes()).filter(|index| !byzantine.contains(index)) {
+            harness.set_behavior(node_index, Some(&relay_loss))?;
+        }
+    }
     let percent = harness.compute_stake_percent(byzantine.iter().copied());
     harness.log(format!("validators with {percent:.0}% of the stake are Byzantine"));
     harness.start_network()?;
