@@ -168,3 +168,7 @@ A model that wrote none of these changes reviewed them through 4bf4db58.
 
 No skip was added, and no new test without a check was found. One new test needs progress in wall-clock time: Python's prepared group must settle within its 64 s.
 4bf4db58 limits the client's concurrent lookups without a regression test.
+
+Another model read five later commits. 2b6b9aaf, 7b953484 and b35f36ec are stricter. 21c7ef7f and 0bc8b4b4 keep every assertion, but narrow their input.
+`client-failover` no longer sends bodies of version 1 through the client, so it exercises neither their lookups (K26) nor 4bf4db58's limit.
+In the simultaneous splits, honest nodes no longer receive a relayed second block.
