@@ -92,7 +92,7 @@ the end of its block log, and one was down during an 8 s halt.
    probably because a collector's relay (R4) overtook the proposer's first. The checker passed, and every node recorded the proof.
 3. **The script's limit was no promise: with 50 ms blocks, the scrub had not reached 26 damaged parts after 40 s.** It advanced through them at about the chain's own
    rate, 128 heights in 6.7 s, so a pass over a full default window takes about 18 minutes per checkpoint (extrapolated). The next injection hit those parts again.
-   Two nodes then could not repair one, as [documented](../../docs/storage.md#checkpoint-parity) for two blocks of one stripe, and replayed from genesis. At the end all 180 files matched their checksums.
+   Two nodes then could not repair one, probably because [two blocks shared a stripe](../../docs/storage.md#checkpoint-parity), and replayed from genesis. At the end all 180 files matched their checksums.
 
 ## Not covered
 
