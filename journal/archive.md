@@ -63,3 +63,8 @@ Only the chosen options were built. Tests cover 10 real volumes with a limit of 
 
 - A lookup of a new reference searches the archive for up to 2 s. Filters in the archive would shorten that.
 - The uploader packs each block and decodes it again, on one thread: at most about 300,000 transfers/s (extrapolated).
+
+## 30 minutes at 100,000/s
+
+`archive_soak.py --rate 100000 --seconds 1800 --accounts 4000000` passed at 4dce1e1, with four validators on 12 cores and the archive in memory (one run, measured).
+All 180M transfers settled, with p99 0.50 s. The archive took 25 GB, and the first receipt was pruned, served and verified. [performance.md](../docs/performance.md) has the peaks.

@@ -45,3 +45,25 @@ Three alternations on Local, at 140,000/s for 120 s without AVX-512 IFMA:
 
 Members' exports are about five times slower ([the check](reviews/promises-under-faults.md)). Replacing the adaptive admission window by a fixed one made the `overload`
 scenario's requests time out on a starved processor, so 91f3017 restored it for heavy flows.
+
+## After the executors' tuning
+
+Alternately on 16 other machines, for 120 s each, with 100 ms blocks for d329190 and 50 ms for 4bf4db5. The worst region's p99, in ms:
+
+| Shape | d329190 | 4bf4db5 |
+|---|--:|--:|
+| `zipf` | 411 | 259 |
+| `few-senders` | 261 | **311** |
+| `bursts` | 563 | 556 |
+
+`few-senders` got worse in this one pair, and was not traced. The run of d329190 may have missed its checkpoint, which explains the `zipf` row.
+
+Executing a small block fell from about 9 to 5 ms, yet 25 minutes on a third set of machines gave 285 ms, against 251 ms over 21 minutes for 59eac50. Sets of machines
+differ by more than the change: 604e341 gave 218 ms for 10 s on one of them. Most slow windows fell in minutes 19 and 20, when the payment window first expired
+entries and 64 other machines of the same cluster were removed; the two causes were not separated.
+
+Two things are worse than in that earlier run, and neither is explained. The node's memory was 1.8 GiB instead of 1.35, and still grew six minutes after the window was full.
+Restarts took 9.5 and 13.6 s instead of 6.7, of which 6 s were the import. These machines return free memory to their host, which the executors' authors found to add
+up to 10 s of page faults.
+
+On 60 machines, a region's isolation and return gave 375 and 370 ms ([the changes](dissemination.md#a-returning-region-traced)). For 320 validators the simulator gives 482 ms.
