@@ -131,3 +131,15 @@ The first seconds at 140,000/s have twice the later p99 on 16 machines. The caus
 
 In bulks, a height is mostly execution: `paged` and `tree` cost 1.1 to
 1.5 µs per validator, against 0.5 for the others, and their largest item is SHA-256 of one message at a time. At 9 µs, four cores allow 450,000/s.
+
+## Against d329190, for two minutes
+
+Four validators on 16 cores without AVX-512 IFMA, 40M accounts, 140,000/s, one-second blocks. Three alternating runs (measured):
+
+| | d329190 | 4bf4db5 |
+|---|---|---|
+| p99, ms | 3,204; 1,419; 1,482 | 651; 677; 707 |
+| CPU per transfer, µs | 26.4; 24.8; 24.0 | 24.9; 24.4; 25.2 |
+| The node's peak memory, MiB | 2,289; 1,997; 1,890 | 1,115; 1,099; 1,093 |
+
+With IFMA, Local gave p99 1.9 s at 300,000/s for 30 s, and 18.5 s at 600,000/s in bulks. Small saturated at 190,000/s before the executors' tuning (604e341).
