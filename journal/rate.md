@@ -143,3 +143,6 @@ Four validators on 16 cores without AVX-512 IFMA, 40M accounts, 140,000/s, one-s
 | The node's peak memory, MiB | 2,289; 1,997; 1,890 | 1,115; 1,099; 1,093 |
 
 With IFMA, Local gave p99 1.9 s at 300,000/s for 30 s, and 18.5 s at 600,000/s in bulks. Small saturated at 190,000/s before the executors' tuning (604e341).
+
+Against 5617c92, with 4M accounts at 120,000/s for 40 s, in three alternating runs (measured): p99 was 1,699, 1,338 and 1,332 ms, and 610, 601 and 598 ms for 4bf4db5,
+which closes large blocks early. The whole machine used 13% less CPU time.
