@@ -1,8 +1,16 @@
-"""Fixtures for every Python test."""
+"""Selection and fixtures for every Python test."""
 
+import os
 from collections.abc import Iterator
 
 import pytest
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    """Extended tests are deselected instead of skipped, because CI allows no skip."""
+    if not os.environ.get("QLEDGER_TEST_EXTENDED"):
+        config.hook.pytest_deselected(items=[item for item in items if item.get_closest_marker("extended")])
+        items[:] = [item for item in items if not item.get_closest_marker("extended")]
 
 
 @pytest.fixture(scope="session", autouse=True)

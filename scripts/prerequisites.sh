@@ -15,6 +15,7 @@ install_system_packages() {
   command -v c++ >/dev/null || packages+=(build-essential)
   command -v "${QLEDGER_CHROMIUM:-chromium}" google-chrome >/dev/null || packages+=(chromium)
   [ -e $SOFTHSM_MODULE_PATH ] || packages+=(softhsm2)
+  command -v faketime >/dev/null || packages+=(faketime)
   command -v pgrep >/dev/null || packages+=(procps)
   command -v strace >/dev/null || packages+=(strace)
   python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)

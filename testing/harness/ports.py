@@ -7,25 +7,26 @@ range and the devnets' range. A listener on a block's first port locks the block
 import random
 import socket
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 BLOCK_SIZE = 32
 LOCK_PORTS = range(4096, 6144, BLOCK_SIZE)
 
 # Held until the process ends.
-_locks: list[socket.socket] = []
+_locks = ExitStack()
 
 
-def _iterate_free_ports() -> Iterator[int]:
+def iterate_free_ports(locks: ExitStack) -> Iterator[int]:
+    """The ports are reserved until `locks` is closed."""
     for lock_port in random.SystemRandom().sample(LOCK_PORTS, len(LOCK_PORTS)):
         with suppress(OSError):
-            _locks.append(socket.create_server(("127.0.0.1", lock_port)))
+            locks.enter_context(socket.create_server(("127.0.0.1", lock_port)))
             for port in range(lock_port + 1, lock_port + BLOCK_SIZE):
                 socket.create_server(("127.0.0.1", port)).close()
                 yield port
 
 
-_free_ports = _iterate_free_ports()
+_free_ports = iterate_free_ports(_locks)
 
 
 def find_free_port() -> int:

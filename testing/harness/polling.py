@@ -1,0 +1,25 @@
+"""Waits for the state of other processes."""
+
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+Value = TypeVar("Value")
+
+# A set-up must also complete on a loaded machine.
+SETUP_TIMEOUT_S = 300
+
+
+def poll_until(get_value: Callable[[], Value], timeout_s: float) -> Value:
+    """Return the first true result of `get_value`, or its last result after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := get_value()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return value
+
+
+def wait_for_value(get_value: Callable[[], Value], timeout_s: float = SETUP_TIMEOUT_S) -> Value:
+    """Return the first true result of `get_value`."""
+    if not (value := poll_until(get_value, timeout_s)):
+        raise TimeoutError(f"get_value still returns {value!r} after {timeout_s} s")
+    return value

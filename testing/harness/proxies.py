@@ -1,0 +1,103 @@
+"""Loopback proxies that delay, drop or change traffic. Each ends with its `Cluster`."""
+
+import socket
+import socketserver
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler
+
+from cluster import Cluster, Response, send_request
+
+LOOKUP_PATH, SUBMISSION_PATH = "/v1/payments/lookup", "/v1/transactions"
+
+RequestHandler = Callable[[str, bytes, Callable[[int], Response]], tuple[int, bytes] | Iterator[bytes] | None]
+
+
+class Server(socketserver.ThreadingTCPServer):
+    request_queue_size = 1024
+    daemon_threads = True
+
+
+def start_server(cluster: Cluster, handler: type[socketserver.BaseRequestHandler]) -> str:
+    """Return the server's address."""
+    server = cluster.resources.enter_context(Server(("127.0.0.1", 0), handler))
+    threading.Thread(target=server.serve_forever, args=(0.1,), daemon=True).start()
+    cluster.resources.callback(server.shutdown)
+    return f"127.0.0.1:{server.server_address[1]}"
+
+
+def is_submission(path: str, body: bytes) -> bool:
+    return bool(body) and path.startswith(SUBMISSION_PATH)
+
+
+def start_http_proxy(cluster: Cluster, handle_request: RequestHandler) -> str:
+    """Return the proxy's URL.
+
+    `handle_request(path, body, forward)` returns a status and a body, or an iterator of raw bytes, or None to close the
+    connection. `forward(index)` sends the request to that node.
+    """
+
+    class Handler(BaseHTTPRequestHandler):
+        disable_nagle_algorithm = True
+
+        def do_GET(self) -> None:
+            headers = {name: self.headers[name] for name in ("Content-Type", "Accept") if name in self.headers}
+            with suppress(OSError):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                response = handle_request(
+                    self.path, body, lambda index: send_request(cluster.get_url(index), self.path, body, headers)
+                )
+                if not isinstance(response, tuple):
+                    self.wfile.writelines(response or ())
+                elif response[0]:
+                    head = b"HTTP/1.0 %d -\r\nContent-Length: %d\r\n\r\n" % (response[0], len(response[1]))
+                    self.wfile.write(head + response[1])
+
+        do_POST = do_GET
+
+    return f"http://{start_server(cluster, Handler)}"
+
+
+class TcpProxy:
+    """Forwards connections from `address` to `target_address`, and delays what the client sends by `delay_s`."""
+
+    def __init__(self, cluster: Cluster, target_address: str, delay_s: float = 0) -> None:
+        # While this is set, connections stay open and lose all bytes, as in a partition.
+        self.is_discarding = False
+        self._is_refusing = False
+        self._connections: list[socket.socket] = []
+        host, _, port = target_address.partition(":")
+        proxy = self
+
+        class Handler(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                if proxy._is_refusing:
+                    return
+                with suppress(OSError), socket.create_connection((host, int(port))) as target:
+                    proxy._connections += [self.request, target]
+                    threading.Thread(target=proxy._copy_bytes, args=(target, self.request, 0), daemon=True).start()
+                    proxy._copy_bytes(self.request, target, delay_s)
+
+        self.address = start_server(cluster, Handler)
+        cluster.resources.callback(self.set_refusing, True)
+
+    def set_refusing(self, is_refusing: bool) -> None:
+        """While `is_refusing`, the proxy closes its existing and its new connections."""
+        self._is_refusing = is_refusing
+        while is_refusing and self._connections:
+            with suppress(OSError):
+                self._connections.pop().shutdown(socket.SHUT_RDWR)
+
+    def _copy_bytes(self, source: socket.socket, target: socket.socket, delay_s: float) -> None:
+        with suppress(OSError):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while (data := source.recv(1 << 16)) and not self._is_refusing:
+                time.sleep(delay_s)
+                if not self.is_discarding:
+                    target.sendall(data)
+        while self.is_discarding and not self._is_refusing:
+            time.sleep(0.1)
+        with suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,32 @@
+"""`qledger dispute` must export a minority's divergence a minute later, under 15,000 transfers/s."""
+
+import time
+
+import pytest
+
+from cluster import Cluster
+from devnet_process import find_program
+from polling import wait_for_value
+from regression import check_regression, mark_known_bug
+
+
+@pytest.mark.extended("needs several cores and gigabytes of memory")
+@mark_known_bug(613)
+def test_bug_613_minority_dispute_is_exported_after_a_minute():
+    program = find_program("qledger-bug-sharded-shared-mint")
+    with Cluster(account_count=100_000, interval_ms=1000) as cluster:
+        cluster.configure_nodes({"executors.sharded.path": program})
+        cluster.start_network()
+        cluster.start_load("--rate=15000 --seconds=300 --unique --threads=2", cluster.indexes)
+        time.sleep(3)
+        cluster.run_command("transfer --from=5 --to=6 --amount=7777777", nodes=[0])
+        wait_for_value(lambda: cluster.get_status(1, "state") == "diverged")
+        time.sleep(60)
+        results = [
+            cluster.try_command(
+                f"dispute incident-{index} --config=nodes/{index}/node.toml", f"--executor=sharded={program}"
+            )
+            for index in cluster.indexes
+        ]
+        with check_regression():
+            assert any("7777777" in result.stdout.replace(",", "") for result in results), results[0].stderr
