@@ -1,0 +1,83 @@
+//! A faulty validator: the production node, plus 60 full batches with duplicate transactions in its own lane.
+//!
+//! Usage: `faulty-duplicator NODE_TOML QLEDGER_PROGRAM SIGNAL_DIRECTORY next-batch|same-batch`
+//!
+//! Every third row is a duplicate. With `next-batch` it is in the batch after that of its original.
+//! Once `SIGNAL_DIRECTORY/send` exists, it sends batches 60 down to 2. Once `link` exists, it sends batch 1.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use qledger_execution::Program;
+use qledger_node::key_file::read_key;
+use qledger_node::{Config, Interceptor};
+use qledger_replica::{Effect, Event, Now, Replica};
+use qledger_types::{
+    Action, Batch, Hash, LaneTip, Message, PublicKey, Reference, SecretKey, Transaction, TransactionBody,
+};
+
+const BATCH_COUNT: usize = 60;
+const TRIPLES_PER_BATCH: usize = 1365;
+const SEND_INTERVAL_MS: u64 = 250;
+/// A body of version 1 with this expiry executes at every height up to it.
+const EXPIRY_HEIGHT: u64 = 1000;
+
+struct FaultyDuplicator {
+    signal_directory: PathBuf,
+    /// The unsent batches in ascending order, and the time of the next send.
+    state: Mutex<(Vec<Arc<Batch>>, u64)>,
+}
+
+impl Interceptor for FaultyDuplicator {
+    fn step_replica(&self, replica: &mut Replica, now: Now, event: Event) -> Vec<Effect> {
+        // The replica must not seal batches of its own into the lane.
+        let is_forward = matches!(&event, Event::Bulk { message, .. } if format!("{message:?}").contains("Forward"));
+        let mut effects = replica.step(now, if is_forward { Event::Tick } else { event });
+        let (batches, next_send_ms) = &mut *self.state.lock();
+        let signal_name = if batches.len() > 1 { "send" } else { "link" };
+        if now.monotonic_ms >= *next_send_ms && self.signal_directory.join(signal_name).exists() {
+            *next_send_ms = now.monotonic_ms + SEND_INTERVAL_MS;
+            effects.extend(batches.pop().map(|batch| Effect::Broadcast(Message::Batch(batch))));
+        }
+        effects
+    }
+}
+
+/// A validly signed transaction of an account that does not exist, so its receipt is `unknown_sender`.
+fn sign_transaction(chain_id: &Hash, key: &SecretKey) -> Transaction {
+    let action = Action::OpenAccount { key: PublicKey(rand::random()), amount: rand::random() };
+    let from = rand::random_range(1 << 30..1 << 31);
+    let body = TransactionBody::new(from, key.get_public_key(), action, Reference(rand::random()), EXPIRY_HEIGHT);
+    TransactionBody { deadline_ms: rand::random::<u64>().into(), ..body }.sign(chain_id, key)
+}
+
+fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [config_path, program_path, signal_directory, placement] = &arguments[..] else {
+        bail!("expected NODE_TOML QLEDGER_PROGRAM SIGNAL_DIRECTORY next-batch|same-batch");
+    };
+    let mut config = Config::load(config_path.as_ref())?;
+    let genesis = config.load_genesis()?;
+    for name in &genesis.implementations {
+        config.executors.entry(name.clone()).or_insert(Program::from_binary(program_path.into(), name));
+    }
+    let (chain_id, key) =
+        (genesis.compute_chain_id(), read_key(config.key_path.as_deref().context("key_path is not set")?)?);
+    let lane = genesis.build_membership().find_by_key(&key.get_public_key()).context("the key is not in genesis")?;
+    let sender_keys = [1, 2].map(|byte| SecretKey::from_seed(&[byte; 32]));
+    let (mut batches, mut parent, mut previous_pairs) = (Vec::new(), LaneTip::EMPTY, None);
+    for _ in 0..BATCH_COUNT {
+        let sign_pair = |_| sender_keys.each_ref().map(|key| sign_transaction(&chain_id, key));
+        let pairs: Vec<_> = (0..TRIPLES_PER_BATCH).map(sign_pair).collect();
+        let originals =
+            previous_pairs.replace(pairs.clone()).filter(|_| placement == "next-batch").unwrap_or(pairs.clone());
+        let rows = pairs.iter().zip(&originals).flat_map(|(pair, original)| [pair[0], pair[1], original[0]]);
+        let batch = Batch::seal(&chain_id, &key, lane, parent, rows.collect());
+        parent = LaneTip { sequence: parent.sequence + 1, hash: batch.compute_hash() };
+        batches.push(Arc::new(batch));
+    }
+    let state = Mutex::new((batches, 0));
+    qledger_node::run_with(config, Arc::new(FaultyDuplicator { signal_directory: signal_directory.into(), state }))
+}
