@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -15,6 +16,7 @@ from typing import Any, TypeVar
 
 Result = TypeVar("Result")
 
+SUBPROCESS_TIMEOUT_S = 900
 # os._exit does not wait for threads that hang.
 RUNNER_SOURCE = """
 import importlib, json, os, pathlib, sys
@@ -45,7 +47,12 @@ def call_in_subprocess(function: Callable[[], object], has_namespaces: bool = Fa
     with tempfile.NamedTemporaryFile() as result_file:
         command = [sys.executable, "-uc", RUNNER_SOURCE, function.__module__, function.__name__, result_file.name]
         environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        subprocess.run(NAMESPACE_PREFIX * has_namespaces + command, env=environment, check=True)
+        with subprocess.Popen(NAMESPACE_PREFIX * has_namespaces + command, env=environment, process_group=0) as process:
+            try:
+                assert process.wait(SUBPROCESS_TIMEOUT_S) == 0, f"{function.__name__} exited with {process.returncode}"
+            finally:
+                if process.returncode is None:
+                    os.killpg(process.pid, signal.SIGKILL)
         return json.load(result_file)
 
 

@@ -29,4 +29,4 @@ def test_bug_613_minority_dispute_is_exported_after_a_minute():
             for index in cluster.indexes
         ]
         with check_regression():
-            assert any("7777777" in result.stdout.replace(",", "") for result in results), results[0].stderr
+            assert any("7777777" in result.stdout.replace(",", "") for result in results), results[0].stdout

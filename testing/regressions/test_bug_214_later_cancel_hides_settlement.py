@@ -1,0 +1,36 @@
+"""A paid order must not be reported as unpaid because a pruned node shows a later cancel of its reference."""
+
+import json
+import uuid
+
+from cluster import Cluster
+from cluster_clients import create_client, format_current_time, open_account, submit_transactions
+from polling import wait_for_value
+from qledger import Cancel, Cancelled, Payment, Transfer
+from regression import check_regression, mark_known_bug
+
+WINDOW_BLOCKS = 160
+
+
+@mark_known_bug(214)
+def test_bug_214_later_cancel_does_not_hide_a_settlement():
+    with Cluster("--max-lifetime-ms=8000", interval_ms=50) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 4})
+        cluster.configure_nodes({"storage.retain_heights": 32}, 3)
+        cluster.start_network()
+        sender, reference, created_at = open_account(cluster), uuid.uuid4(), format_current_time()
+        order = f"transfer --from={sender.id} --to=2 --amount=500 --key={sender.key_path.name}"
+        order += f" --reference={reference} --created-at={created_at}"
+        height = json.loads(cluster.run_command(f"{order} --json"))["height"]
+        cluster.wait_for_blocks(3, WINDOW_BLOCKS + 2)
+        wait_for_value(lambda: cluster.wait_for_json(3, f"/v1/accounts/0/payments/{'1' * 32}")["known_from"] > height)
+        cancel = sender.sign_transaction(cluster.get_height(3), Cancel(), lifetime=100, reference=reference.bytes)
+        submit_transactions(cluster, 3, [cancel], wait_ms=20_000)
+
+        nodes = [3, f"http://{cluster.reserve_address()}"]
+        result = cluster.try_command(f"{order} --timeout=5", machine="b", nodes=nodes)
+        payment = Payment(sender.id, reference, Transfer(2, 500), created_at=created_at)
+        outcome = create_client(cluster, nodes, machine="c", timeout_s=5).send_payment(sender.key, payment)
+        with check_regression():
+            assert not isinstance(outcome, Cancelled)
+            assert result.returncode != 1

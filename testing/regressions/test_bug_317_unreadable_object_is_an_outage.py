@@ -1,0 +1,45 @@
+"""One unreadable object of a directory store must affect only what needs it."""
+
+import time
+
+from cluster import Cluster
+from cluster_operations import build_archive_settings
+from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
+
+
+def start_archiving(cluster):
+    cluster.configure_nodes({"storage.checkpoint_interval": 4})
+    cluster.configure_nodes(build_archive_settings(cluster.directory / "store", local_seconds=6), 3)
+    cluster.start_network()
+
+
+def make_pack_unreadable(cluster, first_height):
+    """Like a bad sector, a symbolic link to itself fails each read with an error other than ENOENT."""
+    path = next(cluster.directory.glob(f"store/*/v1/blocks/000000/{first_height:012}/*"))
+    path.unlink()
+    path.symlink_to(path.name)
+
+
+@mark_known_bug(317)
+def test_bug_317_unreadable_object_does_not_suspend_other_reads():
+    with Cluster(interval_ms=50) as cluster:
+        start_archiving(cluster)
+        cluster.wait_for_pruning(192, 3)
+        make_pack_unreadable(cluster, 1)
+        for height in (70, 135, 140):
+            assert [cluster.send_request(3, "/v1/blocks/5").status for _ in range(2)] == [503, 503]
+            with check_regression():
+                assert cluster.send_request(3, f"/v1/blocks/{height}").status == 200
+            time.sleep(1)
+
+
+@mark_known_bug(317)
+def test_bug_317_unreadable_object_is_uploaded_again_before_pruning():
+    with Cluster(interval_ms=50) as cluster:
+        start_archiving(cluster)
+        wait_for_value(lambda: cluster.get_metric(3, "archive_uploaded_height") >= 128)
+        height = cluster.get_metric(3, "archive_uploaded_height")
+        make_pack_unreadable(cluster, height - 63)
+        with check_regression():
+            assert poll_until(lambda: cluster.get_metric(3, "archive_released_height") >= height, 40)

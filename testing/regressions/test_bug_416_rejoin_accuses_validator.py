@@ -1,0 +1,36 @@
+"""A validator that loses its disk in a halt, and rejoins while another is down, must not be convicted later."""
+
+import shutil
+import time
+
+import pytest
+
+from cluster import Cluster
+from cluster_operations import list_evidence, rejoin_until_progress, wait_for_round
+from polling import wait_for_value
+from regression import check_regression, mark_known_bug
+
+
+@pytest.mark.extended("can take over two minutes")
+@mark_known_bug(416)
+def test_bug_416_rejoined_validator_is_not_convicted():
+    with Cluster(interval_ms=500) as cluster:
+        cluster.start_network()
+        # From round 4 on, validator 0 proposes where height + round is a multiple of 4, and signs again from round 6.
+        for remainder in (1, 2, 3):
+            cluster.wait_for_blocks(0, 2)
+            wait_for_value(lambda remainder=remainder: (cluster.get_height() + 1) % 4 == remainder)
+            # Validators 0 and 3 hold 69% of the stake, so they advance rounds without a quorum.
+            cluster.stop_processes(1, 2)
+            wait_for_round(cluster, 0, 10)
+            cluster.kill_processes(0, 3)
+            shutil.rmtree(cluster.get_data_directory(0))
+            cluster.start_nodes(0, 1, 2)
+            if not cluster.poll_for_blocks(1, 5, 8):
+                rejoin_until_progress(cluster, [0])
+            cluster.wait_for_blocks(1, 5)
+            cluster.start_nodes(3)
+            cluster.wait_until_voting(3)
+            time.sleep(6)
+            with check_regression():
+                assert [entry for entry in list_evidence(cluster, 1) if entry[2]] == []

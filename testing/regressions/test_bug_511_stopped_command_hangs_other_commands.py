@@ -1,0 +1,107 @@
+"""A process that is stopped or forked with the state directory's lock must not block other clients."""
+
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import wait
+
+from cluster import Cluster, finish_command
+from cluster_clients import create_client, open_account
+from isolation import start_call
+from polling import SETUP_TIMEOUT_S, poll_until, wait_for_value
+from proxies import is_submission, start_http_proxy
+from regression import check_regression, mark_known_bug
+
+DAEMON_SOURCE = """
+import fcntl, os, pathlib, select, threading, time
+from qledger import Client, read_genesis
+
+client = Client(read_genesis(os.environ["QLEDGER_GENESIS"]), os.environ["QLEDGER_NODES"].split(","))
+client.get_latest_header()
+threading.Thread(target=lambda: all(iter(client.get_latest_header, None)), daemon=True).start()
+deadline = time.monotonic() + 20
+try:
+    while time.monotonic() < deadline:
+        for path in pathlib.Path(os.environ["XDG_STATE_HOME"]).rglob("lock"):
+            with path.open() as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(0.0002)
+except BlockingIOError:
+    pass
+if os.fork() == 0:
+    select.select([0], [], [], 60)
+os._exit(0)
+"""
+TRANSFER = "transfer --from=1 --to=2 --amount=5"
+
+
+def is_locked(path):
+    with path.open() as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def stop_while_locking(cluster, process):
+    """Leave `process` stopped, as by Ctrl-Z, with the lock if any of 2,000 attempts finds it held."""
+    for _ in range(2000):
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.003)
+        assert process.poll() is None, finish_command(process)
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        if any(map(is_locked, cluster.directory.glob("state-a/qledger/*/lock"))):
+            return
+
+
+@mark_known_bug(511)
+def test_bug_511_stopped_command_blocks_no_other_client():
+    is_submitted, is_released = threading.Event(), threading.Event()
+
+    def delay_submission(path, body, forward):
+        if is_submission(path, body):
+            is_submitted.set()
+            is_released.wait(60)
+        return forward(0)
+
+    with Cluster(interval_ms=50) as cluster:
+        cluster.start_network()
+        cluster.record_change("membership propose member bank --account=10")
+        sender, client = open_account(cluster), create_client(cluster, timeout_s=2)
+        follower = cluster.start_command("cutoff statement 1 --after=0 --follow")
+        commands = [
+            cluster.start_command(f"{TRANSFER} --timeout=12", nodes=[start_http_proxy(cluster, delay_submission)])
+        ]
+        wait_for_value(is_submitted.is_set)
+        stop_while_locking(cluster, follower)
+        is_released.set()
+        commands += [cluster.start_command(f"{TRANSFER} --timeout=2"), cluster.start_command("balance 1")]
+        calls = [start_call(command.wait) for command in commands]
+        calls += [
+            start_call(client.send_payment, sender.key, sender.create_payment()),
+            start_call(client.get_account, 1),
+        ]
+        blocked_count = len(wait(calls, 45).not_done)
+        with check_regression():
+            assert blocked_count == 0
+
+
+@mark_known_bug(511)
+def test_bug_511_forked_child_blocks_no_other_client():
+    with Cluster(interval_ms=100) as cluster:
+        cluster.start_network()
+        # The child ends when its standard input is closed.
+        command = [sys.executable, "-c", DAEMON_SOURCE]
+        environment = cluster.build_environment() | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        with subprocess.Popen(command, stdin=subprocess.PIPE, env=environment) as parent:
+            assert parent.wait(SETUP_TIMEOUT_S) == 0
+            transfer = cluster.start_command(f"{TRANSFER} --timeout=10")
+            poll_until(lambda: transfer.poll() is not None, 20)
+            with check_regression():
+                assert transfer.returncode == 0

@@ -1,0 +1,36 @@
+"""Over a link with a round trip of 80 ms, commands must show a payment from 1,000 blocks before a key rotation."""
+
+import uuid
+
+import pytest
+
+from cluster import Cluster
+from cluster_clients import format_current_time
+from cluster_operations import rotate_validator_key
+from polling import poll_until
+from proxies import TcpProxy
+from regression import check_regression, mark_known_bug
+
+DEFAULT_TIMEOUT_S = 30
+
+
+@pytest.mark.extended("takes about three minutes")
+@mark_known_bug(518)
+def test_bug_518_old_payment_is_shown_within_the_timeout():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.start_network()
+        order = f"--from=0 --reference={uuid.uuid4()}"
+        transfer = f"transfer {order} --to=1 --amount=5 --created-at={format_current_time()}"
+        cluster.run_command(transfer)
+        cluster.wait_for_blocks(1, 1000)
+        rotate_validator_key(cluster, 0)
+        cluster.wait_for_blocks(0, 20)
+        nodes = [
+            f"http://{TcpProxy(cluster, cluster.api_addresses[index], delay_s=0.08).address}"
+            for index in cluster.indexes
+        ]
+        cluster.run_command("balance 0", nodes=nodes)
+        commands = [cluster.start_command(line, nodes=nodes) for line in (transfer, f"payment {order}", "statement 0")]
+        poll_until(lambda: all(command.poll() is not None for command in commands), DEFAULT_TIMEOUT_S)
+        with check_regression():
+            assert [command.poll() for command in commands] == [0, 0, 0]

@@ -1,0 +1,32 @@
+"""One dead listed node must not fail a recent order whose bound lies 2,048 blocks before a validator key rotation."""
+
+import time
+import uuid
+
+import pytest
+
+from cluster import Cluster
+from cluster_clients import format_current_time
+from cluster_operations import rotate_validator_key
+from regression import check_regression, mark_known_bug
+
+
+@pytest.mark.extended("takes about three minutes")
+@mark_known_bug(519)
+def test_bug_519_recent_order_settles_after_a_rotation():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.start_network()
+        # The bound is the last block 60 s before the creation time, and the genesis serves for another 60 s.
+        time.sleep(62)
+        bound_height = cluster.get_height()
+        time.sleep(60)
+        order = f"--reference={uuid.uuid4()} --created-at={format_current_time()}"
+        cluster.wait_for_height(bound_height + 2150, 0)
+        rotate_validator_key(cluster, 0)
+        cluster.wait_for_blocks(0, 40)
+        cluster.kill_processes(3)
+        transfer = "transfer --from=1 --to=2 --amount=5"
+        cluster.run_command(transfer, machine="b", nodes=[1, 3])
+        result = cluster.try_command(f"{transfer} {order} --timeout=10", machine="b", nodes=[1, 3])
+        with check_regression():
+            assert result.returncode == 0, result.stderr

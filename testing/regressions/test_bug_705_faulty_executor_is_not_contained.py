@@ -1,0 +1,45 @@
+"""A faulty executor must neither forge its node's log nor outlive its node."""
+
+import subprocess
+
+from cluster import Cluster
+from cluster_operations import wrap_tree_executor
+from devnet_process import require_program
+from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
+
+FORGED_LINE = "2030-01-01T00:00:00.000000Z ERROR this line is from the executor"
+# It clears the parent-death signal, runs the real executor, and then stays for 20 s.
+WRAPPER_SOURCE = f"""
+import ctypes, subprocess, sys, time
+PR_SET_PDEATHSIG = 1
+ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, 0)
+print({FORGED_LINE!r}, file=sys.stderr, flush=True)
+subprocess.run([sys.argv[1]])
+time.sleep(20)
+"""
+
+
+def has_process(argument):
+    return subprocess.run([require_program("pgrep"), "--full", argument], stdout=subprocess.DEVNULL).returncode == 0
+
+
+@mark_known_bug(705)
+def test_bug_705_executor_cannot_forge_a_log_line():
+    with Cluster() as cluster:
+        wrap_tree_executor(cluster, WRAPPER_SOURCE)
+        cluster.start_network()
+        wait_for_value(lambda: "this line is from the executor" in cluster.read_log(3))
+        with check_regression():
+            assert FORGED_LINE not in cluster.read_log(3).splitlines()
+
+
+@mark_known_bug(705)
+def test_bug_705_executor_ends_with_its_node():
+    with Cluster() as cluster:
+        wrapper_path = wrap_tree_executor(cluster, WRAPPER_SOURCE)
+        cluster.start_network()
+        assert has_process(wrapper_path)
+        cluster.kill_processes(3)
+        with check_regression():
+            assert poll_until(lambda: not has_process(wrapper_path), 10)
