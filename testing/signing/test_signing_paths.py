@@ -5,6 +5,7 @@ Each test records its attempts in `attempts.jsonl` in its temporary directory. I
 """
 
 import os
+import struct
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,7 @@ from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from faulty_nodes import PRUNED_INDEX, SUBMISSION_PATH, run_pruned_node
 from qledger import Client, JoinMember, Payment, RotateKey, SecretKey, Transfer
+from qledger.commitments import compute_hash
 from row_races import list_race_cases, retry_rejected
 from signing_paths import (
     AMOUNT,
@@ -135,10 +137,14 @@ def resend_stored_bytes(scenario: Scenario) -> Case:
 
 def pay_refused_and_expired_row(scenario: Scenario) -> Case:
     order, directory = Order("refused and expired row", 26, SecretKey.generate_key()), scenario.create_directory()
-    scenario.settle_version_1(RotateKey(order.key.public_key), replace(order, key=GenesisAccountKey(order.sender)))
-    # Only the highest sender's test key is checked in advance, and only the 16 lowest send a marker.
-    # So account 26's row is signed with its replaced key, and nodes refuse it.
-    senders = range(10, 28)
+    senders, test_key = range(10, 28), GenesisAccountKey(order.sender)
+    row_ids = b"".join(struct.pack("<IIQI", sender, RECIPIENT, AMOUNT, 0) for sender in senders)
+    digest = int.from_bytes(compute_hash(0x33, struct.pack("<I", len(senders)) + row_ids + b"\0")[:8], "little")
+    marker_reference = compute_hash(0x32, struct.pack("<I", 1) + b"b")[:16]
+    scenario.client.send_payment(test_key, Payment(order.sender, marker_reference, Transfer(order.sender, digest)))
+    scenario.settle_version_1(RotateKey(order.key.public_key), replace(order, key=test_key))
+    # Only the highest sender's test key is checked in advance, and account 26 already has its marker (K23).
+    # So its row is signed with its replaced key, and nodes refuse it.
     rows = "".join(f"{sender},{RECIPIENT},{AMOUNT}\n" for sender in senders)
     (directory / "rows.csv").write_text(f"from,to,amount\n{rows}")
     command_line = f"pay rows.csv --batch-id=b --total={len(senders) * AMOUNT} --devnet={scenario.devnet.directory}"

@@ -95,6 +95,16 @@ impl<T> ExitStatusContext for Result<T> {
     }
 }
 
+/// For a command about an order: an error without a status of its own proves nothing, so it must not exit with 1.
+pub fn default_to_unknown<T>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(error) if !error.is::<StatusMessage>() => {
+            Err(error).with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")
+        }
+        result => result,
+    }
+}
+
 /// Gives a service's [`PinError`] its own exit status.
 pub fn mark_pin_error(error: anyhow::Error) -> anyhow::Error {
     if !error.is::<PinError>() {

@@ -6,6 +6,7 @@
 mod chain;
 mod client;
 mod coalescing;
+mod current_results;
 mod cutoff;
 mod error;
 mod expiry;

@@ -14,6 +14,7 @@ mod mistakes;
 mod output_files;
 mod pay;
 mod pay_batches;
+mod pay_copies;
 mod proxy;
 mod references;
 mod signer;

@@ -53,7 +53,7 @@ fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
     workspace.assert_failure("pay batch.csv --batch-id b --total 31", 3, "The first is: from 1, to 2, amount 10");
     workspace.write_file("copy.csv", original);
     workspace.assert_failure("pay copy.csv --batch-id b --total 30 --timeout 2", 3, "2 unknown;");
-    workspace.assert_failure("pay batch.csv.result.csv --batch-id b --total 30", 1, "already sent");
+    workspace.assert_failure("pay batch.csv.result.csv --batch-id b --total 30", 3, "already sent");
 
     devnet.start_all().unwrap();
     wait_until(|| read_height() > halted_height);
@@ -114,11 +114,11 @@ fn truncated_file_pays_nothing() {
     let command = "pay batch.csv --from 9 --batch-id b --total 980020";
     workspace.write_file("batch.csv", "to,amount\n8,20\n11,98");
     workspace.assert_failure("pay batch.csv --from 9", 2, "--total");
-    workspace.assert_failure(command, 1, "sum to 118, but --total is 980020. The file may be truncated");
+    workspace.assert_failure(command, 3, "sum to 118, but --total is 980020. The file may be truncated");
     for content in ["to,amount\n8,20\n11,980000", "amount,to\n20,8\n980000,11"] {
         for length in 0..content.len() {
             workspace.write_file("batch.csv", &content[..length]);
-            workspace.assert_failure(command, 1, "nothing was sent");
+            workspace.assert_failure(command, 3, "nothing was sent");
         }
     }
     assert!(!workspace.get_path("batch.csv.pay-journal").exists());

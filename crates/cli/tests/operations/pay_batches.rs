@@ -25,7 +25,7 @@ fn copy_pays_nothing_twice_and_a_changed_file_is_refused() {
     let original = "pay batch.csv --batch-id january --total 40";
     workspace.write_file("batch.csv", ROWS);
     workspace.assert_failure("pay batch.csv --total 40", 2, "--batch-id");
-    workspace.assert_failure(&format!("{original} --key missing.key"), 1, "missing.key");
+    workspace.assert_failure(&format!("{original} --key missing.key"), 3, "missing.key");
     workspace.assert_failure(&move_to_new_machine(&workspace, ROWS, 40), 1, "2 settled, 1 rejected;");
     workspace.assert_failure(&move_to_new_machine(&workspace, ROWS, 40), 1, "2 settled, 1 rejected;");
     workspace.run_command("key generate new.key");

@@ -1,6 +1,7 @@
 //! A proxy in front of a devnet's node. It records the requests, and can deny receipts or limit the body size.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::extract::Request;
 use axum::http::StatusCode;
@@ -18,11 +19,20 @@ pub enum Behavior {
     LimitBodyBytes(usize),
     /// Changes every `u64` with this value in the answer to a binary submission.
     ChangeNumber(u64),
+    /// Delays each request whose body has this `u64` until [`Proxy::release_requests`].
+    HoldNumber(u64),
+}
+
+#[derive(Default)]
+struct RequestGate {
+    has_request: AtomicBool,
+    release: tokio::sync::SetOnce<()>,
 }
 
 pub struct Proxy {
     pub url: String,
     paths: Arc<Mutex<Vec<String>>>,
+    gate: Arc<RequestGate>,
     _runtime: tokio::runtime::Runtime,
 }
 
@@ -31,6 +41,8 @@ impl Proxy {
         let (runtime, paths) = (tokio::runtime::Runtime::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
         let (upstream_url, recorded_paths) = (devnet.get_layout().get_api_url(0).unwrap(), Arc::clone(&paths));
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let gate = Arc::new(RequestGate::default());
+        let request_gate = Arc::clone(&gate);
         let router = axum::Router::new().fallback(move |request: Request| async move {
             let (parts, body) = request.into_parts();
             let (path, body) = (parts.uri.path(), axum::body::to_bytes(body, usize::MAX).await.unwrap());
@@ -39,6 +51,10 @@ impl Proxy {
                 Behavior::Down => return (StatusCode::BAD_GATEWAY, Vec::new()),
                 Behavior::LimitBodyBytes(limit) if body.len() > limit => {
                     return (StatusCode::PAYLOAD_TOO_LARGE, b"<html>Request Entity Too Large</html>".to_vec());
+                }
+                Behavior::HoldNumber(number) if body.windows(8).any(|bytes| bytes == number.to_le_bytes()) => {
+                    request_gate.has_request.store(true, Ordering::Relaxed);
+                    request_gate.release.wait().await;
                 }
                 _ => {}
             }
@@ -49,7 +65,15 @@ impl Proxy {
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         runtime.spawn(axum::serve(listener, router).into_future());
-        Self { url, paths, _runtime: runtime }
+        Self { url, paths, gate, _runtime: runtime }
+    }
+
+    pub fn has_held_request(&self) -> bool {
+        self.gate.has_request.load(Ordering::Relaxed)
+    }
+
+    pub fn release_requests(&self) {
+        self.gate.release.set(()).unwrap();
     }
 
     pub fn count_requests(&self, path_part: &str) -> usize {

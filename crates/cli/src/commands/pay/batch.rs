@@ -11,7 +11,6 @@ use qledger_types::{AccountId, Action, Hash, HashTag, Height, PaymentId, Referen
 use super::input::PaymentRow;
 
 const MAX_BATCH_ID_BYTES: usize = 256;
-const MAX_MARKERS: usize = 16;
 /// A statement is searched for every generation of a row, so their number is limited.
 pub const MAX_GENERATIONS: u32 = 128;
 
@@ -94,6 +93,7 @@ pub fn build_alias_search(
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Registration {
     digest: u64,
+    /// Sorted. A journal of version 2 has only the 16 lowest.
     senders: Vec<AccountId>,
 }
 
@@ -106,7 +106,7 @@ impl Registration {
         let hash = Hash::from_value(HashTag::BatchContent, &(&rows, has_version_1_rows));
         let digest = u64::from_le_bytes(*hash.0.first_chunk().expect("a digest has 32 bytes"));
         let senders = BTreeSet::from_iter(rows.iter().map(|row| row.from));
-        Self { digest, senders: senders.into_iter().take(MAX_MARKERS).collect() }
+        Self { digest, senders: senders.into_iter().collect() }
     }
 
     pub fn get_marker_deadline(&self) -> u64 {
@@ -118,14 +118,29 @@ impl Registration {
         (receipt.kind, receipt.to, receipt.amount.0) == (TransactionKind::Transfer, Some(receipt.from), self.digest)
     }
 
-    pub fn list_markers(&self, batch_id: &str) -> Vec<Payment> {
-        self.senders.iter().map(|from| self.build_marker(*from, batch_id)).collect()
+    pub fn get_senders(&self) -> &[AccountId] {
+        &self.senders
+    }
+
+    pub fn get_lowest_sender(&self) -> AccountId {
+        self.senders[0]
+    }
+
+    /// One sender records every version, so that two copies cannot each take a version number for some of the senders.
+    pub fn build_version_marker(&self, batch_id: &str, version: u32, deadline_ms: u64) -> Payment {
+        let reference = Hash::from_value(HashTag::BatchReference, &(batch_id, 2u8, version)).into();
+        Payment { deadline_ms, ..Payment::new(self.get_lowest_sender(), reference, Action::Cancel) }
     }
 
     pub fn build_marker(&self, from: AccountId, batch_id: &str) -> Payment {
         let cancel = Payment::new(from, derive_marker_reference(batch_id), Action::Cancel);
         Payment { deadline_ms: self.get_marker_deadline(), ..cancel }
     }
+}
+
+/// The `deadline_ms` of the markers that describe an edited file.
+pub fn compute_file_deadline(rows: &[RowId]) -> u64 {
+    Registration::new(rows, false).get_marker_deadline()
 }
 
 pub fn derive_marker_reference(batch_id: &str) -> Reference {
@@ -146,7 +161,10 @@ mod tests {
         let row = RowId { from: 1, to: 2, amount: 3, occurrence: 4 };
         let reference = Order { row, generation: 5, unused_through: None }.derive_reference("2027-01");
         assert_eq!(reference.to_string(), "9360663743501385ca0dc0c372121362");
-        let marker = Registration::new(&[row], false).list_markers("2027-01")[0];
+        let registration = Registration::new(&[row], false);
+        let reference = registration.build_version_marker("2027-01", 6, 0).id.reference;
+        assert_eq!(reference.to_string(), "413698243e128acfe934ead15e626c0f");
+        let marker = registration.build_marker(1, "2027-01");
         assert_eq!(marker.id.reference.to_string(), "841607b8b035f888a61c6b83ea47983c");
         assert_eq!(derive_fence_reference("2027-01").to_string(), "cb5cd50febfa6c6eb354b789486f3709");
         assert_eq!((marker.action, marker.deadline_ms), (Action::Cancel, (1 << 63) + 8_088_733_953_811_504_292));

@@ -4,6 +4,7 @@
 //! frame, then syncs the header's `committed_length`. Bytes beyond that length were never acted on and are
 //! overwritten. Damage below it is an error, because dropping a transaction that was sent would pay its row again.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -11,15 +12,15 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_types::{Hash, TransactionId, encode};
+use qledger_types::{AccountId, Hash, TransactionId, encode};
 
 use super::attempt::{Attempt, Request, Resolution};
 use super::batch::{Order, Registration};
 use super::input::Payment;
 
 const MAGIC: [u8; 8] = *b"QLEDGERP";
-/// Version 1 has only the first two kinds of [`Entry`].
-const VERSION: u32 = 2;
+/// Version 1 has only the first two kinds of [`Entry`], and version 2 the first seven.
+const VERSION: u32 = 3;
 const HEADER_BYTES: u64 = 60;
 const FRAME_PREFIX_BYTES: u64 = 8;
 
@@ -51,8 +52,12 @@ pub enum Entry {
     /// By attempt index.
     Decided(Vec<(usize, Resolution, Option<TransactionId>)>),
     Registration(Registration),
-    /// The ledger has every marker of the registration.
+    /// The form of `Marked` in version 2, for the senders of the registration.
     Registered,
+    /// The ledger has the markers of these senders.
+    Marked(BTreeSet<AccountId>),
+    /// The journal holds every row of the file whose markers have this `deadline_ms`.
+    FileVersion(u64),
 }
 
 pub struct Journal {
@@ -62,7 +67,8 @@ pub struct Journal {
     attempts: Vec<Attempt>,
     batch_id: Option<String>,
     registration: Option<Registration>,
-    is_registered: bool,
+    marked_senders: BTreeSet<AccountId>,
+    file_deadlines: BTreeSet<u64>,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -76,8 +82,8 @@ pub fn may_hold_attempts(path: &Path) -> bool {
 
 impl Journal {
     fn new(file: File, chain_id: Hash, committed_length: u64) -> Self {
-        let (attempts, batch_id, registration, is_registered) = Default::default();
-        Self { file, chain_id, committed_length, attempts, batch_id, registration, is_registered }
+        let (attempts, batch_id, registration, marked_senders, file_deadlines) = Default::default();
+        Self { file, chain_id, committed_length, attempts, batch_id, registration, marked_senders, file_deadlines }
     }
 
     /// Creates the journal if it does not exist, and locks it until it is dropped. `path` must be absolute.
@@ -149,7 +155,11 @@ impl Journal {
             }
             Entry::BatchId(batch_id) => self.batch_id = Some(batch_id),
             Entry::Registration(registration) => self.registration = Some(registration),
-            Entry::Registered => self.is_registered = true,
+            Entry::Registered => {
+                self.marked_senders.extend(self.registration.iter().flat_map(Registration::get_senders))
+            }
+            Entry::Marked(senders) => self.marked_senders.extend(senders),
+            Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
         }
         Ok(())
     }
@@ -181,9 +191,17 @@ impl Journal {
         self.batch_id.as_deref()
     }
 
-    /// Also returns whether the ledger has every marker.
+    /// Also returns whether the ledger has its markers.
     pub fn get_registration(&self) -> (Option<Registration>, bool) {
-        (self.registration.clone(), self.is_registered)
+        (self.registration.clone(), !self.marked_senders.is_empty())
+    }
+
+    pub fn has_marker(&self, sender: AccountId) -> bool {
+        self.marked_senders.contains(&sender)
+    }
+
+    pub fn has_file_version(&self, deadline_ms: u64) -> bool {
+        self.file_deadlines.contains(&deadline_ms)
     }
 
     pub fn get_attempts(&self) -> &[Attempt] {

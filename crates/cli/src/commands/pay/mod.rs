@@ -6,6 +6,7 @@ mod generations;
 mod input;
 mod journal;
 mod location;
+mod markers;
 mod matching;
 mod replacement;
 mod report;
@@ -16,7 +17,7 @@ mod version_1;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -28,15 +29,14 @@ pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
 use self::location::{find_journal, get_default_path, has_journal, link_journal};
-use self::matching::match_attempts;
-use self::report::{Status, has_version_1_results, prepare_result_file, write_results};
+use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
 use crate::connection::NetworkArguments;
 use crate::output::{
-    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, format_variant, print_line, print_progress,
+    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, default_to_unknown, format_variant, print_line,
+    print_progress,
 };
-use crate::output_file::OutputFile;
-use crate::sending::{mark_unknown, parse_creation_time, parse_time_ms};
+use crate::sending::{mark_unknown, parse_creation_time, parse_time_ms, run_until_interrupt};
 
 const MAY_HAVE_PAID_MESSAGE: &str = "rows of this file may already have settled";
 
@@ -62,7 +62,7 @@ pub struct Arguments {
     /// Where the progress of the batch is stored [default: FILE.pay-journal]
     #[arg(long, value_name = "FILE")]
     journal: Option<PathBuf>,
-    /// Cancel every row that has no result, instead of paying it
+    /// Cancel every row that is not paid, and any pending retry of it, instead of paying it
     #[arg(long, conflicts_with = "retry_rejected")]
     cancel: bool,
     /// The latest block time at which a row can settle, such as 2027-01-31T16:00:00Z
@@ -91,10 +91,14 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let input_path = arguments.file.canonicalize().unwrap_or_else(|_| arguments.file.clone());
     let mut journal_path = arguments.journal.clone().unwrap_or_else(|| get_default_path(&input_path));
     let result = pay_file(&arguments, &input_path, &mut journal_path);
-    if result.is_err() && !arguments.dry_run && may_hold_attempts(&journal_path) {
-        return result.with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE);
+    if result.is_ok() || arguments.dry_run {
+        result
+    } else if may_hold_attempts(&journal_path) {
+        result.with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE)
+    } else {
+        // The ledger is the record of a batch, and another copy may have paid it.
+        default_to_unknown(result)
     }
-    result
 }
 
 /// Sets `journal_path` to the batch's journal as soon as that is known.
@@ -120,16 +124,43 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         check_lost_journal(journal_path, &result_path)
             .with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE)?;
     }
-    let result_file = prepare_result_file(&result_path).context("nothing was sent")?;
+    prepare_result_file(&result_path).context("nothing was sent")?;
     let journal = Journal::open(journal_path, client.get_chain_id(), &batch_id)
         .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))
         .with_context(|| format!("cannot use journal {}", journal_path.display()))?;
 
-    let (arguments, journal, stop_reason) = (arguments.clone(), journal.into(), OnceLock::new());
-    let (row_ids, bound) = (list_row_ids(&rows), tokio::sync::OnceCell::new());
-    let sender = Arc::new(Sender { client, arguments, batch_id, rows: row_ids, journal, bound, stop_reason });
-    tokio::runtime::Runtime::new()?.block_on(send_payments(&sender))?;
-    report_results(&sender, &rows, &result_file)
+    let (arguments, journal, row_ids) = (arguments.clone(), journal.into(), list_row_ids(&rows));
+    let (bound, concurrent_registration, stop_reason) = Default::default();
+    let sender = Arc::new(Sender {
+        client,
+        arguments,
+        batch_id,
+        rows: row_ids,
+        journal,
+        bound,
+        concurrent_registration,
+        stop_reason,
+    });
+    sender.match_rows()?;
+    let run_batch = async {
+        // An earlier result file may be another batch's, or call a row rejected that this run pays before it crashes.
+        if result_path.is_file() {
+            let has_version_1_header = has_version_1_results(&result_path);
+            let options = ReportOptions { are_rejections_confirmed: false, has_version_1_header };
+            mark_unknown(write_result_file(&sender, &rows, &result_path, options))?;
+        }
+        send_payments(&sender).await?;
+        let confirmation = sender.confirm_rejections().await;
+        let print_error =
+            |error: &_| print_progress!("cannot verify that no copy has retried the rejected rows: {error:#}");
+        anyhow::Ok(confirmation.inspect_err(print_error).is_ok())
+    };
+    let result = tokio::runtime::Runtime::new()?.block_on(run_until_interrupt(run_batch));
+    let are_rejections_confirmed = result.unwrap_or_else(|error| {
+        print_progress!("{error:#}");
+        Ok(false)
+    })?;
+    report_results(&sender, &rows, &result_path, are_rejections_confirmed)
 }
 
 fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
@@ -143,18 +174,33 @@ fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn report_results(sender: &Sender, rows: &[PaymentRow], result_file: &OutputFile) -> Result<ExitCode> {
-    let journal = sender.journal.lock();
-    let matches = match_attempts(&sender.rows, journal.get_attempts())?;
-    let mut counts = BTreeMap::new();
-    let write_result = result_file.write_content(|writer| {
-        counts = write_results(writer, rows, &matches, &journal)?;
+/// Returns the row count of each status.
+fn write_result_file(
+    sender: &Sender,
+    rows: &[PaymentRow],
+    path: &Path,
+    options: ReportOptions,
+) -> Result<BTreeMap<Status, usize>> {
+    let (matches, mut counts) = (sender.match_rows()?, BTreeMap::new());
+    prepare_result_file(path)?.write_content(|writer| {
+        counts = write_results(writer, rows, &matches, &sender.journal.lock(), options)?;
         Ok(())
-    });
-    write_result.context("run the same command again, which writes the results and pays nobody twice")?;
+    })?;
+    Ok(counts)
+}
+
+fn report_results(
+    sender: &Sender,
+    rows: &[PaymentRow],
+    path: &Path,
+    are_rejections_confirmed: bool,
+) -> Result<ExitCode> {
+    let options = ReportOptions { are_rejections_confirmed, has_version_1_header: false };
+    let counts = write_result_file(sender, rows, path, options)
+        .context("run the same command again, which writes the results and pays nobody twice")?;
     let summary: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
-    print_line!("{}; see {}", summary.join(", "), result_file.get_path().display());
-    if counts.keys().any(|status| !matches!(status, Status::Settled | Status::Rejected)) {
+    print_line!("{}; see {}", summary.join(", "), path.display());
+    if counts.contains_key(&Status::Unknown) {
         sender.stop_reason.get().iter().for_each(|reason| print_progress!("{reason}"));
         print_progress!("Run the same command again to finish. It pays nobody twice.");
         return Ok(UNKNOWN_OUTCOME_STATUS.into());
@@ -182,7 +228,7 @@ fn resolve_path(path: &Path) -> Result<PathBuf> {
 }
 
 async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
-    let matches = match_attempts(&sender.rows, sender.journal.lock().get_attempts())?;
+    let matches = sender.match_rows()?;
     let is_settled = |index: &Option<usize>| {
         index.is_some_and(|index| {
             matches!(sender.journal.lock().get_attempts()[index].resolution, Some(Resolution::Settled { .. }))
@@ -192,7 +238,7 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
     let is_registered = sender.journal.lock().get_registration().1;
     if is_registered && matches.iter().all(is_settled) {
         sender.print_earlier_count();
-        return Ok(());
+        return sender.save_file_version();
     }
     mark_unknown(sender.get_bound().await)?;
     ensure!(
@@ -203,6 +249,6 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
     sender.resend_transactions().await?;
     match sender.stop_reason.get() {
         Some(_) => Ok(()),
-        None => sender.send_orders(matches).await,
+        None => sender.send_orders().await,
     }
 }

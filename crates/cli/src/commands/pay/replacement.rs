@@ -7,7 +7,7 @@ use qledger_client::{MARKER_FLAG, Payment, TransactionOutcome};
 use qledger_types::TransactionKind;
 
 use super::attempt::{Attempt, REPLACED_REASON, Resolution};
-use super::batch::{Order, Registration, RowId};
+use super::batch::{Order, RowId, compute_file_deadline};
 use super::journal::Entry;
 use super::matching::list_removed_attempts;
 use super::sender::Sender;
@@ -15,13 +15,15 @@ use super::unique::Candidate;
 use crate::sending::SenderKeys;
 
 impl Sender {
-    /// Each iteration decides one generation of every removed row. Fails if one has settled.
-    pub async fn close_removed_rows(&self) -> Result<()> {
-        let deadline_ms = Registration::new(&self.rows, false).get_marker_deadline();
+    /// Each iteration decides one generation of every removed row. Fails if one has settled, or was replaced by a
+    /// file other than this one and its earlier versions, which have the `earlier_deadlines`.
+    pub async fn close_removed_rows(&self, earlier_deadlines: &[u64]) -> Result<()> {
+        let deadline_ms = compute_file_deadline(&self.rows);
+        let expected_deadlines = [earlier_deadlines, &[deadline_ms]].concat();
         loop {
             let mut indexes = list_removed_attempts(&self.rows, self.journal.lock().get_attempts())?;
             let deadlines = self.find_marker_deadlines(&indexes).await?;
-            self.record_replacements(&deadlines, deadline_ms)?;
+            self.record_replacements(&deadlines, &expected_deadlines)?;
             indexes.retain(|index| !deadlines.contains_key(index));
             if indexes.is_empty() {
                 return Ok(());
@@ -39,13 +41,13 @@ impl Sender {
         Ok(deadlines.filter(|(_, deadline_ms)| *deadline_ms >= MARKER_FLAG).collect())
     }
 
-    fn record_replacements(&self, deadlines: &HashMap<usize, u64>, expected_deadline_ms: u64) -> Result<()> {
+    fn record_replacements(&self, deadlines: &HashMap<usize, u64>, expected_deadlines: &[u64]) -> Result<()> {
         let mut results = Vec::new();
         for (&attempt_index, &deadline_ms) in deadlines {
             let attempt = self.journal.lock().get_attempts()[attempt_index].clone();
             let RowId { from, to, amount, .. } = attempt.get_row();
             ensure!(
-                deadline_ms == expected_deadline_ms,
+                expected_deadlines.contains(&deadline_ms),
                 "another copy of the file has already replaced this row: from {from}, to {to}, amount {amount}. \
                  Continue the batch with that copy"
             );

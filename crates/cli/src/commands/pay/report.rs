@@ -20,9 +20,7 @@ use crate::table::escape_formulas;
 pub enum Status {
     Settled,
     Rejected,
-    Expired,
     Unknown,
-    NotSent,
 }
 
 /// The field names of [`ResultRow`] under rule version 1.
@@ -50,7 +48,15 @@ struct ResultRow<'a> {
     height: Option<Height>,
     index: Option<u32>,
     transaction_id: Option<String>,
-    payment_reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payment_reference: Option<Option<String>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct ReportOptions {
+    /// Whether a linearizable read found no generation after the journal's rejections. Otherwise they are unknown.
+    pub are_rejections_confirmed: bool,
+    pub has_version_1_header: bool,
 }
 
 /// Returns the row count of each status.
@@ -59,24 +65,26 @@ pub fn write_results(
     rows: &[PaymentRow],
     matches: &[Option<usize>],
     journal: &Journal,
+    options: ReportOptions,
 ) -> Result<BTreeMap<Status, usize>> {
     let (mut writer, mut counts) = (csv::Writer::from_writer(output), BTreeMap::new());
     for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(matches) {
         let attempt = attempt_index.map(|index| &journal.get_attempts()[index]);
-        let (status, position, reason) = match attempt.map(|attempt| &attempt.resolution) {
-            None => (Status::NotSent, None, None),
-            Some(None) => (Status::Unknown, None, None),
-            Some(Some(Resolution::Expired)) => (Status::Expired, None, None),
-            Some(Some(Resolution::Settled { height, index })) => (Status::Settled, Some((*height, *index)), None),
-            Some(Some(Resolution::Rejected { height, index, reason })) => {
+        let (status, position, reason) = match attempt.and_then(|attempt| attempt.resolution.as_ref()) {
+            Some(Resolution::Settled { height, index }) => (Status::Settled, Some((*height, *index)), None),
+            Some(Resolution::Rejected { height, index, reason }) if options.are_rejections_confirmed => {
                 (Status::Rejected, Some((*height, *index)), Some(reason.as_str()))
             }
+            // Another copy may have paid a row that this one has not sent, or whose transaction has expired.
+            _ => (Status::Unknown, None, None),
         };
         *counts.entry(status).or_default() += 1;
+        // The ids of an unpaid attempt say nothing about a row whose status is unknown.
+        let attempt = attempt.filter(|attempt| status != Status::Unknown || attempt.resolution.is_none());
         let compute_id = || Some(attempt?.get_transaction()?.body.compute_id(&journal.get_chain_id()));
         let id = attempt.and_then(|attempt| attempt.receipt_id).or_else(compute_id);
         let format_reference = || Some(attempt?.get_order()?.derive_reference(journal.get_batch_id()?).to_string());
-        let payment_reference = format_reference();
+        let payment_reference = (!options.has_version_1_header).then(format_reference);
         let (&Payment { from, to, amount, .. }, (height, index)) = (payment, position.unzip());
         let (reference, transaction_id) = (escape_formulas(&payment.reference), id.map(|id| id.to_string()));
         let line = *line;

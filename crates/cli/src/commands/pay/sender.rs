@@ -11,8 +11,10 @@ use tokio::task::{JoinSet, block_in_place};
 
 use super::Arguments;
 use super::attempt::{Attempt, Resolution};
-use super::batch::RowId;
+use super::batch::{MAX_GENERATIONS, RowId, compute_file_deadline};
 use super::journal::{Entry, Journal};
+use super::location::SenderRecord;
+use super::matching::match_attempts;
 use crate::output::{print_line, print_progress};
 
 pub const CHUNK_SIZE: usize = 4096;
@@ -28,7 +30,9 @@ pub struct Sender {
     pub journal: Mutex<Journal>,
     /// The result of [`Self::get_bound`].
     pub bound: tokio::sync::OnceCell<Option<Height>>,
-    /// Why a payment has no result. No new chunk starts once it is set.
+    /// Set once [`Self::check_concurrent_registration`] has succeeded.
+    pub concurrent_registration: tokio::sync::OnceCell<()>,
+    /// Why a payment has no result. Nothing more is sent once it is set.
     pub stop_reason: OnceLock<String>,
 }
 
@@ -46,18 +50,20 @@ impl Sender {
     }
 
     /// Returns the results of the chunks that succeeded, in no specified order. `verb` describes a finished item.
+    /// The first error sets `stop_reason`, and no chunk starts once it is set.
     pub async fn run_chunks<T: Clone, R: Send + 'static, F: Future<Output = Result<R>> + Send + 'static>(
         self: &Arc<Self>,
         verb: &str,
         items: &[T],
         concurrency: usize,
+        stop_reason: &OnceLock<String>,
         start_chunk: impl Fn(Arc<Self>, Vec<T>) -> F,
     ) -> Result<Vec<R>> {
         let (mut chunks, mut tasks, mut results) = (items.chunks(CHUNK_SIZE), JoinSet::new(), Vec::new());
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         loop {
             while tasks.len() < concurrency
-                && self.stop_reason.get().is_none()
+                && stop_reason.get().is_none()
                 && let Some(chunk) = chunks.next()
             {
                 tasks.spawn(start_chunk(Arc::clone(self), chunk.to_vec()));
@@ -67,7 +73,7 @@ impl Sender {
                 joined = tasks.join_next() => match joined.transpose()? {
                     None => return Ok(results),
                     Some(Ok(result)) => results.push(result),
-                    Some(Err(error)) => drop(self.stop_reason.set(format!("{error:#}"))),
+                    Some(Err(error)) => drop(stop_reason.set(format!("{error:#}"))),
                 },
                 _ = ticks.tick() => {
                     print_progress!("{} of {} payments {verb}", items.len().min(results.len() * CHUNK_SIZE), items.len());
@@ -83,13 +89,38 @@ impl Sender {
         }
     }
 
-    /// Whether a row whose current attempt is `attempt` needs another.
-    pub fn needs_attempt(&self, attempt: Option<&Attempt>) -> bool {
+    /// Whether a row whose current attempt is `attempt` needs another, in a run that began at `start_height`.
+    pub fn needs_attempt(&self, attempt: Option<&Attempt>, start_height: Height) -> bool {
         attempt.is_none_or(|attempt| match attempt.resolution {
             Some(Resolution::Expired) => true,
+            // Another copy may have signed the next generation after any earlier result.
+            Some(Resolution::Rejected { .. }) if self.arguments.cancel => {
+                attempt.get_cancel().is_none_or(|(height, _)| height <= start_height)
+                    && attempt.get_next_generation() < MAX_GENERATIONS - 1
+            }
             Some(Resolution::Rejected { .. }) => self.arguments.retry_rejected,
             Some(Resolution::Settled { .. }) | None => false,
         })
+    }
+
+    /// The index of each row's current attempt.
+    pub fn match_rows(&self) -> Result<Vec<Option<usize>>> {
+        match_attempts(&self.rows, self.journal.lock().get_attempts())
+    }
+
+    pub fn build_sender_record(&self) -> Result<SenderRecord> {
+        let state_directory = self.client.get_state_directory().context("the client has no state directory")?;
+        Ok(SenderRecord::new(state_directory, &self.batch_id, &self.rows))
+    }
+
+    /// Records on this machine that the file is a version of the batch. The journal must hold all its rows.
+    pub fn save_file_version(&self) -> Result<()> {
+        self.build_sender_record()?.save_senders()?;
+        let deadline_ms = compute_file_deadline(&self.rows);
+        if !self.journal.lock().has_file_version(deadline_ms) {
+            self.append_entry(Entry::FileVersion(deadline_ms))?;
+        }
+        Ok(())
     }
 
     /// The attempts without a result for which `select` has a value, by index.

@@ -1,16 +1,15 @@
 //! Pays rows as unique payments, so that the ledger prevents a second payment from any copy of the file.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use qledger_client::{CheckOptions, Payment, TransactionOutcome};
 use qledger_types::Height;
 
 use super::attempt::Attempt;
-use super::batch::{MAX_GENERATIONS, Order, Registration, RowId, build_alias_search};
+use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search};
 use super::journal::Entry;
-use super::location::SenderRecord;
-use super::matching::match_attempts;
 use super::sender::{CHUNK_SIZE, MAX_CONCURRENT_CHUNKS, Sender};
 use crate::output::print_progress;
 use crate::sending::{SenderKeys, mark_unknown};
@@ -21,112 +20,84 @@ const MAX_CONCURRENT_LOOKUPS: usize = 4;
 /// A row's next order, and the index of the attempt that it would replace.
 pub type Candidate = (Order, Option<usize>);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LookupPurpose {
+    /// Neither the journal nor the ledger had a marker of the batch.
+    SignNewBatch,
+    SignKnownBatch,
+    /// Nothing is signed, so consensus would not expose a false denial.
+    Report,
+}
+
 impl Sender {
-    pub async fn send_orders(self: &Arc<Self>, matches: Vec<Option<usize>>) -> Result<()> {
+    pub async fn send_orders(self: &Arc<Self>) -> Result<()> {
         let (stored, is_registered) = self.journal.lock().get_registration();
         let (registration, has_version_1_rows) = self.build_registration();
-        let mut markers = if is_registered { Vec::new() } else { registration.list_markers(&self.batch_id) };
-        let bound = self.get_bound().await?;
-        markers.iter_mut().for_each(|marker| marker.unused_through = bound);
-        let has_marker = mark_unknown(self.remove_recorded_markers(&registration, &mut markers).await)?;
-        let is_known_file = has_marker || stored.is_some();
-        let state_directory = self.client.get_state_directory().context("the client has no state directory")?;
-        let sender_record = stored.is_none().then(|| SenderRecord::new(state_directory, &self.batch_id, &self.rows));
-        let candidates = mark_unknown(self.find_new_orders(matches, is_known_file).await)?;
+        let (bound, start_height) = (self.get_bound().await?, self.client.get_verified_height());
+        let mut unmarked_senders = BTreeSet::from_iter(self.rows.iter().map(|row| row.from));
+        unmarked_senders.extend(registration.get_senders());
+        unmarked_senders.retain(|from| !self.journal.lock().has_marker(*from));
+        let markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
+        let has_marker = is_registered || markers.len() < unmarked_senders.len();
+        let is_known_batch = has_marker || stored.is_some();
+        let purpose = if is_known_batch { LookupPurpose::SignKnownBatch } else { LookupPurpose::SignNewBatch };
+        let candidates = mark_unknown(self.find_new_orders(purpose).await)?;
         self.print_earlier_count();
-        let candidates = mark_unknown(self.select_payable(candidates).await)?;
-        if !is_known_file {
-            mark_unknown(sender_record.iter().try_for_each(SenderRecord::check_senders))?;
+        let candidates = mark_unknown(self.select_payable(candidates, start_height).await)?;
+        if !is_known_batch {
+            mark_unknown(self.build_sender_record()?.check_senders())?;
         }
+        let journaled = self.list_unresolved(Attempt::get_order).into_iter().map(|(_, order)| order);
+        let orders = Vec::from_iter(journaled.chain(candidates.iter().map(|(order, _)| *order)));
         // Each copy of a journal of version 1 has the same markers, and may lack transactions of another copy.
-        if has_version_1_rows || !(has_marker || is_registered) {
-            let journaled = self.list_unresolved(Attempt::get_order).into_iter().map(|(_, order)| order);
-            let orders = Vec::from_iter(journaled.chain(candidates.iter().map(|(order, _)| *order)));
+        if has_version_1_rows || !has_marker {
             mark_unknown(self.check_version_1_history(&orders).await)?;
         }
-        if candidates.iter().any(|(_, index)| index.is_none()) && !self.journal.lock().get_attempts().is_empty() {
-            mark_unknown(self.close_removed_rows().await)?;
-        }
+        let senders = orders.iter().map(|order| order.row.from).chain(markers.iter().map(|marker| marker.id.from));
+        let keys = SenderKeys::load_keys(&self.client, &self.arguments.key_paths, senders.collect()).await;
+        let keys = Arc::new(mark_unknown(keys)?);
 
-        let earlier_orders = self.list_unresolved(Attempt::get_order);
-        let orders = earlier_orders.iter().map(|(_, order)| *order).chain(candidates.iter().map(|(order, _)| *order));
-        let senders = orders.map(|order| order.row.from).chain(markers.iter().map(|marker| marker.id.from)).collect();
-        let keys = Arc::new(SenderKeys::load_keys(&self.client, &self.arguments.key_paths, senders).await?);
-        // The journal must hold every row before the registration, which allows later runs to add rows.
-        for chunk in candidates.chunks(CHUNK_SIZE * MAX_CONCURRENT_CHUNKS) {
-            self.append_entry(Entry::Ordered(chunk.to_vec()))?;
+        if candidates.iter().any(|(_, index)| index.is_none()) && !self.journal.lock().get_attempts().is_empty() {
+            match stored {
+                Some(_) => self.record_file_version(&registration).await?,
+                None => self.close_removed_rows(&[]).await?,
+            }
         }
-        if let Some(record) = sender_record {
-            record.save_senders()?;
+        // The journal must hold every row before the registration, which allows later runs to add rows.
+        self.append_orders(&candidates)?;
+        if stored.is_none() {
             self.append_entry(Entry::Registration(registration.clone()))?;
         }
-        if !is_registered {
-            self.send_markers(&registration, &markers, &keys).await?;
+        self.send_markers(&registration, unmarked_senders, &markers, &keys).await?;
+        self.save_file_version()?;
+        loop {
+            let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk);
+            let orders = self.list_unresolved(Attempt::get_order);
+            self.run_chunks("sent", &orders, MAX_CONCURRENT_CHUNKS, &self.stop_reason, send_chunk).await?;
+            if !self.arguments.cancel || orders.is_empty() || self.stop_reason.get().is_some() {
+                return Ok(());
+            }
+            // A cancel that returned an earlier result has not stopped the generation after that result.
+            let rows = BTreeSet::from_iter(orders.iter().map(|(_, order)| order.row));
+            let mut candidates = self.find_new_orders(LookupPurpose::SignKnownBatch).await?;
+            candidates.retain(|(order, _)| rows.contains(&order.row));
+            self.append_orders(&self.select_payable(candidates, start_height).await?)?;
         }
-        let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk);
-        let (orders, start_height) = (self.list_unresolved(Attempt::get_order), self.client.get_verified_height());
-        self.run_chunks("sent", &orders, MAX_CONCURRENT_CHUNKS, send_chunk).await?;
-        // Another copy may have retried a row whose rejection this journal has only now recorded.
-        let is_unpaid = |(index, _): &(usize, Order)| !self.journal.lock().get_attempts()[*index].may_have_settled();
-        let was_rejected_earlier = |(index, _): &(usize, Order)| {
-            self.journal.lock().get_attempts()[*index]
-                .get_rejection_height()
-                .is_some_and(|height| height <= start_height)
-        };
-        let may_have_retry = earlier_orders.iter().any(is_unpaid) || orders.iter().any(was_rejected_earlier);
-        if self.stop_reason.get().is_none() && may_have_retry {
-            let matches = match_attempts(&self.rows, self.journal.lock().get_attempts())?;
-            self.find_new_orders(matches, true).await?;
-        }
-        Ok(())
     }
 
-    /// Also returns whether the journal has bodies of version 1.
-    pub fn build_registration(&self) -> (Registration, bool) {
-        let journal = self.journal.lock();
-        let has_version_1_rows = journal.get_attempts().iter().any(|attempt| attempt.get_order().is_none());
-        let stored = journal.get_registration().0;
-        (stored.unwrap_or_else(|| Registration::new(&self.rows, has_version_1_rows)), has_version_1_rows)
-    }
-
-    /// Returns whether the ledger has any of `markers`.
-    pub async fn remove_recorded_markers(
-        &self,
-        registration: &Registration,
-        markers: &mut Vec<Payment>,
-    ) -> Result<bool> {
-        let outcomes = self.client.check_payments(markers, CheckOptions::ALWAYS_LOOK_UP).await?;
-        outcomes.iter().flatten().try_for_each(|outcome| self.check_marker(registration, outcome))?;
-        let mut are_missing = outcomes.iter().map(Option::is_none);
-        markers.retain(|_| are_missing.next() == Some(true));
-        Ok(markers.len() < outcomes.len())
-    }
-
-    async fn send_markers(&self, registration: &Registration, markers: &[Payment], keys: &SenderKeys) -> Result<()> {
-        let outcomes = self.client.send_payments(markers, &|from| keys.get_key(from)).await;
-        outcomes.iter().try_for_each(|outcome| self.check_marker(registration, outcome))?;
-        if self.stop_reason.get().is_none() {
-            self.append_entry(Entry::Registered)?;
+    /// Succeeds once the journal has every result that follows one of its rejections and was final before this call.
+    pub async fn confirm_rejections(self: &Arc<Self>) -> Result<()> {
+        let is_rejected = |index: usize| self.journal.lock().get_attempts()[index].get_rejection_height().is_some();
+        if self.match_rows()?.into_iter().flatten().any(is_rejected) {
+            self.client.get_linearizable_height().await?;
+            self.find_new_orders(LookupPurpose::Report).await?;
         }
         Ok(())
     }
 
-    fn check_marker(&self, registration: &Registration, outcome: &TransactionOutcome) -> Result<()> {
-        match outcome {
-            TransactionOutcome::Cancelled(_) => {}
-            TransactionOutcome::Executed(receipt) if registration.matches_transfer_marker(receipt) => {}
-            TransactionOutcome::Unknown { reason } => drop(self.stop_reason.set(reason.clone())),
-            _ => bail!(self.describe_used_batch_id()),
-        }
-        Ok(())
-    }
-
-    fn describe_used_batch_id(&self) -> String {
-        format!(
-            "batch id {:?} was already used for other rows, or with a journal from before rule version 2. Continue that \
-             batch with its first file or its --journal, and give a new batch a new --batch-id",
-            self.batch_id
-        )
+    fn append_orders(&self, candidates: &[Candidate]) -> Result<()> {
+        let mut chunks = candidates.chunks(CHUNK_SIZE * MAX_CONCURRENT_CHUNKS);
+        chunks.try_for_each(|chunk| self.append_entry(Entry::Ordered(chunk.to_vec())).map(drop))
     }
 
     /// The next order of each row that is not paid or pending. Another copy may have sent it, also for a rejected row.
@@ -142,18 +113,15 @@ impl Sender {
     }
 
     /// Journals the results that the ledger already has, and returns the next order of each unpaid row.
-    async fn find_new_orders(
-        self: &Arc<Self>,
-        matches: Vec<Option<usize>>,
-        is_known_file: bool,
-    ) -> Result<Vec<Candidate>> {
-        let (mut candidates, mut unused) = (self.list_candidates(matches, self.get_bound().await?), Vec::new());
+    async fn find_new_orders(self: &Arc<Self>, purpose: LookupPurpose) -> Result<Vec<Candidate>> {
+        let mut candidates = self.list_candidates(self.match_rows()?, self.get_bound().await?);
+        let (mut unused, failure) = (Vec::new(), OnceLock::new());
         while !candidates.is_empty() {
-            let search_chunk = |sender: Arc<Self>, chunk| sender.adopt_results(chunk, is_known_file);
-            let results = self
-                .run_chunks("looked up", &std::mem::take(&mut candidates), MAX_CONCURRENT_LOOKUPS, search_chunk)
-                .await?;
-            self.stop_reason.get().map_or(Ok(()), |reason| Err(anyhow!("{reason}")))?;
+            let search_chunk = |sender: Arc<Self>, chunk| sender.adopt_results(chunk, purpose);
+            let queries = std::mem::take(&mut candidates);
+            let results =
+                self.run_chunks("looked up", &queries, MAX_CONCURRENT_LOOKUPS, &failure, search_chunk).await?;
+            failure.get().map_or(Ok(()), |reason| Err(anyhow!("{reason}")))?;
             for (chunk_unused, successors) in results {
                 unused.extend(chunk_unused);
                 candidates.extend(successors);
@@ -162,11 +130,11 @@ impl Sender {
         Ok(unused)
     }
 
-    /// Omits the rejected rows unless they are to be retried, and those that a marker has closed.
-    async fn select_payable(&self, mut candidates: Vec<Candidate>) -> Result<Vec<Candidate>> {
+    /// Omits the rejected rows unless they are to be retried or cancelled, and those that a marker has closed.
+    async fn select_payable(&self, mut candidates: Vec<Candidate>, start_height: Height) -> Result<Vec<Candidate>> {
         candidates.retain(|(_, index)| {
             let journal = self.journal.lock();
-            self.needs_attempt(index.map(|index| &journal.get_attempts()[index]))
+            self.needs_attempt(index.map(|index| &journal.get_attempts()[index]), start_height)
         });
         let indexes = Vec::from_iter(candidates.iter().filter_map(|(_, index)| *index));
         let closed = self.find_marker_deadlines(&indexes).await?;
@@ -189,15 +157,17 @@ impl Sender {
     async fn adopt_results(
         self: Arc<Self>,
         candidates: Vec<Candidate>,
-        is_known_file: bool,
+        purpose: LookupPurpose,
     ) -> Result<(Vec<Candidate>, Vec<Candidate>)> {
         let orders = Vec::from_iter(candidates.iter().map(|(order, _)| *order));
         let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
-        let find_alias = build_alias_search(&orders, &self.batch_id, is_known_file);
-        // A successor may only be reported, not signed, so consensus would not expose a false denial.
-        let min_unused_through = if orders.iter().any(|order| order.generation > 0) { Height::MAX } else { 0 };
-        let options = CheckOptions { always_looks_up: true, min_unused_through, find_alias: Some(&find_alias) };
-        let outcomes = self.client.check_payments(&mut payments, options).await?;
+        let find_alias = build_alias_search(&orders, &self.batch_id, purpose != LookupPurpose::SignNewBatch);
+        let outcomes = if purpose == LookupPurpose::Report {
+            self.client.find_results(&payments, &find_alias).await?
+        } else {
+            let options = CheckOptions { find_alias: Some(&find_alias), ..CheckOptions::ALWAYS_LOOK_UP };
+            self.client.check_payments(&mut payments, options).await?
+        };
         let (mut unused, mut found) = (Vec::new(), Vec::new());
         for (((order, index), payment), outcome) in candidates.into_iter().zip(payments).zip(outcomes) {
             match outcome {
@@ -205,7 +175,9 @@ impl Sender {
                 Some(outcome) => found.push(((order, index), outcome)),
             }
         }
-        ensure!(is_known_file || found.is_empty(), self.describe_used_batch_id());
+        if purpose == LookupPurpose::SignNewBatch && !found.is_empty() {
+            self.check_concurrent_registration().await?;
+        }
         Ok((unused, self.record_found_orders(found)?))
     }
 

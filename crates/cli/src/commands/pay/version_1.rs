@@ -19,9 +19,8 @@ impl Sender {
         let expiry_height = unresolved.iter().map(|(_, transaction)| transaction.body.expiry_height.get()).max();
         let Some(expiry_height) = expiry_height.filter(|height| *height > window.height) else { return Ok(()) };
         let ((registration, _), unused_through) = (self.build_registration(), Some(window.upgrade_height));
-        let mut markers = registration.list_markers(&self.batch_id);
-        markers.iter_mut().for_each(|marker| marker.unused_through = unused_through);
-        self.remove_recorded_markers(&registration, &mut markers).await?;
+        let senders = registration.get_senders().iter().copied().collect();
+        self.find_missing_markers(&registration, &senders, unused_through).await?;
         let is_version_1 = |index: usize| self.journal.lock().get_attempts()[index].get_order().is_none();
         let rows = self.rows.iter().zip(matches).filter(|(_, index)| index.is_some_and(is_version_1));
         let orders = Vec::from_iter(rows.map(|(&row, _)| Order { row, generation: 0, unused_through }));
@@ -45,7 +44,9 @@ impl Sender {
             let outcomes = sender.client.submit_transactions(&transactions).await;
             sender.record_outcomes(indexes.into_iter().zip(outcomes))
         };
-        self.run_chunks("sent again", &unresolved, MAX_CONCURRENT_CHUNKS, resend_chunk).await.map(drop)
+        self.run_chunks("sent again", &unresolved, MAX_CONCURRENT_CHUNKS, &self.stop_reason, resend_chunk)
+            .await
+            .map(drop)
     }
 
     /// Fails if a run with another journal may have paid one of `orders` before the upgrade (K23).
