@@ -55,6 +55,7 @@ impl From<StorageError> for ApiError {
     fn from(error: StorageError) -> Self {
         match error {
             StorageError::IndexLagging { .. }
+            | StorageError::PaymentSearchIncomplete
             | StorageError::ArchiveUnavailable
             | StorageError::ArchiveSearchIncomplete => Self::new(ErrorCode::Overloaded, error),
             StorageError::Stopped(_) => Self::new(ErrorCode::Unhealthy, "the node's storage has stopped"),

@@ -28,16 +28,24 @@ impl NodeReference {
     }
 }
 
-/// Each of `children` that can hold a posting of `ranges`, with those ranges. `ranges` are sorted and disjoint.
+/// Each of `children` that can hold one of the first `limit` postings of a range, with those ranges. `ranges` are sorted
+/// and disjoint.
 pub fn select_children<'a>(
     children: &[NodeReference],
     mut ranges: &'a [Range<Posting>],
+    limit: usize,
 ) -> Vec<(NodeReference, &'a [Range<Posting>])> {
-    let mut selected = Vec::new();
+    // `child_count` counts the children whose last posting is in the first of `ranges`.
+    let (mut selected, mut child_count) = (Vec::new(), 0);
     for child in children {
         let matching = &ranges[..ranges.partition_point(|range| range.start <= child.last_posting)];
         selected.extend((!matching.is_empty()).then_some((*child, matching)));
-        ranges = &ranges[ranges.partition_point(|range| range.end <= child.last_posting)..];
+        let ended_count = ranges.partition_point(|range| range.end <= child.last_posting);
+        child_count = if ended_count == 0 { child_count } else { 0 } + matching.len() - ended_count;
+        ranges = &ranges[ended_count..];
+        if child_count >= limit.max(1) {
+            (ranges, child_count) = (&ranges[1..], 0);
+        }
     }
     selected
 }

@@ -19,8 +19,27 @@ pub const MAX_SEARCHED_VOLUMES: usize = 4096;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_CHILDREN: usize = 8;
 
+/// Keeps the first `limit` of the `items` in each of `ranges`. Those of one range are adjacent.
+fn truncate_ranges<T>(
+    items: &mut Vec<T>,
+    get_posting: impl Fn(&T) -> Posting,
+    ranges: &[Range<Posting>],
+    limit: usize,
+) {
+    let (mut last_index, mut count) = (0, 0);
+    items.retain(|item| {
+        let index = find_range(ranges, get_posting(item));
+        (last_index, count) = (index, if index == last_index { count + 1 } else { 1 });
+        count <= limit
+    });
+}
+
+fn find_range(ranges: &[Range<Posting>], posting: Posting) -> usize {
+    ranges.partition_point(|range| range.end <= posting)
+}
+
 impl ArchivedHistory {
-    /// Returns the first `limit` postings of `ranges` below `node`.
+    /// Returns the first `limit` postings of each of `ranges` below `node`.
     async fn search_node(
         &self,
         volume: &Volume,
@@ -36,17 +55,17 @@ impl ArchivedHistory {
             let find_index = |bound| page.partition_point(|posting| *posting < bound);
             postings.extend(ranges.iter().flat_map(|range| &page[find_index(range.start)..find_index(range.end)]));
         } else {
-            let children = select_children(&decode_object::<Vec<_>>(&name, &bytes)?, ranges);
+            let children = select_children(&decode_object::<Vec<_>>(&name, &bytes)?, ranges, limit);
             let mut results = stream::iter(children)
                 .map(|(child, ranges)| Box::pin(self.search_node(volume, child, ranges, limit)))
                 .buffered(if node.level == 1 || ranges.len() > 1 { MAX_CONCURRENT_CHILDREN } else { 1 });
-            while postings.len() < limit
+            while (ranges.len() > 1 || postings.len() < limit)
                 && let Some(result) = results.next().await
             {
                 postings.extend(result?);
             }
         }
-        postings.truncate(limit);
+        truncate_ranges(&mut postings, |posting| *posting, ranges, limit);
         Ok(postings)
     }
 
@@ -145,13 +164,13 @@ impl ArchivedHistory {
             for (volume, is_excluded) in &volumes {
                 if !is_excluded {
                     let Some(postings) = results.next().await.transpose()? else { break };
-                    if found.len() + postings.len() >= limit {
-                        break;
-                    }
                     if postings.is_empty() {
                         progress.record_bound(volume, ranges.first().map_or(0, |range| range.start));
+                    } else {
+                        found.extend(postings);
+                        found.sort_by_cached_key(|(posting, position)| (find_range(ranges, *posting), *position));
+                        truncate_ranges(&mut found, |(posting, _)| *posting, ranges, limit);
                     }
-                    found.extend(postings.into_iter().filter(|(_, position)| heights.contains(&position.height)));
                 }
                 if volume.get_heights().end >= first_height {
                     first_height = volume.get_heights().start;

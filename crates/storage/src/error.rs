@@ -32,6 +32,8 @@ pub enum StorageError {
     ArchiveUnavailable,
     #[error("the search of the node's archive reached its limit for one request; repeat the request to continue it")]
     ArchiveSearchIncomplete,
+    #[error("the search for a payment reached its limit for one request; repeat the request to continue it")]
+    PaymentSearchIncomplete,
     #[error("storage has stopped: {0}")]
     Stopped(String),
 }

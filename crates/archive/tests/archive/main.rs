@@ -3,6 +3,7 @@
 mod faults;
 mod fixture;
 mod long_history;
+mod payments;
 mod reads;
 #[path = "../../../storage/tests/support/mod.rs"]
 mod support;

@@ -12,6 +12,7 @@ pub mod posting;
 mod run;
 mod unexpired;
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range, RangeBounds};
@@ -205,8 +206,23 @@ impl Index {
         heights: &RangeSet<Height>,
         queries: &[Query],
         max_unindexed_count: u64,
+        visit: impl FnMut(usize, Posting, Position) -> ControlFlow<()>,
+    ) -> Result<Option<()>> {
+        self.visit_first_postings(blocks, heights, queries, max_unindexed_count, usize::MAX, visit)
+    }
+
+    /// Like [`Self::visit_postings`], but ends each query after `limit` postings.
+    pub fn visit_first_postings(
+        &self,
+        blocks: &BlockLog,
+        heights: &RangeSet<Height>,
+        queries: &[Query],
+        max_unindexed_count: u64,
+        limit: usize,
         mut visit: impl FnMut(usize, Posting, Position) -> ControlFlow<()>,
     ) -> Result<Option<()>> {
+        let remaining_counts = vec![Cell::new(limit); queries.len()];
+        let is_active = |query_index: usize| remaining_counts[query_index].get() > 0;
         let (mut sources, mut unindexed) = (BTreeMap::new(), heights.clone());
         for run in self.list_runs().into_iter().filter(|run| heights.overlaps(&run.heights)) {
             unindexed.remove(run.heights.clone());
@@ -233,7 +249,8 @@ impl Index {
             }
             let mut visit_posting = |query_index, posting| {
                 let position = decode_position(posting, first_height);
-                if heights.contains(&position.height) {
+                if heights.contains(&position.height) && is_active(query_index) {
+                    remaining_counts[query_index].update(|count| count - 1);
                     visit(query_index, posting, position)
                 } else {
                     ControlFlow::Continue(())
@@ -241,7 +258,7 @@ impl Index {
             };
             let flow = match source {
                 Source::Run(run) => {
-                    self.drop_damaged_run(search_run(&run, queries, &query_indexes, &mut visit_posting))?
+                    self.drop_damaged_run(search_run(&run, queries, &query_indexes, is_active, &mut visit_posting))?
                 }
                 Source::Block(height) => blocks
                     .read_receipts(height, 0..u32::MAX)?
@@ -263,6 +280,7 @@ fn search_run(
     run: &Run,
     queries: &[Query],
     query_indexes: &[usize],
+    is_active: impl Fn(usize) -> bool,
     visit: &mut impl FnMut(usize, Posting) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>> {
     // The two adjacent queries of a payment share one probe.
@@ -278,7 +296,7 @@ fn search_run(
     let mut later_queries = all_queries.clone().skip(PREFETCH_DISTANCE);
     let mut matching_queries = all_queries
         .inspect(|_| later_queries.next().into_iter().for_each(|(_, query)| run.prefetch_filter(query.postings.start)))
-        .filter(|(_, query)| may_match(query))
+        .filter(|(query_index, query)| may_match(query) && is_active(*query_index))
         .peekable();
     if matching_queries.peek().is_none() {
         return Ok(ControlFlow::Continue(()));
@@ -286,7 +304,9 @@ fn search_run(
     let mut cursor = Cursor::open(run)?;
     for (query_index, query) in matching_queries {
         cursor.seek_posting(query.postings.start)?;
-        while let Some(posting) = cursor.read_next()?.filter(|posting| *posting < query.postings.end) {
+        while is_active(query_index)
+            && let Some(posting) = cursor.read_next()?.filter(|posting| *posting < query.postings.end)
+        {
             if visit(query_index, posting).is_break() {
                 return Ok(ControlFlow::Break(()));
             }

@@ -11,7 +11,7 @@ pub type Posting = u128;
 
 pub const INDEX_BITS: u32 = 19;
 const HEIGHT_BITS: u32 = 24;
-const KEY_SHIFT: u32 = HEIGHT_BITS + INDEX_BITS;
+pub const KEY_SHIFT: u32 = HEIGHT_BITS + INDEX_BITS;
 const ID_FLAG: u128 = 1 << 84;
 const EXPIRY_BITS: u32 = 40;
 const HASH_PREFIX_BITS: u32 = 44;

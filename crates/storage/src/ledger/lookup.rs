@@ -132,12 +132,16 @@ impl Ledger {
             let is_covered = lifetime.is_empty() || readable.gaps(&lifetime).next().is_none();
             outcomes[id_index] = if is_covered { Outcome::Expired } else { Outcome::Unknown };
         }
+        let release_indexes: Vec<_> =
+            past_indexes.extract_if(.., |id_index| ids[*id_index].get_expiry_height() == 0).collect();
         let Some(past_candidates) = self.search_past_ids(ids, past_indexes, &readable)? else { return Ok(None) };
         candidates.extend(past_candidates);
-        candidates.sort_unstable();
-        let (positions, id_indexes): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
-        let Some(receipts) = self.read_positions(&positions)? else { return Ok(None) };
-        for (located, id_index) in receipts.into_iter().zip(id_indexes) {
+        let Some(mut receipts) = self.read_candidates(candidates)? else { return Ok(None) };
+        let release_ids: Vec<_> = release_indexes.iter().map(|id_index| ids[*id_index]).collect();
+        let Some(releases) = self.find_releases(&release_ids, &readable)? else { return Ok(None) };
+        receipts
+            .extend(releases.into_iter().zip(release_indexes).filter_map(|(release, index)| Some((release?, index))));
+        for (located, id_index) in receipts {
             if located.receipt.id == ids[id_index] {
                 outcomes[id_index] = Outcome::Executed(located);
             }
@@ -146,7 +150,7 @@ impl Ledger {
     }
 
     /// Returns the candidate positions of the ids at `id_indexes`, whose expiries have passed.
-    pub(super) fn search_past_ids(
+    fn search_past_ids(
         &self,
         ids: &[TransactionId],
         mut id_indexes: Vec<usize>,

@@ -5,6 +5,7 @@ mod checkpointer;
 mod commit;
 mod lookup;
 mod maintenance;
+mod payment_keys;
 mod payments;
 mod recovery;
 mod remote;
@@ -29,6 +30,7 @@ use tokio::sync::watch;
 pub use self::commit::CandidateBlock;
 use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
+use self::payment_keys::KeyScan;
 use self::payments::PaymentTable;
 pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
 pub use self::remote::{ArchivedBlock, PositionQuery, RemoteHistory};
@@ -39,6 +41,7 @@ use crate::cache::ByteCache;
 use crate::checkpoints::{CheckpointStore, Head, ServedCheckpoint};
 use crate::directory::DataDirectory;
 use crate::error::Result;
+use crate::index::posting::Posting;
 use crate::index::{Index, UnexpiredIds, count_heights};
 use crate::member_outputs::MemberOutputs;
 use crate::membership_log::{MembershipLog, RecordedEvidence};
@@ -123,6 +126,8 @@ struct Shared {
     retention_floor: AtomicU64,
     /// The highest block known to be older than [`PAYMENT_HORIZON_MS`].
     horizon_height: AtomicU64,
+    /// By the key's first posting.
+    key_scans: Mutex<ByteCache<Posting, KeyScan>>,
     /// Held across each read-modify-write of a manifest.
     manifest_lock: Mutex<()>,
     maintenance_trigger: Sender<()>,

@@ -1,23 +1,25 @@
 //! Finds unique payments by their sender and reference.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet, HashTable};
 use qledger_types::{Height, PaymentId, Receipt, Reference, TransactionId, TransactionKind};
 use rangemap::RangeSet;
 
 use super::lookup::MAX_UNINDEXED_HEIGHTS;
+use super::payment_keys::{FIRST_POSTING_COUNT, FirstReceipts, KeySet, LOCAL_SCAN_TIMEOUT};
+use super::remote::BLOCK_READS_TIMEOUT;
 use super::{Ledger, LocatedReceipt, Shared};
 use crate::error::Result;
 use crate::index::count_heights;
-use crate::index::posting::{Position, compute_payment_keys};
+use crate::index::posting::{Position, Posting, compute_payment_keys};
 
 /// The history that a node fetches by default, and needs before it admits a payment without a waiver: one day.
 pub const PAYMENT_HORIZON_MS: u64 = 24 * 60 * 60 * 1000;
-
-/// The receipts read for one key. Only a reference that bodies of version 1 repeat has more.
-const MAX_KEY_RECEIPTS: u64 = 16;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PaymentRecord {
@@ -71,22 +73,72 @@ impl PaymentTable {
     }
 }
 
-/// Sorts `candidates`, each a position and the index of its key, and keeps the earliest [`MAX_KEY_RECEIPTS`] of each key.
-pub(super) fn keep_earliest_candidates(candidates: &mut Vec<(Position, usize)>, key_count: usize) {
-    candidates.sort_unstable();
-    let mut receipt_counts = vec![0; key_count];
-    candidates.retain(|(_, key_index)| {
-        receipt_counts[*key_index] += 1;
-        receipt_counts[*key_index] <= MAX_KEY_RECEIPTS
-    });
+/// The receipts found so far for some payments.
+struct PaymentSearch<'a> {
+    payments: &'a [PaymentId],
+    /// Two for each payment, as [`compute_payment_keys`] returns them.
+    ids: Vec<TransactionId>,
+    keys: KeySet,
+    /// By the index of their key.
+    receipts: HashMap<usize, Vec<LocatedReceipt>>,
+}
+
+impl<'a> PaymentSearch<'a> {
+    fn new(payments: &'a [PaymentId]) -> Self {
+        let ids = compute_payment_keys(payments);
+        Self { payments, keys: KeySet::new(&ids), ids, receipts: HashMap::new() }
+    }
+
+    fn insert_receipts(&mut self, receipts: impl IntoIterator<Item = (LocatedReceipt, usize)>) {
+        receipts.into_iter().for_each(|(located, key_index)| self.receipts.entry(key_index).or_default().push(located));
+    }
+
+    /// Inserts `first`, and the result of `scan_key` for each key whose later postings can change a record.
+    fn complete_keys(
+        &mut self,
+        first: FirstReceipts,
+        scan_key: impl Fn(Posting) -> Result<Vec<LocatedReceipt>>,
+    ) -> Result<()> {
+        let version_1_receipts = first.receipts.iter().filter(|(located, _)| located.receipt.is_unique == 0);
+        let version_1_payments: HashSet<_> =
+            version_1_receipts.filter_map(|(located, _)| located.receipt.get_decided_payment()).collect();
+        let incomplete_keys: BTreeSet<_> = (self.keys.key_indexes.iter().copied().enumerate())
+            .filter(|(_, key_index)| first.posting_counts[*key_index] >= FIRST_POSTING_COUNT)
+            // Of a payment's bodies of version 1, only the earliest can be its result.
+            .filter(|(id_index, _)| id_index % 2 == 0 || !version_1_payments.contains(&self.payments[id_index / 2]))
+            .map(|(_, key_index)| key_index)
+            .collect();
+        self.insert_receipts(first.receipts);
+        for key_index in incomplete_keys {
+            let receipts = scan_key(self.keys.ranges[key_index].start)?;
+            self.insert_receipts(receipts.into_iter().map(|located| (located, key_index)));
+        }
+        Ok(())
+    }
+
+    /// Applies the receipts up to `height` to the record of the payment at `payment_index`.
+    fn update_record(&self, payment_index: usize, height: Height, record: &mut PaymentRecord) {
+        let key_indexes = &self.keys.key_indexes[2 * payment_index..][..2];
+        let receipts = key_indexes.iter().filter_map(|key_index| self.receipts.get(key_index)).flatten();
+        for located in receipts.filter(|located| located.height <= height) {
+            let field = if located.receipt.get_decided_payment() == Some(self.payments[payment_index]) {
+                &mut record.result
+            } else if located.receipt.id == self.ids[2 * payment_index] {
+                &mut record.release
+            } else {
+                continue;
+            };
+            let candidates = field.iter().copied().chain([*located]);
+            *field = candidates.min_by_key(|item| (rank_result(&item.receipt), item.height, item.index));
+        }
+    }
 }
 
 impl Ledger {
     /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view also
     /// searches the archive. Fails with `IndexLagging` rather than omit a stored block of the last day.
     pub fn find_payments(&self, payments: &[PaymentId]) -> Result<PaymentLookup> {
-        let ids = compute_payment_keys(payments);
-        self.repeat_until_stable(|| self.try_find_payments(payments, &ids))
+        self.repeat_until_stable(|| self.try_find_payments(payments))
     }
 
     /// For admission, which must not wait for the archive.
@@ -126,8 +178,8 @@ impl Ledger {
         Ok(heights)
     }
 
-    fn try_find_payments(&self, payments: &[PaymentId], ids: &[TransactionId]) -> Result<Option<PaymentLookup>> {
-        let height = self.get_height();
+    fn try_find_payments(&self, payments: &[PaymentId]) -> Result<Option<PaymentLookup>> {
+        let (height, mut search) = (self.get_height(), PaymentSearch::new(payments));
         let mut readable = self.list_searchable_heights(height)?;
         let (mut on_disk, mut candidates) = (readable.clone(), Vec::new());
         for heights in self.shared.stores.index.subtract_indexed(readable.clone()) {
@@ -138,49 +190,51 @@ impl Ledger {
                     cached.payment_table.get_or_init(|| PaymentTable::new(cached.finalized.outputs.get_receipts()));
                 for (payment_index, payment) in payments.iter().enumerate() {
                     let indexes = table.list_candidates(payment.from, payment.reference);
-                    candidates
-                        .extend(indexes.map(|index| (Position { height: block_height, index }, 2 * payment_index)));
+                    let key_index = search.keys.key_indexes[2 * payment_index];
+                    candidates.extend(indexes.map(|index| (Position { height: block_height, index }, key_index)));
                 }
             }
         }
-        let Some(mut stored) = self.search_past_ids(ids, (0..ids.len()).collect(), &on_disk)? else {
+        let Some(cached) = self.read_candidates(candidates)? else { return Ok(None) };
+        search.insert_receipts(cached);
+        let Some(first) = self.read_first_receipts(&search.keys.ranges, &on_disk, FIRST_POSTING_COUNT)? else {
             return Ok(None);
         };
-        keep_earliest_candidates(&mut stored, ids.len());
-        candidates.extend(stored);
-        candidates.sort_unstable();
-        let (positions, indexes): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
-        let Some(receipts) = self.read_positions(&positions)? else { return Ok(None) };
-        let mut candidates: Vec<_> = receipts.into_iter().zip(indexes).collect();
-        let (archived, searched_heights) = self.search_archived_payments(ids);
-        readable.extend((!searched_heights.is_empty()).then_some(searched_heights));
-        candidates.extend(archived.into_iter().filter(|(located, _)| located.height <= height));
-        candidates.sort_by_key(|(located, _)| (located.height, located.index));
-        let records = build_records(payments, ids, candidates);
+        let deadline = Instant::now() + LOCAL_SCAN_TIMEOUT;
+        search.complete_keys(first, |key| self.scan_stored_key(key, &on_disk, deadline))?;
+        let mut records = vec![PaymentRecord::default(); payments.len()];
+        records.iter_mut().enumerate().for_each(|(index, record)| search.update_record(index, height, record));
+        if self.view.is_some() {
+            readable.extend(self.apply_archived_receipts(payments, height, &mut records));
+        }
         let known_from = readable.get(&height).map_or(height + 1, |heights| heights.start);
         Ok(Some(PaymentLookup { height, known_from, records }))
     }
-}
 
-/// `candidates` are in execution order, each with its index in `ids`.
-fn build_records(
-    payments: &[PaymentId],
-    ids: &[TransactionId],
-    candidates: Vec<(LocatedReceipt, usize)>,
-) -> Vec<PaymentRecord> {
-    let mut records = vec![PaymentRecord::default(); payments.len()];
-    for (located, index) in candidates {
-        let record = &mut records[index / 2];
-        if located.receipt.get_decided_payment() == Some(payments[index / 2]) {
-            record.result = record.result.into_iter().chain([located]).min_by_key(|item| rank_result(&item.receipt));
-        } else if located.receipt.id == ids[index] {
-            record.release.get_or_insert(located);
+    /// Searches the archive for the payments without a unique settlement, which no older receipt outranks. Returns the
+    /// heights that it searched completely.
+    fn apply_archived_receipts(
+        &self,
+        payments: &[PaymentId],
+        height: Height,
+        records: &mut [PaymentRecord],
+    ) -> Option<Range<Height>> {
+        let (payments, records): (Vec<_>, Vec<_>) = (payments.iter().copied().zip(records))
+            .filter(|(_, record)| record.result.is_none_or(|result| rank_result(&result.receipt) != (false, false)))
+            .unzip();
+        if payments.is_empty() {
+            return None;
         }
+        let mut search = PaymentSearch::new(&payments);
+        let (first, heights) = self.search_archived_payments(&search.keys.ranges);
+        let deadline = Instant::now() + BLOCK_READS_TIMEOUT;
+        let completion = search.complete_keys(first, |key| self.scan_archived_key(key, heights.clone(), deadline));
+        records.into_iter().enumerate().for_each(|(index, record)| search.update_record(index, height, record));
+        (completion.is_ok() && !heights.is_empty()).then_some(heights)
     }
-    records
 }
 
 /// The lowest rank is the result: a settlement precedes a cancel or rejection, and then a unique body one of version 1.
-fn rank_result(receipt: &Receipt) -> (bool, bool) {
+pub(super) fn rank_result(receipt: &Receipt) -> (bool, bool) {
     (receipt.status != 0 || receipt.kind == TransactionKind::Cancel as u8, receipt.is_unique == 0)
 }

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::checkpointer::Checkpointer;
 use super::commit::{Committer, MAX_QUEUED_COMMITS};
 use super::lookup::compute_lifetime;
+use super::payment_keys::SCAN_CACHE_BYTES;
 use super::{Ledger, LedgerOptions, Shared, Snapshot, Stores};
 use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
@@ -338,6 +339,7 @@ impl Ledger {
             is_state_damaged: false.into(),
             head_changed: Condvar::new(),
             horizon_height: 0.into(),
+            key_scans: Mutex::new(ByteCache::new(SCAN_CACHE_BYTES)),
             manifest_lock: Mutex::new(()),
             maintenance_trigger,
             unexpired_ids,

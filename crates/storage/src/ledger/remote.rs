@@ -11,7 +11,7 @@ use qledger_types::{AccountId, Batch, FinalizedBlock, Height, TransactionId};
 use rangemap::RangeSet;
 
 use super::lookup::compute_lifetime;
-use super::payments::keep_earliest_candidates;
+use super::payment_keys::{FIRST_POSTING_COUNT, FirstReceipts};
 use super::{Ledger, LocatedReceipt, Outcome, Stores};
 use crate::block_log::compute_segment_start;
 use crate::error::{Result, StorageError};
@@ -19,7 +19,7 @@ use crate::index::IndexExport;
 use crate::index::posting::{Position, Posting, build_id_range, build_statement_range};
 
 /// After this time, a lookup starts to read no further block.
-const BLOCK_READS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const BLOCK_READS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A statement page ends after blocks of this size, which the archive's cache still holds when their times are read.
 const MAX_PAGE_BLOCK_BYTES: usize = 32 << 20;
 const MAX_PAGE_BLOCKS: usize = 256;
@@ -63,8 +63,8 @@ pub trait RemoteHistory: Send + Sync {
     fn read_block(&self, height: Height) -> Result<Option<ArchivedBlock>>;
     /// Returns the first positions, and whether they are all. A search that ends early continues when it is repeated.
     fn find_oldest_positions(&self, query: &PositionQuery) -> Result<(Vec<Position>, bool)>;
-    /// Searches the sorted, disjoint `ranges` from the end of `heights` down, until an error, a timeout or `limit`
-    /// postings. Also returns the height from which every later one was searched.
+    /// Searches the sorted, disjoint `ranges` from the end of `heights` down, until an error or a timeout. Returns the
+    /// earliest `limit` postings that it found of each range, and the height from which every later one was searched.
     fn search_newest_postings(
         &self,
         ranges: &[Range<Posting>],
@@ -223,6 +223,24 @@ impl Ledger {
             return Ok(outcome);
         }
         let heights = lifetime.start..lifetime.end.min(self.get_pruned_heights().end);
+        if let Some(located) = self.find_archived_receipt(archive, id, heights)? {
+            return Ok(Outcome::Executed(located));
+        }
+        let is_expired = id.get_expiry_height() <= height && was_covered && is_covered();
+        Ok(if is_expired { Outcome::Expired } else { Outcome::Unknown })
+    }
+
+    fn find_archived_receipt(
+        &self,
+        archive: &dyn RemoteHistory,
+        id: &TransactionId,
+        heights: Range<Height>,
+    ) -> Result<Option<LocatedReceipt>> {
+        if id.get_expiry_height() == 0 {
+            let deadline = Instant::now() + BLOCK_READS_TIMEOUT;
+            let receipts = self.scan_archived_key(build_id_range(id).start, heights.clone(), deadline)?;
+            return Ok(receipts.into_iter().find(|item| item.receipt.id == *id && heights.contains(&item.height)));
+        }
         let query = PositionQuery {
             postings: build_id_range(id),
             earlier_postings: 0..0,
@@ -233,14 +251,10 @@ impl Ledger {
         for position in positions {
             let located = require_block(archive, position.height)?.locate_receipt(position)?;
             if located.receipt.id == *id {
-                return Ok(Outcome::Executed(located));
+                return Ok(Some(located));
             }
         }
-        if !is_complete {
-            return Err(StorageError::ArchiveSearchIncomplete);
-        }
-        let is_expired = id.get_expiry_height() <= height && was_covered && is_covered();
-        Ok(if is_expired { Outcome::Expired } else { Outcome::Unknown })
+        if is_complete { Ok(None) } else { Err(StorageError::ArchiveSearchIncomplete) }
     }
 
     /// The receipts of the account's entries from `first_entry` on in pruned blocks, and whether no more follow there.
@@ -272,31 +286,48 @@ impl Ledger {
         Ok((receipts, is_complete))
     }
 
-    /// The pruned receipts that may have one of the payment keys `ids`, each with its index in `ids`, and the heights
-    /// that were searched completely. An archive that fails only narrows those heights.
-    pub(super) fn search_archived_payments(
-        &self,
-        ids: &[TransactionId],
-    ) -> (Vec<(LocatedReceipt, usize)>, Range<Height>) {
-        let (heights, mut receipts) = (self.get_pruned_heights(), Vec::new());
-        let Some(archive) = self.get_archive().filter(|_| !heights.is_empty()) else { return (receipts, 0..0) };
-        let mut keys: Vec<_> = ids.iter().map(build_id_range).zip(0..).collect();
-        keys.sort_unstable_by_key(|(range, _)| range.start);
-        let groups: Vec<_> = keys.chunk_by(|left, right| left.0 == right.0).collect();
-        let ranges: Vec<_> = groups.iter().map(|group| group[0].0.clone()).collect();
-        let (postings, first_height) = archive.search_newest_postings(&ranges, heights.clone(), MAX_SEARCHED_POSTINGS);
-        let find_group = |posting| ranges.partition_point(|range| range.end <= posting);
+    /// The first pruned receipts of the payment keys `ranges`, and the heights that were searched. An archive that
+    /// fails only narrows those heights.
+    pub(super) fn search_archived_payments(&self, ranges: &[Range<Posting>]) -> (FirstReceipts, Range<Height>) {
+        let mut first = FirstReceipts { receipts: Vec::new(), posting_counts: vec![0; ranges.len()] };
+        let heights = self.get_pruned_heights();
+        let Some(archive) = self.get_archive().filter(|_| !heights.is_empty()) else { return (first, 0..0) };
+        let (postings, first_height) = archive.search_newest_postings(ranges, heights.clone(), FIRST_POSTING_COUNT);
+        let find_key = |posting| ranges.partition_point(|range| range.end <= posting);
         let mut candidates: Vec<_> =
-            postings.into_iter().map(|(posting, position)| (position, find_group(posting))).collect();
-        keep_earliest_candidates(&mut candidates, groups.len());
+            postings.into_iter().map(|(posting, position)| (position, find_key(posting))).collect();
+        candidates.sort_unstable();
+        candidates.iter().for_each(|(_, key_index)| first.posting_counts[*key_index] += 1);
         let deadline = Instant::now() + BLOCK_READS_TIMEOUT;
-        for (position, group_index) in candidates.into_iter().rev() {
+        for (position, key_index) in candidates.into_iter().rev().filter(|item| heights.contains(&item.0.height)) {
             let read_receipt = || require_block(archive, position.height)?.locate_receipt(position);
             let Some(Ok(located)) = (Instant::now() < deadline).then(read_receipt) else {
-                return (receipts, first_height.max(position.height + 1)..heights.end);
+                return (first, first_height.max(position.height + 1)..heights.end);
             };
-            receipts.extend(groups[group_index].iter().map(|(_, id_index)| (located, *id_index)));
+            first.receipts.push((located, key_index));
         }
-        (receipts, first_height..heights.end)
+        (first, first_height..heights.end)
+    }
+
+    /// Like [`Self::scan_key`], in the archived `heights`.
+    pub(super) fn scan_archived_key(
+        &self,
+        key: Posting,
+        heights: Range<Height>,
+        deadline: Instant,
+    ) -> Result<Vec<LocatedReceipt>> {
+        let Some(archive) = self.get_archive().filter(|_| !heights.is_empty()) else { return Ok(Vec::new()) };
+        self.scan_key(key, &[heights].into(), deadline, |query| {
+            let ((positions, is_complete), mut receipts) = (archive.find_oldest_positions(&query)?, Vec::new());
+            // The first read ignores the deadline, so that every request makes progress.
+            for position in &positions {
+                receipts.push(require_block(archive, position.height)?.locate_receipt(*position)?);
+                if Instant::now() >= deadline {
+                    break;
+                }
+            }
+            let is_complete = is_complete && receipts.len() == positions.len();
+            Ok((receipts, is_complete))
+        })
     }
 }

@@ -1,11 +1,12 @@
-//! The payment lookup of admission, while the index is incomplete.
+//! The payment lookup of admission: with an incomplete index, and with repeated references.
 
 use std::fs;
 use std::sync::Arc;
 
-use qledger_storage::{Ledger, PAYMENT_HORIZON_MS, StorageError};
+use qledger_storage::{Ledger, Outcome, PAYMENT_HORIZON_MS, StorageError};
 use qledger_types::Height;
 
+use crate::support::payments::*;
 use crate::support::*;
 
 /// Returns `known_from`, and the height of the result of a payment that block `height` settled.
@@ -67,4 +68,44 @@ fn backfilled_blocks_are_indexed_before_they_are_stored() {
         assert_eq!(ledger.get_statistics().unindexed_height_count, 0);
         assert_eq!(find_payment(&ledger, &chain, height), Ok((height, Some(height))));
     }
+}
+
+/// Repeats a search that reaches its limit for one request.
+fn complete_search<T>(mut search: impl FnMut() -> Result<T, StorageError>) -> T {
+    let mut results = std::iter::repeat_with(&mut search).take(1000);
+    results.find(|result| !matches!(result, Err(StorageError::PaymentSearchIncomplete))).expect("no progress").unwrap()
+}
+
+#[test]
+fn test_bug_101_colliding_key_hides_neither_a_result_nor_a_release() {
+    let (chain, node) = (Chain::with_colliding_payments(50, 100, true), Node::new());
+    let ledger = node.open_ledger(&chain);
+    let release_id = chain.get_receipts(40)[100].id;
+    // Each lookup continues the scan of the previous one.
+    for last_height in [19, 20, 39, 50] {
+        node.commit_blocks(&ledger, &chain, ledger.get_height() + 1..=last_height);
+        let lookup = complete_search(|| ledger.find_payments(&[INVOICE_PAYMENT, COLLIDING_PAYMENT]));
+        let [invoice, colliding] = lookup.records[..] else { panic!("expected 2 records") };
+        let positions = [invoice.result, invoice.release, colliding.result]
+            .map(|located| located.map(|located| (located.height, located.index)));
+        let expected = [(20, 100), (40, 100), (1, 0)].map(|position| (position.0 <= last_height).then_some(position));
+        assert_eq!((lookup.known_from, positions), (1, expected));
+        let (_, outcomes) = complete_search(|| ledger.find_outcomes(&[release_id]));
+        assert_eq!(outcomes, [invoice.release.map_or(Outcome::Expired, Outcome::Executed)]);
+    }
+}
+
+#[test]
+fn test_bug_502_receipts_of_a_colliding_key_are_read_once() {
+    let (chain, node) = (Chain::with_colliding_payments(96, 50, false), Node::new());
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=96);
+    ledger.flush_and_stop();
+    let expected = complete_search(|| ledger.find_payments(&[INVOICE_PAYMENT]));
+    assert!(expected.records[0].release.is_some());
+    // A read of a block above 64 would report damage.
+    fs::write(node.list_files("blocks").last().unwrap(), []).unwrap();
+    assert_eq!(ledger.find_payments(&[INVOICE_PAYMENT]), Ok(expected));
+    assert_eq!(ledger.get_statistics().damaged_record_count, 0);
+    assert_eq!(ledger.read_receipts(70, 0..1), Ok(None));
 }

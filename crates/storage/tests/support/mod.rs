@@ -1,7 +1,7 @@
 //! A deterministic chain, and a node's storage in a temporary directory.
 #![allow(dead_code, reason = "each test binary uses a part")]
 
-mod payments;
+pub mod payments;
 
 use std::fs;
 use std::ops::RangeInclusive;

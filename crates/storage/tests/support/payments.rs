@@ -4,10 +4,56 @@ use std::sync::Arc;
 
 use qledger_types::testing::derive_validator_key;
 use qledger_types::*;
+use zerocopy::FromZeros;
 
-use super::{Chain, get_lane_tip};
+use super::{Chain, build_id, get_lane_tip};
+
+/// The index key of this payment's unique body equals that of [`COLLIDING_PAYMENT`]'s bodies of version 1.
+pub const INVOICE_PAYMENT: PaymentId = PaymentId { from: 1, reference: Reference(*b"invoice-06067454") };
+pub const COLLIDING_PAYMENT: PaymentId = PaymentId { from: 7, reference: Reference(*b"transfer00419154") };
+
+/// A settled receipt. Only a release has an id.
+pub fn build_payment_receipt(payment: PaymentId, kind: TransactionKind, is_unique: bool) -> Receipt {
+    let mut receipt = Receipt { from: payment.from.into(), reference: payment.reference, ..Receipt::new_zeroed() };
+    (receipt.kind, receipt.is_unique) = (kind as u8, u16::from(is_unique).into());
+    if kind == TransactionKind::Release {
+        receipt.id = TransactionId::new(0, &compute_payment_hashes([payment].into_iter())[0]);
+    }
+    receipt
+}
 
 impl Chain {
+    /// Appends a block without batches, and gives an id to each of `receipts` but a release.
+    pub fn append_receipts(&mut self, mut receipts: Vec<Receipt>) {
+        let height = self.tip.height + 1;
+        for (index, receipt) in (0..).zip(&mut receipts) {
+            if receipt.kind != TransactionKind::Release as u8 {
+                receipt.id = build_id(height, height * 1_000_003 + index);
+            }
+        }
+        let body = Body { cut: Vec::new(), operations: Vec::new(), transaction_count: None };
+        self.append_outputs(body, Vec::new(), Outputs::new(receipts.as_slice().into(), [].as_slice().into()));
+    }
+
+    /// Every block has `repeat_count` transfers of [`COLLIDING_PAYMENT`]. Block 20 ends with the hold of
+    /// [`INVOICE_PAYMENT`], and block 40 with its release. The state has version 1, so no checkpoint may follow a hold
+    /// that `is_unique`.
+    pub fn with_colliding_payments(last_height: Height, repeat_count: usize, is_unique: bool) -> Self {
+        let mut chain = Self::new(0);
+        for height in 1..=last_height {
+            let mut receipts =
+                vec![build_payment_receipt(COLLIDING_PAYMENT, TransactionKind::Transfer, false); repeat_count];
+            receipts.extend(
+                (height == 20).then(|| build_payment_receipt(INVOICE_PAYMENT, TransactionKind::Hold, is_unique)),
+            );
+            receipts.extend(
+                (height == 40).then(|| build_payment_receipt(INVOICE_PAYMENT, TransactionKind::Release, false)),
+            );
+            chain.append_receipts(receipts);
+        }
+        chain
+    }
+
     /// Has `receipt_count` receipts, in batches of lane 0 with the sizes 1, 7 and 150 in turn. Every 41st receipt has no
     /// transaction, every 37th transaction is followed by a skipped one, and rows 100 to 199 are a bulk.
     pub fn append_payment_block(&mut self, receipt_count: u64, operations: Vec<Operation>) {
