@@ -15,6 +15,8 @@ The options were decided by counterexample:
 | A sequence for every sender | Two concurrent edits can each win at some senders, and then neither can proceed. Each edit needs every key |
 | **One sequence, at the first file's lowest sender** | Chosen. Every sender's marker has the first file's digest (bug 108), so every journal starts from that file and finds the same sequence |
 
-**Test.** The two `test_bug_107_*` in `crates/cli/tests/operations/pay_copies.rs`. With the program of 04284e4, b paid the edit, and both of two concurrent edits were paid.
+**Test.** The `test_bug_107_*` in `crates/cli/tests/operations/pay_copies.rs`. With the program of 04284e4, b paid the edit, and both of two concurrent edits were paid.
 
 **Cost.** An edit takes one more block and one more statement entry (counted, not timed), and needs the key of the first file's lowest sender. The journal has format version 3, which earlier releases refuse.
+
+For a row that an earlier release added, see [bug 111](111-mixed-versions-pay-row-and-correction.md).

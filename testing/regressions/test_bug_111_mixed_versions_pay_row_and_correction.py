@@ -5,11 +5,10 @@ import pytest
 from cluster import Cluster
 from cluster_clients import open_account
 from cluster_operations import get_earlier_program
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("needs d329190")
-@mark_known_bug(111)
 def test_bug_111_earlier_release_does_not_pay_a_corrected_row():
     with Cluster("--rule-version=1") as cluster:
         cluster.start_network()

@@ -209,7 +209,11 @@ impl RawClient {
     /// Looks up at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments. The statuses are in the order of `ids`.
     pub async fn find_payments(&self, ids: &[PaymentId]) -> Result<Vec<PaymentStatus>, ClientError> {
         let keys = Vec::from_iter(ids.iter().map(|&PaymentId { from, reference }| PaymentKey { from, reference }));
-        let request = self.build_request(Method::POST, "/v1/payments/lookup").json(&keys);
+        // A node takes a lookup with the default `Accept` header for one of an earlier release (K23).
+        let request = self
+            .build_request(Method::POST, "/v1/payments/lookup")
+            .header(reqwest::header::ACCEPT, "application/json")
+            .json(&keys);
         let PaymentList { payments } = self.read_json(request.timeout(self.request_timeout)).await?;
         if payments.len() != ids.len() {
             return Err(self.reject_response(format!("{} payments, expected {}", payments.len(), ids.len())));

@@ -8,6 +8,8 @@ use crate::{MerkleProof, PaymentView, ReceiptView, TransactionState};
 
 /// The most payments in one lookup.
 pub const MAX_PAYMENT_LOOKUPS: usize = 4096;
+/// A cancel with all of these bits in its `deadline_ms` closes a row that a corrected payment file replaced (K23).
+pub const ROW_MARKER_BITS: u64 = u64::MAX << 40;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

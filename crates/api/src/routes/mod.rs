@@ -9,6 +9,7 @@ mod payment_view;
 mod payments;
 mod readiness;
 mod result_proofs;
+mod row_markers;
 mod status;
 mod stream;
 mod swaps;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use qledger_schema::{ErrorCode, MAX_PAYMENT_LOOKUPS, PaymentKey, PaymentList, PaymentStatus, TransactionState};
 use qledger_storage::{Ledger, LocatedReceipt};
@@ -13,6 +14,7 @@ use utoipa::IntoParams;
 
 use super::build_history_error;
 use super::payment_view::{build_receipt_view, read_view};
+use super::row_markers::{is_earlier_client, refuse_row_markers};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, ReadQuery, read_body};
@@ -87,6 +89,7 @@ pub async fn find_payments(
     State(context): State<Arc<Context>>,
     Extension(caller): Extension<Caller>,
     Query(query): Query<ReadQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<PaymentList>> {
     let keys: Vec<PaymentKey> =
@@ -99,7 +102,13 @@ pub async fn find_payments(
     caller.member.charge_transactions(keys.len())?;
     let payments: Vec<_> = keys.iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
     let ledger = context.get_ledger_for_read(query.min_height).await?;
-    let read = move |ledger: &Ledger| read_payments(ledger, &payments, false);
+    let read = move |ledger: &Ledger| {
+        let statuses = read_payments(ledger, &payments, false)?;
+        if is_earlier_client(&headers) {
+            refuse_row_markers(ledger, &statuses)?;
+        }
+        Ok(statuses)
+    };
     let payments = context.read_history(&context.statement_workers, ledger, read).await?;
     Ok(Json(PaymentList { payments }))
 }

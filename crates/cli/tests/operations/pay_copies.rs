@@ -2,9 +2,16 @@
 
 use std::fs;
 use std::process::{Child, Stdio};
+use std::sync::Arc;
+
+use qledger_client::Payment;
+use qledger_devnet::Devnet;
+use qledger_load::keys::TestKey;
+use qledger_types::{Action, Hash, HashTag, Reference};
 
 use crate::fixture::{Workspace, wait_until};
 use crate::proxy::{Behavior, Proxy};
+use crate::references::build_client;
 
 /// Exceeds the balance of account 1 until [`fund_sender`].
 const LARGE_AMOUNT: u64 = 1_500_000_000;
@@ -62,6 +69,25 @@ fn assert_exit(process: Child, expected_code: i32, expected_text: &str) {
 
 fn fund_sender(workspace: &Workspace) {
     workspace.run_command("transfer --from 2 --to 1 --amount 600000000");
+}
+
+fn derive_row_reference(to: u32, amount: u64, generation: u32) -> Reference {
+    Hash::from_value(HashTag::RowReference, &("january", 1u32, to, amount, 0u32, generation)).into()
+}
+
+/// Sends a transfer from account 1, as `pay` of an earlier release did.
+fn send_transfer(devnet: &Devnet, reference: Reference, to: u32, amount: u64) {
+    let (client, payment) = (build_client(devnet), Payment::new(1, reference, Action::Transfer { to, amount }));
+    let outcome =
+        tokio::runtime::Runtime::new().unwrap().block_on(client.send_payment(&payment, Arc::new(TestKey::new(1))));
+    assert!(outcome.get_receipt().is_some(), "{outcome:?}");
+}
+
+/// Sends the marker of d329190 for `row_count` equal rows to account 7.
+fn send_transfer_marker(devnet: &Devnet, amount: u64, row_count: u32) {
+    let rows = Vec::from_iter((0..row_count).map(|occurrence| (1u32, 7u32, amount, occurrence)));
+    let digest = u64::from_le_bytes(*Hash::from_value(HashTag::BatchContent, &(rows, false)).0.first_chunk().unwrap());
+    send_transfer(devnet, Hash::from_value(HashTag::BatchReference, &"january").into(), 1, digest);
 }
 
 #[test]
@@ -213,8 +239,7 @@ fn test_bug_208_retried_row_is_settled_beside_an_unknown_row() {
 fn test_bug_210_copy_accepts_a_batch_that_is_paid_during_its_lookups() {
     let workspace = Workspace::create();
     let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
-    let row = ("january", 1u32, 7u32, 10u64, 0u32, 0u32);
-    let reference = qledger_types::Hash::from_value(qledger_types::HashTag::RowReference, &row).to_string();
+    let reference = derive_row_reference(7, 10, 0).to_string();
     let node =
         Proxy::start(&devnet, Behavior::HoldNumber(u64::from_le_bytes(*reference.as_bytes().first_chunk().unwrap())));
     let process = b.start_pay("1,7,10,", &format!("--node {}", node.url));
@@ -223,4 +248,116 @@ fn test_bug_210_copy_accepts_a_batch_that_is_paid_during_its_lookups() {
     node.release_requests();
     assert_exit(process, 0, "1 settled;");
     workspace.assert_received(7, 10);
+}
+
+#[test]
+fn test_bug_107_edit_of_a_row_that_an_earlier_release_added_is_refused() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay("1,7,10,", "", 0, "1 settled;");
+    send_transfer(&devnet, derive_row_reference(9, 700, 0), 9, 700);
+    wait_until(|| workspace.run_for_json("balance 9")["entry_count"] == 1);
+    a.assert_pay("1,7,10, 1,9,750,", "", 3, "from 1, to 9, amount 700");
+    a.assert_pay("1,7,10, 1,9,700, 1,8,5,", "", 0, "3 settled;");
+    workspace.assert_received(9, 700);
+}
+
+#[test]
+fn test_bug_111_row_that_d329190_corrected_is_not_retried() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    send_transfer_marker(&devnet, LARGE_AMOUNT, 1);
+    for amount in [LARGE_AMOUNT, 950] {
+        send_transfer(&devnet, derive_row_reference(7, amount, 0), 7, amount);
+    }
+    fund_sender(&workspace);
+    a.assert_pay(LARGE_ROW, "--retry-rejected", 3, "from 1, to 7, amount 950");
+    workspace.assert_received(7, 950);
+}
+
+#[test]
+fn test_bug_111_node_refuses_an_earlier_client_the_lookup_of_a_replaced_row() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay(LARGE_ROW, "--cancel", 1, "1 rejected;");
+    a.assert_pay("1,7,950,", "", 0, "1 settled;");
+    let (runtime, url) = (tokio::runtime::Runtime::new().unwrap(), devnet.get_layout().get_api_url(0).unwrap());
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let get_status = |reference: Reference, accept: &str| {
+        let request = http.post(format!("{url}/v1/payments/lookup")).header("Accept", accept);
+        let request = request.json(&serde_json::json!([{"from": 1, "reference": reference}]));
+        runtime.block_on(async { request.send().await }).unwrap().status().as_u16()
+    };
+    let [cancel, row_marker] = [0, 1].map(|generation| derive_row_reference(7, LARGE_AMOUNT, generation));
+    let batch_marker = Hash::from_value(HashTag::BatchReference, &"january").into();
+    assert_eq!([batch_marker, cancel, row_marker].map(|reference| get_status(reference, "*/*")), [200, 200, 403]);
+    assert_eq!(get_status(row_marker, "application/json"), 200);
+}
+
+#[test]
+fn test_bug_209_equal_rows_keep_their_statuses_in_any_order() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    let format_rows = |labels: [&str; 2]| labels.map(|label| format!("1,7,600000000,{label}")).join(" ");
+    a.assert_pay(&format_rows(["B", "A"]), "", 1, "1 settled, 1 rejected;");
+    let expected = Vec::from_iter(a.read_statuses().into_iter().rev());
+    for machine in [&a, &b] {
+        machine.assert_pay(&format_rows(["A", "B"]), "", 1, "1 settled, 1 rejected;");
+        assert_eq!(machine.read_statuses(), expected);
+    }
+    let (paid, unpaid) = if expected[0] == "A=settled" { ("A", "B") } else { ("B", "A") };
+    a.assert_pay(&format_rows([unpaid, "renamed"]), "", 1, "1 settled, 1 rejected;");
+    assert_eq!(a.read_statuses()[1], "renamed=settled");
+    for labels in [["X", "Y"], ["W", "V"]] {
+        a.assert_pay(&format_rows(labels), "", 1, "1 settled, 1 rejected;");
+        assert_eq!(a.read_statuses()[1], format!("{}=settled", labels[1]));
+    }
+    b.assert_pay(&format!("1,8,5,{paid} 1,7,600000000,{unpaid}"), "", 3, "no longer has 1 of");
+    b.assert_pay(&format!("1,8,5,{unpaid} 1,7,600000000,{paid}"), "", 0, "2 settled;");
+    workspace.assert_received(7, 600_000_000);
+}
+
+#[test]
+fn test_bug_209_rejected_first_occurrence_of_an_earlier_release_can_be_corrected() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    send_transfer_marker(&devnet, 600_000_000, 2);
+    for occurrence in [1u32, 0] {
+        let row = ("january", 1u32, 7u32, 600_000_000u64, occurrence, 0u32);
+        send_transfer(&devnet, Hash::from_value(HashTag::RowReference, &row).into(), 7, 600_000_000);
+    }
+    a.assert_pay("1,7,600000000,B 1,7,600000000,A", "", 1, "1 settled, 1 rejected;");
+    assert_eq!(a.read_statuses(), ["B=rejected", "A=settled"]);
+    a.assert_pay("1,7,5,B 1,7,600000000,A", "", 0, "2 settled;");
+    workspace.assert_received(7, 600_000_005);
+}
+
+#[test]
+fn file_of_another_sender_does_not_close_the_rows_of_a_linked_journal() {
+    let workspace = Workspace::create();
+    let _devnet = workspace.start_devnet();
+    workspace.write_file("first.csv", &format!("from,to,amount\n1,7,{LARGE_AMOUNT}\n"));
+    workspace.write_file("second.csv", "from,to,amount\n3,8,5\n");
+    let first_command = format!("pay first.csv --batch-id january --total {LARGE_AMOUNT}");
+    workspace.assert_failure(&first_command, 1, "1 rejected;");
+    workspace.assert_failure("pay second.csv --batch-id january --total 5", 3, "name a new --journal");
+    workspace.run_command("pay second.csv --batch-id january --total 5 --journal second");
+    fund_sender(&workspace);
+    workspace.run_command(&format!("{first_command} --retry-rejected"));
+    workspace.assert_received(7, LARGE_AMOUNT);
+}
+
+#[test]
+fn test_bug_209_remaining_equal_row_is_retried_once_under_any_label() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    for machine in [&a, &b] {
+        machine.assert_pay("1,100,5,A 1,100,5,B", "", 1, "2 rejected;");
+    }
+    workspace.run_command("key generate new.key");
+    workspace.run_command("account open --from 0 --amount 1000000000 --new-key new.key");
+    a.assert_pay("1,100,5,B", "--retry-rejected", 0, "1 settled;");
+    let output = b.start_pay("1,100,5,renamed", "--retry-rejected").wait_with_output().unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+    workspace.assert_received(100, 5);
 }

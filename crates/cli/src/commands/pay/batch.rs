@@ -8,8 +8,6 @@ use qledger_client::{MARKER_FLAG, Payment, SentPayments};
 use qledger_schema::ReceiptView;
 use qledger_types::{AccountId, Action, Hash, HashTag, Height, PaymentId, Reference, TransactionKind};
 
-use super::input::PaymentRow;
-
 const MAX_BATCH_ID_BYTES: usize = 256;
 /// A statement is searched for every generation of a row, so their number is limited.
 pub const MAX_GENERATIONS: u32 = 128;
@@ -34,12 +32,6 @@ impl From<&super::input::Payment> for RowId {
     fn from(payment: &super::input::Payment) -> Self {
         Self { from: payment.from, to: payment.to, amount: payment.amount, occurrence: 0 }
     }
-}
-
-pub fn list_row_ids(rows: &[PaymentRow]) -> Vec<RowId> {
-    let mut counts = HashMap::<RowId, u32>::with_capacity(rows.len());
-    let number_row = |id| RowId { occurrence: *counts.entry(id).and_modify(|count| *count += 1).or_default(), ..id };
-    rows.iter().map(|row| RowId::from(&row.payment)).map(number_row).collect()
 }
 
 /// One unique payment for a row.

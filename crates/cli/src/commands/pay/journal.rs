@@ -4,7 +4,7 @@
 //! frame, then syncs the header's `committed_length`. Bytes beyond that length were never acted on and are
 //! overwritten. Damage below it is an error, because dropping a transaction that was sent would pay its row again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -15,8 +15,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{AccountId, Hash, TransactionId, encode};
 
 use super::attempt::{Attempt, Request, Resolution};
-use super::batch::{Order, Registration};
+use super::batch::{Order, Registration, RowId};
 use super::input::Payment;
+use super::numbering::RowLabel;
 
 const MAGIC: [u8; 8] = *b"QLEDGERP";
 /// Version 1 has only the first two kinds of [`Entry`], and version 2 the first seven.
@@ -58,6 +59,8 @@ pub enum Entry {
     Marked(BTreeSet<AccountId>),
     /// The journal holds every row of the file whose markers have this `deadline_ms`.
     FileVersion(u64),
+    /// The latest label of each of these rows.
+    Labels(Vec<(RowId, RowLabel)>),
 }
 
 pub struct Journal {
@@ -69,6 +72,7 @@ pub struct Journal {
     registration: Option<Registration>,
     marked_senders: BTreeSet<AccountId>,
     file_deadlines: BTreeSet<u64>,
+    labels: HashMap<RowId, RowLabel>,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -82,8 +86,18 @@ pub fn may_hold_attempts(path: &Path) -> bool {
 
 impl Journal {
     fn new(file: File, chain_id: Hash, committed_length: u64) -> Self {
-        let (attempts, batch_id, registration, marked_senders, file_deadlines) = Default::default();
-        Self { file, chain_id, committed_length, attempts, batch_id, registration, marked_senders, file_deadlines }
+        let (attempts, batch_id, registration, marked_senders, file_deadlines, labels) = Default::default();
+        Self {
+            file,
+            chain_id,
+            committed_length,
+            attempts,
+            batch_id,
+            registration,
+            marked_senders,
+            file_deadlines,
+            labels,
+        }
     }
 
     /// Creates the journal if it does not exist, and locks it until it is dropped. `path` must be absolute.
@@ -159,6 +173,7 @@ impl Journal {
                 self.marked_senders.extend(self.registration.iter().flat_map(Registration::get_senders))
             }
             Entry::Marked(senders) => self.marked_senders.extend(senders),
+            Entry::Labels(labels) => self.labels.extend(labels),
             Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
         }
         Ok(())
@@ -202,6 +217,10 @@ impl Journal {
 
     pub fn has_file_version(&self, deadline_ms: u64) -> bool {
         self.file_deadlines.contains(&deadline_ms)
+    }
+
+    pub fn get_labels(&self) -> &HashMap<RowId, RowLabel> {
+        &self.labels
     }
 
     pub fn get_attempts(&self) -> &[Attempt] {

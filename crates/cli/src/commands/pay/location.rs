@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use qledger_types::{AccountId, Hash, HashTag, Reference};
 
 use super::batch::RowId;
+use super::input::PaymentRow;
 use super::journal::Journal;
 use crate::files::{check_version, read_json};
 
@@ -28,7 +29,7 @@ fn format_batch_name(batch_id: &str) -> String {
 }
 
 /// `FILE.pay-journal` belongs to the first batch of that file name. Each later one has its own journal beside it.
-pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str) -> Result<PathBuf> {
+pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str, rows: &[PaymentRow]) -> Result<PathBuf> {
     let (default_path, name) = (get_default_path(input_path), format_batch_name(batch_id));
     let batch_path = input_path.with_added_extension(&name);
     let own_path = match read_journal(&default_path)? {
@@ -48,9 +49,26 @@ pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str) -
         anyhow::Ok(journal.is_some_and(|journal| !journal.get_attempts().is_empty()))
     };
     match state_directory.join(&name).canonicalize() {
-        Ok(path) if path != own_path && !has_attempts(&own_path)? && has_attempts(&path)? => Ok(path),
+        Ok(path) if path != own_path && !has_attempts(&own_path)? && has_attempts(&path)? => {
+            check_shared_sender(&path, rows).map(|()| path)
+        }
         _ => Ok(own_path),
     }
+}
+
+/// A file of other senders is either their own batch or a mistake. As a correction, it would close the journal's rows.
+fn check_shared_sender(journal_path: &Path, rows: &[PaymentRow]) -> Result<()> {
+    let journal = read_journal(journal_path)?;
+    let senders =
+        BTreeSet::from_iter(journal.iter().flat_map(Journal::get_attempts).map(|attempt| attempt.get_row().from));
+    ensure!(
+        rows.iter().any(|row| senders.contains(&row.payment.from)),
+        "this machine has used this batch id for another file, from the accounts {:?}. Nothing was sent. If this file \
+         corrects that one, add --journal {}. If it is another sender's batch, name a new --journal",
+        Vec::from_iter(senders.iter().take(16)),
+        journal_path.display()
+    );
+    Ok(())
 }
 
 fn read_journal(path: &Path) -> Result<Option<Journal>> {

@@ -1,6 +1,7 @@
 //! Binds a batch id to its first file, for every sender, and records each later version of that file (K23).
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::{CheckOptions, Payment, TransactionOutcome};
@@ -8,6 +9,7 @@ use qledger_types::{AccountId, Height};
 
 use super::batch::{Registration, compute_file_deadline};
 use super::journal::Entry;
+use super::numbering::has_equal_rows_with_distinct_labels;
 use super::sender::Sender;
 use crate::sending::SenderKeys;
 
@@ -38,6 +40,23 @@ impl Sender {
         let mut are_missing = outcomes.iter().map(Option::is_none);
         markers.retain(|_| are_missing.next() == Some(true));
         Ok(markers)
+    }
+
+    /// Learns how the batch numbers equal rows (K22). Returns the marker that a new batch must send to record that.
+    pub async fn find_label_marker(&self, registration: &Registration, has_marker: bool) -> Result<Option<Payment>> {
+        let has_labels = !self.journal.lock().get_labels().is_empty();
+        if (has_marker && has_labels) || !has_equal_rows_with_distinct_labels(&self.payment_rows) {
+            return Ok(None);
+        }
+        let marker = registration.build_version_marker(&self.batch_id, 0, registration.get_marker_deadline());
+        let markers = [Payment { unused_through: self.get_bound().await?, ..marker }];
+        if has_marker {
+            let is_found = self.client.find_results(&markers, &|_, _| None).await?[0].is_some();
+            self.has_label_marker.store(is_found, Ordering::Relaxed);
+            return Ok(None);
+        }
+        self.has_label_marker.store(true, Ordering::Relaxed);
+        Ok(Some(markers[0]))
     }
 
     /// `markers` are those of `senders` that the ledger lacks.
@@ -101,6 +120,7 @@ impl Sender {
         if let Some(&latest_deadline_ms) = deadlines.last() {
             ensure!(self.has_rows_of_version(latest_deadline_ms)?, OTHER_VERSION_MESSAGE);
         }
+        self.check_unrecorded_rows(registration, true).await?;
         let from = marker.id.from;
         let keys = SenderKeys::load_keys(&self.client, &self.arguments.key_paths, [from].into()).await;
         let keys = keys.with_context(|| format!("account {from} must record each version of the file"))?;

@@ -8,10 +8,12 @@ mod journal;
 mod location;
 mod markers;
 mod matching;
+mod numbering;
 mod replacement;
 mod report;
 mod sender;
 mod unique;
+mod unrecorded;
 mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,11 +26,12 @@ use anyhow::{Context, Result, ensure};
 use qledger_types::{AccountId, Height};
 
 use self::attempt::{Attempt, Resolution};
-use self::batch::{list_row_ids, parse_batch_id};
+use self::batch::parse_batch_id;
 pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
 use self::location::{find_journal, get_default_path, has_journal, link_journal};
+use self::matching::match_attempts;
 use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
 use crate::connection::NetworkArguments;
@@ -113,7 +116,7 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     let state_directory = client.get_state_directory().context("the client has no state directory")?;
     let had_journal = has_journal(journal_path);
     if arguments.journal.is_none() {
-        *journal_path = find_journal(input_path, state_directory, &batch_id)?;
+        *journal_path = find_journal(input_path, state_directory, &batch_id, &rows)?;
     }
     let journal_path = &resolve_path(journal_path)?;
     let result_path =
@@ -129,25 +132,14 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))
         .with_context(|| format!("cannot use journal {}", journal_path.display()))?;
 
-    let (arguments, journal, row_ids) = (arguments.clone(), journal.into(), list_row_ids(&rows));
-    let (bound, concurrent_registration, stop_reason) = Default::default();
-    let sender = Arc::new(Sender {
-        client,
-        arguments,
-        batch_id,
-        rows: row_ids,
-        journal,
-        bound,
-        concurrent_registration,
-        stop_reason,
-    });
+    let sender = Arc::new(Sender::new(client, arguments.clone(), batch_id, rows, journal));
     sender.match_rows()?;
     let run_batch = async {
         // An earlier result file may be another batch's, or call a row rejected that this run pays before it crashes.
         if result_path.is_file() {
             let has_version_1_header = has_version_1_results(&result_path);
             let options = ReportOptions { are_rejections_confirmed: false, has_version_1_header };
-            mark_unknown(write_result_file(&sender, &rows, &result_path, options))?;
+            mark_unknown(write_result_file(&sender, &result_path, options))?;
         }
         send_payments(&sender).await?;
         let confirmation = sender.confirm_rejections().await;
@@ -160,7 +152,7 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         print_progress!("{error:#}");
         Ok(false)
     })?;
-    report_results(&sender, &rows, &result_path, are_rejections_confirmed)
+    report_results(&sender, &result_path, are_rejections_confirmed)
 }
 
 fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
@@ -175,28 +167,19 @@ fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
 }
 
 /// Returns the row count of each status.
-fn write_result_file(
-    sender: &Sender,
-    rows: &[PaymentRow],
-    path: &Path,
-    options: ReportOptions,
-) -> Result<BTreeMap<Status, usize>> {
-    let (matches, mut counts) = (sender.match_rows()?, BTreeMap::new());
+fn write_result_file(sender: &Sender, path: &Path, options: ReportOptions) -> Result<BTreeMap<Status, usize>> {
+    let (row_ids, journal) = (sender.list_row_ids(), sender.journal.lock());
+    let (matches, mut counts) = (match_attempts(&row_ids, journal.get_attempts())?, BTreeMap::new());
     prepare_result_file(path)?.write_content(|writer| {
-        counts = write_results(writer, rows, &matches, &sender.journal.lock(), options)?;
+        counts = write_results(writer, &sender.payment_rows, &matches, &journal, options)?;
         Ok(())
     })?;
     Ok(counts)
 }
 
-fn report_results(
-    sender: &Sender,
-    rows: &[PaymentRow],
-    path: &Path,
-    are_rejections_confirmed: bool,
-) -> Result<ExitCode> {
+fn report_results(sender: &Sender, path: &Path, are_rejections_confirmed: bool) -> Result<ExitCode> {
     let options = ReportOptions { are_rejections_confirmed, has_version_1_header: false };
-    let counts = write_result_file(sender, rows, path, options)
+    let counts = write_result_file(sender, path, options)
         .context("run the same command again, which writes the results and pays nobody twice")?;
     let summary: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
     print_line!("{}; see {}", summary.join(", "), path.display());

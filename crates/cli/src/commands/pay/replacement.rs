@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::{MARKER_FLAG, Payment, TransactionOutcome};
+use qledger_schema::ROW_MARKER_BITS;
 use qledger_types::TransactionKind;
 
 use super::attempt::{Attempt, REPLACED_REASON, Resolution};
@@ -28,7 +29,7 @@ impl Sender {
             if indexes.is_empty() {
                 return Ok(());
             }
-            self.send_row_markers(self.list_successors(&indexes).await?, deadline_ms).await?;
+            self.send_row_markers(self.list_successors(&indexes).await?, ROW_MARKER_BITS | deadline_ms).await?;
         }
     }
 
@@ -47,7 +48,8 @@ impl Sender {
             let attempt = self.journal.lock().get_attempts()[attempt_index].clone();
             let RowId { from, to, amount, .. } = attempt.get_row();
             ensure!(
-                expected_deadlines.contains(&deadline_ms),
+                // A marker of 04284e4 has the whole digest.
+                expected_deadlines.iter().any(|expected| ROW_MARKER_BITS | expected == ROW_MARKER_BITS | deadline_ms),
                 "another copy of the file has already replaced this row: from {from}, to {to}, amount {amount}. \
                  Continue the batch with that copy"
             );

@@ -1,6 +1,6 @@
 //! Pays rows as unique payments, so that the ledger prevents a second payment from any copy of the file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, anyhow, bail};
@@ -10,6 +10,8 @@ use qledger_types::Height;
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search};
 use super::journal::Entry;
+use super::matching::list_removed_attempts;
+use super::numbering::skips_occurrence;
 use super::sender::{CHUNK_SIZE, MAX_CONCURRENT_CHUNKS, Sender};
 use crate::output::print_progress;
 use crate::sending::{SenderKeys, mark_unknown};
@@ -37,8 +39,9 @@ impl Sender {
         let mut unmarked_senders = BTreeSet::from_iter(self.rows.iter().map(|row| row.from));
         unmarked_senders.extend(registration.get_senders());
         unmarked_senders.retain(|from| !self.journal.lock().has_marker(*from));
-        let markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
+        let mut markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
         let has_marker = is_registered || markers.len() < unmarked_senders.len();
+        markers.extend(mark_unknown(self.find_label_marker(&registration, has_marker).await)?);
         let is_known_batch = has_marker || stored.is_some();
         let purpose = if is_known_batch { LookupPurpose::SignKnownBatch } else { LookupPurpose::SignNewBatch };
         let candidates = mark_unknown(self.find_new_orders(purpose).await)?;
@@ -53,11 +56,15 @@ impl Sender {
         if has_version_1_rows || !has_marker {
             mark_unknown(self.check_version_1_history(&orders).await)?;
         }
+        if !self.arguments.cancel && orders.iter().any(|order| order.generation > 0) {
+            mark_unknown(self.check_unrecorded_rows(&registration, false).await)?;
+        }
         let senders = orders.iter().map(|order| order.row.from).chain(markers.iter().map(|marker| marker.id.from));
         let keys = SenderKeys::load_keys(&self.client, &self.arguments.key_paths, senders.collect()).await;
         let keys = Arc::new(mark_unknown(keys)?);
 
-        if candidates.iter().any(|(_, index)| index.is_none()) && !self.journal.lock().get_attempts().is_empty() {
+        let adds_rows = candidates.iter().any(|(_, index)| index.is_none());
+        if (adds_rows || skips_occurrence(&self.rows, &orders)) && !self.journal.lock().get_attempts().is_empty() {
             match stored {
                 Some(_) => self.record_file_version(&registration).await?,
                 None => self.close_removed_rows(&[]).await?,
@@ -101,20 +108,30 @@ impl Sender {
     }
 
     /// The next order of each row that is not paid or pending. Another copy may have sent it, also for a rejected row.
-    fn list_candidates(&self, matches: Vec<Option<usize>>, unused_through: Option<Height>) -> Vec<Candidate> {
+    fn list_candidates(&self, purpose: LookupPurpose, unused_through: Option<Height>) -> Result<Vec<Candidate>> {
+        let mut rows = Vec::from_iter(self.rows.iter().copied().zip(self.match_rows()?));
         let journal = self.journal.lock();
-        let build_candidate = |(&row, index): (_, Option<usize>)| {
+        if purpose == LookupPurpose::Report {
+            // Of two equal rows, another copy may have paid the one that this file has removed.
+            let removed = list_removed_attempts(&self.rows, journal.get_attempts())?;
+            let remaining: HashSet<_> = self.rows.iter().map(|row| RowId { occurrence: 0, ..*row }).collect();
+            let removed = removed
+                .into_iter()
+                .filter_map(|index| Some((journal.get_attempts()[index].get_order()?.row, Some(index))));
+            rows.extend(removed.filter(|(row, _)| remaining.contains(&RowId { occurrence: 0, ..*row })));
+        }
+        let build_candidate = |(row, index): (_, Option<usize>)| {
             let attempt = index.map(|index| &journal.get_attempts()[index]);
             let generation = attempt.map_or(0, Attempt::get_next_generation);
             let order = Order { row, generation, unused_through };
             (!attempt.is_some_and(Attempt::may_have_settled)).then_some((order, index))
         };
-        self.rows.iter().zip(matches).filter_map(build_candidate).collect()
+        Ok(rows.into_iter().filter_map(build_candidate).collect())
     }
 
     /// Journals the results that the ledger already has, and returns the next order of each unpaid row.
     async fn find_new_orders(self: &Arc<Self>, purpose: LookupPurpose) -> Result<Vec<Candidate>> {
-        let mut candidates = self.list_candidates(self.match_rows()?, self.get_bound().await?);
+        let mut candidates = self.list_candidates(purpose, self.get_bound().await?)?;
         let (mut unused, failure) = (Vec::new(), OnceLock::new());
         while !candidates.is_empty() {
             let search_chunk = |sender: Arc<Self>, chunk| sender.adopt_results(chunk, purpose);
@@ -172,6 +189,7 @@ impl Sender {
         for (((order, index), payment), outcome) in candidates.into_iter().zip(payments).zip(outcomes) {
             match outcome {
                 None => unused.push((Order { unused_through: payment.unused_through, ..order }, index)),
+                Some(TransactionOutcome::Unknown { reason }) => bail!(reason),
                 Some(outcome) => found.push(((order, index), outcome)),
             }
         }

@@ -1,0 +1,50 @@
+//! Stops `pay` of release d329190 at a row that a corrected file has replaced (K23).
+//!
+//! It takes every result but a settlement as a reason to sign the row's next generation, so no record on the ledger
+//! stops it. It signs nothing if its lookup fails.
+
+use std::collections::{BTreeMap, HashSet};
+
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, USER_AGENT};
+use qledger_schema::{ErrorCode, PaymentStatus, ROW_MARKER_BITS};
+use qledger_storage::Ledger;
+use qledger_types::{Transaction, TransactionKind};
+
+use super::build_history_error;
+use crate::error::{ApiError, ApiResult};
+
+/// A receipt lacks `deadline_ms`, so each block with a cancel is read whole.
+const MAX_READ_BLOCKS: usize = 16;
+
+/// Whether these are the headers that the Rust client sent through release 04284e4.
+pub fn is_earlier_client(headers: &HeaderMap) -> bool {
+    !headers.contains_key(USER_AGENT) && headers.get(ACCEPT).is_some_and(|value| value == "*/*")
+}
+
+pub fn refuse_row_markers(ledger: &Ledger, statuses: &[PaymentStatus]) -> ApiResult<()> {
+    let mut ids_by_height = BTreeMap::<_, HashSet<_>>::new();
+    let receipts = statuses.iter().filter_map(|status| status.receipt.as_ref());
+    for receipt in receipts.filter(|receipt| receipt.kind == TransactionKind::Cancel) {
+        ids_by_height.entry(receipt.height).or_default().insert(receipt.id);
+    }
+    if ids_by_height.len() > MAX_READ_BLOCKS {
+        let message = format!(
+            "the lookup finds cancels in {} blocks, expected at most {MAX_READ_BLOCKS}; upgrade this client",
+            ids_by_height.len()
+        );
+        return Err(ApiError::new(ErrorCode::BodyTooLarge, message));
+    }
+    for (height, ids) in ids_by_height {
+        let batches = ledger.read_block_batches(height)?.ok_or_else(|| build_history_error("transactions", height))?;
+        let is_row_marker = |Transaction { body, .. }: &Transaction| {
+            body.deadline_ms.get() >= ROW_MARKER_BITS && ids.contains(&body.compute_id(&ledger.get_chain_id()))
+        };
+        if batches.iter().any(|batch| batch.get_transactions().iter().any(is_row_marker)) {
+            let message =
+                "a corrected payment file has replaced one of these rows, and this client could pay both; upgrade it";
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+    }
+    Ok(())
+}

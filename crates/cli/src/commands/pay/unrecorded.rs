@@ -1,0 +1,58 @@
+//! Finds rows that an earlier release paid from a version of the file that the ledger does not record (K23).
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Context, Result, bail};
+use qledger_client::{CheckOptions, Payment, SentPayments};
+use qledger_schema::ReceiptView;
+use qledger_types::TransactionKind;
+
+use super::attempt::Attempt;
+use super::batch::{Order, Registration, RowId};
+use super::sender::Sender;
+
+impl Sender {
+    /// Fails if a sender has paid a row of this batch that neither the file nor the journal has.
+    ///
+    /// An added row may be the edit of that row. A retried row may be its original only in a batch of d329190, whose
+    /// corrections closed nothing.
+    pub async fn check_unrecorded_rows(&self, registration: &Registration, adds_rows: bool) -> Result<()> {
+        let marker = registration.build_marker(registration.get_lowest_sender(), &self.batch_id);
+        let mut markers = [Payment { unused_through: self.get_bound().await?, ..marker }];
+        let outcome = self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?.remove(0);
+        // No row precedes the marker. A node can hide the marker, but not an entry of a statement.
+        let after_height = match outcome.as_ref().and_then(|outcome| outcome.get_receipt()) {
+            Some(marker) if marker.kind == TransactionKind::Cancel && !adds_rows => return Ok(()),
+            Some(marker) => marker.height,
+            None => self.get_bound().await?.unwrap_or(0),
+        };
+        let mut known_rows: HashSet<_> = self.rows.iter().copied().collect();
+        known_rows.extend(self.journal.lock().get_attempts().iter().map(Attempt::get_row));
+        let known_ids: HashSet<_> =
+            self.journal.lock().get_attempts().iter().filter_map(|attempt| attempt.receipt_id).collect();
+        let find_row = |receipt: ReceiptView| {
+            if receipt.kind != TransactionKind::Transfer || known_ids.contains(&receipt.id) {
+                return None;
+            }
+            let (from, to, amount) = (receipt.from, receipt.to?, receipt.amount.0);
+            let row =
+                (0..).map(|occurrence| RowId { from, to, amount, occurrence }).find(|row| !known_rows.contains(row))?;
+            let mut orders = Order { row, generation: 0, unused_through: None }.list_generations();
+            orders.any(|order| order.derive_reference(&self.batch_id) == receipt.reference).then_some(row)
+        };
+        let last_height = self.client.get_verified_height();
+        for from in BTreeSet::from_iter(known_rows.iter().map(|row| row.from)) {
+            let inspect = |sent: &SentPayments| sent.list_receipts().find_map(find_row);
+            let row = self.client.read_sent_payments(from, after_height, last_height, inspect).await;
+            if let Some(RowId { to, amount, .. }) =
+                row.with_context(|| format!("cannot read the statement of account {from}"))?
+            {
+                bail!(
+                    "another copy of the file has added or corrected rows, and has paid this one: from {from}, to {to}, \
+                     amount {amount}. Continue the batch with that version of the file"
+                );
+            }
+        }
+        Ok(())
+    }
+}

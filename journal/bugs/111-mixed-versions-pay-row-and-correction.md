@@ -1,0 +1,20 @@
+# Bug 111: mixed releases pay a row and its correction
+
+A model tester found it on 04284e4. The current release corrected a rejected row, and `--retry-rejected` of d329190 then paid the original. The reverse order paid both too.
+
+**Cause.** "No generation follows a marker" is a rule of the client, which d329190 does not have. Its own corrections close nothing.
+
+**Fix.** A row's marker is now recognizable by its `deadline_ms`, and a node refuses an earlier Rust client's lookup that finds one. d329190 looks up each generation before it signs it. For the reverse order, a retry in a batch of d329190 first reads the senders' statements for a paid row of the batch that it does not know. So does every edit, because 04284e4 records no versions either.
+
+| Option | Result |
+|---|---|
+| A record at which d329190 stops | None exists (read in its source). A cancel, a rejection and a mismatch each lead to the next generation, without a limit. Only a settled transfer of the row ends it |
+| Nodes refuse its submissions | A row is an ordinary transfer, so that refuses every program of that release |
+| Nodes refuse its lookup of any marker | The lookups of 04284e4 are the same, so every copy that it runs would stop |
+| **Nodes refuse its lookup of a row's marker** | Chosen |
+
+The refusal does not cover a correction that 04284e4 made, a node that lies or has not been upgraded, or a proxy that adds `User-Agent`. The statement shows only a correction that has settled.
+
+**Test.** The two `test_bug_111_*` in `crates/cli/tests/operations/pay_copies.rs` failed with the program of 04284e4: the lookup was answered, and the retry paid. `testing/regressions/test_bug_111_*` runs the program of d329190.
+
+**Cost.** 04284e4 sends the same headers, so it also exits with 3 on the original of a corrected file. A node reads up to 16 blocks for an earlier client's lookup that finds cancels. An edit reads each sender's statement since the batch began, and computes 128 hashes for each transfer that its journal lacks.
