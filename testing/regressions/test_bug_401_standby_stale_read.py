@@ -6,14 +6,13 @@ import time
 from cluster import Cluster, finish_command
 from cluster_operations import configure_remote_signer, override_address
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PRIMARY, STANDBY, RECIPIENT = 0, 4, 7
 # The signer is at site 2.
 SITE_BY_NODE = {PRIMARY: 1, 3: 1, 1: 2, 2: 2, STANDBY: 2}
 
 
-@mark_known_bug(401)
 def test_bug_401_replaced_primary_confirms_no_stale_read():
     with Cluster(interval_ms=1000) as cluster:
         signer_address = cluster.reserve_address()

@@ -4,12 +4,11 @@ import time
 
 from cluster import Cluster
 from cluster_operations import configure_remote_signer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PRIMARY, STANDBY = 0, 4
 
 
-@mark_known_bug(405)
 def test_bug_405_signer_restart_does_not_deadlock_primary_and_standby():
     with Cluster(interval_ms=1000) as cluster:
         signer_command = configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY)

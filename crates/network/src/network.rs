@@ -252,6 +252,11 @@ impl Network {
         }
     }
 
+    /// Closes every session. A new one needs a signature of the key.
+    pub fn close_sessions(&self, reason: &str) {
+        self.0.peers.read().iterate_open_sessions().for_each(|session| session.close_connections(&reason));
+    }
+
     /// Closes the listener and every connection, asynchronously. Queued messages are lost.
     pub fn shut_down(&self) {
         self.0.shutdown.cancel();

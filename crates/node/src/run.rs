@@ -161,6 +161,13 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         sync_progress: Mutex::default(),
         failure: watch::Sender::new(None),
     });
+    if let Some(signer) = &node.remote_signer {
+        // N3: the peers would refuse the standby that holds the signer.
+        let node = Arc::downgrade(&node);
+        signer.set_loss_handler(move || {
+            node.upgrade().inspect(|node| node.network.close_sessions("the signer does not serve this node"));
+        });
+    }
     let driver_node = node.clone();
     std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;
     node.connect_validators(&node.genesis.build_membership());

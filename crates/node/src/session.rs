@@ -12,10 +12,13 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use qledger_execution::{Worker, WorkerOptions};
 use qledger_network::Channel;
-use qledger_replica::{Boot, Effect, Event, ExecutorId, NodeState, Now, Replica, Report, StoredCertificate};
+use qledger_replica::{
+    Boot, Effect, Event, ExecutorId, NodeState, Now, ReadRefusal, Replica, Report, StoredCertificate,
+};
 use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
-    ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, Signed, encode,
+    ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, ReadMessage,
+    Signed, encode,
 };
 
 use self::latency_trace::LatencyTrace;
@@ -184,6 +187,10 @@ impl ReplicaSession {
             // The file is written during the restart delay.
             self.ledger.get_state().get_checkpoint().preload_import();
         }
+        if matches!(event, Event::SignerReset) {
+            // L4: their own answers came from a status that the signer's next connection does not confirm.
+            self.node.waiting_reads.refuse_barriers(ReadRefusal::SignerLost);
+        }
         let is_intake = matches!(event, Event::Intake(_));
         let effects = self.node.interceptor.step_replica(&mut self.replica, read_clocks(self.start_time), event);
         self.finish_step(effects, if is_intake { "intake" } else { "replica" }, start)
@@ -220,6 +227,17 @@ impl ReplicaSession {
                     .context("signing stopped: cannot sync the pending operations")?;
             }
             Effect::StoreProposals { current, lost } => self.proposal_writer.queue_write(current, lost),
+            Effect::Send {
+                peer,
+                message: Message::Read(ReadMessage::Answer { nonce, sequence, bound: Some(bound) }),
+            } => {
+                let network = self.node.network.clone();
+                self.signer.confirm_status(move |is_current| {
+                    let answer = ReadMessage::Answer { nonce, sequence, bound: is_current.then_some(bound) };
+                    let (channel, bytes) = encode_message(&Message::Read(answer));
+                    network.send_message(&peer, channel, bytes);
+                });
+            }
             Effect::Send { peer, mut message } => {
                 if let Message::BatchRequest(request) = &mut message {
                     self.node.verification.remove_queued_batches(&mut request.batches);
@@ -273,6 +291,13 @@ impl ReplicaSession {
                 _ = self.sync_commands.send(SyncCommand::Install);
             }
             Effect::StartReads { barrier } => self.node.waiting_reads.start_barrier(barrier),
+            Effect::FinishReads { barrier, result: Ok(height) } => {
+                let node = self.node.clone();
+                self.signer.confirm_status(move |is_current| {
+                    let result = if is_current { Ok(height) } else { Err(ReadRefusal::SignerLost) };
+                    node.waiting_reads.finish_barrier(barrier, result);
+                });
+            }
             Effect::FinishReads { barrier, result } => self.node.waiting_reads.finish_barrier(barrier, result),
             Effect::SetMembership(membership) => self.node.connect_validators(&membership),
             Effect::Report(report) => self.record_report(&report),

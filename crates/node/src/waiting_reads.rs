@@ -49,6 +49,13 @@ impl WaitingReads {
         }
     }
 
+    /// Refuses the reads of every barrier that has started.
+    pub fn refuse_barriers(&self, refusal: ReadRefusal) {
+        for sender in std::mem::take(&mut *self.by_barrier.lock()).into_values() {
+            sender.send_replace(Some(Err(refusal)));
+        }
+    }
+
     /// No replica runs.
     pub fn refuse_all(&self) {
         *self.unassigned.lock() = None;

@@ -39,6 +39,8 @@ pub enum ReadRefusal {
     Undecided { height: Height },
     #[error("the node has stopped, because it holds two conflicting certificates for height {height}")]
     Forked { height: Height },
+    #[error("the node's remote signer does not serve it; a read with min_height needs no confirmation")]
+    SignerLost,
 }
 
 struct Barrier {

@@ -47,6 +47,8 @@ pub enum Request {
     /// A vote of the signer's key that a peer holds.
     ObserveVote(Signed<Vote>),
     StoreDeclaration(Signed<Declaration>),
+    /// Changes nothing. The response shows that the signer still serves the caller.
+    GetStatus,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

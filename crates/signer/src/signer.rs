@@ -88,6 +88,9 @@ impl Signer {
         request: Request,
         sync: impl FnOnce(&SignerRecord) -> Result<(), E>,
     ) -> Result<Response, E> {
+        if request == Request::GetStatus {
+            return Ok(Response { status: self.get_status(), result: Ok(Output::Done) });
+        }
         // A new height or round is synced with its first signature, which saves one sync per block.
         let can_defer_sync = matches!(request, Request::EnterHeight { .. } | Request::EnterRound(_));
         let result = self.apply_request(request);
@@ -134,6 +137,7 @@ impl Signer {
                 self.detect_foreign_vote((vote.height, vote.round), vote.phase, vote.choice);
             }
             Request::StoreDeclaration(declaration) => self.record.declaration = Some(declaration),
+            Request::GetStatus => return Ok(Output::Done),
         }
         Ok(Output::Done)
     }

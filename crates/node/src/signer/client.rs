@@ -1,9 +1,9 @@
 //! A node's connections to `qledger signer`.
 
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +22,8 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const KEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Includes a sync of the signing record.
 const CONSENSUS_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long without a heartbeat's reply, the signer is about to serve a standby.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,7 +43,10 @@ pub struct RemoteSigner {
     incarnation: u64,
     tls: Tls,
     consensus_stream: Mutex<Option<BlockingClientStream>>,
+    /// The socket of `consensus_stream`, whose lock is held during a request.
+    consensus_socket: Mutex<Option<TcpStream>>,
     key_stream: Mutex<Option<BlockingClientStream>>,
+    loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl RemoteSigner {
@@ -52,7 +57,9 @@ impl RemoteSigner {
             incarnation: rand::random(),
             tls: Tls::new(open_tested_key(&config.client_key_path)?)?,
             consensus_stream: Mutex::default(),
+            consensus_socket: Mutex::default(),
             key_stream: Mutex::default(),
+            loss_handler: OnceLock::new(),
         })
     }
 
@@ -72,13 +79,25 @@ impl RemoteSigner {
         Ok(signer)
     }
 
+    /// `handler` is called repeatedly while the signer serves another node, or may do so.
+    pub(crate) fn set_loss_handler(&self, handler: impl Fn() + Send + Sync + 'static) {
+        self.loss_handler.get_or_init(|| Box::new(handler));
+    }
+
+    fn close_consensus_socket(&self) {
+        // Fails only if the connection has ended already.
+        drop(self.consensus_socket.lock().take().map(|socket| socket.shutdown(Shutdown::Both)));
+    }
+
     /// After an error, the signer may or may not have applied `request`.
     pub fn send_request(&self, request: &Request) -> Result<Response> {
         let mut stream = self.consensus_stream.lock();
         if stream.is_none() {
-            *stream = Some(self.open_stream(Purpose::Consensus, CONSENSUS_TIMEOUT)?);
+            let new_stream = self.open_stream(Purpose::Consensus, CONSENSUS_TIMEOUT)?;
+            *self.consensus_socket.lock() = Some(new_stream.sock.try_clone()?);
+            *stream = Some(new_stream);
         }
-        exchange_frames(&mut stream, request)
+        exchange_frames(&mut stream, request).inspect_err(|_| self.close_consensus_socket())
     }
 
     fn open_stream(&self, purpose: Purpose, timeout: Duration) -> Result<BlockingClientStream> {
@@ -134,11 +153,19 @@ fn exchange_frames<T: BorshDeserialize>(
 }
 
 fn maintain_key_stream(signer: &Weak<RemoteSigner>) {
-    let mut last_reason = None;
+    let (mut last_reason, mut last_reply_time) = (None, Instant::now());
     while let Some(signer) = signer.upgrade() {
         let reason = signer.send_heartbeat().err().map(|error| format!("{error:#}"));
         if reason.is_some() && reason != last_reason {
             tracing::warn!(address = signer.config.address, reason, "cannot connect to the signer");
+        }
+        match &reason {
+            None => last_reply_time = Instant::now(),
+            Some(reason) if reason.ends_with(BUSY_REASON) || last_reply_time.elapsed() > LOSS_TIMEOUT => {
+                signer.close_consensus_socket();
+                signer.loss_handler.get().inspect(|handle_loss| handle_loss());
+            }
+            Some(_) => {}
         }
         last_reason = reason;
         drop(signer);

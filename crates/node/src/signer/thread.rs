@@ -17,6 +17,10 @@ use crate::node::Node;
 
 /// Twice a recovery query from every validator.
 const MAX_QUEUED_REQUESTS: usize = 2 * qledger_types::MAX_VALIDATORS;
+/// Several seconds of read queries at their highest rate (L5).
+const MAX_QUEUED_CONFIRMATIONS: usize = 32_768;
+
+type Confirmation = Box<dyn FnOnce(bool) + Send>;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum SignerEvent {
@@ -28,6 +32,8 @@ pub enum SignerEvent {
 
 enum Job {
     Call(Box<Request>),
+    /// A request of this thread, whose response the replica does not get.
+    Poll,
     Reset,
     Stop,
 }
@@ -35,6 +41,8 @@ enum Job {
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
+    /// They wait for the next request. Empty unless `is_started`.
+    confirmations: Vec<Confirmation>,
     /// False from a reset until the next [`Request::Start`].
     is_started: bool,
     is_stopped: bool,
@@ -45,6 +53,7 @@ impl Queue {
     fn discard_requests(&mut self) {
         self.jobs = [Job::Reset].into();
         self.is_started = false;
+        self.confirmations.drain(..).for_each(|confirm| confirm(false));
     }
 }
 
@@ -52,15 +61,29 @@ impl Queue {
 struct SharedQueue {
     queue: Mutex<Queue>,
     change: Condvar,
+    /// Only a remote signer can serve another node.
+    is_remote: bool,
 }
 
 impl SharedQueue {
-    fn wait_for_job(&self) -> Job {
+    /// Returns the job with the confirmations that its success grants.
+    fn wait_for_job(&self) -> (Job, Vec<Confirmation>) {
         let mut queue = self.queue.lock();
         queue.job_start_time = None;
-        self.change.wait_while(&mut queue, |queue| queue.jobs.is_empty() && !queue.is_stopped);
+        while queue.jobs.is_empty() && queue.confirmations.is_empty() && !queue.is_stopped {
+            if !(self.is_remote && queue.is_started) {
+                self.change.wait(&mut queue);
+            } else if self.change.wait_for(&mut queue, HEARTBEAT_INTERVAL).timed_out() {
+                // In a halt the replica sends no request, and would report the status of a lost signer.
+                break;
+            }
+        }
         queue.job_start_time = Some(Instant::now());
-        queue.jobs.pop_front().filter(|_| !queue.is_stopped).unwrap_or(Job::Stop)
+        match queue.jobs.pop_front() {
+            _ if queue.is_stopped => (Job::Stop, Vec::new()),
+            Some(Job::Reset) => (Job::Reset, Vec::new()),
+            job => (job.unwrap_or(Job::Poll), std::mem::take(&mut queue.confirmations)),
+        }
     }
 }
 
@@ -80,25 +103,32 @@ impl SignerThread {
     ) -> Result<Self> {
         let mut call = open_signer(node.clone(), verifier)?;
         let load_transition = move |epoch| load_transition(&ledger, epoch);
-        Self::spawn_thread(move |request| call_with_memberships(request, &mut call, &load_transition), deliver)
+        let call = move |request| call_with_memberships(request, &mut call, &load_transition);
+        Self::spawn_thread(node.remote_signer.is_some(), call, deliver)
     }
 
     fn spawn_thread(
+        is_remote: bool,
         mut call: impl FnMut(Request) -> Result<Response> + Send + 'static,
         deliver: impl Fn(SignerEvent) + Send + 'static,
     ) -> Result<Self> {
-        let shared = Arc::new(SharedQueue::default());
+        let shared = Arc::new(SharedQueue { is_remote, ..SharedQueue::default() });
         let jobs = shared.clone();
         let thread = std::thread::Builder::new().name("signer".into()).spawn(move || {
             loop {
-                match jobs.wait_for_job() {
-                    Job::Call(request) => match call(*request) {
-                        Ok(response) => deliver(SignerEvent::Response(Box::new(response))),
-                        Err(_) => jobs.queue.lock().discard_requests(),
-                    },
-                    Job::Reset => deliver(SignerEvent::Reset),
+                let (job, confirmations) = jobs.wait_for_job();
+                let event = match job {
+                    Job::Call(request) => call(*request).map(|response| Some(SignerEvent::Response(response.into()))),
+                    Job::Poll => call(Request::GetStatus).map(|_| None),
+                    Job::Reset => Ok(Some(SignerEvent::Reset)),
                     Job::Stop => return,
+                };
+                let is_current = event.is_ok();
+                match event {
+                    Ok(event) => event.into_iter().for_each(&deliver),
+                    Err(_) => jobs.queue.lock().discard_requests(),
                 }
+                confirmations.into_iter().for_each(|confirm| confirm(is_current));
             }
         })?;
         Ok(Self { shared, thread: Some(thread) })
@@ -107,6 +137,22 @@ impl SignerThread {
     /// How long the current request has taken, or zero.
     pub fn get_request_age(&self) -> Duration {
         self.shared.queue.lock().job_start_time.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Tells `confirm` whether the replica's status of the signer is still current at the time of this call (L4).
+    ///
+    /// A remote signer closes a node's connection before it serves another. So a response to a later request on that
+    /// connection proves it, without any clock.
+    pub fn confirm_status(&self, confirm: impl FnOnce(bool) + Send + 'static) {
+        if !self.shared.is_remote {
+            return confirm(true);
+        }
+        let mut queue = self.shared.queue.lock();
+        if !queue.is_started || queue.confirmations.len() >= MAX_QUEUED_CONFIRMATIONS {
+            return confirm(false);
+        }
+        queue.confirmations.push(Box::new(confirm));
+        self.shared.change.notify_one();
     }
 
     /// Never blocks. A full queue is discarded, which causes a [`SignerEvent::Reset`].
@@ -173,6 +219,10 @@ mod tests {
 
     /// Each call waits for a value on the returned sender, which says whether it succeeds.
     fn start_thread() -> (SignerThread, Sender<bool>, Receiver<SignerEvent>) {
+        start_thread_for_signer(false)
+    }
+
+    fn start_thread_for_signer(is_remote: bool) -> (SignerThread, Sender<bool>, Receiver<SignerEvent>) {
         let genesis = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1);
         let (key, verifier) = (Arc::new(derive_validator_key(0)), Arc::new(ChainVerifier(genesis.compute_chain_id())));
         let mut signer = Signer::new(&genesis, key, verifier, Default::default(), Hash::ZERO);
@@ -181,7 +231,7 @@ mod tests {
             anyhow::ensure!(outcomes.recv()?, "the connection closed");
             signer.handle_request(request, |_| Ok(()))
         };
-        let thread = SignerThread::spawn_thread(call, move |event| drop(event_sender.send(event))).unwrap();
+        let thread = SignerThread::spawn_thread(is_remote, call, move |event| drop(event_sender.send(event))).unwrap();
         (thread, outcome_sender, events)
     }
 
@@ -204,6 +254,27 @@ mod tests {
         outcomes.send(false).unwrap();
         assert_eq!(events.recv().unwrap(), SignerEvent::Reset);
         assert_next_response_is_for_start(&thread, &outcomes, &events);
+    }
+
+    #[test]
+    fn test_bug_401_only_a_later_response_confirms_the_status() {
+        let (thread, outcomes, events) = start_thread_for_signer(true);
+        let (confirmation_sender, confirmations) = channel();
+        let confirm_status = || {
+            let sender = confirmation_sender.clone();
+            thread.confirm_status(move |is_current| sender.send(is_current).unwrap());
+        };
+        thread.submit_request(Request::Start);
+        while !thread.shared.queue.lock().jobs.is_empty() {
+            std::thread::yield_now();
+        }
+        confirm_status();
+        [true, false].into_iter().for_each(|outcome| outcomes.send(outcome).unwrap());
+        drop(outcomes);
+        assert!(!confirmations.recv().unwrap());
+        assert_eq!(events.iter().nth(1), Some(SignerEvent::Reset));
+        confirm_status();
+        assert!(!confirmations.recv().unwrap());
     }
 
     #[test]

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{Domain, Hash, encode};
 
-pub(super) const WIRE_VERSION: u16 = 2;
+pub(super) const WIRE_VERSION: u16 = 3;
 /// The refusal of a [`Hello`] that is otherwise valid.
 pub(super) const BUSY_REASON: &str = "another node is connected";
 /// Above the largest membership, of 2,048 validators with 64 former keys each, and its certificate.
