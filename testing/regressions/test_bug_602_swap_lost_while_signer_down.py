@@ -6,10 +6,9 @@ from cluster import Cluster
 from cluster_operations import configure_remote_signer, has_dispute
 from devnet_process import find_program
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(602)
 def test_bug_602_reported_swap_survives_a_restart():
     with Cluster(interval_ms=1000) as cluster:
         signer_command = configure_remote_signer(cluster, cluster.reserve_address(), 0)

@@ -79,8 +79,9 @@ pub(crate) struct EvidencePool {
 
 impl EvidencePool {
     pub fn new(context: &Context, stored: Vec<Operation>) -> Self {
-        let (stored, deferred): (Vec<_>, _) =
-            stored.into_iter().partition(|operation| matches!(operation, Operation::Evidence(_)));
+        let (deferred, stored): (_, Vec<_>) = stored
+            .into_iter()
+            .partition(|operation| matches!(operation, Operation::Rotation(_) | Operation::Change(_)));
         let mut operations = BTreeMap::new();
         stored.into_iter().for_each(|operation| insert_operation(&mut operations, operation));
         Self {
@@ -92,7 +93,7 @@ impl EvidencePool {
         }
     }
 
-    /// Everything but declarations, which travel in votes and are neither stored nor gossiped.
+    /// Everything but declarations, which travel in votes and are not gossiped.
     pub fn list_gossiped(&self) -> impl Iterator<Item = &Operation> {
         self.operations.values().filter(|operation| !matches!(operation, Operation::Declaration(_)))
     }
@@ -144,12 +145,15 @@ impl EvidencePool {
             return false;
         }
         insert_operation(&mut self.operations, operation);
-        self.store_operations(outbox);
+        self.store_operations(context, outbox);
         true
     }
 
-    fn store_operations(&mut self, outbox: &mut Outbox) {
-        outbox.push_effect(Effect::StoreOperations(self.list_gossiped().chain(&self.deferred).cloned().collect()));
+    /// Includes the own declaration, because a remote signer may be down when the operator is told of its swap.
+    pub fn store_operations(&self, context: &Context, outbox: &mut Outbox) {
+        let own_declaration = context.validator.and_then(|id| self.get_declaration(id));
+        let operations = self.list_gossiped().chain(&self.deferred).chain(own_declaration);
+        outbox.push_effect(Effect::StoreOperations(operations.cloned().collect()));
     }
 
     /// An operation that is invalid here is dropped silently: it may have been recorded while it travelled.
@@ -206,7 +210,7 @@ impl EvidencePool {
             }
         }
         if self.list_gossiped().chain(&self.deferred).count() != stored_count {
-            self.store_operations(outbox);
+            self.store_operations(context, outbox);
         }
     }
 

@@ -80,12 +80,18 @@ impl Replica {
             peers,
         };
         let mut outbox = Outbox::new(now.monotonic_ms, boot.nonce);
+        let mut execution = Execution::default();
+        for operation in &boot.operations {
+            if let Operation::Declaration(declaration) = operation {
+                execution.swap_primary(declaration.clone());
+            }
+        }
         let mut replica = Self {
             signer: SignerClient::new(&context, &mut outbox, boot.tip_header),
             consensus: Consensus::new(&context, boot.disputed),
             recovery: Recovery::default(),
             mempool: Mempool::new(&context, &boot.batches),
-            execution: Execution::default(),
+            execution,
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, boot.operations),
             fork_detector: ForkDetector::new(&context, boot.fork),

@@ -38,6 +38,7 @@ impl Replica {
         let is_repetition = !is_local && self.execution.get_own_declaration(&self.context) == Some(&declaration);
         if !is_repetition && self.check_declaration(&declaration).is_ok() {
             self.evidence.record_declaration(&self.context, declaration.clone());
+            self.evidence.store_operations(&self.context, &mut self.outbox);
             self.execution.swap_primary(declaration.clone());
             self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(declaration));
         }
