@@ -7,10 +7,9 @@ import time
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(603)
 def test_bug_603_accepted_rejoin_ends_the_halt():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()

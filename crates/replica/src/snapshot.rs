@@ -48,6 +48,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         fork_height: fork_detector.get_fork_height(),
         round: consensus.get_round(),
         finality_age_ms,
+        has_consensus_version_2: context.tip.registry.has_consensus_version_2(),
         validator: context.validator,
         implementation: execution.get_primary(),
         is_abstaining: context.validator.is_some() && is_abstaining,

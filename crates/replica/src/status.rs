@@ -57,6 +57,7 @@ pub struct ReplicaStatus {
     /// is at least the age of the last block's time.
     pub finality_age_ms: u64,
     pub membership: Arc<Membership>,
+    pub has_consensus_version_2: bool,
     /// `None` for an observer.
     pub validator: Option<ValidatorId>,
     /// The primary implementation, after any swap.

@@ -188,6 +188,7 @@ impl TestNode {
             membership: Arc::new(genesis.build_membership()),
             validator: Some(0),
             implementation: Some(0),
+            has_consensus_version_2: true,
             is_abstaining: false,
             voting_error: None,
             executors: Vec::new(),

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use qledger_node::Config;
 use qledger_node::admin::AdminClient;
@@ -13,7 +14,11 @@ use qledger_types::{Genesis, Rejoin, Signable, SigningKey};
 
 use super::executor::BuiltInExecutor;
 use super::genesis::accounts::open_genesis_checkpoint;
-use crate::output::{mark_pin_error, print_line};
+use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, mark_pin_error, print_line};
+
+/// Counts from the node's latest block.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -89,12 +94,34 @@ fn describe_role(config: &Config, genesis: &Genesis) -> Result<String> {
     ))
 }
 
+/// A permission is for one height and only in the node's memory, so this renews it until it has taken effect.
 fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
-    let status = admin.get_status()?;
-    let (validator, height) = (status.validator.context("the node is no validator")?, status.height + 1);
+    let mut status = admin.get_status()?;
+    let validator = status.validator.context("the node is no validator")?;
     ensure!(status.is_abstaining, "validator {validator} is not abstaining, so it needs no rejoin");
-    admin.submit_rejoin(Rejoin { validator, height }.try_sign(&status.chain_id, operator_key)?)?;
-    print_line!("Validator {validator} may vote at height {height}, once over 2/3 of the stake has answered it");
+    let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);
+    while !status.is_signer_active {
+        let height = status.height + 1;
+        if permitted_height.replace(height) != Some(height) {
+            deadline = Instant::now() + REJOIN_TIMEOUT;
+            let result = admin.submit_rejoin(Rejoin { validator, height }.try_sign(&status.chain_id, operator_key)?);
+            // A node that catches up refuses the permission for a height that it has left.
+            if admin.get_status().is_ok_and(|later| later.height == status.height) {
+                result?;
+            }
+        }
+        if Instant::now() >= deadline {
+            let reason = anyhow!(
+                "validator {validator} does not vote at height {height} after {REJOIN_TIMEOUT:?}. It must catch up, and \
+                 get answers from over 2/3 of the stake. Running this command again is safe"
+            );
+            return Err(reason).with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        // The node has no status while it installs a state or restarts.
+        status = admin.get_status().unwrap_or(status);
+    }
+    print_line!("Validator {validator} may vote at height {}", status.height + 1);
     Ok(())
 }

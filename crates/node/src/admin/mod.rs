@@ -58,11 +58,16 @@ pub struct AdminStatus {
     pub height: Height,
     pub round: Round,
     pub membership: Membership,
+    #[serde(default)]
+    pub has_consensus_version_2: bool,
     /// `None` for an observer.
     pub validator: Option<ValidatorId>,
     /// The primary implementation, after any swap.
     pub implementation: Option<ImplementationId>,
     pub is_abstaining: bool,
+    /// The signer answers, and neither recovers nor abstains.
+    #[serde(default)]
+    pub is_signer_active: bool,
     pub executors: Vec<ExecutorStatus>,
     /// The programs that the configuration or a swap names, by implementation name.
     pub programs: BTreeMap<String, Program>,

@@ -10,7 +10,7 @@ use qledger_execution::ExecutorProcess;
 use qledger_registry::{
     AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_operation_keys, check_readiness,
 };
-use qledger_replica::{Event, Replica};
+use qledger_replica::{Event, Replica, VotingError};
 use qledger_types::{ChangeAction, Declaration, Operation, Signed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -203,9 +203,12 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         height: status.finalized_height,
         round: status.round,
         membership: Arc::unwrap_or_clone(status.membership),
+        has_consensus_version_2: status.has_consensus_version_2,
         validator: status.validator,
         implementation: status.implementation,
         is_abstaining: status.is_abstaining,
+        is_signer_active: !status.is_abstaining
+            && !matches!(status.voting_error, Some(VotingError::SignerUnavailable | VotingError::Recovering)),
         executors: status.executors,
         programs: node.programs.list_programs(),
         connected_validators: status.connected_validators,

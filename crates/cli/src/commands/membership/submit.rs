@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use qledger_devnet::{Layout, Manifest};
 use qledger_node::Config;
-use qledger_node::admin::AdminClient;
+use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_schema::NodeState;
 use qledger_types::{ApprovedChange, Change, ChangeAction, Hash, Membership, Operation};
 
@@ -76,7 +76,7 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
         std::thread::sleep(POLL_INTERVAL);
         status = admin.get_status()?;
     }
-    if !is_in_effect(&status.membership, &operation) {
+    if !is_in_effect(&status, &operation) {
         bail!(
             "its sequence number is used, and the membership differs from it: a competing change was recorded instead, \
              or a later one superseded it. See `qledger membership list`"
@@ -128,7 +128,8 @@ fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {
 }
 
 /// Distinguishes this operation from a competing one with the same sequence number.
-fn is_in_effect(membership: &Membership, operation: &Operation) -> bool {
+fn is_in_effect(status: &AdminStatus, operation: &Operation) -> bool {
+    let membership = &status.membership;
     match operation {
         Operation::Change(approved) => match &approved.change.action {
             ChangeAction::AddValidator(entry) => membership.validators.iter().any(|member| member.entry == *entry),
@@ -139,7 +140,7 @@ fn is_in_effect(membership: &Membership, operation: &Operation) -> bool {
             ChangeAction::Unjail(id) => membership.get_active(*id).is_some_and(|member| !member.is_jailed()),
             ChangeAction::SetParameters(parameters) => membership.parameters == *parameters,
             ChangeAction::AddImplementation(name) => membership.implementations.contains(name),
-            ChangeAction::UpgradeConsensus => true,
+            ChangeAction::UpgradeConsensus => status.has_consensus_version_2,
             ChangeAction::SetRules(settings) => membership.rules.iter().any(|rules| rules.get_settings() == *settings),
             ChangeAction::SetMember { id, member } => {
                 membership.rules.iter().any(|rules| rules.get_member(*id) == Some(member))

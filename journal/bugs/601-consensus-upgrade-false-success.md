@@ -1,0 +1,13 @@
+# Bug 601: A voided consensus upgrade is reported as in effect
+
+Found by an independent model tester.
+
+**How it showed.** `membership submit` exited with 0 for an `upgrade --consensus` whose sequence number another change had used.
+
+**Cause.** The command took this kind of change to be in effect without reading anything.
+
+**Fix.** The admin status has the consensus version, and `submit` tests it. `membership list` still does not show it, because the HTTP API lacks it.
+
+**Test.** `test_bug_601_submit_succeeds_only_for_a_recorded_upgrade` fails on 04284e4.
+
+**Cost.** None.
