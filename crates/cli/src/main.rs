@@ -33,7 +33,10 @@ fn parse_arguments() -> Result<Cli, clap::Error> {
 fn main() -> ExitCode {
     output::finish_command(match parse_arguments() {
         Ok(arguments) => commands::run_command(arguments.command),
-        Err(error) if error.use_stderr() => error.exit(),
+        Err(error) if error.use_stderr() => {
+            output::print_progress!("{}", error.to_string().trim_end());
+            Ok(output::USAGE_ERROR_STATUS.into())
+        }
         Err(help) => {
             output::check_stdout_write(help.print());
             Ok(ExitCode::SUCCESS)

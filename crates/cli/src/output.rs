@@ -30,7 +30,8 @@ macro_rules! print_line {
 macro_rules! print_progress {
     ($($argument:tt)*) => {{
         use std::io::Write;
-        let _ = writeln!(std::io::stderr(), "{}", $crate::output::escape_controls(&format!($($argument)*)));
+        let text = qledger_node::key_file::redact_keys(&format!($($argument)*));
+        let _ = writeln!(std::io::stderr(), "{}", $crate::output::escape_controls(&text));
     }};
 }
 

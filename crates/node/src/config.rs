@@ -198,6 +198,16 @@ impl Default for LogConfig {
     }
 }
 
+/// The error gives the line's number and not its text, because a mistaken file may hold a key or a token.
+pub fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|mut error: toml::de::Error| {
+        let line = error.span().and_then(|span| text.get(..span.start)).map(|start| start.matches('\n').count() + 1);
+        error.set_input(None);
+        let location = line.map(|number| format!("line {number}: ")).unwrap_or_default();
+        anyhow::anyhow!("{location}{}", error.to_string().trim_end().replace('\n', " "))
+    })
+}
+
 impl Config {
     /// A configuration with every default, for an observer.
     pub fn new(genesis_path: PathBuf, data_dir: PathBuf) -> Self {
@@ -228,10 +238,10 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let load = || {
             let text = std::fs::read_to_string(path)?;
-            let mut table = toml::from_str(&text)?;
+            let mut table = parse_toml(&text)?;
             let warnings = remove_retired_settings(&mut table);
             // Only errors from the text have line numbers.
-            let mut config: Self = if warnings.is_empty() { toml::from_str(&text)? } else { table.try_into()? };
+            let mut config: Self = if warnings.is_empty() { parse_toml(&text)? } else { table.try_into()? };
             config.warnings = warnings;
             config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
             config.validate_settings()?;

@@ -14,6 +14,13 @@ use qledger_types::{SecretKey, SigningKey};
 const PREFIX: &str = "qledger-secret-key-v1:";
 const MAX_FILE_BYTES: u64 = 1024;
 
+/// Removes the digits of every secret key from `text`, which may quote a mistaken file or argument.
+pub fn redact_keys(text: &str) -> String {
+    let mut parts = text.split(PREFIX);
+    let start = parts.next().unwrap_or_default().to_owned();
+    parts.fold(start, |text, part| text + PREFIX + part.trim_start_matches(|digit: char| digit.is_ascii_hexdigit()))
+}
+
 /// Opens the key that `location` names: a key file's path, or a PKCS#11 URI.
 pub fn open_key(location: &Path) -> Result<Arc<dyn SigningKey>> {
     if is_pkcs11_uri(location) {

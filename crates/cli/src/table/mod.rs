@@ -115,6 +115,8 @@ fn read_header(lines: &mut LineReader, required_columns: &[&str]) -> Result<(cha
             }
         }
     }
+    // A token has at least 32 characters, and a key more. Either may be in a file that was given by mistake.
+    widest_header.iter_mut().filter(|name| name.len() >= 32).for_each(|name| *name = "...".into());
     let (actual, expected) = (truncate_text(&widest_header.join(", ")), required_columns.join(", "));
     bail!("the header has the columns [{actual}], expected at least [{expected}]")
 }
