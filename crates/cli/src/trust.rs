@@ -21,20 +21,22 @@ pub fn confirm_header(
     certified: &CertifiedHeader,
     contains_header: impl Fn(TrustedHeader) -> bool,
 ) -> Result<String> {
+    // Nodes come first, because a trusted header confirms no later block.
+    let mut node_failure = String::from("no node is listed");
+    if network.devnet.is_some() || !network.urls.is_empty() {
+        match run_async(async { Ok(network.build_client(NODE_TIMEOUT)?.confirm_header(certified).await) }) {
+            Ok(Ok(header)) => return Ok(format!("{}, from the listed nodes", convert_header(&header))),
+            Ok(Err(error)) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
+            Ok(Err(error)) => node_failure = error.to_string(),
+            Err(error) if error.downcast_ref().is_some_and(ClientError::is_fatal) => return Err(error),
+            Err(error) => node_failure = format!("{error:#}"),
+        }
+    }
     let genesis_header = TrustedHeader { height: 0, block_hash: genesis.compute_chain_id() };
     if let Some(trusted) =
         network.trusted_header.filter(|trusted| *trusted == genesis_header || contains_header(*trusted))
     {
-        return Ok(format!("{trusted}, from --trusted-header"));
-    }
-    let mut node_failure = String::from("no node is listed");
-    if network.devnet.is_some() || !network.urls.is_empty() {
-        let client = network.build_client(NODE_TIMEOUT)?;
-        match run_async(async { Ok(client.confirm_header(certified).await) })? {
-            Ok(header) => return Ok(format!("{}, from the listed nodes", convert_header(&header))),
-            Err(error) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
-            Err(error) => node_failure = error.to_string(),
-        }
+        return Ok(format!("{trusted}, from --trusted-header ({node_failure})"));
     }
     if let Some(trusted) = network.trusted_header {
         anyhow::bail!("it does not contain the trusted header {trusted}, and no node links the two: {node_failure}");

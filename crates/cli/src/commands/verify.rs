@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use qledger_client::{ChainState, EvidenceProof, PaymentProof, ReceiptProof, StateLocation, derive_membership};
@@ -57,6 +58,36 @@ fn confirm_proof(
     })
 }
 
+/// Like [`confirm_proof`], for the result in the certificate. A block's hash commits neither to its own result nor to
+/// its voters, so that block's trusted header confirms the result only together with the true membership.
+fn confirm_result(
+    network: &NetworkArguments,
+    genesis: &Genesis,
+    transitions: &[MembershipTransition],
+    certified: &CertifiedHeader,
+) -> Result<String> {
+    let header = &certified.header;
+    let names_voters = || {
+        find_membership(genesis, transitions, header.membership_epoch)
+            .is_ok_and(|membership| membership.compute_hash() == header.next_membership_hash)
+    };
+    if network.trusted_header.is_some_and(|trusted| trusted.height == header.height) && !names_voters() {
+        return confirm_header(network, genesis, certified, |_| false).context(
+            "the header does not name the proof's signers: the proof is forged, or its block changed the membership",
+        );
+    }
+    confirm_proof(network, genesis, transitions, certified)
+}
+
+/// A node's confirmation has stored the memberships that a proof leaves out.
+fn find_membership(genesis: &Genesis, transitions: &[MembershipTransition], epoch: u64) -> Result<Arc<Membership>> {
+    derive_membership(genesis, transitions, epoch).or_else(|_| {
+        ChainState::open(genesis, &StateLocation::User)?
+            .get_epoch_membership(epoch)
+            .context("give --node URL, or ask for a proof from `qledger receipt --with-transitions`")
+    })
+}
+
 fn verify_evidence(network: &NetworkArguments, genesis: &Genesis, proof: &EvidenceProof) -> Result<()> {
     let membership = proof.verify(genesis)?;
     // A forged transition could attribute any key to the accused validator.
@@ -69,20 +100,15 @@ fn verify_evidence(network: &NetworkArguments, genesis: &Genesis, proof: &Eviden
 
 fn verify_receipt(network: &NetworkArguments, genesis: &Genesis, proof: &ReceiptProof) -> Result<()> {
     let receipt = proof.verify(genesis)?;
-    let trusted_header = confirm_proof(network, genesis, &proof.transitions, &proof.certified)?;
+    let trusted_header = confirm_result(network, genesis, &proof.transitions, &proof.certified)?;
     let membership = derive_membership(genesis, &proof.transitions, proof.certified.header.membership_epoch)?;
     print_verified(&receipt, &proof.certified, &membership, &trusted_header)
 }
 
 fn verify_payment(network: &NetworkArguments, genesis: &Genesis, proof: &PaymentProof) -> Result<()> {
     let (certified, epoch) = (proof.get_certified(), proof.header.membership_epoch);
-    let trusted_header = confirm_proof(network, genesis, &proof.transitions, &certified);
-    // Confirming the header has stored the memberships that the proof leaves out.
-    let membership = derive_membership(genesis, &proof.transitions, epoch).or_else(|_| {
-        ChainState::open(genesis, &StateLocation::User)?
-            .get_epoch_membership(epoch)
-            .context("give --node URL, or ask for a proof from `qledger receipt --with-transitions`")
-    })?;
+    let trusted_header = confirm_result(network, genesis, &proof.transitions, &certified);
+    let membership = find_membership(genesis, &proof.transitions, epoch)?;
     let receipt = proof.verify(genesis.compute_chain_id(), &membership)?;
     print_verified(&receipt, &certified, &membership, &trusted_header?)
 }

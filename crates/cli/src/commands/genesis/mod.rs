@@ -135,6 +135,10 @@ pub fn check_distinct<'a>(entries: impl IntoIterator<Item = &'a ValidatorEntry>)
 fn verify_genesis(arguments: &VerifyArguments) -> Result<()> {
     let genesis = read_genesis(&arguments.genesis)?;
     check_distinct(&genesis.validators)?;
+    ensure!(
+        genesis.rules.iter().all(|rules| rules.issuer.is_none() && rules.members.is_empty()),
+        "the genesis names an issuer or a member, which `genesis assemble` never writes; each needs an approved change"
+    );
     for entry in &genesis.validators {
         check_entry_keys(entry).with_context(|| format!("validator {:?}", entry.name))?;
     }
@@ -169,6 +173,9 @@ fn print_summary(genesis: &Genesis, checkpoint_path: &Path) -> Result<()> {
     }
     print_line!("\n{} operators, {} validators", operators.len(), genesis.validators.len());
     print_analysis(&membership);
+    super::membership::rules::print_rules(&membership);
+    let (time, version) = (jiff::Timestamp::from_millisecond(genesis.time_ms.try_into()?)?, genesis.version);
+    print_line!("Genesis version {version} of {time}; a block every {} ms.", genesis.parameters.block_interval_ms);
     print_line!("\nnetwork   {}\naccounts  {}\nsupply    {supply}", genesis.network_name, genesis.account_count);
     print_line!("chain id  {}", genesis.compute_chain_id());
     Ok(())
