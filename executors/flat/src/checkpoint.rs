@@ -129,6 +129,7 @@ fn validate_header(header: &FileHeader, max_version: RuleVersion) -> Result<Rule
     let (height, account_count) = (header.height.get(), header.account_count.get());
     let FileHeader { slot_count, payments_after, .. } = *header;
     ensure!(header.magic == MAGIC, "magic is \"{}\", expected \"QLEDGERC\"", header.magic.escape_ascii());
+    let max_version = max_version.get_state_version();
     let version = RuleVersion::from_number(header.version.get())
         .filter(|&version| version <= max_version)
         .with_context(|| format!("format version {} is outside 1 to {}", header.version, max_version as u32))?;

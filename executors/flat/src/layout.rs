@@ -29,11 +29,17 @@ pub type Salt = [u8; 16];
 pub enum RuleVersion {
     One = 1,
     Two = 2,
+    Three = 3,
 }
 
 impl RuleVersion {
     pub fn from_number(number: u32) -> Option<Self> {
-        [Self::One, Self::Two].into_iter().find(|&version| version as u32 == number)
+        [Self::One, Self::Two, Self::Three].into_iter().find(|&version| version as u32 == number)
+    }
+
+    /// Returns the version of the state and of the checkpoint format that this rule version uses (V27).
+    pub fn get_state_version(self) -> Self {
+        if self == Self::One { Self::One } else { Self::Two }
     }
 
     /// Returns the largest difference between a bucket's expiry and the state's height (E3, V1).

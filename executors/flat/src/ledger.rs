@@ -51,7 +51,7 @@ pub struct Savepoint {
     supply: u128,
 }
 
-/// The derived values of V5 are maintained under both rule versions, so an upgrade (V6) reads no account.
+/// The derived values of V5 are maintained under all rule versions, so an upgrade (V6) reads no account.
 pub struct Ledger {
     pub accounts: Table<Account>,
     pub holds: Holds,

@@ -1,7 +1,7 @@
 //! A qledger executor that keeps the state in contiguous arrays and updates it in place under an undo log.
 //!
-//! Rule numbers refer to `spec/execution.md` (`E1`, ...), `spec/execution-2.md` (`V1`, ...) and
-//! `spec/executor-protocol.md` (`X1`, ...).
+//! Rule numbers refer to `spec/execution.md` (`E1`, ...), `spec/execution-2.md` (`V1`, ...),
+//! `spec/execution-3.md` (`V27`, ...) and `spec/executor-protocol.md` (`X1`, ...).
 
 mod admission;
 mod array;

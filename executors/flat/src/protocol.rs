@@ -1,4 +1,4 @@
-//! Framing, phases and request dispatch (X1 to X9).
+//! Framing, phases and request dispatch (X1 to X10).
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
@@ -31,6 +31,7 @@ const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
 const APPLY_2: u8 = 7;
 const EXECUTE_2: u8 = 8;
+const EXECUTE_3: u8 = 9;
 const FAILURE: u8 = 255;
 
 define_records! {
@@ -70,7 +71,7 @@ enum Phase {
 impl Phase {
     fn get_max_version(&self) -> RuleVersion {
         match self {
-            Self::New => RuleVersion::Two,
+            Self::New => RuleVersion::Three,
             Self::Empty(session) | Self::Ready(session, ..) | Self::Pending(session, ..) => session.max_version,
         }
     }
@@ -109,8 +110,17 @@ fn process_frames(input: &mut impl BufRead, output: &mut impl Write) -> Result<(
 
         // X2: the type and the phase are checked before the payload is read.
         let length = length as usize;
-        let version = if matches!(frame_type, APPLY_2 | EXECUTE_2) { RuleVersion::Two } else { RuleVersion::One };
-        ensure!(version <= phase.get_max_version(), "unknown request type {frame_type} after hello with version 1");
+        let version = match frame_type {
+            APPLY_2 | EXECUTE_2 => RuleVersion::Two,
+            EXECUTE_3 => RuleVersion::Three,
+            _ => RuleVersion::One,
+        };
+        let max_version = phase.get_max_version();
+        ensure!(
+            version <= max_version,
+            "unknown request type {frame_type} after hello with version {}",
+            max_version as u32
+        );
         phase = match (frame_type, phase) {
             (HELLO, Phase::New) => Phase::Empty(handle_hello(read_payload(input, &mut buffer, length)?, output)?),
             (IMPORT, Phase::Empty(mut session)) => {
@@ -125,7 +135,7 @@ fn process_frames(input: &mut impl BufRead, output: &mut impl Write) -> Result<(
                 write_frame(output, frame_type, &[&root])?;
                 Phase::Ready(session, state)
             }
-            (EXECUTE | EXECUTE_2, Phase::Ready(mut session, mut state)) => {
+            (EXECUTE | EXECUTE_2 | EXECUTE_3, Phase::Ready(mut session, mut state)) => {
                 let (block, with_outputs) = parse_block(version, read_payload(input, &mut buffer, length)?)?;
                 let execute_block = || state.execute_block(&session.chain_id, &block);
                 let pending = session.workers.run_task(block.bodies.len(), execute_block)?;
@@ -146,7 +156,7 @@ fn process_frames(input: &mut impl BufRead, output: &mut impl Write) -> Result<(
                 write_frame(output, frame_type, &[])?;
                 Phase::Ready(session, state)
             }
-            (HELLO..=EXECUTE_2, phase) => {
+            (HELLO..=EXECUTE_3, phase) => {
                 bail!("request type {frame_type} is not allowed in phase {}", phase.get_name())
             }
             _ => bail!("unknown request type {frame_type}"),
@@ -222,7 +232,7 @@ fn handle_hello(mut payload: &[u8], output: &mut impl Write) -> Result<Session> 
     let HelloRequest { version, thread_count, chain_id } = take_record(&mut payload, "the hello request")?;
     check_payload_end(payload, "hello")?;
     let max_version =
-        RuleVersion::from_number(version.get()).with_context(|| format!("version is {version}, expected 1 or 2"))?;
+        RuleVersion::from_number(version.get()).with_context(|| format!("version is {version}, expected 1 to 3"))?;
     ensure!(
         (1..=MAX_THREAD_COUNT).contains(&thread_count.get()),
         "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
@@ -260,7 +270,7 @@ fn parse_write_set(version: RuleVersion, mut payload: &[u8]) -> Result<WriteSet<
     Ok(WriteSet { version, new_height, changes, ids, payments_after, payments, hold_changes })
 }
 
-/// X7 and X9. Returns the block and `with_outputs`.
+/// X7, X9 and X10. Returns the block and `with_outputs`.
 fn parse_block(version: RuleVersion, mut payload: &[u8]) -> Result<(Block<'_>, bool)> {
     let header: ExecuteHeader = take_record(&mut payload, "the execute header")?;
     let (body_count, max_body_count) = (header.body_count.get() as usize, version.get_max_block_transactions());
@@ -278,7 +288,7 @@ fn parse_block(version: RuleVersion, mut payload: &[u8]) -> Result<(Block<'_>, b
     Ok((block, header.with_outputs == 1))
 }
 
-/// X7 and X9. The reply includes the outputs of `state` if it is given.
+/// X7, X9 and X10. The reply includes the outputs of `state` if it is given.
 fn write_execute_reply(
     output: &mut impl Write,
     frame_type: u8,

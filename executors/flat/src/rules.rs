@@ -1,4 +1,4 @@
-//! The effects and checks of each transaction kind, under both rule versions (E9, E10, V14 to V16).
+//! The effects and checks of each transaction kind, under all rule versions (E9, E10, V14 to V16, V30).
 //!
 //! There is no validation pass. A transaction mutates the ledger with wrapping arithmetic, and each mutation records
 //! the checks that it violates. `status.rs` then selects the status, and the caller restores its savepoint.
@@ -110,8 +110,10 @@ impl Mutation<'_> {
             Kind::OpenMemberAccount => self.open_member_account(self.receipt.detail.get()),
             Kind::JoinMember => self.join_member(self.receipt.detail.get()),
             Kind::Freeze => {
-                let mask = Attributes::DEBITS_FROZEN | Attributes::CREDITS_FROZEN;
-                let bits = self.receipt.detail.get().wrapping_shl(mask.trailing_zeros()) | Attributes::ADMITTED;
+                // V29: bits 0 and 1 of `value` are the flags, and bits 2 and 3 select the flags to keep.
+                let (value, shift) = (self.receipt.detail.get(), Attributes::DEBITS_FROZEN.trailing_zeros());
+                let mask = (!value.wrapping_shr(2) & 0b11).wrapping_shl(shift);
+                let bits = (value & 0b11).wrapping_shl(shift) | Attributes::ADMITTED;
                 self.administer_account(to, Update::Attributes { mask, bits })
             }
             Kind::ReplaceKey => self.administer_account(to, Update::Key(&body.target)),

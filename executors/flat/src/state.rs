@@ -38,7 +38,7 @@ pub struct PendingBlock {
 }
 
 pub struct State {
-    /// The committed version and height. A pending block is at `height + 1`.
+    /// The committed version, 1 or 2 (V27), and height. A pending block is at `height + 1`.
     version: RuleVersion,
     height: u64,
     ledger: Ledger,
@@ -101,7 +101,7 @@ impl State {
 
     /// Executes `block` in place.
     pub fn execute_block(&mut self, chain_id: &Digest, block: &Block) -> Result<PendingBlock> {
-        let Block { version, height, .. } = *block;
+        let (version, height) = (block.version.get_state_version(), block.height);
         ensure!(height == self.height + 1, "block height {height} is not the state's height {} plus 1", self.height);
         ensure!(height < HEIGHT_LIMIT, "block height {height} is not below 2^63");
         self.check_version(version)?;
@@ -160,13 +160,15 @@ impl State {
         };
         let hash_receipts = || match block.version {
             RuleVersion::One => self.receipts_tree.update_suffix(receipts, 0),
-            RuleVersion::Two => compute_salted_root(receipts, &summary.salt),
+            RuleVersion::Two | RuleVersion::Three => compute_salted_root(receipts, &summary.salt),
         };
         let ((changes_root, hold_changes_root), (receipts_root, window_roots)) =
             join_tasks(hash_tables, || join_tasks(hash_receipts, || join_tasks(hash_window, hash_payments)));
         let write_set_digest = match block.version {
             RuleVersion::One => changes_root,
-            RuleVersion::Two => hash_parts(Tag::WriteSet, [summary.as_bytes(), &changes_root, &hold_changes_root]),
+            RuleVersion::Two | RuleVersion::Three => {
+                hash_parts(Tag::WriteSet, [summary.as_bytes(), &changes_root, &hold_changes_root])
+            }
         };
         let state_root = self.compute_root(block.version, block.height, payments_after, window_roots)?;
         Ok(ExecutionResult { state_root, receipts_root, write_set_digest })

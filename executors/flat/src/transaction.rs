@@ -1,4 +1,5 @@
-//! Everything about a body that does not depend on the state: its form (E4, V7), hashes (E5, V8) and new key (V18).
+//! Everything about a body that does not depend on the state: its form (E4, V7, V28, V29), hashes (E5, V8) and new
+//! key (V18).
 
 use zerocopy::IntoBytes;
 
@@ -30,7 +31,7 @@ pub enum Kind {
 
 #[derive(Clone, Copy, Default)]
 pub struct Metadata {
-    /// `None` if the body is malformed.
+    /// `None` if the body is malformed, or skipped by V28.
     pub kind: Option<Kind>,
     pub has_unusable_key: bool,
     pub hash: TransactionHash,
@@ -48,7 +49,7 @@ pub fn compute_metadata(chain_id: &Digest, block: &Block, metadata: &mut [Metada
         for ((entry, body), digest) in metadata.iter_mut().zip(bodies).zip(&*digests) {
             entry.hash = truncate_digest(digest);
             entry.kind = parse_kind(body, block.version);
-            entry.has_unusable_key = block.version == RuleVersion::Two
+            entry.has_unusable_key = block.version >= RuleVersion::Two
                 && matches!(
                     entry.kind,
                     Some(Kind::OpenAccount | Kind::RotateKey | Kind::OpenMemberAccount | Kind::ReplaceKey)
@@ -63,13 +64,14 @@ pub fn compute_metadata(chain_id: &Digest, block: &Block, metadata: &mut [Metada
     });
 }
 
-/// Returns `None` if `body` is malformed.
+/// Returns `None` if `body` is malformed under `version`, or skipped by V28.
 #[inline]
 fn parse_kind(body: &Body, version: RuleVersion) -> Option<Kind> {
     let (value, lifetime) = (body.value.get(), u64::from(body.lifetime.get()));
     let is_header_valid = match (body.version, version) {
+        (1, RuleVersion::Three) if body.reference != [0; 16] => false,
         (1, _) => lifetime == 0 && body.kind <= 3,
-        (2, RuleVersion::Two) => (1..=body.expiry_height.get()).contains(&lifetime),
+        (2, RuleVersion::Two | RuleVersion::Three) => (1..=body.expiry_height.get()).contains(&lifetime),
         _ => false,
     };
     let is_member_id = (1..=MAX_MEMBERS as u64).contains(&value);
@@ -81,7 +83,10 @@ fn parse_kind(body: &Body, version: RuleVersion) -> Option<Kind> {
         4 => (Kind::Cancel, value == 0 && is_zero_from(0)),
         5 => (Kind::OpenMemberAccount, is_member_id),
         6 => (Kind::JoinMember, is_member_id && is_zero_from(0)),
-        7 => (Kind::Freeze, value <= 3 && is_zero_from(4)),
+        7 => {
+            let has_valid_mask = version == RuleVersion::Three && matches!(value, 4 | 6 | 8 | 9);
+            (Kind::Freeze, (value <= 3 || has_valid_mask) && is_zero_from(4))
+        }
         8 => (Kind::ReplaceKey, u32::try_from(value).is_ok()),
         9 => (Kind::Fund, is_zero_from(4)),
         10 => (Kind::Defund, is_zero_from(4)),
