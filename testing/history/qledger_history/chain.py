@@ -37,7 +37,7 @@ def build_settings(membership: Json) -> Settings | None:
 
     max_lifetime = -(-rules["max_lifetime_ms"] // membership["parameters"]["block_interval_ms"])
     members = tuple(Member(get_authority(member["account"]), member["account_quota"]) for member in rules["members"])
-    return Settings(max_lifetime, rules["hold_quota"], get_authority(rules["issuer"]), members)
+    return Settings(max_lifetime, rules["hold_quota"], get_authority(rules["issuer"]), members, rules["version"])
 
 
 @dataclass

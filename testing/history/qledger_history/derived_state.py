@@ -116,8 +116,9 @@ def apply_receipt(attributes: list[int], slots: list[Slot], settings: Settings, 
     elif receipt.kind == Kind.JOIN_MEMBER:
         attributes[sender] = receipt.detail | ADMITTED * settings.is_member_account(receipt.detail, sender)
     elif receipt.kind == Kind.FREEZE:
-        attributes[recipient] &= ~(DEBITS_FROZEN | CREDITS_FROZEN)
-        attributes[recipient] |= receipt.detail * DEBITS_FROZEN | ADMITTED
+        kept_flags, set_flags = divmod(receipt.detail, 4)  # V29
+        attributes[recipient] &= ~(DEBITS_FROZEN | CREDITS_FROZEN) | kept_flags * DEBITS_FROZEN
+        attributes[recipient] |= set_flags * DEBITS_FROZEN | ADMITTED
     elif receipt.kind == Kind.HOLD:
         pool = attributes[sender] & MEMBER_MASK if attributes[sender] & ADMITTED else 0
         if FREE_SLOT not in slots:

@@ -66,7 +66,8 @@ def find_receipt(chain: Chain, view: Json) -> Receipt | None:
 
 
 def build_frozen_view(flags: int) -> Json:
-    return {"debits": bool(flags & 1), "credits": bool(flags & 2)}
+    """Omit a direction that the mask in `flags` keeps (V29)."""
+    return {name: bool(flags & bit) for name, bit in (("debits", 1), ("credits", 2)) if not flags >> 2 & bit}
 
 
 def build_account_view(account_id: int, account: Account) -> Json:

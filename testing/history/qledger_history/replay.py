@@ -85,7 +85,7 @@ def replay_block(chain: Chain, state: AnyState, bodies: list[bytes], report: Rep
         report.add_violation("execution", f"height {height}: the served salt or receipts differ from the model's")
     check_root(block, "receipts_root", receipts_root, report)
     check_root(block, "write_set_digest", write_set_digest, report)
-    report.summary[f"blocks_of_rule_version_{2 if settings else 1}"] += 1
+    report.summary[f"blocks_of_rule_version_{settings.rule_version if settings else 1}"] += 1
     return len(receipts)
 
 

@@ -1,5 +1,7 @@
-"""The model as an executor: phases and request handling (X2, X4 to X9)."""
+"""The model as an executor: phases and request handling (X2, X4 to X10)."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from . import protocol
@@ -27,6 +29,7 @@ PHASE_TRANSITIONS = {
     protocol.DISCARD: ("pending", "ready"),
     protocol.APPLY_2: ("ready", "ready"),
     protocol.EXECUTE_2: ("ready", "pending"),
+    protocol.EXECUTE_3: ("ready", "pending"),
 }
 
 
@@ -41,7 +44,7 @@ class Executor:
     state: AnyState  # Set by import. Excludes the pending block.
     pending_state: AnyState  # Set by execute.
     outputs: BlockOutputs  # Set by execute, version 1.
-    outputs2: execution2.BlockOutputs  # Set by execute, version 2.
+    outputs2: execution2.BlockOutputs  # Set by execute, versions 2 and 3.
 
     def __init__(self) -> None:
         self.phase = "new"
@@ -51,8 +54,8 @@ class Executor:
         """X2: the checks that do not wait for the payload."""
         if request_type not in PHASE_TRANSITIONS:
             raise InvalidInputError(f"unknown request type {request_type}")
-        if request_type in (protocol.APPLY_2, protocol.EXECUTE_2) and self.hello_version == 1:  # X4
-            raise InvalidInputError(f"request type {request_type} needs a hello with version 2")
+        if self.hello_version < (min_version := protocol.MIN_HELLO_VERSIONS.get(request_type, 1)):  # X4
+            raise InvalidInputError(f"request type {request_type} needs a hello with version {min_version}")
         required_phase, _ = PHASE_TRANSITIONS[request_type]
         if self.phase != required_phase:
             raise InvalidInputError(f"request type {request_type} is not allowed in phase {self.phase}")
@@ -62,7 +65,7 @@ class Executor:
     def handle_request(self, request_type: int, payload: bytes) -> bytes:
         """Return the reply's payload, or raise InvalidInputError for a failure (X2)."""
         self.check_header(request_type, len(payload))
-        handlers = {
+        handlers: dict[int, Callable[[bytes], bytes]] = {
             protocol.HELLO: self._handle_hello,
             protocol.IMPORT: self._handle_import,
             protocol.APPLY: self._handle_apply,
@@ -70,7 +73,8 @@ class Executor:
             protocol.COMMIT: self._handle_commit,
             protocol.DISCARD: self._handle_discard,
             protocol.APPLY_2: self._handle_apply2,
-            protocol.EXECUTE_2: self._handle_execute2,
+            protocol.EXECUTE_2: partial(self._handle_execute2, 2),
+            protocol.EXECUTE_3: partial(self._handle_execute2, 3),
         }
         reply = handlers[request_type](payload)
         _, self.phase = PHASE_TRANSITIONS[request_type]
@@ -136,9 +140,9 @@ class Executor:
         write_set2.apply_write_set(self.state, protocol2.decode_apply(payload))
         return self.state.compute_root()
 
-    def _handle_execute2(self, payload: bytes) -> bytes:
-        """X9."""
-        height, time_ms, with_outputs, settings, bodies = protocol2.decode_execute(payload)
+    def _handle_execute2(self, rule_version: int, payload: bytes) -> bytes:
+        """X9 and X10."""
+        height, time_ms, with_outputs, settings, bodies = protocol2.decode_execute(payload, rule_version)
         check_with_outputs(with_outputs)
         self.pending_state = upgrade_state(self.state)
         self.outputs2 = execution2.execute_block(self.pending_state, self.chain_id, height, time_ms, settings, bodies)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from .records import Change, InvalidInputError, split_records
 
-RULE_VERSIONS = (1, 2)
+RULE_VERSIONS = (1, 2, 3)
 MAX_PAYLOAD_SIZE = 2**30
 MAX_THREAD_COUNT = 1024
 MAX_PATH_SIZE = 4096
@@ -19,7 +19,10 @@ COMMIT = 5
 DISCARD = 6
 APPLY_2 = 7
 EXECUTE_2 = 8
+EXECUTE_3 = 9
 FAILURE = 255
+EXECUTE_BY_RULE_VERSION = {1: EXECUTE, 2: EXECUTE_2, 3: EXECUTE_3}
+MIN_HELLO_VERSIONS = {APPLY_2: 2, EXECUTE_2: 2, EXECUTE_3: 3}  # X4
 
 FRAME_HEADER_LAYOUT = struct.Struct("<BQ")
 HELLO_LAYOUT = struct.Struct("<II32s")

@@ -31,10 +31,16 @@ VERSION2_DEFECTS = {
     "hold-pool-ignores-admission": "records.Account.hold_pool = records.Account.member",
     "slots-are-not-reused": "state.State.find_free_slot = lambda self: len(self.slots)",
 }
-DEFECTS_BY_VERSION = {1: DEFECTS, 2: VERSION2_DEFECTS}
+VERSION3_DEFECTS = {
+    "version-1-reference-executes": "execution.BlockExecution.has_forbidden_reference = lambda *arguments: False",
+    "mask-is-ignored": "records.FREEZE_EFFECTS.update({key: records.FREEZE_EFFECTS[key & 3] for key in (4, 6, 8, 9)})",
+    "kept-flag-may-be-set": "records.FREEZE_EFFECTS.update(dict.fromkeys((5, 7, 10, 11), (0, 0)))",
+}
+DEFECTS_BY_VERSION = {1: DEFECTS, 2: VERSION2_DEFECTS, 3: VERSION3_DEFECTS}
 IMPORTS_BY_VERSION = {
     1: "from qledger_model import execution, executor, state",
     2: "from qledger_model.version2 import checks, execution, records, state",
+    3: "from qledger_model.version2 import execution, records",
 }
 
 
@@ -49,6 +55,7 @@ def test_model_executor_matches_model() -> None:
     assert result.returncode == 0, result.stderr
     assert "no mismatch: 3 seeds" in result.stdout
     assert "requests for version 2" in result.stdout
+    assert "requests for version 3" in result.stdout
 
 
 def test_version2_is_optional_unless_it_is_requested() -> None:

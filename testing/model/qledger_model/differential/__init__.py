@@ -10,10 +10,11 @@ from .. import protocol
 from .replay import MismatchError, replay_conversation
 from .scenario import Scenario
 from .version2.scenario import Scenario as Version2Scenario
+from .version2.scenario import Version3Scenario
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 DEFAULT_MAX_ACCOUNT_COUNT = 300_000
-SCENARIO_BY_VERSION: dict[int, type[Scenario]] = {1: Scenario, 2: Version2Scenario}
+SCENARIO_BY_VERSION: dict[int, type[Scenario]] = {1: Scenario, 2: Version2Scenario, 3: Version3Scenario}
 
 
 def is_version_refused(command: Sequence[str], version: int, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bool:

@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
         "--rule-version",
         type=int,
         choices=RULE_VERSIONS,
-        help="test only this version, and require it (default: 1, and 2 for each executor that accepts it)",
+        help="test only this version, and require it (default: 1, and each later one that an executor accepts)",
     )
     parser.add_argument(
         "--max-accounts",
@@ -64,11 +64,11 @@ def select_commands(arguments: argparse.Namespace) -> dict[int, list[list[str]]]
     if arguments.rule_version:
         return {arguments.rule_version: arguments.commands}
     commands_by_version = {1: arguments.commands}
-    for command in arguments.commands:
-        if is_version_refused(command, 2, arguments.timeout):
-            print(f"{shlex.join(command)} refuses rule version 2, so only version 1 is tested")
+    for version, command in itertools.product(RULE_VERSIONS[1:], arguments.commands):
+        if is_version_refused(command, version, arguments.timeout):
+            print(f"{shlex.join(command)} refuses rule version {version}, so that version is not tested")
         else:
-            commands_by_version.setdefault(2, []).append(command)
+            commands_by_version.setdefault(version, []).append(command)
     return commands_by_version
 
 

@@ -19,6 +19,7 @@ NAME_PATTERN = re.compile(rb"[a-z0-9-]{1,32}")
 OUTPUTS_HEADER_LAYOUTS = {
     protocol.EXECUTE: protocol.OUTPUTS_HEADER_LAYOUT,
     protocol.EXECUTE_2: protocol2.OUTPUTS_HEADER_LAYOUT,
+    protocol.EXECUTE_3: protocol2.OUTPUTS_HEADER_LAYOUT,
 }
 OUTPUT_RECORD_SIZES = {"receipt": RECEIPT_LAYOUT.size, "change": CHANGE_LAYOUT.size, "hold change": HOLD_CHANGE_SIZE}
 READ_SIZE = 1 << 16

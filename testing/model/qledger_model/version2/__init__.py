@@ -1,1 +1,1 @@
-"""Rule version 2 (spec/execution-2.md). Each module extends the parent package's module of the same name."""
+"""Rule versions 2 and 3, which share one state (spec/execution-2.md, spec/execution-3.md)."""

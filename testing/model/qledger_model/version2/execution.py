@@ -1,4 +1,4 @@
-"""Executing a block (V9 to V17), its outputs (V19, V20) and their commitments (V21, V22)."""
+"""Executing a block (V9 to V17, V28 to V30), its outputs (V19, V20) and their commitments (V21, V22)."""
 
 from collections.abc import Sequence
 from hashlib import sha256
@@ -17,9 +17,8 @@ from ..records import (
 from .checks import check_sender, check_transaction
 from .records import (
     ADMITTED,
-    CREDITS_FROZEN,
-    DEBITS_FROZEN,
     FREE_SLOT,
+    FREEZE_EFFECTS,
     KINDS_WITH_DETAIL,
     LIFETIME_LIMIT,
     MAX_BLOCK_EXPIRIES,
@@ -134,7 +133,7 @@ class BlockExecution:
 
     def process_body(self, body: Body) -> None:
         """V12 to V15."""
-        if body.is_malformed() or body.kind == Kind.LEG or self.is_skipped(body):
+        if body.is_malformed(self.settings.rule_version) or body.kind == Kind.LEG or self.is_skipped(body):
             return
         rejection = self.record_execution(body) or check_transaction(self.state, self.settings, self.time_ms, body)
         if rejection:
@@ -171,11 +170,13 @@ class BlockExecution:
         return rejections
 
     def is_skipped(self, body: Body) -> bool:
-        """V12, conditions 2 to 5, or E7's for a body of version 1."""
+        """V12, conditions 2 to 5, or E7's and V28 for a body of version 1."""
         height = self.height
         if self.state.contains_hash(body.expiry_height, self.compute_hash(body)):
             return True
         if not body.is_unique:
+            if self.has_forbidden_reference(body):
+                return True
             return body.expiry_height < height or body.expiry_height > height + MAX_LIFETIME - 1
         return (
             height <= body.unused_through
@@ -183,6 +184,10 @@ class BlockExecution:
             or body.expiry_height > height + self.settings.max_lifetime - 1
             or body.unused_through < self.state.payments_after
         )
+
+    def has_forbidden_reference(self, body: Body) -> bool:
+        """V28, for a body of version 1."""
+        return self.settings.rule_version >= 3 and any(body.reference)
 
     def record_execution(self, body: Body) -> Status | None:
         """V13: add `body` to the windows. Return the status that rejects it, if any."""
@@ -226,8 +231,8 @@ class BlockExecution:
                 set_bits = body.value | (ADMITTED if self.settings.is_member_account(body.value, sender_id) else 0)
                 self.update_attributes(sender_id, cleared_bits=OPENED_BY_MEMBER | ADMITTED, set_bits=set_bits)
             case Kind.FREEZE:
-                frozen_bits = DEBITS_FROZEN | CREDITS_FROZEN
-                self.update_attributes(recipient_id, cleared_bits=frozen_bits, set_bits=body.value << 12 | ADMITTED)
+                cleared_bits, set_bits = FREEZE_EFFECTS[body.value]  # V30
+                self.update_attributes(recipient_id, cleared_bits, set_bits | ADMITTED)
             case Kind.REPLACE_KEY:
                 state.write_account(recipient_id, state.accounts[recipient_id]._replace(key=body.target))
             case Kind.FUND:

@@ -1,4 +1,4 @@
-"""Payload encodings of request types 7 and 8 (X9)."""
+"""Payload encodings of request types 7 to 9 (X9, X10)."""
 
 import struct
 from collections.abc import Sequence
@@ -51,20 +51,21 @@ def decode_apply(payload: bytes) -> WriteSet:
 
 
 def encode_execute(height: int, time_ms: int, with_outputs: int, settings: Settings, bodies: Sequence[bytes]) -> bytes:
-    max_lifetime, hold_quota, issuer, members = settings
+    max_lifetime, hold_quota, issuer, members, _ = settings
     header = EXECUTE_HEADER_LAYOUT.pack(
         height, time_ms, with_outputs, len(bodies), max_lifetime, hold_quota, issuer, len(members)
     )
     return header + b"".join(MEMBER_LAYOUT.pack(*member) for member in members) + b"".join(bodies)
 
 
-def decode_execute(payload: bytes) -> ExecuteRequest:
+def decode_execute(payload: bytes, rule_version: int = 2) -> ExecuteRequest:
     header = unpack_header(EXECUTE_HEADER_LAYOUT, payload)
     height, time_ms, with_outputs, body_count, max_lifetime, hold_quota, issuer, member_count = header
     counts, sizes = (member_count, body_count), (MEMBER_LAYOUT.size, BODY_LAYOUT.size)
     encoded_members, bodies = split_payload(payload, EXECUTE_HEADER_LAYOUT.size, counts, sizes)
     members = tuple(Member(*MEMBER_LAYOUT.unpack(member)) for member in encoded_members)
-    return ExecuteRequest(height, time_ms, with_outputs, Settings(max_lifetime, hold_quota, issuer, members), bodies)
+    settings = Settings(max_lifetime, hold_quota, issuer, members, rule_version)
+    return ExecuteRequest(height, time_ms, with_outputs, settings, bodies)
 
 
 def encode_outputs(execution_result: bytes, outputs: BlockOutputs) -> bytes:

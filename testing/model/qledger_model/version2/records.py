@@ -82,6 +82,17 @@ BODY_FORMS: dict[int, tuple[range, int]] = {
     Kind.VOID: (range(1), 16),
     Kind.LEG: (AMOUNTS, 32),
 }
+# V29, by the `value` of a freeze: the bits of `attributes` that it clears, and those that it sets.
+FREEZE_EFFECTS = {
+    0: (DEBITS_FROZEN | CREDITS_FROZEN, 0),
+    1: (CREDITS_FROZEN, DEBITS_FROZEN),
+    2: (DEBITS_FROZEN, CREDITS_FROZEN),
+    3: (0, DEBITS_FROZEN | CREDITS_FROZEN),
+    4: (CREDITS_FROZEN, 0),
+    6: (0, CREDITS_FROZEN),
+    8: (DEBITS_FROZEN, 0),
+    9: (0, DEBITS_FROZEN),
+}
 KINDS_WITH_TO_IN_TARGET = (Kind.TRANSFER, Kind.FREEZE, Kind.FUND, Kind.DEFUND, Kind.HOLD, Kind.LEG)
 KINDS_WITH_DETAIL = (Kind.OPEN_MEMBER_ACCOUNT, Kind.JOIN_MEMBER, Kind.FREEZE)
 
@@ -207,15 +218,19 @@ class Body(NamedTuple):
     def group_hash(self) -> bytes:
         return self.target[8:]
 
-    def is_malformed(self) -> bool:
+    def is_malformed(self, rule_version: int = 2) -> bool:
         if self.version == 1:
             return version1.Body._make(self).is_malformed()  # E4
         if self.version != 2 or self.kind not in BODY_FORMS:
             return True
         value_range, target_size = BODY_FORMS[self.kind]
+        if self.kind == Kind.FREEZE and rule_version >= 3:
+            is_value_allowed = self.value in FREEZE_EFFECTS  # V29
+        else:
+            is_value_allowed = value_range.start <= self.value < value_range.stop
         return (
             not 1 <= self.lifetime <= self.expiry_height
-            or not value_range.start <= self.value < value_range.stop
+            or not is_value_allowed
             or any(self.target[target_size:])
             or (self.kind == Kind.LEG and not self.leg_index < self.leg_count <= MAX_GROUP_LEGS)
         )
@@ -245,6 +260,7 @@ class Settings(NamedTuple):
     hold_quota: int = 0
     issuer: int = NO_ACCOUNT
     members: tuple[Member, ...] = ()
+    rule_version: int = 2  # The type of the request selects it (X10).
 
     def has_member(self, member_id: int) -> bool:
         return 1 <= member_id <= len(self.members)

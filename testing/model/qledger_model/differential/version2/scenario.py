@@ -92,21 +92,29 @@ class Scenario(Version1Scenario):
         try:
             return state if isinstance(state, State) else upgrade_state(state)
         except InvalidInputError:
-            self._record_execute(0, LIMIT_SETTINGS, [])
+            self._record_execute(0, self._build_limit_settings(), [])
             raise
 
     def _create_block_generator(self, state: State) -> BlockGenerator:
         if self._settings is None or self._random.random() < 0.25:
             self._settings = generate_settings(self._random, state)
         payment_ids = self._state_generator.payment_ids
-        return BlockGenerator(self._random, state, self._chain_id, self._settings, payment_ids, self._replay_groups)
+        settings = self._settings._replace(rule_version=self._choose_rule_version())
+        return BlockGenerator(self._random, state, self._chain_id, settings, payment_ids, self._replay_groups)
+
+    def _choose_rule_version(self) -> int:
+        return 2
+
+    def _build_limit_settings(self) -> Settings:
+        return LIMIT_SETTINGS._replace(rule_version=self.hello_version)
 
     def _record_execute(self, time_ms: int, settings: Settings, bodies: Sequence[bytes]) -> None:
         height = self._executor.state.height + 1
         payload = encode_execute(height, time_ms, int(self._random.random() < 0.85), settings, bodies)
-        note = f"execute version 2, height {height}, time_ms {time_ms}, {len(bodies)} bodies"
+        note = f"execute version {settings.rule_version}, height {height}, time_ms {time_ms}, {len(bodies)} bodies"
         note += f", max_lifetime {settings.max_lifetime}, hold_quota {settings.hold_quota}, issuer {settings.issuer}"
-        self._record_request(f"{note}, {len(settings.members)} members", protocol.EXECUTE_2, payload)
+        request_type = protocol.EXECUTE_BY_RULE_VERSION[settings.rule_version]
+        self._record_request(f"{note}, {len(settings.members)} members", request_type, payload)
 
     def _record_apply(self, note: str, write_set: WriteSet) -> None:
         note = f"apply version 2, {note}, new_height {write_set.new_height}, payments_after {write_set.payments_after}"
@@ -178,7 +186,7 @@ class Scenario(Version1Scenario):
 
     def _record_limit_block(self, bodies: Sequence[Body], request_type: int) -> None:
         """`request_type` is COMMIT or DISCARD."""
-        self._record_execute(LIMIT_TIME_MS, LIMIT_SETTINGS, [body.encode() for body in bodies])
+        self._record_execute(LIMIT_TIME_MS, self._build_limit_settings(), [body.encode() for body in bodies])
         self._record_request("commit" if request_type == protocol.COMMIT else "discard", request_type)
 
     def _record_group_limit(self) -> None:
@@ -227,3 +235,17 @@ class Scenario(Version1Scenario):
             malformed = [bytes(BODY_LAYOUT.size)] * (body_count - len(bodies))
             self._record_execute(generator.time_ms, generator.settings, malformed + bodies)
             self._record_request("discard", protocol.DISCARD)
+
+
+class Version3Scenario(Scenario):
+    hello_version = 3
+    first_unknown_type = protocol.EXECUTE_3 + 1
+
+    def _choose_rule_version(self) -> int:
+        """X10: blocks of versions 2 and 3 may follow each other in any order."""
+        return self._random.choice((2, 3, 3, 3))
+
+    def _create_block_generator(self, state: State) -> BlockGenerator:
+        generator = super()._create_block_generator(state)
+        generator.has_version3_cases = True
+        return generator

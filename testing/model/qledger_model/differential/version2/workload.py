@@ -43,6 +43,9 @@ def list_edge_keys() -> list[bytes]:
 class BlockGenerator:
     """Generates one block. It executes each body on a copy of the state, so that later bodies can depend on it."""
 
+    # Adds the boundaries of V28 and V29, whatever the block's rule version.
+    has_version3_cases = False
+
     def __init__(
         self,
         random: Random,
@@ -96,8 +99,20 @@ class BlockGenerator:
     def _generate_single_body(self, kind: Kind) -> Body:
         is_unique = kind > Kind.ROTATE_KEY or self._random.random() >= self._version1_probability
         body = self._generate_body(kind, is_unique, self._collision_probability)
+        if self.has_version3_cases and self._random.random() < 0.7:
+            body = self._inject_version3_case(body)
         while self._random.random() < self._edge_case_probability:
             body = self._inject_edge_case(body)
+        return body
+
+    def _inject_version3_case(self, body: Body) -> Body:
+        random = self._random
+        if not body.is_unique:
+            return body._replace(reference=random.choice((bytes(16), flip_random_bit(random, bytes(16), 0, 16))))
+        if body.kind == Kind.FREEZE:
+            masked = random.choice((4, 6, 8, 9))
+            values = (*[masked] * 6, random.randrange(17), masked | 1 << random.randrange(64))
+            return body._replace(value=random.choice(values))
         return body
 
     def _generate_group(self) -> list[Body]:

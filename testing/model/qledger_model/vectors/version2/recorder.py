@@ -106,10 +106,10 @@ class Vector(Recorder):
     def record_block(
         self, note: str, cases: Sequence[Case], *, time_ms: int = TIME_MS, with_outputs: int = 1, discard: bool = False
     ) -> BlockOutputs:
-        """Record `execute` of version 2, then `commit` or `discard`."""
+        """Record `execute` of the rule version in `settings`, then `commit` or `discard`."""
         bodies = [body.encode() for body, _ in cases]
         payload = encode_execute(self.height + 1, time_ms, with_outputs, self.settings, bodies)
-        self.record_step(note, protocol.EXECUTE_2, payload)
+        self.record_step(note, protocol.EXECUTE_BY_RULE_VERSION[self.settings.rule_version], payload)
         outputs = self.executor.outputs2
         actual = [(receipt.reference, receipt.status) for receipt in outputs.receipts if receipt.kind != RELEASE_KIND]
         expected = [(body.reference, status) for body, status in cases if status is not SKIPPED]
