@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::Height;
 use rangemap::RangeSet;
@@ -26,19 +26,28 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Without an intact copy it is empty, and the uploader recovers the volumes from the store.
     pub fn load(data_directory: &Path) -> Result<Self> {
-        let copies = FILE_NAMES.map(|name| std::fs::read(data_directory.join(name)));
-        if copies.iter().all(|copy| copy.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)) {
-            return Ok(Self::default());
+        for path in FILE_NAMES.map(|name| data_directory.join(name)) {
+            match std::fs::read(&path).map(|bytes| Self::decode_file(&bytes)) {
+                Ok(Some(catalog)) => return catalog.with_context(|| format!("cannot decode {}", path.display())),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    return Err(error).with_context(|| format!("cannot read {}", path.display()));
+                }
+                _ => tracing::warn!(path = %path.display(), "ignoring a damaged copy of the archive catalog"),
+            }
         }
-        let path = data_directory.join(FILE_NAMES[0]);
-        let (_, content) = (copies.iter().flatten().filter_map(|bytes| bytes.split_first_chunk()))
-            .find(|(hash, content)| compute_hash(content).0 == **hash)
-            .with_context(|| {
-                format!("{} and its copy are damaged; restore it from catalogs/ in the archive", path.display())
-            })?;
-        ensure!(content.starts_with(&[CATALOG_VERSION]), "{} is not of version {CATALOG_VERSION}", path.display());
-        Ok(borsh::from_slice(&content[1..])?)
+        Ok(Self::default())
+    }
+
+    /// Returns `None` if the hash does not match.
+    pub fn decode_file(bytes: &[u8]) -> Option<Result<Self>> {
+        let (_, content) = bytes.split_first_chunk().filter(|(hash, content)| compute_hash(content).0 == **hash)?;
+        Some(match content {
+            [CATALOG_VERSION, fields @ ..] => borsh::from_slice(fields).map_err(Into::into),
+            _ => Err(anyhow!("the catalog is not of version {CATALOG_VERSION}")),
+        })
     }
 
     pub fn encode_file(&self) -> Vec<u8> {

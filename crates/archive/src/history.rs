@@ -25,6 +25,8 @@ use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, limit_dura
 pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// After an outage, reads fail at once for this long, so that no queue of them forms.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
+/// Longer than the uploader's interval between two reads of a damaged object.
+const FAILURE_WINDOW: Duration = Duration::from_mins(3);
 pub const MAX_CONCURRENT_REQUESTS: usize = 64;
 const OBJECT_CACHE_BYTES: u64 = 32 << 20;
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
@@ -39,6 +41,12 @@ pub struct ArchiveStatistics {
     pub checkpoint_height: Height,
     pub uploaded_bytes: u64,
     pub error_count: u64,
+}
+
+/// Consecutive errors of the uploader, each within `FAILURE_WINDOW` of the previous one.
+struct UploadFailure {
+    first_time: Instant,
+    last_time: Instant,
 }
 
 pub struct ArchivedHistory {
@@ -61,6 +69,7 @@ pub struct ArchivedHistory {
     suspended_until: Mutex<Instant>,
     response_count: AtomicU64,
     error_count: AtomicU64,
+    failure: Mutex<Option<UploadFailure>>,
 }
 
 impl ArchivedHistory {
@@ -84,6 +93,7 @@ impl ArchivedHistory {
             suspended_until: Mutex::new(Instant::now()),
             response_count: 0.into(),
             error_count: 0.into(),
+            failure: Mutex::default(),
         }))
     }
 
@@ -122,6 +132,19 @@ impl ArchivedHistory {
         }
         *self.catalog.lock() = Arc::new(catalog);
         Ok(())
+    }
+
+    pub(crate) fn record_failure(&self) {
+        let (mut failure, now) = (self.failure.lock(), Instant::now());
+        failure.take_if(|failure| failure.last_time.elapsed() >= FAILURE_WINDOW);
+        failure.get_or_insert(UploadFailure { first_time: now, last_time: now }).last_time = now;
+    }
+
+    /// Whether the uploader has kept failing for `FAILURE_WINDOW`.
+    pub fn is_failing(&self) -> bool {
+        self.failure.lock().as_ref().is_some_and(|failure| {
+            failure.last_time - failure.first_time >= FAILURE_WINDOW && failure.last_time.elapsed() < FAILURE_WINDOW
+        })
     }
 
     pub(crate) fn report_error(&self, error: &dyn std::fmt::Display) {

@@ -2,12 +2,14 @@
 //!
 //! The store is not trusted. A node reaches every byte through hashes that start in its own catalog.
 
+mod backfill_wait;
 mod catalog;
 mod config;
 mod format;
 mod history;
 mod index_tree;
 mod listing;
+mod recovery;
 mod search;
 mod search_cache;
 mod store;

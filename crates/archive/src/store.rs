@@ -23,6 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RETRY_COUNT: usize = 4;
 /// Above the size of a pack that ends with the largest block.
 const MAX_OBJECT_BYTES: u64 = 512 << 20;
+const PROBE_NAME: &str = "probe";
 const MAX_FILE_THREADS: usize = 8;
 
 /// Separate from the node's runtime, so that a hung mount occupies none of its threads.
@@ -147,8 +148,26 @@ impl Store {
         limit_duration(REQUEST_TIMEOUT, checked_request).await
     }
 
-    /// `hash` is that of `range`, or of the whole object.
+    /// `hash` is that of `range`, or of the whole object. An object that fails twice while the store answers another
+    /// request is damaged.
     pub async fn read_object(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
+        let mut result = self.request_object(name, range.clone(), hash).await;
+        if matches!(result, Err(ArchiveError::Unavailable(_))) && self.is_responding().await {
+            result = self.request_object(name, range, hash).await;
+            if let Err(ArchiveError::Unavailable(cause)) = &result {
+                return Err(ArchiveError::Damaged(format!("{name} ({cause})")));
+            }
+        }
+        result
+    }
+
+    /// Whether the store reports an object that no node writes as absent.
+    async fn is_responding(&self) -> bool {
+        let result = self.send_request(PROBE_NAME, self.objects.head(&PROBE_NAME.into())).await;
+        !matches!(result, Err(ArchiveError::Unavailable(_)))
+    }
+
+    async fn request_object(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
         let (path, min_size) = (name.into(), range.as_ref().map(|range| range.end));
         let request = async {
             match self.objects.get_opts(&path, GetOptions::new().with_range(range)).await {

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use qledger_storage::{Ledger, SEGMENT_HEIGHTS, ServedCheckpoint, is_packed_without_batches, pack_block, unpack_block};
 use qledger_types::{Hash, Height, encode};
+use rangemap::RangeSet;
 
+use crate::backfill_wait::BackfillWait;
 use crate::catalog::Catalog;
 use crate::format::{
-    CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, PART_BYTES, Volume, build_checkpoint_part_name,
-    build_index_part_name, compute_hash,
+    CATALOG_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, PART_BYTES, Volume,
+    build_checkpoint_part_name, build_index_part_name, compute_hash,
 };
 use crate::history::ArchivedHistory;
 use crate::index_tree::TreeWriter;
@@ -24,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A retry sends the whole state again, during which no block is uploaded.
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_mins(5);
+/// Between two reads of a damaged object that the node cannot replace.
+const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 /// How long backfill may make no progress before history is archived without the missing blocks and batches.
 const BACKFILL_TIMEOUT: Duration = Duration::from_hours(1);
 const NICE_INCREMENT: i32 = 5;
@@ -37,22 +41,20 @@ impl Drop for UploaderHandle {
     }
 }
 
-/// The state of backfill when the uploader last saw it change.
-struct BackfillWait {
-    missing_counts: (u64, u64),
-    start_time: Instant,
-    ledger_height: Height,
-}
-
 pub struct Uploader {
     archive: Arc<ArchivedHistory>,
     /// Weak, so that an idle uploader keeps no replaced ledger in memory.
     ledger: Weak<Ledger>,
     /// `None` on a node that must hold the whole history.
     pub backfill_timeout: Option<Duration>,
-    backfill_wait: Option<BackfillWait>,
-    /// Backfill is no longer awaited up to this height.
+    backfill_wait: BackfillWait,
+    /// The last height that was reported as abandoned.
     abandoned_height: Height,
+    /// `None` once the store's catalogs have been read.
+    next_recovery_time: Option<Instant>,
+    /// The first height of a damaged volume that is not uploaded again yet, and when the damage was found.
+    damaged_volume: Option<(Height, Instant)>,
+    next_release_time: Instant,
     next_checkpoint_time: Instant,
     is_stopped: Arc<AtomicBool>,
 }
@@ -63,7 +65,10 @@ impl Uploader {
             archive: Arc::clone(archive),
             ledger: Arc::downgrade(ledger),
             backfill_timeout: (!needs_whole_history).then_some(BACKFILL_TIMEOUT),
-            backfill_wait: None,
+            backfill_wait: BackfillWait::default(),
+            next_recovery_time: Some(Instant::now()),
+            damaged_volume: None,
+            next_release_time: Instant::now(),
             abandoned_height: 0,
             next_checkpoint_time: Instant::now(),
             is_stopped: Arc::default(),
@@ -81,6 +86,7 @@ impl Uploader {
                     Ok(false) => std::thread::sleep(POLL_INTERVAL),
                     Err(error) => {
                         self.archive.report_error(&error);
+                        self.archive.record_failure();
                         std::thread::sleep(RETRY_INTERVAL);
                     }
                 }
@@ -93,14 +99,28 @@ impl Uploader {
     pub fn run_step(&mut self) -> Result<bool> {
         let archive = Arc::clone(&self.archive);
         let _guard = archive.upload_lock.lock();
-        let (ledger, catalog) = (self.ledger.upgrade().context("the ledger is closed")?, archive.get_catalog());
+        let ledger = self.ledger.upgrade().context("the ledger is closed")?;
+        self.backfill_wait.begin_step();
         // Each job runs even if another fails, or one unreadable object would stop the upload of new history.
         let results = [
-            self.upload_due_checkpoint(&ledger, &catalog),
-            self.release_volume(&ledger, &catalog),
+            self.recover_catalog(&ledger),
+            self.upload_due_checkpoint(&ledger, &archive.get_catalog()),
+            self.release_due_volume(&ledger, &archive.get_catalog()),
             self.extend_volume(&ledger, &archive.get_catalog()),
         ];
         results.into_iter().try_fold(false, |had_work, result| Ok(had_work | result?))
+    }
+
+    fn recover_catalog(&mut self, ledger: &Ledger) -> Result<bool> {
+        if self.next_recovery_time.is_none_or(|time| Instant::now() < time) {
+            return Ok(false);
+        }
+        let result = self.archive.recover_volumes(ledger, self.backfill_timeout.is_none());
+        self.next_recovery_time = result.as_ref().err().map(|error| match error.downcast_ref() {
+            Some(ArchiveError::Unavailable(_)) => Instant::now(),
+            _ => Instant::now() + DAMAGE_RETRY_INTERVAL,
+        });
+        result.map(|()| true)
     }
 
     /// Runs `transfer`, which returns its byte count, and then sleeps as `bytes_per_second` requires.
@@ -135,59 +155,86 @@ impl Uploader {
         self.write_referenced(heights, encode(&children), ObjectReference::build_list_name)
     }
 
-    /// Whether to stop waiting for the missing block or batches of `height`.
-    fn is_backfill_abandoned(&mut self, ledger: &Ledger, height: Height) -> bool {
-        let Some(timeout) = self.backfill_timeout else { return false };
+    /// Whether to stop waiting for the missing block or batches of `height`. A node that must hold the whole history
+    /// fails instead.
+    fn is_backfill_abandoned(&mut self, ledger: &Ledger, height: Height) -> Result<bool> {
+        let timeout = self.backfill_timeout.unwrap_or(BACKFILL_TIMEOUT);
+        if !ledger.is_height_unavailable(height) && !self.backfill_wait.has_stalled(ledger, height, timeout) {
+            return Ok(false);
+        }
+        let cause = format!("no peer supplies the missing block or batches of height {height}");
+        ensure!(self.backfill_timeout.is_some(), "{cause}; with archive = true, archiving waits for them");
         if height > self.abandoned_height {
-            let statistics = ledger.get_statistics();
-            let missing_counts = (statistics.missing_block_count, statistics.incomplete_block_count);
-            self.backfill_wait.take_if(|wait| wait.missing_counts != missing_counts || wait.ledger_height < height);
-            let (start_time, ledger_height) = (Instant::now(), ledger.get_height());
-            let wait = self.backfill_wait.get_or_insert(BackfillWait { missing_counts, start_time, ledger_height });
-            if wait.start_time.elapsed() >= timeout {
-                tracing::warn!(height, "backfill has stalled; archiving without the missing blocks and batches");
-                self.abandoned_height = wait.ledger_height;
+            self.abandoned_height = height;
+            self.archive.report_error(&format_args!("{cause}; archiving without them"));
+        }
+        Ok(true)
+    }
+
+    /// Whether backfill may still store a block of `heights` that `catalog` lacks.
+    fn is_gap_awaited(&mut self, ledger: &Ledger, catalog: &Catalog, heights: Range<Height>) -> Result<bool> {
+        let archived = catalog.list_heights();
+        for gap in ledger.list_required_gaps(self.backfill_timeout.is_none())? {
+            let overlap = heights.start.max(*gap.start())..heights.end.min(gap.end() + 1);
+            let is_needed = !overlap.is_empty() && archived.gaps(&overlap).next().is_some();
+            if is_needed && !self.is_backfill_abandoned(ledger, *gap.end())? {
+                return Ok(true);
             }
         }
-        height <= self.abandoned_height
+        Ok(false)
     }
 
     /// Uploads the next segment, or the index of a volume that has all of its segments.
     fn extend_volume(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
-        let (mut remaining, uploaded) = (ledger.list_stored_heights(), catalog.list_uploaded_heights());
+        let (ledger_height, uploaded) = (ledger.get_height(), catalog.list_uploaded_heights());
+        let mut remaining = ledger.list_stored_heights();
         uploaded.iter().for_each(|heights| remaining.remove(heights.clone()));
+        // Whether no block will be uploaded at `height`, so that a segment or volume ends before it.
+        let is_boundary = |uploader: &mut Self, height| {
+            anyhow::Ok(
+                uploaded.contains(&height)
+                    || height <= ledger_height
+                        && !uploader.is_gap_awaited(ledger, catalog, height..height + 1)?
+                        && !ledger.list_stored_heights().contains(&height),
+            )
+        };
         let heights = match catalog.pending_segments.last().map(|segment| segment.last_height) {
             None => remaining.first(),
             Some(last_height) => {
-                let next = remaining.get(&(last_height + 1));
-                if last_height.is_multiple_of(self.archive.config.volume_heights)
-                    || uploaded.contains(&(last_height + 1))
-                    || next.is_none()
-                        && last_height < ledger.get_height()
-                        && self.is_backfill_abandoned(ledger, last_height + 1)
+                if last_height.is_multiple_of(self.archive.config.volume_heights) || is_boundary(self, last_height + 1)?
                 {
-                    return self.finish_volume(ledger, &catalog.pending_segments);
+                    return self.finish_volume(ledger, catalog);
                 }
-                next
+                remaining.get(&(last_height + 1))
             }
         };
         let Some(heights) = heights else { return Ok(false) };
         let last_height = heights.start.next_multiple_of(SEGMENT_HEIGHTS);
         let heights = heights.start..heights.end.min(last_height + 1);
-        let is_whole = heights.end > last_height && !ledger.list_incomplete_heights().overlaps(&heights);
-        if last_height > ledger.get_height() || !is_whole && !self.is_backfill_abandoned(ledger, last_height) {
+        if heights.end <= last_height && !is_boundary(self, heights.end)? {
             return Ok(false);
         }
-        let segment = self.upload_segment(ledger, heights)?;
+        let incomplete = ledger.list_incomplete_heights();
+        if let Some(height) = heights.clone().rfind(|height| incomplete.contains(height))
+            && !self.is_backfill_abandoned(ledger, height)?
+        {
+            return Ok(false);
+        }
+        let segment = self.upload_segment(ledger, heights, &incomplete)?;
         self.archive.record_segment(segment).map(|()| true)
     }
 
-    fn upload_segment(&self, ledger: &Ledger, heights: Range<Height>) -> Result<ObjectReference> {
+    fn upload_segment(
+        &self,
+        ledger: &Ledger,
+        heights: Range<Height>,
+        incomplete: &RangeSet<Height>,
+    ) -> Result<ObjectReference> {
         let (chain_id, mut packs, mut blocks) = (ledger.get_chain_id(), Vec::new(), Vec::new());
         for height in heights.clone() {
             let finalized = ledger.get_block(height)?.with_context(|| format!("block {height} is not stored"))?;
             let batches = (ledger.read_block_batches(height)?)
-                .or_else(|| (height <= self.abandoned_height).then(Vec::new))
+                .or_else(|| incomplete.contains(&height).then(Vec::new))
                 .with_context(|| format!("a batch of block {height} is not stored"))?;
             let bytes = pack_block(&chain_id, &finalized, &batches);
             let is_equal = unpack_block(&chain_id, &bytes)
@@ -203,9 +250,20 @@ impl Uploader {
         self.write_list(heights, &packs)
     }
 
-    fn finish_volume(&self, ledger: &Ledger, segments: &[ObjectReference]) -> Result<bool> {
+    fn finish_volume(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+        let segments = &catalog.pending_segments;
         let heights = segments[0].first_height..segments[segments.len() - 1].last_height + 1;
-        let Some(export) = ledger.begin_index_export(heights.clone()) else { return Ok(false) };
+        let Some(export) = ledger.begin_index_export(heights.clone()) else {
+            let is_lost = !self.is_gap_awaited(ledger, catalog, heights.clone())?
+                && ledger.list_stored_heights().gaps(&heights).next().is_some();
+            if is_lost {
+                let message =
+                    format!("heights {heights:?} lost blocks before their volume was indexed; archiving the others");
+                self.archive.report_error(&message);
+                self.archive.update_catalog(|catalog| catalog.pending_segments.clear())?;
+            }
+            return Ok(is_lost);
+        };
         let (segments, mut parts) = (self.write_list(heights.clone(), segments)?, Vec::new());
         let mut writer = TreeWriter::new(|part_index, bytes| {
             let part = self.write_referenced(heights.clone(), bytes, |_| build_index_part_name(&segments, part_index));
@@ -215,12 +273,21 @@ impl Uploader {
         let index_root = writer.finish_tree()?;
         let volume =
             Volume { segments, index_parts: self.write_list(heights, &parts)?, index_root, is_released: false };
-        self.archive.update_catalog(|catalog| {
-            catalog.pending_segments.clear();
-            catalog.volumes.push(volume);
-            catalog.volumes.sort_by_key(|volume| volume.segments.first_height);
-        })?;
+        let mut volumes = [&catalog.volumes[..], &[volume]].concat();
+        volumes.sort_by_key(|volume| volume.segments.first_height);
+        self.write_catalog(
+            &volumes,
+            volumes[0].get_heights().start.max(self.archive.get_statistics().released_height + 1),
+        )?;
+        self.archive.update_catalog(|catalog| (catalog.volumes, catalog.pending_segments) = (volumes, Vec::new()))?;
         Ok(true)
+    }
+
+    /// Copies the list of volumes to the store, under a name that ends before `released_end`.
+    fn write_catalog(&self, volumes: &[Volume], released_end: Height) -> Result<()> {
+        let bytes = Catalog { volumes: volumes.into(), ..Catalog::default() }.encode_file();
+        let heights = volumes[0].get_heights().start..released_end;
+        self.write_referenced(heights, bytes, |file| file.build_name(CATALOG_DIRECTORY)).map(drop)
     }
 
     /// Fails with [`ArchiveError::Damaged`] unless the volume holds all that the ledger would prune.
@@ -231,7 +298,12 @@ impl Uploader {
             let name = list.build_list_name();
             decode_object::<Vec<ObjectReference>>(&name, &store.verify_object(&name, &list.hash)?)
         };
-        for segment in read_list(&volume.segments)? {
+        if !stored.overlaps(&volume.get_heights()) {
+            return Ok(());
+        }
+        for segment in
+            read_list(&volume.segments)?.into_iter().filter(|segment| stored.overlaps(&segment.get_heights()))
+        {
             for pack in read_list(&segment)? {
                 self.pace_transfer(|| {
                     let name = pack.build_pack_name();
@@ -254,7 +326,7 @@ impl Uploader {
     }
 
     /// Reads the oldest unreleased volume again, because its upload may be a day old. A damaged one is uploaded again.
-    fn release_volume(&self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+    fn release_due_volume(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
         let Some(index) = catalog.volumes.iter().position(|volume| !volume.is_released) else { return Ok(false) };
         let heights = catalog.volumes[index].get_heights();
         // The first block that remains must itself be old enough, or the node would cover less than `local_seconds`.
@@ -264,14 +336,21 @@ impl Uploader {
             return Ok(false);
         };
         let age_seconds = ledger.get_head().tip.time_ms.saturating_sub(kept.block.header.time_ms) / 1000;
+        // After a restore, searches reach the later released volumes only once this one is pruned.
+        let precedes_release = catalog.volumes[index..].iter().any(|volume| volume.is_released);
         // Pruning ends the backfill of every lower height.
-        let is_backfilling = self.backfill_timeout.is_none()
-            && ledger.list_history_gaps().first().is_some_and(|gap| *gap.start() < heights.start);
-        if age_seconds < self.archive.config.local_seconds || is_backfilling {
+        if age_seconds < self.archive.config.local_seconds && !precedes_release
+            || Instant::now() < self.next_release_time
+            || self.is_gap_awaited(ledger, catalog, 1..heights.start)?
+        {
             return Ok(false);
         }
         if let Err(error) = self.verify_volume(ledger, &catalog.volumes[index]) {
             if !matches!(error.downcast_ref(), Some(ArchiveError::Damaged(_))) {
+                return Err(error);
+            }
+            if !self.is_volume_replaceable(ledger, &heights) {
+                self.next_release_time = Instant::now() + DAMAGE_RETRY_INTERVAL;
                 return Err(error);
             }
             self.archive.report_error(&error);
@@ -282,14 +361,22 @@ impl Uploader {
             })?;
             return Ok(true);
         }
-        let mut backup = Catalog { volumes: catalog.volumes.clone(), ..Catalog::default() };
-        backup.volumes[index].is_released = true;
-        let released_heights = backup.volumes[0].get_heights().start..heights.end;
-        self.write_referenced(released_heights, backup.encode_file(), |file| file.build_name("catalogs"))?;
-        self.archive.update_catalog(|catalog| catalog.volumes = backup.volumes)?;
+        let mut volumes = catalog.volumes.clone();
+        volumes[index].is_released = true;
+        self.write_catalog(&volumes, heights.end)?;
+        self.archive.update_catalog(|catalog| catalog.volumes = volumes)?;
         tracing::info!(first_height = heights.start, last_height = heights.end - 1, "verified an archived volume");
         ledger.request_pruning();
         Ok(true)
+    }
+
+    /// Whether a new upload of a damaged volume would hold all that the old one may still hold.
+    fn is_volume_replaceable(&mut self, ledger: &Ledger, heights: &Range<Height>) -> bool {
+        self.damaged_volume.take_if(|(first_height, _)| *first_height != heights.start);
+        let (_, damage_time) = self.damaged_volume.get_or_insert((heights.start, Instant::now()));
+        let is_permanent = self.backfill_timeout.is_some_and(|timeout| damage_time.elapsed() >= timeout);
+        ledger.list_stored_heights().gaps(heights).next().is_none()
+            && (is_permanent || !ledger.list_incomplete_heights().overlaps(heights))
     }
 
     fn upload_due_checkpoint(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {

@@ -19,7 +19,7 @@ use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY};
 use crate::error::{IoContext, Result};
 use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
-use crate::manifest::{Manifest, SEQUENCE_INTERVAL_HEIGHTS};
+use crate::manifest::Manifest;
 use crate::member_outputs::MemberOutputs;
 use crate::monitor::Monitor;
 
@@ -106,6 +106,16 @@ pub struct Coverage {
     pub with_batches: RangeSet<Height>,
     /// The lowest height that had a record, even if its block was damaged or pruned since.
     pub first_height: Option<Height>,
+    /// How often damage has removed a height from `stored`.
+    pub loss_count: u64,
+}
+
+impl Coverage {
+    fn remove_heights(&mut self, heights: Range<Height>) {
+        for set in [&mut self.stored, &mut self.with_manifest, &mut self.with_batches] {
+            set.remove(heights.clone());
+        }
+    }
 }
 
 pub struct BlockLog {
@@ -132,8 +142,13 @@ impl BlockLog {
         let sealed_starts = list_numbers(&directory, SEALED_EXTENSION)?;
         let stored: RangeSet<_> = sealed_starts.iter().map(|start| *start..start + SEGMENT_HEIGHTS).collect();
         let first_height = sealed_starts.first().copied();
-        let coverage =
-            Mutex::new(Coverage { first_height, with_manifest: stored.clone(), with_batches: stored.clone(), stored });
+        let coverage = Mutex::new(Coverage {
+            first_height,
+            loss_count: 0,
+            with_manifest: stored.clone(),
+            with_batches: stored.clone(),
+            stored,
+        });
         let log = Self {
             directory,
             reader: BlockReader { chain_id, batch_directory: data_directory.join(BATCH_DIRECTORY) },
@@ -165,21 +180,23 @@ impl BlockLog {
         build_numbered_path(&self.directory, segment.heights.start, extension)
     }
 
+    /// Does not scan the segment.
+    fn get_segment(&self, height: Height) -> Arc<Segment> {
+        let (start, mut segments) = (compute_segment_start(height), self.segments.lock());
+        // A segment in use is never evicted, so no file has two tails.
+        if segments.len() > MAX_IDLE_SEGMENTS
+            && let Some((&idle, _)) = segments.iter().rev().find(|(_, segment)| Arc::strong_count(segment) == 1)
+        {
+            segments.pop(&idle);
+        }
+        Arc::clone(segments.get_or_insert(start, || {
+            let heights = start..start + SEGMENT_HEIGHTS;
+            Arc::new(Segment { heights, file: OnceLock::new(), slots: Mutex::default(), tail: Mutex::default() })
+        }))
+    }
+
     fn load_segment(&self, height: Height) -> Result<Arc<Segment>> {
-        let start = compute_segment_start(height);
-        let segment = {
-            let mut segments = self.segments.lock();
-            // A segment in use is never evicted, so no file has two tails.
-            if segments.len() > MAX_IDLE_SEGMENTS
-                && let Some((&idle, _)) = segments.iter().rev().find(|(_, segment)| Arc::strong_count(segment) == 1)
-            {
-                segments.pop(&idle);
-            }
-            Arc::clone(segments.get_or_insert(start, || {
-                let heights = start..start + SEGMENT_HEIGHTS;
-                Arc::new(Segment { heights, file: OnceLock::new(), slots: Mutex::default(), tail: Mutex::default() })
-            }))
-        };
+        let segment = self.get_segment(height);
         if segment.slots.lock().is_empty() {
             let mut tail = segment.tail.lock();
             if segment.slots.lock().is_empty() {
@@ -222,9 +239,9 @@ impl BlockLog {
         let mut heights = segment.heights.clone().zip(slots.iter());
         let first = heights.find(|(_, slot)| slot.block.is_some() || slot.manifest.is_some());
         coverage.first_height = first.map(|(height, _)| height).into_iter().chain(coverage.first_height).min();
-        coverage.stored.remove(segment.heights.clone());
-        coverage.with_manifest.remove(segment.heights.clone());
-        coverage.with_batches.remove(segment.heights.clone());
+        let is_lost = |(height, slot): &(Height, &Slot)| slot.block.is_none() && coverage.stored.contains(height);
+        coverage.loss_count += segment.heights.clone().zip(slots.iter()).filter(is_lost).count() as u64;
+        coverage.remove_heights(segment.heights.clone());
         for (height, slot) in segment.heights.clone().zip(slots.iter()).filter(|(_, slot)| slot.block.is_some()) {
             coverage.stored.insert(height..height + 1);
             if slot.manifest.is_some() {
@@ -354,21 +371,6 @@ impl BlockLog {
         self.read_record(height, |slot| &mut slot.manifest, read_manifest)
     }
 
-    /// Each lane's finalized sequence number after `height`, or `None` if a manifest that they follow from is absent.
-    pub fn read_lane_sequences(&self, height: Height) -> Result<Option<Vec<u64>>> {
-        let (mut lane_sequences, mut later_manifests) = (Vec::new(), Vec::new());
-        for height in (1..=height).rev() {
-            let Some(manifest) = self.read_manifest(height)? else { return Ok(None) };
-            if !manifest.lane_sequences.is_empty() || height % SEQUENCE_INTERVAL_HEIGHTS == 1 {
-                lane_sequences = manifest.lane_sequences;
-                break;
-            }
-            later_manifests.push(manifest);
-        }
-        later_manifests.iter().rev().for_each(|manifest| manifest.advance_sequences(&mut lane_sequences));
-        Ok(Some(lane_sequences))
-    }
-
     pub fn has_manifest(&self, height: Height) -> bool {
         self.coverage.lock().with_manifest.contains(&height)
     }
@@ -420,10 +422,13 @@ impl BlockLog {
         starts.extend(list_numbers(&self.directory, SEALED_EXTENSION)?);
         starts.sort_unstable();
         for start in starts.into_iter().take_while(|start| *start < first_kept_height) {
-            let segment = self.load_segment(start)?;
+            // Not scanned, so that an unreadable file is deleted too.
+            let segment = self.get_segment(start);
             let mut tail = segment.tail.lock();
-            self.update_slots(&segment, |slots| slots.fill(Slot::default()));
-            remove_file(&self.build_path(&segment, std::mem::take(&mut tail.is_sealed)))?;
+            self.coverage.lock().remove_heights(segment.heights.clone());
+            *segment.slots.lock() = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
+            tail.is_sealed = false;
+            [false, true].into_iter().try_for_each(|is_sealed| remove_file(&self.build_path(&segment, is_sealed)))?;
             // An open descriptor would keep the bytes allocated.
             self.segments.lock().pop(&start);
         }

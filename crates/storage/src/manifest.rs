@@ -71,11 +71,25 @@ impl Manifest {
         Self { first_segment, lane_sequences, chains }
     }
 
-    /// Each lane's finalized sequence number after the block, given those before it.
-    pub fn advance_sequences(&self, lane_sequences: &mut Vec<u64>) {
-        for chain in &self.chains {
-            set_sequence(lane_sequences, chain.lane, chain.next.sequence + chain.located.len() as u64);
-        }
+    /// For a backfilled block. `parent_sequences` has one entry for each of the cut.
+    pub fn from_parent_sequences(body: &Body, parent_sequences: &[u64]) -> Self {
+        let chains = body.cut.iter().zip(parent_sequences).map(|(cut, &parent_sequence)| Chain {
+            lane: cut.lane,
+            parent_sequence,
+            located: Vec::new(),
+            next: cut.tip,
+        });
+        Self { first_segment: None, lane_sequences: Vec::new(), chains: chains.collect() }
+    }
+
+    pub fn list_parent_sequences(&self) -> Vec<u64> {
+        self.chains.iter().map(|chain| chain.parent_sequence).collect()
+    }
+
+    /// The finalized sequence numbers after the block, of the lanes for which this manifest states them.
+    pub fn list_known_sequences(&self) -> Vec<(ValidatorId, u64)> {
+        let tips = self.chains.iter().map(|chain| (chain.lane, chain.next.sequence + chain.located.len() as u64));
+        tips.chain((0..).zip(self.lane_sequences.iter().copied())).collect()
     }
 
     pub fn encode_compact(&self) -> Vec<u8> {

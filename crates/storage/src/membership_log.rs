@@ -114,13 +114,16 @@ impl MembershipLog {
 
     /// Appends and syncs the block's evidence, if it has any that is not stored yet.
     pub fn append_evidence(&self, block: &Block) -> Result<()> {
-        let _guard = self.monitor.begin_write()?;
         let select_evidence = |operation: &Operation| match operation {
             Operation::Evidence(evidence) => Some(evidence.clone()),
             _ => None,
         };
-        let evidence: Vec<_> = block.body.operations.iter().filter_map(select_evidence).collect();
-        let (height, mut contents) = (block.header.height, self.contents.lock());
+        self.append_proofs(block.header.height, block.body.operations.iter().filter_map(select_evidence).collect())
+    }
+
+    pub fn append_proofs(&self, height: Height, evidence: Vec<Evidence>) -> Result<()> {
+        let _guard = self.monitor.begin_write()?;
+        let mut contents = self.contents.lock();
         if evidence.is_empty() || contents.evidence.contains_key(&height) {
             return Ok(());
         }

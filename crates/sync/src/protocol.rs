@@ -37,6 +37,10 @@ pub enum Request {
     Header { height: Height },
     /// A `HistoryDigest`.
     Digest { max_height: Height, max_epoch: u64 },
+    /// A `Vec<u64>`: for each entry of the block's cut, the lane's finalized sequence number before the block.
+    ParentSequences { height: Height },
+    /// The `Vec<Evidence>` that the block recorded. Retention does not delete it.
+    Evidence { height: Height },
 }
 
 /// Identifies a history at the requested height and epoch, or at the peer's own where those are lower.

@@ -91,6 +91,12 @@ impl Server {
             Request::Digest { max_height, max_epoch } => {
                 build_digest(&self.ledger, max_height, max_epoch)?.as_ref().map(encode)
             }
+            Request::ParentSequences { height } => self.ledger.read_parent_sequences(height)?.as_ref().map(encode),
+            Request::Evidence { height } => {
+                let records = self.ledger.list_evidence().into_iter().filter(|recorded| recorded.height == height);
+                let evidence: Vec<_> = records.map(|recorded| recorded.evidence).collect();
+                (!evidence.is_empty()).then(|| encode(&evidence))
+            }
             Request::Offers { min_height } => Some(encode(&self.list_offers(min_height))),
             Request::Manifest { height } => self.lease_checkpoint(height).map(|leased| encode(leased.get_manifest())),
             Request::Chunk { height, index } => {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use qledger_schema::{EvidenceEntry, EvidenceList, GenesisView, MembershipView, TransitionPage};
+use qledger_schema::{ErrorCode, EvidenceEntry, EvidenceList, GenesisView, MembershipView, TransitionPage};
 use qledger_types::{Evidence, Genesis, Height, Membership, Operation};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::context::Context;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::extract::{Query, ReadQuery};
 
 /// Each transition holds a whole membership and a certificate: about 200 KB at 320 validators.
@@ -78,6 +78,15 @@ pub async fn get_evidence(
     // Evidence stops being pending when the replica finalizes its block, which the ledger publishes later.
     context.require_height(&ledger, status.as_ref().map_or(0, |status| status.finalized_height)).await?;
     let height = ledger.get_height();
+    let check_completeness = |ledger: &qledger_storage::Ledger| {
+        if let Some(epoch) = ledger.find_missing_transition() {
+            let message = format!("this node lacks the transition to epoch {epoch}, which may record evidence");
+            return Err(ApiError::new(ErrorCode::HistoryUnavailable, message));
+        }
+        let missing_height = ledger.list_missing_evidence()?.into_keys().next();
+        missing_height.map_or(Ok(()), |height| Err(super::build_history_error("evidence", height)))
+    };
+    context.read_history(&context.history_workers, Arc::clone(&ledger), check_completeness).await?;
     let build_entry = |recorded_height, evidence: Evidence| EvidenceEntry {
         offender: evidence.get_offender(),
         recorded_height,

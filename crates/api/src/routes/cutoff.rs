@@ -9,7 +9,7 @@ use qledger_schema::{
     BalanceView, ErrorCode, HeightView, PAGE_SEGMENTS, SEGMENT_RECORDS, STATE_PAGE_PREFIX, StateSegment, StateTable,
     SupplyView, revert_entry,
 };
-use qledger_storage::{Ledger, StorageError};
+use qledger_storage::{Ledger, StatementEntry, StorageError};
 use qledger_types::{AccountId, AuxiliaryState, Height, MemberId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -22,12 +22,54 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, ReadQuery};
 
 /// The first value of `range` for which `is_before` is false, or its end.
-fn find_partition_point(mut range: Range<u64>, is_before: impl Fn(u64) -> ApiResult<bool>) -> ApiResult<u64> {
+fn find_partition_point(mut range: Range<u64>, mut is_before: impl FnMut(u64) -> ApiResult<bool>) -> ApiResult<u64> {
     while !range.is_empty() {
         let middle = range.start.midpoint(range.end);
         range = if is_before(middle)? { middle + 1..range.end } else { range.start..middle };
     }
     Ok(range.start)
+}
+
+/// The last block of `heights` whose time is at most `time_ms`. The first one must be such a block.
+fn search_height(
+    heights: Range<Height>,
+    time_ms: u64,
+    read_time: impl Fn(Height) -> ApiResult<u64>,
+) -> ApiResult<HeightView> {
+    let is_before = |height| match read_time(height) {
+        Err(error) if error.0.error.code == ErrorCode::HistoryUnavailable => Ok(true),
+        result => Ok(result? <= time_ms),
+    };
+    let next_height = find_partition_point(heights.start + 1..heights.end, is_before)?;
+    if next_height == heights.end {
+        let message = format!("no block after time_ms {time_ms} is finalized yet");
+        return Err(ApiError::new(ErrorCode::HeightNotReached, message));
+    }
+    let height = next_height - 1;
+    let view = HeightView { height, time_ms: read_time(height)?, next_time_ms: read_time(next_height)? };
+    // Backfill can insert a block that the search found missing.
+    let is_match = (view.time_ms..view.next_time_ms).contains(&time_ms);
+    if is_match { Ok(view) } else { Err(build_history_error("block", height.saturating_sub(1))) }
+}
+
+/// The first of an account's `entry_count` entries that is above `height`. `read_entry` returns the first stored entry
+/// at or after a number. Every entry above `height` must be stored; earlier ones may appear or vanish meanwhile.
+fn search_next_entry(
+    entry_count: u64,
+    height: Height,
+    read_entry: impl Fn(u64) -> ApiResult<Option<StatementEntry>>,
+) -> ApiResult<Option<StatementEntry>> {
+    // The result is that of a probe, because a second read of its number could return a backfilled entry.
+    let mut next = None;
+    find_partition_point(1..entry_count + 1, |number| {
+        let entry = read_entry(number)?;
+        let is_before = entry.is_some_and(|entry| entry.located.height <= height);
+        if !is_before {
+            next = entry;
+        }
+        Ok(is_before)
+    })?;
+    Ok(next)
 }
 
 /// Fails unless the node stores every block above `height`.
@@ -65,16 +107,10 @@ pub async fn find_height(
             let message = format!("time_ms is {time_ms}, before the genesis time {genesis_time_ms}");
             return Err(ApiError::new(ErrorCode::NotFound, message));
         }
-        let is_before = |height| match read_time(height) {
-            Err(error) if error.0.error.code == ErrorCode::HistoryUnavailable => Ok(true),
-            result => Ok(result? <= time_ms),
-        };
-        let height = find_partition_point(1..latest_height + 1, is_before)? - 1;
-        if height == latest_height {
-            let message = format!("no block after time_ms {time_ms} is finalized yet");
-            return Err(ApiError::new(ErrorCode::HeightNotReached, message));
-        }
-        Ok(Json(HeightView { height, time_ms: read_time(height)?, next_time_ms: read_time(height + 1)? }))
+        // A time within the local blocks must not depend on the archive store.
+        let local_start = ledger.list_stored_heights().first().map_or(0, |heights| heights.start);
+        let is_local = read_time(local_start).is_ok_and(|start_time_ms| start_time_ms <= time_ms);
+        search_height(if is_local { local_start } else { 0 }..latest_height + 1, time_ms, read_time).map(Json)
     };
     context.read_history(&context.statement_workers, ledger, search).await
 }
@@ -99,13 +135,18 @@ pub async fn get_balance(
     let ledger = context.get_ledger_for_read(min_height.max(Some(height))).await?;
     let current = read_account(&context, &ledger, id, false).await?;
     let search = move |ledger: &Ledger| {
-        let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
-        let is_before = |number| Ok(read_entry(number)?.is_some_and(|entry| entry.located.height <= height));
-        let next_number = find_partition_point(1..current.entry_count + 1, is_before)?;
-        // A search for an entry that does not exist would scan the archive to its end.
-        let next = if next_number <= current.entry_count { read_entry(next_number)? } else { None };
-        // Checked last, because a block can be pruned or found damaged during the search.
+        // A height within the local blocks must not depend on the archive store.
+        let local = ledger.get_local_ledger();
+        let ledger = if require_history_after(local, height).is_ok() { local } else { ledger };
+        // The search is valid only if every block above `height` is readable from its start to its end.
+        let loss_count = ledger.count_lost_blocks();
         require_history_after(ledger, height)?;
+        let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
+        let next = search_next_entry(current.entry_count, height, read_entry)?;
+        require_history_after(ledger, height)?;
+        if ledger.count_lost_blocks() != loss_count {
+            return Err(ApiError::new(ErrorCode::Overloaded, "the node found a damaged block during the read; retry"));
+        }
         let next = next.and_then(|entry| entry.located.receipt.find_entry(id));
         let (balance, entry_count) = next.as_ref().map_or((current.balance, current.entry_count), revert_entry);
         Ok(Json(BalanceView { account: id, height, balance, entry_count }))
@@ -187,4 +228,50 @@ pub(super) fn read_page(
         }
     }
     Ok(segments)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use qledger_storage::LocatedReceipt;
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    /// Returns the lowest stored height of a backfill that descends from 80 by `step` heights for each read.
+    fn build_backfill(step: u64) -> impl Fn() -> Height {
+        let lowest_height = Cell::new(80_u64);
+        move || lowest_height.replace(lowest_height.get().saturating_sub(step))
+    }
+
+    #[test]
+    fn test_bug_301_height_search_during_backfill_is_correct_or_refused() {
+        for (step, time_ms) in (0..20).flat_map(|step| (0..990).map(move |time_ms| (step, time_ms))) {
+            let advance_backfill = build_backfill(step);
+            let read_time = |height| {
+                (height >= advance_backfill())
+                    .then_some(10 * height)
+                    .ok_or_else(|| build_history_error("block", height))
+            };
+            match search_height(0..100, time_ms, read_time) {
+                Ok(view) => assert_eq!(view.height, time_ms / 10),
+                Err(error) => assert!(time_ms < 800 && error.0.error.code == ErrorCode::HistoryUnavailable),
+            }
+        }
+    }
+
+    #[test]
+    fn test_bug_301_entry_search_ignores_entries_that_backfill_inserts() {
+        for delay in 0..12 {
+            let read_count = Cell::new(0);
+            let read_entry = |number: u64| {
+                let entry_count = number.max(if read_count.replace(read_count.get() + 1) < delay { 80 } else { 1 });
+                let located = LocatedReceipt { height: entry_count, index: 0, receipt: FromZeros::new_zeroed() };
+                Ok(Some(StatementEntry { entry_count, located }))
+            };
+            let next = search_next_entry(100, 79, read_entry).ok().flatten();
+            assert_eq!(next.map(|entry| entry.entry_count), Some(80), "delay {delay}");
+        }
+    }
 }

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use qledger_archive::{ArchiveConfig, ArchiveListing, ArchivedHistory, S3Config};
+use qledger_archive::{ArchiveConfig, ArchiveListing, S3Config};
 use qledger_storage::{StorageError, StorageEvent};
 use qledger_types::Hash;
 
@@ -158,10 +158,9 @@ fn damaged_catalog_is_replaced_by_its_copy_or_from_the_archive() {
     let fixture = fixture.restart_node();
     fixture.check_history().unwrap();
     damage_object(&fixture.node.build_path("archive-catalog-copy"));
-    let result = ArchivedHistory::open(&fixture.config, Hash::ZERO, &fixture.node.build_path(""));
-    assert!(result.err().unwrap().to_string().contains("restore it from catalogs/"));
-    fs::copy(fixture.list_objects("catalogs").pop().unwrap(), fixture.node.build_path("archive-catalog")).unwrap();
-    fixture.restart_node().check_history().unwrap();
+    let mut fixture = fixture.restart_node();
+    fixture.upload_history();
+    fixture.check_history().unwrap();
 }
 
 #[test]

@@ -5,5 +5,6 @@ mod fixture;
 mod long_history;
 mod payments;
 mod reads;
+mod recovery;
 #[path = "../../../storage/tests/support/mod.rs"]
 mod support;

@@ -13,23 +13,26 @@ use crate::codec::encode_outputs;
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, MissingBatches};
 
-/// The manifests that one call of `list_missing_batches` reads or writes.
-const MAX_VISITED_MANIFESTS: usize = 1024;
-
 impl Shared {
-    /// Applies `update` to the block's manifest and stores any change. A block without a manifest gets one if its
-    /// parent has one, because the parent determines where the block's hash chains end.
+    /// Applies `update` to the block's manifest and stores any change. A block without a manifest gets one if earlier
+    /// blocks determine where its hash chains end.
     fn update_manifest(&self, height: Height, update: impl FnOnce(&mut Manifest)) -> Result<Option<Manifest>> {
-        let (_guard, blocks) = (self.manifest_lock.lock(), &self.stores.blocks);
+        let has_manifest = self.stores.blocks.read_manifest(height)?.is_some();
+        let parent_sequences = if has_manifest { None } else { self.search_parent_sequences(height)? };
+        self.write_manifest(height, parent_sequences.as_deref(), update)
+    }
+
+    fn write_manifest(
+        &self,
+        height: Height,
+        parent_sequences: Option<&[u64]>,
+        update: impl FnOnce(&mut Manifest),
+    ) -> Result<Option<Manifest>> {
+        let _guard = self.manifest_lock.lock();
         let Some(summary) = self.get_block_summary(height)? else { return Ok(None) };
-        let stored = blocks.read_manifest(height)?;
-        let mut manifest = match stored.clone() {
-            Some(manifest) => manifest,
-            None => match blocks.read_lane_sequences(height - 1)? {
-                Some(lane_sequences) => Manifest::new(&summary.block.body, lane_sequences, None),
-                None => return Ok(None),
-            },
-        };
+        let stored = self.stores.blocks.read_manifest(height)?;
+        let build_manifest = || Some(Manifest::from_parent_sequences(&summary.block.body, parent_sequences?));
+        let Some(mut manifest) = stored.clone().or_else(build_manifest) else { return Ok(None) };
         update(&mut manifest);
         if stored.as_ref() != Some(&manifest) {
             self.stores.monitor.escalate_write_error(self.append_manifest(height, None, &manifest))?;
@@ -53,9 +56,9 @@ impl Shared {
 }
 
 impl Ledger {
-    /// The lowest height that this node has stored, even if that block was damaged or pruned since.
-    pub fn get_first_stored_height(&self) -> Option<Height> {
-        self.shared.stores.blocks.get_coverage().first_height
+    /// Increases whenever damage removes a block, even if backfill restores it.
+    pub fn count_lost_blocks(&self) -> u64 {
+        self.shared.stores.blocks.get_coverage().loss_count
     }
 
     /// The heights within retention, up to the head, whose blocks were skipped by a state sync or damaged. Ascending.
@@ -135,26 +138,43 @@ impl Ledger {
         heights
     }
 
-    /// Oldest first. Batches that reached the batch log after their block are attached to it here. The batches of
-    /// a backfilled block are listed once the gap below it is closed. Reads the disk.
+    /// The result of [`Self::find_missing_batches`] for the oldest incomplete blocks.
     pub fn list_missing_batches(&self, limit: usize) -> Result<Vec<MissingBatches>> {
-        let (incomplete, coverage) = (self.list_incomplete_heights(), self.shared.stores.blocks.get_coverage());
-        let (mut missing, mut last_visited_height, mut visited_count) = (Vec::new(), 0, 0);
-        let locate_batch = |hash: &Hash| self.shared.batches.locate_batch(hash);
-        for height in incomplete.into_iter().flatten() {
-            if missing.len() >= limit || visited_count == MAX_VISITED_MANIFESTS {
-                break;
-            }
-            if (last_visited_height + 1 == height || coverage.with_manifest.overlaps(&(height - 1..height + 1)))
-                && let Some(manifest) =
-                    self.shared.update_manifest(height, |manifest| manifest.extend_chains(locate_batch))?
-            {
-                (last_visited_height, visited_count) = (height, visited_count + 1);
-                missing.extend(manifest.list_missing(height));
-            }
+        let (mut missing, mut heights) = (Vec::new(), self.list_incomplete_heights().into_iter().flatten());
+        while missing.len() < limit
+            && let Some(height) = heights.next()
+        {
+            missing.extend(self.find_missing_batches(height)?.into_iter().flatten());
         }
         missing.truncate(limit);
         Ok(missing)
+    }
+
+    /// Attaches the batches that reached the batch log after their block, and lists the others. Returns `None` if the
+    /// block is absent, or needs [`Self::insert_parent_sequences`]. Reads the disk.
+    pub fn find_missing_batches(&self, height: Height) -> Result<Option<Vec<MissingBatches>>> {
+        let locate_batch = |hash: &Hash| self.shared.batches.locate_batch(hash);
+        let manifest = self.shared.update_manifest(height, |manifest| manifest.extend_chains(locate_batch))?;
+        Ok(manifest.map(|manifest| manifest.list_missing(height).collect()))
+    }
+
+    /// For each entry of the block's cut, the lane's finalized sequence number before the block. Reads the disk.
+    pub fn read_parent_sequences(&self, height: Height) -> Result<Option<Vec<u64>>> {
+        Ok(self.read_manifest(height)?.as_ref().map(Manifest::list_parent_sequences))
+    }
+
+    /// Stores the result of [`Self::read_parent_sequences`] at an honest node.
+    pub fn insert_parent_sequences(&self, height: Height, parent_sequences: &[u64]) -> Result<()> {
+        let Some(summary) = self.shared.get_block_summary(height)? else { return Ok(()) };
+        let cut = &summary.block.body.cut;
+        if cut.len() != parent_sequences.len()
+            || cut.iter().zip(parent_sequences).any(|(cut, sequence)| cut.tip.sequence <= *sequence)
+        {
+            return Err(StorageError::InvalidInput(format!(
+                "parent_sequences do not precede the cut of block {height}"
+            )));
+        }
+        self.shared.write_manifest(height, Some(parent_sequences), |_| {}).map(drop)
     }
 
     /// Stores those of `batches`, given in any order, that the block's hash chains reach, and syncs them.

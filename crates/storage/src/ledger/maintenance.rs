@@ -14,10 +14,17 @@ use crate::index::{LARGE_MERGE_SPANS, MERGE_FACTOR};
 const RETAINED_RUN_COUNT: u64 = 4;
 
 impl Stores {
+    /// A restart may replay the blocks above this height. No replay crosses a gap, such as that of a state sync.
+    pub(super) fn get_fallback_height(&self) -> Height {
+        let replayed = 1..self.checkpoints.get_newest_height() + 1;
+        let last_missing_height = self.blocks.get_coverage().stored.gaps(&replayed).last().map_or(0, |gap| gap.end - 1);
+        self.checkpoints.get_fallback_height().max(last_missing_height)
+    }
+
     /// The first height that retention keeps.
     pub(super) fn compute_retention_floor(&self, height: Height) -> Height {
         self.options.settings.retain_heights.map_or(self.compute_archive_floor(), |retain_heights| {
-            compute_segment_start(height.saturating_sub(retain_heights).min(self.checkpoints.get_fallback_height()) + 1)
+            compute_segment_start(height.saturating_sub(retain_heights).min(self.get_fallback_height()) + 1)
         })
     }
 
@@ -87,7 +94,7 @@ impl Shared {
     }
 
     fn prune_history(&self, floor: Height) -> Result<()> {
-        self.retention_floor.store(floor, Ordering::Relaxed);
+        self.retention_floor.fetch_max(floor, Ordering::Relaxed);
         self.stores.blocks.prune_segments(floor)?;
         self.stores.index.prune_runs(floor)?;
         match self.stores.blocks.read_manifest(floor)?.and_then(|manifest| manifest.first_segment) {

@@ -6,11 +6,14 @@ mod commit;
 mod lookup;
 mod maintenance;
 mod payment_keys;
+mod parent_sequences;
 mod payments;
 mod recovery;
 mod remote;
+mod required;
 mod scrub;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -31,9 +34,12 @@ pub use self::commit::CandidateBlock;
 use self::commit::Task;
 pub use self::lookup::{LocatedReceipt, MAX_STATEMENT_PAGE, Outcome, StatementEntry, StatementPage};
 use self::payment_keys::KeyScan;
+use self::parent_sequences::ParentSearch;
 use self::payments::PaymentTable;
 pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
 pub use self::remote::{ArchivedBlock, PositionQuery, RemoteHistory};
+use self::required::RequiredHistory;
+pub use self::required::list_new_offences;
 use crate::batch_log::BatchLog;
 use crate::block_log::{BlockLog, clamp_indexes};
 use crate::block_record::BlockSummary;
@@ -130,6 +136,8 @@ struct Shared {
     key_scans: Mutex<ByteCache<Posting, KeyScan>>,
     /// Held across each read-modify-write of a manifest.
     manifest_lock: Mutex<()>,
+    parent_searches: Mutex<BTreeMap<Height, ParentSearch>>,
+    required: RequiredHistory,
     maintenance_trigger: Sender<()>,
 }
 

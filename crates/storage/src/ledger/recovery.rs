@@ -341,6 +341,8 @@ impl Ledger {
             horizon_height: 0.into(),
             key_scans: Mutex::new(ByteCache::new(SCAN_CACHE_BYTES)),
             manifest_lock: Mutex::new(()),
+            parent_searches: Mutex::default(),
+            required: super::RequiredHistory::open(&stores)?,
             maintenance_trigger,
             unexpired_ids,
             stores,

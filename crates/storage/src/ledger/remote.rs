@@ -131,7 +131,7 @@ impl Stores {
         let Some(archive) = self.archive.get() else { return 1 };
         let (released, mut unreleased) = (archive.list_released_heights(), self.blocks.get_coverage().stored);
         released.iter().for_each(|heights| unreleased.remove(heights.clone()));
-        let end = released.last().map_or(1, |heights| heights.end).min(self.checkpoints.get_fallback_height() + 1);
+        let end = released.last().map_or(1, |heights| heights.end).min(self.get_fallback_height() + 1);
         compute_segment_start(unreleased.first().map_or(end, |heights| heights.start.min(end)))
     }
 }
@@ -158,6 +158,7 @@ impl Ledger {
     }
 
     pub fn request_pruning(&self) {
+        self.shared.retention_floor.fetch_max(self.shared.stores.compute_archive_floor(), Ordering::Relaxed);
         self.shared.trigger_maintenance();
     }
 
@@ -172,7 +173,7 @@ impl Ledger {
     }
 
     /// This ledger without access to the archive.
-    pub(super) fn get_local_ledger(&self) -> &Self {
+    pub fn get_local_ledger(&self) -> &Self {
         self.view.as_ref().map_or(self, |(owner, _)| owner)
     }
 

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use qledger_storage::Ledger;
-use qledger_sync::protocol::Request;
+use qledger_sync::protocol::{Request, Status, encode_response};
 use qledger_sync::{Server, run_backfill};
 use qledger_types::{Batch, FinalizedBlock, MembershipTransition, encode};
 
@@ -103,20 +103,6 @@ async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_byzantine_
 }
 
 #[tokio::test]
-async fn evidence_before_a_state_sync_is_fetched() {
-    let chain = TestChain::new(9);
-    let transport = MockTransport::new([build_honest_responder(&chain.open_server(9).await)]);
-    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
-    let ledger = chain.install_synced(synced, 8);
-    assert_eq!(ledger.list_evidence(), []);
-    let verifier = chain.verifier.clone();
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false));
-    wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
-    task.abort();
-    assert_eq!(ledger.list_history_gaps(), [1..=8]);
-}
-
-#[tokio::test]
 async fn damaged_oldest_block_is_fetched_again() {
     let chain = TestChain::new(3);
     let (server, mut options) = (chain.open_server(3).await, chain.build_ledger_options());
@@ -131,4 +117,81 @@ async fn damaged_oldest_block_is_fetched_again() {
     let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), false));
     wait_until(|| ledger.get_block(1).unwrap().as_ref() == Some(&chain.get_entry(1).finalized)).await;
     task.abort();
+}
+
+#[tokio::test]
+async fn test_bug_302_batches_are_fetched_above_a_gap_that_stays_open() {
+    let chain = TestChain::new(9);
+    let server = chain.open_server(9).await;
+    let transport = MockTransport::new([build_honest_responder(&server)]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let (ledger, honest) = (chain.install_synced(synced, 8), build_honest_responder(&server));
+    let pruned: Responder = Arc::new(move |request| match request {
+        Request::Block { height: ..5, .. } => Some(encode_response(Status::Absent, &[])),
+        _ => honest(request),
+    });
+    let transport = MockTransport::new([Arc::clone(&pruned)]);
+    // Validator 1 has under a third of the stake, and claims that block 5 has one batch.
+    let forge_sequences = |request, payload| match request {
+        Request::ParentSequences { .. } => Some(encode(&vec![14_u64])),
+        _ => Some(payload),
+    };
+    let (forger, fallback) = (build_lying_responder(&server, forge_sequences), Arc::clone(&pruned));
+    let is_forged = |request| matches!(request, Request::ParentSequences { .. });
+    transport.connect_validator(
+        1,
+        Arc::new(move |request| if is_forged(request) { forger(request) } else { fallback(request) }),
+    );
+    let task = tokio::spawn(run_backfill(Arc::clone(&transport), Arc::clone(&ledger), chain.verifier.clone(), false));
+    wait_until(|| (6..=8).all(|height| ledger.read_block_batches(height).unwrap().is_some())).await;
+    assert_eq!(ledger.read_block_batches(5).unwrap(), None);
+    transport.connect_validator(0, pruned);
+    wait_until(|| ledger.list_incomplete_heights().is_empty()).await;
+    task.abort();
+    for height in 5..=8 {
+        assert_eq!(ledger.read_block_batches(height).unwrap().as_ref(), Some(&chain.get_entry(height).batches));
+    }
+}
+
+#[tokio::test]
+async fn test_bug_308_evidence_is_fetched_from_peers_that_pruned_its_block() {
+    let chain = TestChain::new(9);
+    let source = chain.open_ledger(9).await;
+    let server = Arc::new(Server::new(Arc::clone(&source)));
+    let transport = MockTransport::new([build_honest_responder(&server)]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let ledger = chain.install_synced(synced, 8);
+    assert_eq!(Vec::from_iter(ledger.list_missing_evidence().unwrap().into_keys()), [EVIDENCE_HEIGHT]);
+    let forger = build_lying_responder(&server, |_, mut payload| {
+        *payload.last_mut()? ^= 1;
+        Some(payload)
+    });
+    // The rotation asks peer 1 first.
+    let responders = [build_honest_responder(&server), forger].map(|responder| -> Responder {
+        Arc::new(move |request| match request {
+            Request::Block { .. } => Some(encode_response(Status::Absent, &[])),
+            _ => responder(request),
+        })
+    });
+    let task =
+        tokio::spawn(run_backfill(MockTransport::new(responders), Arc::clone(&ledger), chain.verifier.clone(), false));
+    wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
+    task.abort();
+    assert_eq!((ledger.list_evidence(), ledger.list_history_gaps()), (source.list_evidence(), vec![1..=8]));
+}
+
+#[tokio::test]
+async fn test_bug_320_blocks_are_fetched_from_the_only_peer_of_250_that_has_them() {
+    let chain = TestChain::new(9);
+    let honest = build_honest_responder(&chain.open_server(9).await);
+    let transport = MockTransport::new([honest]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let ledger = chain.install_synced(synced, 8);
+    (1..250).for_each(|index| transport.connect_peer(index, Arc::new(|_| Some(encode_response(Status::Absent, &[])))));
+    let task = tokio::spawn(run_backfill(Arc::clone(&transport), Arc::clone(&ledger), chain.verifier.clone(), true));
+    wait_until(|| ledger.list_history_gaps().is_empty()).await;
+    task.abort();
+    let request_count =
+        transport.requests.lock().iter().filter(|request| matches!(request, Request::Block { .. })).count();
+    assert!(request_count <= 250 + 2 * 8, "{request_count}");
 }

@@ -1,0 +1,88 @@
+//! Finds the volumes that a restored, replaced or damaged catalog lacks, in the store's catalogs (AR12).
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use qledger_storage::Ledger;
+use qledger_types::Height;
+use rangemap::RangeSet;
+
+use crate::catalog::Catalog;
+use crate::format::{CATALOG_DIRECTORY, ObjectReference, Volume};
+use crate::history::ArchivedHistory;
+use crate::store::{ArchiveError, wait_for_future};
+
+/// Only the newest catalogs list unreleased volumes, which their names do not span.
+const NEWEST_CATALOG_COUNT: usize = 64;
+
+impl ArchivedHistory {
+    /// Adds each volume that has a height which is neither stored nor archived. After an error it keeps what it has
+    /// found, and can be called again.
+    pub(crate) fn recover_volumes(&self, ledger: &Ledger, needs_whole_history: bool) -> Result<()> {
+        let published = 1..ledger.get_height() + 1;
+        let (stored, mut archived) = (ledger.list_stored_heights(), self.get_catalog().list_heights());
+        let mut missing: RangeSet<Height> = (&stored | &archived).gaps(&published).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let names = self.store.list_names(CATALOG_DIRECTORY)?;
+        let mut references: Vec<_> = names.iter().filter_map(|name| ObjectReference::parse_file_name(name)).collect();
+        references.sort_by_key(|reference| Reverse(reference.last_height));
+        let (mut found, mut result) = (Vec::new(), Ok(()));
+        for (rank, reference) in references.iter().enumerate() {
+            // The release of each volume wrote a catalog whose name ends with it.
+            let is_useful = missing.first().is_some_and(|gap| {
+                rank < NEWEST_CATALOG_COUNT
+                    || gap.start <= reference.last_height && !archived.contains(&reference.last_height)
+            });
+            if !is_useful {
+                continue;
+            }
+            let volumes = match self.read_catalog(reference) {
+                Ok(catalog) => catalog.volumes,
+                Err(error) => {
+                    let is_outage = matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_)));
+                    result = Err(error);
+                    if is_outage { break } else { continue }
+                }
+            };
+            for volume in volumes {
+                let ObjectReference { first_height, last_height, .. } = volume.segments;
+                if (1..=last_height).contains(&first_height)
+                    && last_height < Height::MAX
+                    && missing.overlaps(&volume.get_heights())
+                    && !archived.overlaps(&volume.get_heights())
+                {
+                    missing.remove(volume.get_heights());
+                    archived.insert(volume.get_heights());
+                    found.push(volume);
+                }
+            }
+        }
+        // A release permits pruning, which also ends the backfill of every lower height.
+        let first_needed = missing.first().filter(|_| needs_whole_history).map_or(published.end, |gap| gap.start);
+        for volume in &mut found {
+            volume.is_released &= !stored.overlaps(&volume.get_heights()) && volume.get_heights().end <= first_needed;
+        }
+        if !found.is_empty() {
+            tracing::info!(volume_count = found.len(), "recovered archived volumes from the store's catalogs");
+            self.update_catalog(|catalog| insert_volumes(catalog, found, &archived))?;
+            ledger.request_pruning();
+        }
+        result
+    }
+
+    fn read_catalog(&self, reference: &ObjectReference) -> Result<Catalog> {
+        let name = reference.build_name(CATALOG_DIRECTORY);
+        let bytes = wait_for_future(self.store.read_object(&name, None, &reference.hash))?;
+        Catalog::decode_file(&bytes).unwrap_or_else(|| Err(ArchiveError::Damaged(name).into()))
+    }
+}
+
+fn insert_volumes(catalog: &mut Catalog, volumes: Vec<Volume>, archived: &RangeSet<Height>) {
+    catalog.volumes.extend(volumes);
+    catalog.volumes.sort_by_key(|volume| volume.segments.first_height);
+    if catalog.pending_segments.iter().any(|segment| archived.overlaps(&segment.get_heights())) {
+        catalog.pending_segments.clear();
+    }
+}

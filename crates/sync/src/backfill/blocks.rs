@@ -1,0 +1,106 @@
+//! Closes the gaps in the blocks that the node must hold (Y9).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures_util::{StreamExt, stream};
+use qledger_storage::StorageError;
+use qledger_types::{FinalizedBlock, Height, PublicKey};
+use tokio::time::Instant;
+
+use super::{Backfill, MAX_REQUESTS};
+use crate::Transport;
+use crate::history::read_membership;
+use crate::protocol::Failure;
+use crate::transport::{HISTORY_TIMEOUT_MS, request_block};
+use crate::trust::verify_block;
+
+const MAX_BLOCKS_PER_GAP_PER_PASS: usize = 256;
+/// A block that no peer supplied is requested again after this time for each peer that lacked it.
+const RETRY_DELAY_PER_PEER: Duration = Duration::from_millis(250);
+
+struct FailedFetch {
+    retry_time: Instant,
+    is_unavailable: bool,
+}
+
+impl<T: Transport> Backfill<T> {
+    pub(super) async fn run_block_task(&self, is_archive: bool) {
+        let mut failures = BTreeMap::new();
+        loop {
+            self.finish_pass(self.fill_gaps(is_archive, &mut failures).await).await;
+        }
+    }
+
+    /// `failures` is keyed by the last height of a gap.
+    async fn fill_gaps(
+        &self,
+        is_archive: bool,
+        failures: &mut BTreeMap<Height, FailedFetch>,
+    ) -> Result<usize, StorageError> {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.call_ledger(move |ledger| ledger.record_history_start(now_ms)).await?;
+        let gaps = self.call_ledger(move |ledger| ledger.list_required_gaps(is_archive)).await?;
+        failures.retain(|height, _| gaps.iter().any(|gap| gap.end() == height));
+        let mut stored_count = 0;
+        for gap in gaps.into_iter().rev() {
+            if failures.get(gap.end()).is_none_or(|failure| failure.retry_time <= Instant::now()) {
+                let result = self.fill_gap(gap, failures).await;
+                stored_count += result.inspect_err(|error| tracing::warn!(%error, "backfill failed")).unwrap_or(0);
+            }
+        }
+        let unavailable = failures.iter().filter(|(_, failure)| failure.is_unavailable).map(|(height, _)| *height);
+        self.ledger.set_unavailable_heights(unavailable.collect());
+        Ok(stored_count)
+    }
+
+    /// Fills from the top down, because the ledger checks each block against its child.
+    async fn fill_gap(
+        &self,
+        gap: RangeInclusive<Height>,
+        failures: &mut BTreeMap<Height, FailedFetch>,
+    ) -> Result<usize, StorageError> {
+        let last_height = *gap.end();
+        let fetch_height = |height| self.try_peers(usize::MAX, move |peer| self.fetch_block(peer, height));
+        let lower_blocks = stream::iter(gap.rev().take(MAX_BLOCKS_PER_GAP_PER_PASS).skip(1)).map(fetch_height);
+        let mut blocks = stream::once(fetch_height(last_height)).chain(lower_blocks.buffered(MAX_REQUESTS)).boxed();
+        let mut stored_count = 0;
+        while let Some(result) = blocks.next().await {
+            match result {
+                Ok(finalized) => self.call_ledger(move |ledger| ledger.insert_block(&finalized)).await?,
+                Err(absent_peers) => {
+                    let retry_time = Instant::now() + RETRY_DELAY_PER_PEER * absent_peers.len() as u32;
+                    let failure = FailedFetch { retry_time, is_unavailable: self.includes_every_source(&absent_peers) };
+                    failures.insert(last_height - stored_count as u64, failure);
+                    break;
+                }
+            }
+            stored_count += 1;
+        }
+        Ok(stored_count)
+    }
+
+    /// Whether `peers` holds every connected peer and every other active validator.
+    fn includes_every_source(&self, peers: &BTreeSet<PublicKey>) -> bool {
+        let membership = Arc::clone(&self.ledger.get_head().tip.registry.membership);
+        let keys = peers.iter().copied().chain(self.ledger.get_node_key());
+        let ids: BTreeSet<_> = keys.filter_map(|key| membership.find_by_key(&key)).collect();
+        (0..).take(membership.validators.len()).all(|id| ids.contains(&id) || membership.get_active(id).is_none())
+            && self.transport.list_peers().iter().all(|peer| peers.contains(peer))
+    }
+
+    async fn fetch_block(&self, peer: PublicKey, height: Height) -> Result<Box<FinalizedBlock>, Failure> {
+        let mut finalized = request_block(&*self.transport, peer, height, HISTORY_TIMEOUT_MS).await?;
+        // The certificate does not cover it, and unverified evidence must not be stored.
+        finalized.proposal = None;
+        let verifier = Arc::clone(&self.verifier);
+        self.call_ledger(move |ledger| {
+            let membership = read_membership(ledger, finalized.block.header.membership_epoch);
+            let membership = membership.map_err(|error| Failure::Unavailable(error.to_string()))?;
+            verify_block(membership.as_ref(), &*verifier, &finalized).map(|()| finalized)
+        })
+        .await
+    }
+}
