@@ -53,6 +53,16 @@ tests:
           - { labels: '{alertname="QledgerReloadFailed",instance="observers"}', value: 1 }
           - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }
           - { labels: '{alertname="QledgerArchiveFailing",instance="archive"}', value: 1 }
+  - name: blocks that stay incomplete alert after six hours
+    interval: 1m
+    input_series:
+      - { series: 'qledger_incomplete_blocks{instance="a"}', values: "300x400" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 5h, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 370m
+        exp_samples:
+          - { labels: '{alertname="QledgerHistoryIncomplete"}', value: 1 }
   - name: a restart does not clear the halt alert, and a block does
     interval: 1m
     input_series:

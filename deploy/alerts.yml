@@ -120,6 +120,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The archive store is unavailable or returned damaged data. The node's log has the cause.
+      - alert: QledgerHistoryIncomplete
+        expr: qledger_incomplete_blocks > 256 or qledger_unindexed_heights > 32
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: Stored blocks have lacked their transactions or their index for hours. Check the peers and the log.
       - alert: QledgerDamagedStorage
         expr: increase(qledger_damaged_records_total[1h]) > 0
         labels: { severity: warning }

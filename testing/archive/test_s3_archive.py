@@ -92,7 +92,7 @@ def check_audit(network: Network) -> None:
     arguments = ["audit", "nodes/0/node.toml", "--from-height=100", "--to-height=200", "--progress-file=progress"]
     output = network.run_command(*arguments)
     assert 1 < int(re.findall(r"The audit passed: heights (\d+) to 200,", output)[0]) <= 100
-    assert "to 200 passed in an earlier run" in network.run_command(*arguments)
+    assert "passed in an earlier run" not in network.run_command(*arguments)
 
 
 def test_pruned_history_is_served_and_audited_across_a_restart_and_an_outage(network: Network) -> None:

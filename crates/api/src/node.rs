@@ -29,6 +29,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>>;
     /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Public, through /health/live.
     fn get_failure(&self) -> Option<String>;
+    /// Whether uploads to the archive store have kept failing for minutes.
+    fn is_archive_failing(&self) -> bool {
+        false
+    }
     /// Whether all signatures are valid. At most 16,384 well-formed transactions per call, often just one.
     fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<bool>;
     /// The indexes of the invalid signatures. It may be slow, but must not delay [`Self::verify_signatures`].

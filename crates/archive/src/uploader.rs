@@ -18,11 +18,14 @@ use crate::format::{
 };
 use crate::history::ArchivedHistory;
 use crate::index_tree::TreeWriter;
+use crate::scrub::ArchiveScrub;
 use crate::store::{ArchiveError, decode_object};
 
 /// The size at which a pack ends. A read of one block fetches its whole pack.
 const PACK_BYTES: usize = 1 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Between two objects of the scrub.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A retry sends the whole state again, during which no block is uploaded.
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_mins(5);
@@ -79,10 +82,17 @@ impl Uploader {
         let handle = UploaderHandle(Arc::clone(&self.is_stopped));
         std::thread::Builder::new().name("archive-upload".into()).spawn(move || {
             qledger_files::lower_thread_priority(NICE_INCREMENT);
+            let (mut scrub, mut scrub_time) = (ArchiveScrub::default(), Instant::now());
             loop {
                 match self.run_step() {
                     _ if self.is_stopped.load(Ordering::Relaxed) => break,
                     Ok(true) => {}
+                    Ok(false) if scrub_time.elapsed() >= SCRUB_INTERVAL => {
+                        scrub
+                            .verify_next_object(&self.archive)
+                            .unwrap_or_else(|error| self.archive.report_error(&error));
+                        scrub_time = Instant::now();
+                    }
                     Ok(false) => std::thread::sleep(POLL_INTERVAL),
                     Err(error) => {
                         self.archive.report_error(&error);

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-pub use page_cache::{evict_pages, rewrite_durably};
+pub use page_cache::{evict_pages, read_around_bad_sectors, rewrite_durably};
 
 /// Syncs a file or a directory.
 pub fn sync_path(path: &Path) -> io::Result<()> {

@@ -63,6 +63,10 @@ impl NodeHandle for Node {
         failure.or_else(|| stall.map(describe_stall))
     }
 
+    fn is_archive_failing(&self) -> bool {
+        self.archive.as_ref().is_some_and(|archive| archive.history.is_failing())
+    }
+
     fn verify_signatures(&self, transactions: Arc<Records<Transaction>>) -> BoxFuture<bool> {
         Box::pin(self.verification.verify_intake(transactions))
     }

@@ -61,6 +61,7 @@ impl Slot {
 struct Tail {
     end: u64,
     is_sealed: bool,
+    is_pruned: bool,
 }
 
 struct Segment {
@@ -219,7 +220,7 @@ impl BlockLog {
             if !is_durable && let Some(_guard) = self.begin_repair() {
                 file.recover_tail(synced_end, scan.end)?;
             }
-            *tail = Tail { end: scan.end, is_sealed };
+            *tail = Tail { end: scan.end, is_sealed, is_pruned: false };
             segment.file.get_or_init(|| file);
             break;
         }
@@ -253,12 +254,14 @@ impl BlockLog {
         }
     }
 
-    /// Seals or unseals the segment. To seal it, its records must be durable.
+    /// Restores a deleted file, and seals or unseals the segment. To seal it, its records must be durable.
     fn update_name(&self, segment: &Segment, tail: &mut Tail) -> Result<()> {
         let is_complete = segment.slots.lock().iter().all(Slot::is_complete);
-        if is_complete != tail.is_sealed
-            && let Some(_guard) = self.begin_repair()
-        {
+        let Some(_guard) = self.begin_repair().filter(|_| !tail.is_pruned) else { return Ok(()) };
+        if let Some(file) = segment.file.get() {
+            file.restore_if_deleted(&self.build_path(segment, tail.is_sealed), &self.monitor)?;
+        }
+        if is_complete != tail.is_sealed {
             let target = self.build_path(segment, is_complete);
             rename_durably(&self.build_path(segment, tail.is_sealed), &target).map_write_error(&target)?;
             tail.is_sealed = is_complete;
@@ -427,7 +430,7 @@ impl BlockLog {
             let mut tail = segment.tail.lock();
             self.coverage.lock().remove_heights(segment.heights.clone());
             *segment.slots.lock() = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
-            tail.is_sealed = false;
+            (tail.is_sealed, tail.is_pruned) = (false, true);
             [false, true].into_iter().try_for_each(|is_sealed| remove_file(&self.build_path(&segment, is_sealed)))?;
             // An open descriptor would keep the bytes allocated.
             self.segments.lock().pop(&start);

@@ -5,24 +5,32 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use qledger_state::{Checkpoint, Mapping, RepairRequest, list_checkpoint_files};
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::monitor::Monitor;
-use crate::parity::{self, ReadSource, SEGMENT_BYTES, SegmentReport, build_parity_path};
+use crate::parity::{self, ReadSource, SEGMENT_BYTES, SegmentReport, build_copy_path, build_parity_path};
 
 pub struct CheckpointRepair {
     monitor: Arc<Monitor>,
     /// Held while parity is written. Its verification can take `repair_lock`.
     parity_lock: Mutex<()>,
     repair_lock: Mutex<()>,
+    /// Set on a node that prunes, whose history cannot rebuild a state that has lost a whole file.
+    pub keeps_copies: AtomicBool,
 }
 
 impl CheckpointRepair {
     pub fn new(monitor: Arc<Monitor>) -> Arc<Self> {
-        Arc::new(Self { monitor, parity_lock: Mutex::default(), repair_lock: Mutex::default() })
+        Arc::new(Self {
+            monitor,
+            parity_lock: Mutex::default(),
+            repair_lock: Mutex::default(),
+            keeps_copies: false.into(),
+        })
     }
 
     /// Makes the reads of `checkpoint` and of its successors repair the damage that they find.
@@ -73,11 +81,14 @@ impl CheckpointRepair {
         paths.iter().try_fold(false, |is_repaired, path| Ok(is_repaired | self.repair_file(path)?))
     }
 
-    /// Writes the parity that the files of `checkpoint` lack. After a read error, the next call tries again.
+    /// Writes the parity and copies that the files of `checkpoint` lack. After a read error, the next call tries again.
     pub fn protect_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
         let _guard = self.parity_lock.lock();
         let paths = checkpoint.list_files().filter(|path| !build_parity_path(path).exists());
-        match self.write_parity(checkpoint, &Vec::from_iter(paths.cloned())) {
+        let lacks_copy = |path: &&PathBuf| self.keeps_copies.load(Ordering::Relaxed) && !build_copy_path(path).exists();
+        let uncopied_paths = Vec::from_iter(checkpoint.list_files().filter(lacks_copy).cloned());
+        let result = self.write_parity(checkpoint, &Vec::from_iter(paths.cloned()));
+        match result.and_then(|()| self.write_copies(checkpoint, &uncopied_paths)) {
             Err(error @ StorageError::Read { .. }) => tracing::warn!(%error, "cannot compute a checkpoint's parity"),
             result => result?,
         }
@@ -92,6 +103,13 @@ impl CheckpointRepair {
         qledger_files::sync_parent(first_path).map_write_error(first_path)
     }
 
+    fn write_copies(&self, checkpoint: &Checkpoint, paths: &[PathBuf]) -> Result<()> {
+        let Some(first_path) = paths.first() else { return Ok(()) };
+        checkpoint.verify_files(paths)?;
+        paths.iter().try_for_each(|path| parity::write_copy(path, || self.monitor.begin_write().map(drop)))?;
+        qledger_files::sync_parent(first_path).map_write_error(first_path)
+    }
+
     /// Compares one segment on the disk with its parity, and repairs either. Returns the number of bytes read.
     pub fn scrub_segment(&self, checkpoint: &Checkpoint, path: &Path, index: usize) -> Result<u64> {
         let report = self.repair_segment(path, index, ReadSource::Disk)?;
@@ -102,6 +120,11 @@ impl CheckpointRepair {
             let _guard = self.parity_lock.lock();
             self.write_parity(checkpoint, &[path.into()])?;
             self.monitor.counters.report_repair(&build_parity_path(path));
+        }
+        if self.keeps_copies.load(Ordering::Relaxed) && !parity::is_copy_intact(path, index) {
+            let _guard = self.parity_lock.lock();
+            self.write_copies(checkpoint, &[path.into()])?;
+            self.monitor.counters.report_repair(&build_copy_path(path));
         }
         Ok(report.byte_count as u64)
     }

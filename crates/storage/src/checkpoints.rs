@@ -15,7 +15,7 @@ use crate::checkpoint_repair::CheckpointRepair;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{build_numbered_path, evict_file, list_numbers, list_paths, remove_file};
 use crate::monitor::Monitor;
-use crate::parity::{PARITY_EXTENSION, build_parity_path};
+use crate::parity::{COPY_EXTENSION, PARITY_EXTENSION, build_copy_path, build_parity_path};
 use crate::record_file::RecordFile;
 
 /// The newest checkpoint, and the one before it for downloads in progress and in case of damage.
@@ -121,6 +121,7 @@ pub struct CheckpointStore {
 /// The parity goes first, so that it never describes a later file of the same name.
 fn remove_with_parity(path: &Path) -> Result<()> {
     remove_file(&build_parity_path(path))?;
+    remove_file(&build_copy_path(path))?;
     remove_file(path)
 }
 
@@ -174,10 +175,12 @@ impl CheckpointStore {
         catalog.select_unused(paths).iter().try_for_each(|path| remove_with_parity(path))
     }
 
-    /// The directory's files, with each parity file replaced by the one that it protects, which may be missing.
+    /// The directory's files, with each parity or copy replaced by the file that it protects, which may be missing.
     fn list_protected_paths(&self) -> Result<Vec<PathBuf>> {
         let strip_parity = |path: PathBuf| {
-            if path.extension() == Some(PARITY_EXTENSION.as_ref()) { path.with_extension("") } else { path }
+            let is_redundancy =
+                [PARITY_EXTENSION, COPY_EXTENSION].iter().any(|name| path.extension() == Some(name.as_ref()));
+            if is_redundancy { path.with_extension("") } else { path }
         };
         Ok(list_paths(&self.directory)?.into_iter().map(strip_parity).collect())
     }

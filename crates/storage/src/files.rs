@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use crate::error::{IoContext, Result, StorageError};
 
+const COPY_STEP_BYTES: u64 = 2 << 20;
+
 pub fn compute_checksum(parts: &[&[u8]]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     parts.iter().for_each(|part| hasher.update(part));
@@ -42,6 +44,28 @@ pub fn read_replaceable_bytes(file: &File, path: &Path, offset: u64, length: usi
         Err(cause) if cause.raw_os_error() == Some(libc::EIO) => StorageError::Damaged { path: path.into(), offset },
         _ => error,
     })
+}
+
+/// Replaces `target` with a synced copy of `source`. The caller syncs the directory.
+pub fn copy_file(
+    source: &File,
+    source_path: &Path,
+    target: &Path,
+    check_cancellation: impl Fn() -> Result<()>,
+) -> Result<()> {
+    let (length, temporary_path) =
+        (source.metadata().map_read_error(source_path)?.len(), target.with_added_extension("tmp"));
+    let (file, mut bytes) = (File::create(&temporary_path).map_write_error(&temporary_path)?, Vec::new());
+    for offset in (0..length).step_by(COPY_STEP_BYTES as usize) {
+        check_cancellation()?;
+        bytes.resize(COPY_STEP_BYTES.min(length - offset) as usize, 0);
+        source.read_exact_at(&mut bytes, offset).map_read_error(source_path)?;
+        let result = file.write_all_at(&bytes, offset).and_then(|()| qledger_files::throttle_writeback(&file));
+        result.map_write_error(&temporary_path)?;
+    }
+    file.sync_data().and_then(|()| fs::rename(&temporary_path, target)).map_write_error(target)?;
+    qledger_files::evict_pages(&file, 0, 0);
+    Ok(())
 }
 
 /// Makes the next reads of the file reach the disk. They report a file that cannot be opened.

@@ -9,11 +9,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_files::{evict_pages, rewrite_durably, start_writeback, sync_parent};
+use parking_lot::RwLock;
+use qledger_files::{evict_pages, read_around_bad_sectors, rewrite_durably, start_writeback, sync_parent};
 
 use crate::codec::{DecodeError, DecodeResult};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, read_bytes, read_replaceable_bytes};
+use crate::files::{allow_missing, compute_checksum, copy_file, read_replaceable_bytes};
 use crate::monitor::Monitor;
 
 const LIVE_MARKER: &[u8; 8] = b"\xC5QLRlive";
@@ -64,7 +65,8 @@ pub struct Scan<K> {
 
 pub struct LogFile {
     path: PathBuf,
-    file: File,
+    /// Replaced by [`Self::restore_if_deleted`].
+    file: RwLock<File>,
 }
 
 fn append_page_checksums(parts: &[&[u8]], table: &mut Vec<u8>) {
@@ -103,7 +105,7 @@ impl LogFile {
     /// Returns `None` if the file does not exist.
     pub fn open(path: &Path, is_writable: bool) -> Result<Option<Self>> {
         let file = allow_missing(File::options().read(true).write(is_writable).open(path)).map_read_error(path)?;
-        Ok(file.map(|file| Self { path: path.into(), file }))
+        Ok(file.map(|file| Self { path: path.into(), file: RwLock::new(file) }))
     }
 
     /// Opens the file, which is created if necessary, and syncs its directory.
@@ -111,7 +113,17 @@ impl LogFile {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         let file = file.map_write_error(path)?;
         sync_parent(path).map_write_error(path)?;
-        Ok(Self { path: path.into(), file })
+        Ok(Self { path: path.into(), file: RwLock::new(file) })
+    }
+
+    /// Writes the file to `path`, its current name, again if that was deleted. The caller excludes concurrent appends.
+    pub fn restore_if_deleted(&self, path: &Path, monitor: &Monitor) -> Result<()> {
+        if matches!(path.try_exists(), Ok(false)) {
+            copy_file(&self.file.read(), path, path, || Ok(()))?;
+            *self.file.write() = Self::create(path)?.file.into_inner();
+            monitor.counters.report_repair(path);
+        }
+        Ok(())
     }
 
     pub fn get_path(&self) -> &Path {
@@ -137,11 +149,12 @@ impl LogFile {
 
     /// Like [`Self::scan_records`], for the file's first `max_length` bytes.
     pub fn scan_prefix<K: BorshDeserialize>(&self, max_length: u64, monitor: &Monitor) -> Result<Scan<K>> {
-        let file_length = self.file.metadata().map_read_error(&self.path)?.len().min(max_length);
+        let file_length = self.file.read().metadata().map_read_error(&self.path)?.len().min(max_length);
         let (mut scan, mut offset) = (Scan { records: Vec::new(), end: 0 }, 0);
+        let mut bad_end = 0;
         while offset < file_length {
-            let Some((key, extent)) = self.read_header(offset, file_length)? else {
-                offset = self.find_marker(offset + 1, file_length)?;
+            let Some((key, extent)) = self.read_header(offset, file_length, &mut bad_end)? else {
+                offset = self.find_marker(offset + 1, file_length, &mut bad_end)?;
                 continue;
             };
             if extent.get_end() > file_length {
@@ -153,28 +166,45 @@ impl LogFile {
             scan.records.extend(key.map(|key| (key, extent)));
             (offset, scan.end) = (extent.get_end(), extent.get_end());
         }
+        // An outage of the volume looks the same, and the caller would truncate confirmed records as a torn tail.
+        if bad_end > scan.end {
+            return Err(std::io::Error::from_raw_os_error(libc::EIO)).map_read_error(&self.path);
+        }
         Ok(scan)
+    }
+
+    /// Bad sectors read as zeros, and raise `bad_end` to their end.
+    fn read_scanned_bytes(&self, offset: u64, length: u64, bad_end: &mut u64) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length as usize];
+        let bad_ranges = read_around_bad_sectors(&self.file.read(), &mut bytes, offset).map_read_error(&self.path)?;
+        *bad_end = bad_ranges.iter().map(|range| offset + range.end as u64).fold(*bad_end, u64::max);
+        Ok(bytes)
     }
 
     /// Truncates a torn tail at `end`. Then makes the file durable from `synced_end` on, below which the caller knows
     /// that a sync succeeded.
     pub fn recover_tail(&self, synced_end: u64, end: u64) -> Result<()> {
-        if self.file.metadata().map_read_error(&self.path)?.len() > end {
+        if self.file.read().metadata().map_read_error(&self.path)?.len() > end {
             tracing::info!(path = %self.path.display(), offset = end, "truncating a torn tail");
-            self.file.set_len(end).map_write_error(&self.path)?;
+            self.file.read().set_len(end).map_write_error(&self.path)?;
         }
-        rewrite_durably(&self.file, synced_end).map_write_error(&self.path)
+        rewrite_durably(&self.file.read(), synced_end).map_write_error(&self.path)
     }
 
     /// Makes the next reads reach the disk.
     pub fn evict_pages(&self) {
-        evict_pages(&self.file, 0, 0);
+        evict_pages(&self.file.read(), 0, 0);
     }
 
     /// The key is `None` for a deleted record.
-    fn read_header<K: BorshDeserialize>(&self, offset: u64, file_length: u64) -> Result<Option<(Option<K>, Extent)>> {
+    fn read_header<K: BorshDeserialize>(
+        &self,
+        offset: u64,
+        file_length: u64,
+        bad_end: &mut u64,
+    ) -> Result<Option<(Option<K>, Extent)>> {
         let length = (file_length - offset).min((HEADER_BYTES + MAX_KEY_BYTES) as u64);
-        let bytes = read_bytes(&self.file, &self.path, offset, length as usize)?;
+        let bytes = self.read_scanned_bytes(offset, length, bad_end)?;
         let parse_header = || {
             let mut rest = bytes.as_slice();
             let (marker, key_length, payload_length, checksum) =
@@ -191,11 +221,11 @@ impl LogFile {
     }
 
     /// Returns the first offset from `offset` on at which a marker may start, or `file_length`.
-    fn find_marker(&self, mut offset: u64, file_length: u64) -> Result<u64> {
+    fn find_marker(&self, mut offset: u64, file_length: u64, bad_end: &mut u64) -> Result<u64> {
         let prefix = &LIVE_MARKER[..4];
         while offset + HEADER_BYTES as u64 <= file_length {
             let length = (file_length - offset).min(COPY_LIMIT_BYTES as u64);
-            let bytes = read_bytes(&self.file, &self.path, offset, length as usize)?;
+            let bytes = self.read_scanned_bytes(offset, length, bad_end)?;
             if let Some(index) = memchr::memmem::find(&bytes, prefix) {
                 return Ok(offset + index as u64);
             }
@@ -225,7 +255,7 @@ impl LogFile {
     }
 
     pub fn write_bytes(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        self.file.write_all_at(bytes, offset).map_write_error(&self.path)
+        self.file.read().write_all_at(bytes, offset).map_write_error(&self.path)
     }
 
     /// Hides the record from later scans. Not synced: a record that reappears is deleted again.
@@ -236,7 +266,7 @@ impl LogFile {
     /// The caller verifies the key.
     pub fn read_key<K: BorshDeserialize>(&self, extent: Extent) -> Result<K> {
         let length = MAX_KEY_BYTES.min(extent.key_length as usize);
-        let bytes = read_replaceable_bytes(&self.file, &self.path, extent.offset + HEADER_BYTES as u64, length)?;
+        let bytes = read_replaceable_bytes(&self.file.read(), &self.path, extent.offset + HEADER_BYTES as u64, length)?;
         borsh::from_slice(&bytes).map_err(|_| self.build_damage_error(extent.offset))
     }
 
@@ -257,7 +287,7 @@ impl LogFile {
         let start = pages.start * PAGE_BYTES;
         let end = (pages.end * PAGE_BYTES).min(extent.payload_length as usize);
         let table_offset = extent.get_table_offset() + 4 * pages.start as u64;
-        let read_span = |offset, length| read_replaceable_bytes(&self.file, &self.path, offset, length);
+        let read_span = |offset, length| read_replaceable_bytes(&self.file.read(), &self.path, offset, length);
         // The first pages follow the table of checksums, so one system call reads both.
         let gap = (extent.get_payload_offset() - table_offset) as usize + start;
         let (mut bytes, separate_table) = match gap <= PAGE_BYTES {
@@ -279,10 +309,10 @@ impl LogFile {
     }
 
     pub fn start_writeback(&self) {
-        start_writeback(&self.file, 0, 0);
+        start_writeback(&self.file.read(), 0, 0);
     }
 
     pub fn sync_data(&self) -> Result<()> {
-        self.file.sync_data().map_write_error(&self.path)
+        self.file.read().sync_data().map_write_error(&self.path)
     }
 }

@@ -87,6 +87,7 @@ impl MembershipLog {
             }
         }
         let mut contents = self.contents.lock();
+        self.file.restore_if_deleted(self.file.get_path(), &self.monitor)?;
         contents.transitions.retain(|epoch, _| !lost_transitions.contains_key(epoch));
         for (height, evidence) in lost_evidence {
             contents.end =
@@ -100,6 +101,7 @@ impl MembershipLog {
     pub fn append_transitions(&self, transitions: &[MembershipTransition]) -> Result<()> {
         let _guard = self.monitor.begin_write()?;
         let mut contents = self.contents.lock();
+        self.file.restore_if_deleted(self.file.get_path(), &self.monitor)?;
         for transition in transitions {
             let epoch = transition.membership.epoch;
             if !contents.transitions.contains_key(&epoch) {
@@ -130,6 +132,7 @@ impl MembershipLog {
         contents.end =
             self.file.write_record(contents.end, &Key::Evidence { height }, &[&encode(&evidence)])?.get_end();
         contents.evidence.insert(height, evidence);
+        self.file.restore_if_deleted(self.file.get_path(), &self.monitor)?;
         self.file.sync_data()
     }
 

@@ -6,9 +6,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::error::{IoContext, Result};
-use crate::files::{allow_missing, compute_checksum};
+use crate::files::{allow_missing, compute_checksum, copy_file};
 
 pub const PARITY_EXTENSION: &str = "parity";
+pub const COPY_EXTENSION: &str = "copy";
 /// Each segment of a file has its own record in the parity file.
 pub const SEGMENT_BYTES: usize = 16 << 20;
 /// A sector, and the alignment of direct I/O.
@@ -44,6 +45,10 @@ pub struct SegmentReport {
 
 pub fn build_parity_path(path: &Path) -> PathBuf {
     path.with_added_extension(PARITY_EXTENSION)
+}
+
+pub fn build_copy_path(path: &Path) -> PathBuf {
+    path.with_added_extension(COPY_EXTENSION)
 }
 
 /// Block `index` belongs to stripe `index % stripe_count`, so adjacent blocks are in different stripes.
@@ -132,6 +137,22 @@ pub fn write_parity(path: &Path, check_cancellation: impl Fn() -> Result<()>) ->
     file.sync_data().and_then(|()| fs::rename(&temporary_path, &parity_path)).map_write_error(&parity_path)
 }
 
+/// Writes and syncs a whole copy of `path`, whose content the caller has verified. The caller syncs the directory.
+pub fn write_copy(path: &Path, check_cancellation: impl Fn() -> Result<()>) -> Result<()> {
+    copy_file(&File::open(path).map_read_error(path)?, path, &build_copy_path(path), check_cancellation)
+}
+
+/// Whether a segment of the copy of `path` matches the checksums in the parity. Reads the disk.
+pub fn is_copy_intact(path: &Path, segment_index: usize) -> bool {
+    let (Some(stored), Ok(file)) = (Record::read_record(path, segment_index), File::open(build_copy_path(path))) else {
+        return false;
+    };
+    let (offset, mut segment) = (segment_index * SEGMENT_BYTES, vec![0; stored.block_checksums.len() * BLOCK_BYTES]);
+    qledger_files::evict_pages(&file, 0, 0);
+    read_blocks(&file, offset, &mut segment);
+    Record::new(stored.file_bytes, &segment).block_checksums == stored.block_checksums
+}
+
 /// Counts the segments of `path` before a truncation too.
 pub fn count_segments(path: &Path) -> usize {
     let count_units =
@@ -149,7 +170,8 @@ fn open_source(path: &Path, source: ReadSource) -> io::Result<File> {
     File::open(path)
 }
 
-/// Restores each damaged block of a segment that is the only one in its stripe, and the length of the file.
+/// Restores each damaged block of a segment that is the only one in its stripe or is intact in the file's copy, and the
+/// length of the file.
 ///
 /// It overwrites only damaged blocks, so a crash leaves the segment as repairable as it was.
 pub fn repair_segment(path: &Path, segment_index: usize, source: ReadSource) -> Result<SegmentReport> {
@@ -165,7 +187,7 @@ pub fn repair_segment(path: &Path, segment_index: usize, source: ReadSource) -> 
     }
     let actual = Record::new(stored.file_bytes, segment);
     let mut report = SegmentReport { byte_count, is_protected: true, ..SegmentReport::default() };
-    let mut restored_blocks = Vec::new();
+    let (mut restored_blocks, copy) = (Vec::new(), File::open(build_copy_path(path)));
     for (index, expected_checksum) in stored.block_checksums.iter().enumerate() {
         if actual.block_checksums[index] == *expected_checksum && unreadable_indexes.binary_search(&index).is_err() {
             continue;
@@ -173,6 +195,11 @@ pub fn repair_segment(path: &Path, segment_index: usize, source: ReadSource) -> 
         let (start, stripe_start) = (index * BLOCK_BYTES, index * BLOCK_BYTES % stored.parity.len());
         let mut block = segment[start..][..BLOCK_BYTES].to_vec();
         [&stored, &actual].iter().for_each(|record| xor_into(&mut block, &record.parity[stripe_start..]));
+        if let Ok(copy) = &copy
+            && compute_checksum(&[&block]) != *expected_checksum
+        {
+            read_blocks(copy, offset + start, &mut block);
+        }
         if compute_checksum(&[&block]) == *expected_checksum {
             restored_blocks.push((offset + start, block));
         } else {

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 
 const FOLLOWING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const ARCHIVE_MESSAGE: &str = "archiving keeps failing, so the disk may fill. The node's log has the cause";
 const NO_PEER_MESSAGE: &str = "the node reaches no validator. Check its connections. A key that is not in the registry \
                                is admitted only by validators that list it in network.observers_file";
 
@@ -60,7 +61,10 @@ impl Context {
             return (!self.node.has_peer()).then(|| NO_PEER_MESSAGE.into());
         };
         let error = assessment.voting_error.map(ApiError::from).or(assessment.check_following().err());
-        error.map(|error| error.0.error.message).or_else(|| assessment.describe_observer_limit())
+        error
+            .map(|error| error.0.error.message)
+            .or_else(|| assessment.describe_observer_limit())
+            .or_else(|| self.node.is_archive_failing().then(|| ARCHIVE_MESSAGE.into()))
     }
 
     /// A validator that cannot sign a batch would hold a submission until its key or signer returns.

@@ -195,3 +195,19 @@ fn credentials_in_a_server_error_are_redacted() {
     assert!(message.contains("denied [redacted] [redacted]") && !message.contains("test-"), "{message}");
     server.join().unwrap();
 }
+
+#[test]
+fn test_bug_707_scrub_reports_each_damaged_object_of_a_released_volume() {
+    let fixture = Fixture::create_pruned();
+    let objects = ["blocks", "lists", "index"].map(|kind| fixture.list_objects(kind)).concat();
+    let find_error = || {
+        let mut scrub = qledger_archive::ArchiveScrub::default();
+        objects.iter().find_map(|_| scrub.verify_next_object(&fixture.archive).err())
+    };
+    assert!(find_error().is_none());
+    for path in objects.iter().filter(|path| !path.to_str().unwrap().contains("/000000000257-")) {
+        damage_object(path);
+        assert!(find_error().unwrap().to_string().contains(path.file_name().unwrap().to_str().unwrap()));
+        damage_object(path);
+    }
+}

@@ -86,13 +86,16 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         Some(path) => resolve_program(path, Vec::new())?,
         None => arguments.executor.build_program()?,
     };
-    let progress = Progress::open(arguments.progress_file.clone(), chain_id, &program, last_height - bounds[0])?;
+    let location = source::describe_location(&arguments.source)?;
+    let progress =
+        Progress::open(arguments.progress_file.clone(), chain_id, &program, location, last_height - bounds[0])?;
     let mut auditor = Auditor { arguments, genesis, program, progress, failure: OnceLock::new() };
     let reports = auditor.audit_ranges(bounds)?;
     let last = &reports[reports.len() - 1];
     let trusted_header = auditor
         .confirm_tip(bounds[0], &last.certified)
         .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
+    auditor.progress.remove_file()?;
 
     let sum_counts = |get_count: fn(&RangeReport) -> usize| reports.iter().map(get_count).sum::<usize>();
     let (first_height, change_count) = (bounds[0] + 1, reports.iter().map(|report| report.epoch_count).sum::<u64>());

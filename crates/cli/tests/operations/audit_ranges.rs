@@ -115,7 +115,9 @@ fn audit_resumes_after_a_failure_but_not_under_another_trusted_header() {
     fs::write(part_path, part).unwrap();
     // Only a resumed audit can pass without this checkpoint.
     fs::remove_file(&archive.list_objects("state/000000000032")[0]).unwrap();
+    let progress = fs::read(workspace.get_path("progress")).unwrap();
     assert!(workspace.run_command(&command).contains("The audit passed: heights 1 to 64,"));
+    fs::write(workspace.get_path("progress"), progress).unwrap();
     workspace.assert_failure(&format!("{command} --executor tree"), 1, "with another executor");
     workspace.assert_failure(
         &archive.build_command(0, "--progress-file genesis.json"),
@@ -155,4 +157,14 @@ fn checkpoint_with_another_membership_fails() {
     archive.replace_checkpoint(&qledger_types::encode(&(head, part_hashes)));
     let command = archive.build_command(64, "--from-height 33");
     archive.workspace.assert_failure(&command, 1, "height 32: the checkpoint does not match its header");
+}
+
+#[test]
+fn test_bug_312_progress_resumes_only_an_unfinished_audit_of_the_same_source() {
+    let archive = TestArchive::create(1);
+    let (workspace, command) = (&archive.workspace, archive.build_command(0, "--progress-file progress"));
+    workspace.run_command(&command);
+    fs::write(&archive.list_objects("state/000000000048")[0], "damaged").unwrap();
+    workspace.assert_failure(&command, 1, "cannot download checkpoint 48");
+    workspace.assert_failure(&command.replace("audit archive", "audit data"), 1, "belongs to an audit of");
 }

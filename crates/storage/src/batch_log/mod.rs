@@ -104,6 +104,15 @@ fn count_memory_bytes(batch: &Batch) -> u64 {
     (size_of::<Batch>() + size_of_val(batch.get_transactions())) as u64
 }
 
+/// Whether a removal or a key rotation, which a state sync may have skipped, prevents the batch's finalization.
+fn is_obsolete(tip: &ChainTip, header: &BatchHeader) -> bool {
+    let membership = &tip.registry.membership;
+    membership.validators.get(usize::from(header.lane)).is_some_and(|validator| {
+        membership.get_active(header.lane).is_none()
+            || validator.key != header.signer && validator.former_keys.contains(&header.signer)
+    })
+}
+
 impl BatchLog {
     /// Reads the segments from `first_segment` on. No earlier one may hold a batch beyond `tip`.
     pub fn open(
@@ -147,7 +156,7 @@ impl BatchLog {
             if catalog.entries.contains_key(&hash) {
                 continue;
             }
-            let is_unfinalized = is_unfinalized(lane_tips, header.lane, header.sequence);
+            let is_unfinalized = is_unfinalized(lane_tips, header.lane, header.sequence) && !is_obsolete(tip, &header);
             catalog.insert_entry(hash, &header, location, (!is_unfinalized).then_some(tip.height));
             catalog.recovered_headers.extend(is_unfinalized.then_some(header));
         }
@@ -250,7 +259,9 @@ impl BatchLog {
     pub fn read_batch(&self, location: BatchLocation, hash: &Hash) -> Result<Option<Arc<Batch>>> {
         {
             let mut catalog = self.catalog.lock();
-            if let Some(batch) = catalog.cache.get(hash).or_else(|| catalog.unwritten.get(&location).cloned()) {
+            let batch = catalog.cache.get(hash).or_else(|| catalog.unwritten.get(&location).cloned());
+            // After the last segment was deleted, another batch can have the location.
+            if let Some(batch) = batch.filter(|batch| batch.compute_hash() == *hash) {
                 return Ok(Some(batch));
             }
         }
@@ -321,6 +332,7 @@ impl BatchLog {
         let (mut writer, mut last_written) = (SegmentWriter::default(), None);
         while let Ok(first) = self.receiver.recv() {
             let (mut ordinals, mut is_stopping) = (Vec::new(), false);
+            writer.restore_if_deleted(&self.monitor)?;
             // One sync answers every request that is queued now.
             for command in std::iter::once(first).chain(self.receiver.try_iter().take(self.receiver.len())) {
                 match command {

@@ -215,6 +215,10 @@ impl SegmentWriter {
         file.write_bytes(&bytes, location.extent.offset)
     }
 
+    pub fn restore_if_deleted(&self, monitor: &Monitor) -> Result<()> {
+        self.current.iter().try_for_each(|(_, file)| file.restore_if_deleted(file.get_path(), monitor))
+    }
+
     /// Leaves less for the next sync.
     pub fn start_writeback(&self) {
         self.current.iter().filter(|_| self.is_dirty).for_each(|(_, file)| file.start_writeback());

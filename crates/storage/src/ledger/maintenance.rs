@@ -41,15 +41,21 @@ impl Stores {
     }
 }
 
+/// Only a write error is fatal: a read is tried again after the next block.
+fn tolerate_read_error(result: Result<()>) -> Result<()> {
+    match result {
+        Ok(()) | Err(StorageError::Stopped(_)) => {}
+        Err(error @ StorageError::Write { .. }) => return Err(error),
+        Err(error) => tracing::warn!(%error, "index maintenance failed"),
+    }
+    Ok(())
+}
+
 impl Shared {
-    /// Runs `step` after each trigger. Only a write error is fatal: a read is tried again after the next block.
+    /// Runs `step` after each trigger.
     fn run_steps(&self, triggers: Receiver<()>, mut step: impl FnMut() -> Result<()>) -> Result<()> {
         while !self.stores.monitor.is_stopping() && triggers.recv().is_ok() {
-            match step() {
-                Ok(()) | Err(StorageError::Stopped(_)) => {}
-                Err(error @ StorageError::Write { .. }) => return Err(error),
-                Err(error) => tracing::warn!(%error, "index maintenance failed"),
-            }
+            tolerate_read_error(step())?;
         }
         Ok(())
     }
@@ -60,11 +66,10 @@ impl Shared {
             self.stores.checkpoints.remove_unused_files(self.stores.options.settings.retain_heights.is_none())?;
             let floor = self.stores.compute_retention_floor(self.get_height());
             if floor > pruned_floor {
-                self.prune_history(floor)?;
-                pruned_floor = floor;
+                tolerate_read_error(self.prune_history(floor).map(|()| pruned_floor = floor))?;
             }
-            self.index_newest_blocks()?;
-            self.stores.merge_runs(MERGE_FACTOR)?;
+            tolerate_read_error(self.index_newest_blocks())?;
+            tolerate_read_error(self.stores.merge_runs(MERGE_FACTOR))?;
             merge_triggers.iter().for_each(|trigger| _ = trigger.try_send(()));
             Ok(())
         })
@@ -78,17 +83,27 @@ impl Shared {
     pub(super) fn index_newest_blocks(&self) -> Result<()> {
         let Stores { index, blocks, monitor, .. } = &self.stores;
         let unindexed = index.subtract_indexed(self.list_readable_heights(self.get_height()));
-        let mut heights = unindexed.iter().rev().flat_map(|heights| heights.clone().rev());
-        for height in heights.by_ref().take(MERGE_FACTOR as usize).take_while(|_| !monitor.is_stopping()) {
-            let cached = self.cache.lock().get(&height);
-            if let Some(cached) = cached {
-                index.index_block(height, cached.finalized.outputs.get_receipts())?;
-            } else if let Some(receipts) = blocks.read_receipts(height, 0..u32::MAX)? {
-                index.index_block(height, &receipts)?;
+        let (mut indexed_count, mut unreadable_start) = (0, Height::MAX);
+        let heights = unindexed.iter().rev().flat_map(|heights| heights.clone().rev());
+        for height in heights.take_while(|_| !monitor.is_stopping()) {
+            if height >= unreadable_start {
+                continue;
             }
-        }
-        if heights.next().is_some() {
-            self.trigger_maintenance();
+            if indexed_count == MERGE_FACTOR {
+                self.trigger_maintenance();
+                break;
+            }
+            let cached = self.cache.lock().get(&height);
+            match cached.ok_or_else(|| blocks.read_receipts(height, 0..u32::MAX)) {
+                Ok(cached) => index.index_block(height, cached.finalized.outputs.get_receipts())?,
+                Err(Ok(receipts)) => receipts.map_or(Ok(()), |receipts| index.index_block(height, &receipts))?,
+                Err(Err(error)) => {
+                    tolerate_read_error(Err(error))?;
+                    unreadable_start = compute_segment_start(height);
+                    continue;
+                }
+            }
+            indexed_count += 1;
         }
         Ok(())
     }

@@ -321,6 +321,8 @@ impl Ledger {
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
         let Recovered { head, state, checkpointer, unexpired_ids } = recovered;
         stores.checkpoints.remove_unlisted_files()?;
+        let is_pruning = stores.options.settings.retain_heights.is_some();
+        stores.checkpoints.repair.keeps_copies.store(is_pruning, std::sync::atomic::Ordering::Relaxed);
         let (tip, monitor, options) = (&head.tip, Arc::clone(&stores.monitor), &stores.options);
         let (directory, first_segment) =
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);

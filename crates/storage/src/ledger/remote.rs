@@ -142,6 +142,7 @@ impl Ledger {
         let shared = Arc::clone(&self.shared);
         assert!(shared.stores.archive.set(Arc::clone(&archive)).is_ok(), "the ledger already has an archive");
         shared.retention_floor.fetch_max(shared.stores.compute_archive_floor(), Ordering::Relaxed);
+        shared.stores.checkpoints.repair.keeps_copies.store(true, Ordering::Relaxed);
         Arc::new(self.build_view(archive))
     }
 

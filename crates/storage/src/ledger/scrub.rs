@@ -65,12 +65,22 @@ impl Shared {
     fn build_checkpoint_pass(&self) -> Pass<'_> {
         // The chunk index carries over to the checkpoint that takes the same rank, which shares most of the files.
         let scrub_rank = move |rank: usize| {
-            let mut checked_height = None;
-            (0..).map_while(move |index| {
+            let (mut checked_height, mut index) = (None, 0);
+            iter::from_fn(move || {
                 // Looked up for each step, so that the scrub keeps no replaced checkpoint on disk.
                 let served = self.stores.checkpoints.list_served().into_iter().nth(rank)?;
-                let is_new = checked_height.replace(served.head.tip.height) != checked_height;
-                self.scrub_chunk(&served, index, is_new).transpose()
+                // Each window bucket is a chunk, however small, so one step verifies many.
+                let mut byte_count = 0;
+                while byte_count < MIN_STEP_BYTES {
+                    let is_new = checked_height.replace(served.head.tip.height) != checked_height;
+                    index += 1;
+                    match self.scrub_chunk(&served, index - 1, is_new) {
+                        Ok(Some(chunk_bytes)) => byte_count += chunk_bytes,
+                        Ok(None) => break,
+                        Err(error) => return Some(Err(error)),
+                    }
+                }
+                (byte_count > 0).then_some(Ok(byte_count))
             })
         };
         let steps = (0..KEPT_CHECKPOINT_COUNT).flat_map(scrub_rank);

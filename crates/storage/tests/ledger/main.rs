@@ -5,6 +5,7 @@ mod compact;
 mod fixture;
 mod history;
 mod lookup;
+mod lost_files;
 mod payments;
 mod records;
 mod recovery;

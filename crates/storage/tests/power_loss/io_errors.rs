@@ -77,3 +77,25 @@ fn a_block_on_a_bad_sector_is_listed_as_missing() {
     assert_eq!(ledger.get_block(2), Ok(None));
     assert_eq!(ledger.list_history_gaps(), [2..=2]);
 }
+
+#[test]
+fn test_bug_318_bad_sector_under_record_headers_costs_only_those_blocks() {
+    let chain = build_chain(70);
+    let scenario = Scenario::new(&chain, None);
+    scenario.node.commit_through_checkpoint(&scenario.node.open_ledger(&chain), &chain, 64);
+    scenario.disk.fail_reads(&scenario.node.build_path("blocks/000000000001.log"), 10);
+    let ledger = scenario.node.open_ledger(&chain);
+    let readable_count = (1..=64).filter(|height| ledger.get_block(*height).unwrap().is_some()).count();
+    assert!((48..64).contains(&readable_count), "{readable_count}");
+}
+
+#[test]
+fn test_bug_319_bad_sector_in_the_last_batch_segment_does_not_prevent_a_start() {
+    let chain = build_chain(16);
+    let scenario = Scenario::new(&chain, None);
+    scenario.node.commit_blocks(&scenario.node.open_ledger(&chain), &chain, 1..=15);
+    scenario.disk.fail_reads(&scenario.node.build_path("batches/000000000000.log"), 1500);
+    let ledger = scenario.node.open_ledger(&chain);
+    assert_eq!(ledger.read_block_batches(1), Ok(None));
+    assert_eq!(ledger.read_block_batches(13).unwrap().as_ref(), Some(&chain.get_block(13).batches));
+}

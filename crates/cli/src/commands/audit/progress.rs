@@ -14,7 +14,7 @@ use crate::output::print_progress;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// Includes the format version. A CRC-32 of the Borsh content follows it.
-const FILE_MAGIC: &[u8] = b"qledger audit 1\n";
+const FILE_MAGIC: &[u8] = b"qledger audit 2\n";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct RangeReport {
@@ -60,6 +60,7 @@ impl RangeReport {
 struct ProgressFile {
     chain_id: Hash,
     executor_command: String,
+    source_location: String,
     reports: Vec<RangeReport>,
 }
 
@@ -77,15 +78,23 @@ fn decode_file(bytes: &[u8]) -> Option<ProgressFile> {
 }
 
 impl Progress {
-    pub fn open(path: Option<PathBuf>, chain_id: Hash, program: &Program, total_height_count: u64) -> Result<Self> {
+    pub fn open(
+        path: Option<PathBuf>,
+        chain_id: Hash,
+        program: &Program,
+        source_location: String,
+        total_height_count: u64,
+    ) -> Result<Self> {
         let executor_command = format!("{} {}", program.path.display(), program.arguments.join(" "));
-        let mut file = ProgressFile { chain_id, executor_command, reports: Vec::new() };
+        let mut file = ProgressFile { chain_id, executor_command, source_location, reports: Vec::new() };
         if let Some(path) = path.as_ref().filter(|path| path.exists()) {
             let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-            let stored =
-                decode_file(&bytes).with_context(|| format!("{} is not an intact progress file", path.display()))?;
+            let stored = decode_file(&bytes)
+                .with_context(|| format!("{} is not an intact progress file of this release", path.display()))?;
             let is_same = (stored.chain_id, &stored.executor_command) == (chain_id, &file.executor_command);
             ensure!(is_same, "{} belongs to an audit of another chain or with another executor", path.display());
+            let location = &stored.source_location;
+            ensure!(*location == file.source_location, "{} belongs to an audit of {location}", path.display());
             file = stored;
         }
         let counter = Mutex::new((0, Instant::now() + PROGRESS_INTERVAL));
@@ -127,6 +136,12 @@ impl Progress {
         print_progress!("heights {} to {last_height} passed in an earlier run", start_height + 1);
         self.add_heights(last_height - start_height);
         Some(report)
+    }
+
+    /// Deletes the file, so that the next audit reads every block again.
+    pub fn remove_file(&self) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
     }
 
     pub fn record_range(&self, report: &RangeReport) -> Result<()> {

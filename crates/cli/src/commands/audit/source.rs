@@ -32,6 +32,16 @@ fn load_store_config(path: &Path) -> Result<ArchiveConfig> {
     Ok(config)
 }
 
+/// The canonical directory, or the endpoint and bucket, that `path` selects.
+pub fn describe_location(path: &Path) -> Result<String> {
+    let directory = match path.is_file().then(|| load_store_config(path)).transpose()? {
+        Some(ArchiveConfig { s3: Some(s3), .. }) => return Ok(format!("bucket {} at {}", s3.bucket, s3.endpoint)),
+        config => config.and_then(|config| config.directory).unwrap_or_else(|| path.into()),
+    };
+    let canonical = directory.canonicalize().with_context(|| format!("cannot resolve {}", directory.display()))?;
+    Ok(canonical.display().to_string())
+}
+
 impl Source {
     pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
         let config = if path.is_file() {
