@@ -5,7 +5,7 @@ import time
 from cluster import Cluster
 from cluster_operations import build_archive_settings, restore_widest_catalog
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def list_unavailable_heights(cluster, last_height):
@@ -13,7 +13,6 @@ def list_unavailable_heights(cluster, last_height):
     return [height for height in heights if cluster.send_request(2, f"/v1/blocks/{height}/receipts").status != 200]
 
 
-@mark_known_bug(307)
 def test_bug_307_restored_catalog_of_another_node_drops_no_history():
     with Cluster(interval_ms=50) as cluster:
         store = cluster.directory / "store"

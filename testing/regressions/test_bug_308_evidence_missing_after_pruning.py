@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import list_evidence, wait_for_round
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def cause_double_proposal(cluster):
@@ -26,7 +26,6 @@ def cause_double_proposal(cluster):
 
 
 @pytest.mark.extended("can take over two minutes")
-@mark_known_bug(308)
 def test_bug_308_replaced_disk_lists_pruned_evidence():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 64})

@@ -2,10 +2,9 @@
 
 from cluster import Cluster
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(309)
 def test_bug_309_ledger_survives_the_loss_of_one_checkpoint_file():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 64})

@@ -3,10 +3,9 @@
 from cluster import Cluster
 from cluster_clients import open_account, settle_transactions, submit_transactions
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(311)
 def test_bug_311_deleted_segment_yields_no_wrong_transactions():
     with Cluster(interval_ms=1000) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 1})

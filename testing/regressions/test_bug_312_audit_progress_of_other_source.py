@@ -5,10 +5,9 @@ import shutil
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(312)
 def test_bug_312_audit_ignores_the_progress_of_another_source():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

@@ -5,12 +5,11 @@ from cluster_clients import create_genesis_sender, settle_transactions
 from cluster_operations import start_network_in_the_past
 from polling import poll_until
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PATHS = ["/v1/blocks/1", "/v1/accounts/1/statement"]
 
 
-@mark_known_bug(313)
 def test_bug_313_oldest_segment_is_fetched_again():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 8})

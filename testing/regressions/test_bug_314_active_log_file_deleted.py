@@ -5,10 +5,9 @@ import time
 
 from cluster import Cluster
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(314)
 def test_bug_314_deleted_active_segments_are_fetched_again():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

@@ -7,10 +7,9 @@ from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import poll_until, wait_for_value
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(315)
 def test_bug_315_archiving_continues_after_a_repaired_block():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

@@ -3,10 +3,9 @@
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(316)
 def test_bug_316_archiving_resumes_after_retention():
     with Cluster(interval_ms=50) as cluster:
         archiving = build_archive_settings(cluster.directory / "store", local_seconds=5) | {

@@ -5,7 +5,7 @@ import time
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def start_archiving(cluster):
@@ -21,7 +21,6 @@ def make_pack_unreadable(cluster, first_height):
     path.symlink_to(path.name)
 
 
-@mark_known_bug(317)
 def test_bug_317_unreadable_object_does_not_suspend_other_reads():
     with Cluster(interval_ms=50) as cluster:
         start_archiving(cluster)
@@ -34,7 +33,6 @@ def test_bug_317_unreadable_object_does_not_suspend_other_reads():
             time.sleep(1)
 
 
-@mark_known_bug(317)
 def test_bug_317_unreadable_object_is_uploaded_again_before_pruning():
     with Cluster(interval_ms=50) as cluster:
         start_archiving(cluster)

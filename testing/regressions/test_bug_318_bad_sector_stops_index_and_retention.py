@@ -4,12 +4,11 @@ import os
 
 from cluster import Cluster
 from process_faults import SECTOR_BYTES, build_bad_sector_environment
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 RETAINED_HEIGHTS = 256
 
 
-@mark_known_bug(318)
 def test_bug_318_bad_sector_stops_neither_retention_nor_indexing():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

@@ -4,10 +4,9 @@ from cluster import Cluster
 from cluster_clients import open_account, settle_transactions
 from polling import wait_for_value
 from process_faults import SECTOR_BYTES, build_bad_sector_environment
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(319)
 def test_bug_319_node_starts_with_a_bad_sector_in_its_last_segment():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

@@ -6,13 +6,12 @@ import pytest
 
 from cluster import Cluster
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 JOINER = 23
 
 
 @pytest.mark.extended("runs 24 validators for over two minutes")
-@mark_known_bug(320)
 def test_bug_320_backfill_from_one_peer_completes():
     with Cluster(validator_count=24, interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 64})

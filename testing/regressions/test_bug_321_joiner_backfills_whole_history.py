@@ -5,10 +5,9 @@ import time
 
 from cluster import Cluster
 from cluster_operations import start_network_in_the_past
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(321)
 def test_bug_321_joiner_backfills_only_the_last_day():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 8})

@@ -6,12 +6,11 @@ import time
 
 from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OTHERS, REMOVED = (1, 2, 3, 4, 5), 6
 
 
-@mark_known_bug(322)
 def test_bug_322_removed_lane_does_not_pin_batch_segments():
     with Cluster(validator_count=7, interval_ms=50) as cluster:
         cluster.configure_nodes(

@@ -6,10 +6,9 @@ from cluster import Cluster
 from cluster_clients import open_account, settle_transactions
 from cluster_operations import build_archive_settings, restore_widest_catalog
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(323)
 def test_bug_323_replaced_disk_searches_its_archive():
     with Cluster(interval_ms=50) as cluster:
         store = cluster.directory / "store"

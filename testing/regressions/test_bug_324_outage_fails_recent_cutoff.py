@@ -3,12 +3,11 @@
 from cluster import Cluster
 from cluster_clients import format_current_time
 from cluster_operations import build_archive_settings
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 TRANSFER = "transfer --from=1 --to=2 --amount=5"
 
 
-@mark_known_bug(324)
 def test_bug_324_recent_cutoff_needs_no_archive_store():
     with Cluster(interval_ms=50) as cluster:
         store = cluster.directory / "store"

@@ -5,11 +5,10 @@ import pytest
 from cluster import Cluster
 from polling import poll_until, wait_for_value
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("takes about three minutes")
-@mark_known_bug(326)
 def test_bug_326_scrub_repairs_small_checkpoints_within_a_minute():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()

@@ -3,10 +3,9 @@
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(707)
 def test_bug_707_damage_after_pruning_is_detected_without_a_read():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

@@ -130,7 +130,7 @@ impl Uploader {
             Some(ArchiveError::Unavailable(_)) => Instant::now(),
             _ => Instant::now() + DAMAGE_RETRY_INTERVAL,
         });
-        result.map(|()| true)
+        result.map(|()| false)
     }
 
     /// Runs `transfer`, which returns its byte count, and then sleeps as `bytes_per_second` requires.

@@ -1,0 +1,11 @@
+# Bug 306
+
+Found in 04284e4 by a model tester. A restored node answered 410 for the history that it had archived after the backup.
+
+**Cause.** Nothing compared the local catalog with the store.
+
+**Fix.** The node adopts the volumes that it lacks from the store's catalogs (AR12), which it now also writes when it finishes a volume. Options considered, not built: a merge command is a manual step, and signed catalogs exclude those of 04284e4 and of rotated keys.
+
+**Cost.** The store's catalogs are trusted for those heights, as the manual copy was. Segments of an unfinished volume are in no catalog, and need a peer. Speed was not measured.
+
+**Test.** `test_bug_306_*`.

@@ -1,0 +1,11 @@
+# Bug 316
+
+Found in 04284e4 by a model tester. After a period with `retain_heights`, the uploader stopped silently.
+
+**Cause.** It waited for the index of pending segments whose blocks were pruned.
+
+**Fix.** It drops such pending segments, reports an error, and archives what the disk has.
+
+**Cost.** The node does not serve the dropped packs. An audit still reads them. Speed was not measured.
+
+**Test.** `test_bug_316_*`.

@@ -1,0 +1,11 @@
+# Bug 324
+
+Found in 04284e4 by a model tester. During an outage of the store, a recent cut-off failed.
+
+**Cause.** Both searches bisected the whole history.
+
+**Fix.** They search only the local blocks if the target lies within them.
+
+**Cost.** None. Speed was not measured.
+
+**Test.** `test_bug_324_*`.

@@ -1,0 +1,11 @@
+# Bug 707
+
+Found in 04284e4 by a model tester. Damage to an archived object was found only when a request needed it.
+
+**Cause.** Nothing read an object after pruning.
+
+**Fix.** An idle uploader verifies one released object a second (AR13).
+
+**Cost.** One request a second, or about 90 GB a day with full packs (extrapolated). At 15,000 transfers/s the archive grows faster than that, so the scrub is a sample. Speed was not measured.
+
+**Test.** `test_bug_707_*`.
