@@ -1,6 +1,6 @@
 //! Moves sealed history and checkpoints to a directory or an S3 server, and reads them back (`spec/archive.md`).
 //!
-//! The store is not trusted. A node reaches every byte through hashes that start in its own catalog.
+//! A node reaches every byte through hashes that start in its own catalog. It trusts the store only to complete that.
 
 mod backfill_wait;
 mod catalog;

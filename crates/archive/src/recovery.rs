@@ -28,7 +28,8 @@ impl ArchivedHistory {
         let names = self.store.list_names(CATALOG_DIRECTORY)?;
         let mut references: Vec<_> = names.iter().filter_map(|name| ObjectReference::parse_file_name(name)).collect();
         references.sort_by_key(|reference| Reverse(reference.last_height));
-        let (mut found, mut result) = (Vec::new(), Ok(()));
+        let (own_volumes, mut result) = (self.get_catalog().volumes.clone(), Ok(()));
+        let mut merged = own_volumes.clone();
         for (rank, reference) in references.iter().enumerate() {
             // The release of each volume wrote a catalog whose name ends with it.
             let is_useful = missing.first().is_some_and(|gap| {
@@ -51,22 +52,29 @@ impl ArchivedHistory {
                 if (1..=last_height).contains(&first_height)
                     && last_height < Height::MAX
                     && missing.overlaps(&volume.get_heights())
-                    && !archived.overlaps(&volume.get_heights())
+                    && insert_volume(&mut merged, volume, self.config.volume_heights)
                 {
                     missing.remove(volume.get_heights());
                     archived.insert(volume.get_heights());
-                    found.push(volume);
                 }
             }
         }
         // A release permits pruning, which also ends the backfill of every lower height.
         let first_needed = missing.first().filter(|_| needs_whole_history).map_or(published.end, |gap| gap.start);
-        for volume in &mut found {
+        let own_catalog = self.get_catalog();
+        for volume in
+            merged.iter_mut().filter(|volume| !own_catalog.get_volumes(&volume.get_heights()).contains(volume))
+        {
             volume.is_released &= !stored.overlaps(&volume.get_heights()) && volume.get_heights().end <= first_needed;
         }
-        if !found.is_empty() {
-            tracing::info!(volume_count = found.len(), "recovered archived volumes from the store's catalogs");
-            self.update_catalog(|catalog| insert_volumes(catalog, found, &archived))?;
+        if merged != own_volumes {
+            tracing::info!(volume_count = merged.len(), "recovered archived volumes from the store's catalogs");
+            self.update_catalog(|catalog| {
+                catalog.volumes = merged;
+                if catalog.pending_segments.iter().any(|segment| archived.overlaps(&segment.get_heights())) {
+                    catalog.pending_segments.clear();
+                }
+            })?;
             ledger.request_pruning();
         }
         result
@@ -79,10 +87,17 @@ impl ArchivedHistory {
     }
 }
 
-fn insert_volumes(catalog: &mut Catalog, volumes: Vec<Volume>, archived: &RangeSet<Height>) {
-    catalog.volumes.extend(volumes);
-    catalog.volumes.sort_by_key(|volume| volume.segments.first_height);
-    if catalog.pending_segments.iter().any(|segment| archived.overlaps(&segment.get_heights())) {
-        catalog.pending_segments.clear();
+/// Inserts `volume` unless it overlaps part of another. One of at most `max_heights` replaces those that it contains,
+/// because a gap splits a volume.
+fn insert_volume(volumes: &mut Vec<Volume>, volume: Volume, max_heights: u64) -> bool {
+    let heights = volume.get_heights();
+    let start = volumes.partition_point(|other| other.get_heights().end <= heights.start);
+    let end = volumes.partition_point(|other| other.get_heights().start < heights.end);
+    let is_insertable = volumes[start..end].iter().map(Volume::get_heights).all(|other| {
+        heights.start <= other.start && other.end <= heights.end && heights.end - heights.start <= max_heights
+    });
+    if is_insertable {
+        volumes.splice(start..end, [volume]);
     }
+    is_insertable
 }

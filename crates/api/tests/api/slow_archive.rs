@@ -108,7 +108,7 @@ async fn statement_is_paged_to_its_end_through_incomplete_searches() {
     assert_eq!(get_code(api.get_statement(1, 0, 100).await), ErrorCode::Overloaded);
     let page = api.get_statement(1, 0, 100).await.unwrap();
     assert_eq!((page.entries.len(), page.next_after_entry), (1, Some(1)));
-    api.get_bytes("/v1/accounts/1/balance?height=64").await.unwrap();
+    api.get_bytes("/v1/accounts/1/balance?height=63").await.unwrap();
     assert_eq!(archive.search_count.load(Ordering::SeqCst), 3, "a balance needs no search beyond the last entry");
     // The verifying client repeats the request by itself.
     archive.search_results.lock().push_front(Vec::new());

@@ -138,7 +138,8 @@ fn gap_delays_the_upload_until_backfill_is_abandoned_and_is_then_reported() {
 fn name_of_a_catalog_backup_spans_all_released_volumes() {
     let paths = Fixture::create_pruned().list_objects("catalogs");
     let spans: Vec<_> = paths.iter().map(|path| &path.file_name().unwrap().to_str().unwrap()[..25]).collect();
-    assert_eq!(spans, ["000000000001-000000000128", "000000000001-000000000256"]);
+    // Each volume causes one backup when it is finished, and one when it is released.
+    assert_eq!(spans, [0, 128, 128, 256].map(|last_height| format!("000000000001-{last_height:012}")));
 }
 
 /// The catalog's hashes cover every pack, list and index page. A change needs a new version and a reader for this one.

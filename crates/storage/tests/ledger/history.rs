@@ -36,7 +36,10 @@ fn a_snapshot_keeps_older_history_and_backfill_closes_the_gap() {
     assert!(ledger.insert_block(&FinalizedBlock { outputs, ..(*chain.get_block(150).finalized).clone() }).is_err());
     assert!(ledger.insert_block(&chain.get_block(149).finalized).is_err());
     for height in (21..=150).rev() {
-        assert_eq!(ledger.list_missing_batches(9).unwrap(), []);
+        // Every fourth block has batches. The lowest stored one lacks its lanes' earlier tips.
+        let expected_heights =
+            (height + 1..=150).filter(|height| height % 4 == 1).skip(1).flat_map(|height| [height; 2]);
+        assert!(ledger.list_missing_batches(999).unwrap().iter().map(|missing| missing.height).eq(expected_heights));
         ledger.insert_block(&chain.get_block(height).finalized).unwrap();
     }
     while let Some(missing) = ledger.list_missing_batches(1).unwrap().pop() {

@@ -20,6 +20,10 @@ fn build_signature_forger(server: &Arc<Server>) -> Responder {
             transitions[0].certified.certificate.endorsements[0].signature.0[0] ^= 1;
             return Some(encode(&transitions));
         }
+        if let Request::Evidence { .. } = request {
+            *payload.last_mut()? ^= 1;
+            return Some(payload);
+        }
         let batches: Vec<Batch> = borsh::from_slice(&payload).unwrap();
         payload[4 + encode(&batches[0].get_header().content).len()] ^= 1;
         Some(payload)
@@ -162,10 +166,7 @@ async fn test_bug_308_evidence_is_fetched_from_peers_that_pruned_its_block() {
     let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
     let ledger = chain.install_synced(synced, 8);
     assert_eq!(Vec::from_iter(ledger.list_missing_evidence().unwrap().into_keys()), [EVIDENCE_HEIGHT]);
-    let forger = build_lying_responder(&server, |_, mut payload| {
-        *payload.last_mut()? ^= 1;
-        Some(payload)
-    });
+    let forger = build_signature_forger(&server);
     // The rotation asks peer 1 first.
     let responders = [build_honest_responder(&server), forger].map(|responder| -> Responder {
         Arc::new(move |request| match request {
