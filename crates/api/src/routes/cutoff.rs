@@ -74,9 +74,9 @@ fn search_next_entry(
 
 /// Fails unless the node stores every block above `height`.
 pub(super) fn require_history_after(ledger: &Ledger, height: Height) -> ApiResult<()> {
-    let last_pruned = ledger.get_oldest_height().map_or_else(|| ledger.get_height(), |oldest| oldest.saturating_sub(1));
-    let last_missing = ledger.list_history_gaps().iter().map(|gap| *gap.end()).fold(last_pruned, Height::max);
-    if last_missing > height { Err(build_history_error("receipts", last_missing)) } else { Ok(()) }
+    let end = ledger.get_height() + 1;
+    let gap = ledger.list_available_heights().gaps(&(height.saturating_add(1).min(end)..end)).last();
+    gap.map_or(Ok(()), |gap| Err(build_history_error("receipts", gap.end - 1)))
 }
 
 fn require_version_2(auxiliary: Option<AuxiliaryState>) -> ApiResult<AuxiliaryState> {

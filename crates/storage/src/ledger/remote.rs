@@ -188,7 +188,7 @@ impl Ledger {
     }
 
     /// The heights whose block this ledger or view can read.
-    pub(super) fn list_available_heights(&self) -> RangeSet<Height> {
+    pub fn list_available_heights(&self) -> RangeSet<Height> {
         let stored = self.list_stored_heights();
         let mut archived = self.get_archive().map(RemoteHistory::list_heights).unwrap_or_default();
         // Searches use the archive only for pruned heights.
