@@ -73,8 +73,7 @@ class Cluster:
         self.indexes = range(validator_count)
         self.processes: dict[int | str, subprocess.Popen[bytes]] = {}
         self.resources = ExitStack()
-        ports = iterate_free_ports(self.resources)
-        self.reserve_address = lambda: f"127.0.0.1:{next(ports)}"
+        self._ports = iterate_free_ports(self.resources)
         self.mesh_addresses: dict[int, str] = defaultdict(self.reserve_address)
         self.api_addresses: dict[int, str] = defaultdict(self.reserve_address)
         self._settings: dict[int, dict[str, object]] = defaultdict(DEFAULT_SETTINGS.copy)
@@ -97,6 +96,9 @@ class Cluster:
             self.kill_processes(*self.processes)
             for path in sorted(self.directory.glob("*.log")) if error_type else ():
                 print(path.name, *self.read_log(path.stem).splitlines()[-8:], sep="\n  ")
+
+    def reserve_address(self) -> str:
+        return f"127.0.0.1:{next(self._ports)}"
 
     # Files
 

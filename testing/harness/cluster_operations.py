@@ -46,6 +46,13 @@ def override_address(cluster: Cluster, index: int, peer: int, address: str) -> N
     cluster.configure_nodes({f'network.address_overrides."{name}"': address}, index)
 
 
+def add_observer(cluster: Cluster, observer_index: int) -> None:
+    cluster.configure_nodes({}, observer_index)
+    public_key = cluster.run_command(f"key generate nodes/{observer_index}/validator.key")
+    for index in cluster.indexes:
+        (cluster.get_node_directory(index) / "observers.txt").write_text(f"observer {public_key}\n")
+
+
 def configure_remote_signer(cluster: Cluster, address: str, *indexes: int) -> list[object]:
     """Let the nodes `indexes` run validator 0 through a signer at `address`, and return the signer's command."""
     validator_key = cluster.run_command("key show nodes/0/validator.key")
@@ -58,13 +65,13 @@ def configure_remote_signer(cluster: Cluster, address: str, *indexes: int) -> li
     return command
 
 
-def wrap_tree_executor(cluster: Cluster, source: str) -> Path:
-    """Make node 3 run the Python script `source`, whose argument is the real executor. Return the script's path."""
+def wrap_tree_executor(cluster: Cluster, source: str, indexes: Iterable[int] = (3,)) -> Path:
+    """Make the nodes run the Python script `source`, whose argument is the real executor. Return the script's path."""
     path = cluster.directory / "wrapper/executor.py"
     path.parent.mkdir()
     path.write_text(source)
     python_path, arguments = Path(sys.executable).resolve(), ["-I", "-S", path, find_program("qledger-executor-tree")]
-    cluster.configure_nodes({"executors.tree.path": python_path, "executors.tree.arguments": arguments}, 3)
+    cluster.configure_nodes({"executors.tree.path": python_path, "executors.tree.arguments": arguments}, *indexes)
     return path
 
 
@@ -78,8 +85,10 @@ def prepare_rotation(cluster: Cluster, index: int) -> None:
 def rotate_validator_key(cluster: Cluster, index: int) -> None:
     prepare_rotation(cluster, index)
     cluster.run_command("membership submit rotation.json --config=nodes/1/node.toml")
+    (cluster.directory / "rotation.json").unlink()
     cluster.restart_node(index, {"key_path": "next.key"})
     cluster.wait_until_voting(index)
+    cluster.wait_for_blocks(index, 3)
 
 
 def send_trace_transfer(cluster: Cluster, index: int, sender: int, recipient: int, amount: int) -> None:
@@ -101,6 +110,21 @@ def list_evidence(cluster: Cluster, index: int) -> list[tuple[int, str, int | No
     """The offender, the kind and the recorded height of each entry."""
     entries = cluster.wait_for_json(index, "/v1/evidence?min_height=0")["evidence"]
     return [(entry["offender"], next(iter(entry["evidence"])), entry["recorded_height"]) for entry in entries]
+
+
+def cause_double_proposal(cluster: Cluster) -> list[int]:
+    """Make validators sign the rounds of one height twice, and return the heights that record evidence."""
+    cluster.stop_processes(2, 3)
+    wait_for_round(cluster, 0, 8)
+    cluster.stop_processes(0, 1)
+    for index in cluster.indexes:
+        # Only validator 1 keeps the first proposals.
+        for name in ["signing", "disputed-block"] + ["proposals", "lost-proposals"] * (index != 1):
+            (cluster.get_data_directory(index) / name).unlink(missing_ok=True)
+    cluster.start_nodes(*cluster.indexes)
+    wait_for_value(lambda: all(map(cluster.is_ready, cluster.indexes)))
+    cluster.wait_for_blocks(0, 21)
+    return [height for _, _, height in list_evidence(cluster, 0) if height]
 
 
 def rejoin_until_progress(cluster: Cluster, indexes: Iterable[int]) -> None:

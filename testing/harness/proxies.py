@@ -5,6 +5,7 @@ import socketserver
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler
 
@@ -91,12 +92,16 @@ class TcpProxy:
                 self._connections.pop().shutdown(socket.SHUT_RDWR)
 
     def _copy_bytes(self, source: socket.socket, target: socket.socket, delay_s: float) -> None:
-        with suppress(OSError):
+        def send_segment(data: bytes, send_time: float) -> None:
+            time.sleep(max(0, send_time - time.monotonic()))
+            if not self.is_discarding:
+                target.sendall(data)
+
+        # A separate thread sends, so that the delays of consecutive segments overlap.
+        with suppress(OSError), ThreadPoolExecutor(1) as sender:
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while (data := source.recv(1 << 16)) and not self._is_refusing:
-                time.sleep(delay_s)
-                if not self.is_discarding:
-                    target.sendall(data)
+                sender.submit(send_segment, data, time.monotonic() + delay_s)
         while self.is_discarding and not self._is_refusing:
             time.sleep(0.1)
         with suppress(OSError):

@@ -1,5 +1,6 @@
 """HTTP/2 requests without a token, whose header lists are within the limit, must not exhaust a node's memory."""
 
+import re
 import time
 from contextlib import suppress
 
@@ -31,4 +32,4 @@ def test_bug_501_header_lists_do_not_exhaust_memory():
                 connection.exchange_ping()
         time.sleep(1)
         with check_regression():
-            assert node.process.poll() is None, cluster.read_log(3)[-200:]
+            assert node.process.poll() is None, re.findall("memory allocation.*", cluster.read_log(3))

@@ -1,5 +1,6 @@
 """One member's unread responses must not make a node allocate eight times `max_response_bytes`."""
 
+import re
 import time
 from contextlib import suppress
 
@@ -32,4 +33,4 @@ def test_bug_503_unread_responses_do_not_exhaust_memory():
                     connection.count_successes(256)
         time.sleep(1)
         with check_regression():
-            assert node.process.poll() is None, cluster.read_log(3)[-200:]
+            assert node.process.poll() is None, re.findall("memory allocation.*", cluster.read_log(3))

@@ -1,5 +1,6 @@
 """The memory of a member's export must not grow with the holds that were created and voided after its height."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -41,4 +42,4 @@ def test_bug_504_export_memory_is_independent_of_later_holds():
             list(pool.map(lambda _: cluster.send_request(3, path), range(EXPORT_COUNT)))
         time.sleep(1)
         with check_regression():
-            assert cluster.processes[3].poll() is None, cluster.read_log(3)[-200:]
+            assert cluster.processes[3].poll() is None, re.findall("memory allocation.*", cluster.read_log(3))

@@ -1,7 +1,7 @@
 """In a halt, `swap` through an observer's API must not report a failure for a swap that took effect."""
 
 from cluster import Cluster
-from cluster_operations import has_dispute
+from cluster_operations import add_observer, has_dispute
 from devnet_process import find_program
 from polling import wait_for_value
 from regression import check_regression, mark_known_bug
@@ -13,10 +13,7 @@ OBSERVER = 8
 def test_bug_604_swap_through_an_observer_reports_its_effect():
     with Cluster(validator_count=8) as cluster:
         cluster.configure_nodes({"executors.flat.path": find_program("qledger-bug-wrong-root-at-height")})
-        cluster.configure_nodes({}, OBSERVER)
-        public_key = cluster.run_command(f"key generate nodes/{OBSERVER}/validator.key")
-        for index in cluster.indexes:
-            (cluster.get_node_directory(index) / "observers.txt").write_text(f"observer {public_key}\n")
+        add_observer(cluster, OBSERVER)
         cluster.start_nodes(*cluster.indexes, OBSERVER)
         wait_for_value(lambda: has_dispute(cluster, 3) and cluster.get_height(OBSERVER) == cluster.get_height(3))
         result = cluster.try_command("swap --from=flat --operator-key=operators/0.key", nodes=[OBSERVER])

@@ -1,0 +1,43 @@
+"""A node with `trusted_header` must not serve a false history that it stored earlier, also if its peers prune."""
+
+import json
+import time
+
+from cluster import Cluster
+from cluster_operations import add_observer, rotate_validator_key
+from polling import wait_for_value
+from regression import check_regression, mark_known_bug
+
+OBSERVER = 4
+
+
+@mark_known_bug(801)
+def test_bug_801_trusted_header_excludes_a_stored_false_history():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})
+        add_observer(cluster, OBSERVER)
+        cluster.start_network()
+        cluster.wait_for_height(300, 0)
+        for index in cluster.indexes:
+            rotate_validator_key(cluster, index)
+        cluster.wait_for_height(480, 0)
+        cluster.stop_processes(*cluster.indexes)
+
+        # The former keys run a second network from the genesis, at the same addresses.
+        cluster.configure_nodes({"key_path": "validator.key", "data_dir": "false-data"})
+        cluster.start_nodes(OBSERVER)
+        cluster.start_network()
+        receipt = json.loads(cluster.run_command("transfer --from=1 --to=2 --amount=777 --json", machine="false"))
+        cluster.wait_for_blocks(OBSERVER, 10)
+        cluster.stop_processes(OBSERVER, *cluster.indexes)
+
+        cluster.configure_nodes({"key_path": "next.key", "data_dir": "data"})
+        cluster.start_network()
+        cluster.wait_for_blocks(0, 40)
+        seeds = [cluster.mesh_addresses[index] for index in cluster.indexes]
+        cluster.configure_nodes({"trusted_header": cluster.run_command("header"), "network.seeds": seeds}, OBSERVER)
+        cluster.start_nodes(OBSERVER)
+        wait_for_value(lambda: cluster.processes[OBSERVER].poll() is not None or cluster.is_ready(OBSERVER))
+        time.sleep(10)
+        with check_regression():
+            assert cluster.get_json(OBSERVER, f"/v1/transactions/{receipt['id']}").get("status") != "settled"

@@ -1,0 +1,27 @@
+"""After the runbook's fork procedure, an audit of a store that holds both branches must pass the kept history."""
+
+import shutil
+
+from cluster import Cluster
+from cluster_operations import build_fork
+from polling import wait_for_value
+from regression import check_regression, mark_known_bug
+
+
+@mark_known_bug(809)
+def test_bug_809_store_audit_passes_the_kept_branch():
+    with Cluster(interval_ms=50) as cluster:
+        (cluster.directory / "store").mkdir()
+        cluster.configure_nodes({"archive_store.directory": cluster.directory / "store"})
+        build_fork(cluster, first_length=330, second_length=450)
+        abandoned_height = cluster.get_height(3) + 10
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": abandoned_height})
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(*cluster.indexes)
+        wait_for_value(lambda: cluster.get_metric(0, "archive_uploaded_height") >= abandoned_height + 150)
+        cluster.run_command("audit nodes/0/data")
+        for options in ("", f"--trusted-header={cluster.run_command('header')}"):
+            result = cluster.try_command(f"audit store --wait=1 {options}")
+            with check_regression():
+                assert result.returncode == 0, result.stderr
