@@ -1,4 +1,4 @@
-//! The read-only rules that decide whether a body is skipped: E4, E7, V7, V9 and V12.
+//! The read-only rules that decide whether a body is skipped: E4, E7, V7, V9, V12, V28 and V29.
 
 #![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
 
@@ -14,13 +14,14 @@ use crate::window::Window;
 /// The length of the prefix of each leg that `group_hash` covers.
 const LEG_PREFIX_BYTES: usize = 88;
 
-/// Returns `None` if the body is malformed (E4, V7).
+/// Returns `None` if the body is malformed (E4, V7, V29) or is skipped for its `reference` (V28).
 #[inline]
 pub fn parse_kind(body: &Body, version: RuleVersion) -> Option<Kind> {
     let (lifetime, value) = (u64::from(body.lifetime.get()), body.value.get());
     match (body.version, version) {
+        (1, RuleVersion::V3) if body.reference != [0; 16] => return None,
         (1, _) if lifetime == 0 && body.kind <= 3 => {}
-        (2, RuleVersion::V2) if (1..=body.expiry_height.get()).contains(&lifetime) => {}
+        (2, RuleVersion::V2 | RuleVersion::V3) if (1..=body.expiry_height.get()).contains(&lifetime) => {}
         _ => return None,
     }
     let is_member_id = (1..=MAX_MEMBERS.into()).contains(&value);
@@ -32,7 +33,7 @@ pub fn parse_kind(body: &Body, version: RuleVersion) -> Option<Kind> {
         4 if value == 0 && body.target == [0; 32] => Kind::Cancel,
         5 if is_member_id => Kind::OpenMemberAccount,
         6 if is_member_id && body.target == [0; 32] => Kind::JoinMember,
-        7 if value <= 3 && is_target_an_id => Kind::Freeze,
+        7 if is_freeze_value(value, version) && is_target_an_id => Kind::Freeze,
         8 if u32::try_from(value).is_ok() => Kind::ReplaceKey,
         9 if is_target_an_id => Kind::Fund,
         10 if is_target_an_id => Kind::Defund,
@@ -42,6 +43,11 @@ pub fn parse_kind(body: &Body, version: RuleVersion) -> Option<Kind> {
         14 if body.get_leg_index() < body.get_leg_count() && body.get_leg_count() <= MAX_GROUP_LEGS => Kind::Leg,
         _ => return None,
     })
+}
+
+/// Returns whether `version` allows a freeze with `value` (V7, V29).
+fn is_freeze_value(value: u64, version: RuleVersion) -> bool {
+    matches!((value, version), (0..=3, _) | (4 | 6 | 8 | 9, RuleVersion::V3))
 }
 
 fn is_leg(body: &Body) -> bool {

@@ -127,10 +127,11 @@ fn read_header(file: &File) -> Result<(Header, RuleVersion)> {
     let Header { magic, version, height, account_count, slot_count, payments_after, .. } = header;
     ensure!(magic == MAGIC, "magic is \"{}\", expected \"{}\"", magic.escape_ascii(), MAGIC.escape_ascii());
     let version = RuleVersion::from_number(version.get())
+        .filter(|&version| version <= RuleVersion::V2)
         .with_context(|| format!("format version is {version}, expected 1 or 2"))?;
     let padding_start = match version {
         RuleVersion::V1 => std::mem::offset_of!(Header, payment_bucket_count),
-        RuleVersion::V2 => std::mem::offset_of!(Header, padding),
+        RuleVersion::V2 | RuleVersion::V3 => std::mem::offset_of!(Header, padding),
     };
     ensure!(
         header.as_bytes()[padding_start..].iter().all(|&byte| byte == 0),

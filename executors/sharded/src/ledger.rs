@@ -7,6 +7,7 @@ use crate::table::Table;
 
 /// `supply` and `opened_counts` (V5) are maintained under version 1 too, so an upgrade (V6) reads no account.
 pub struct Ledger {
+    /// The state's version, 1 or 2 (V27).
     pub version: RuleVersion,
     pub accounts: Table<Account>,
     pub holds: Holds,

@@ -1,7 +1,7 @@
 //! A qledger executor that splits the accounts into id ranges, each with its own Merkle subtree.
 //!
-//! Rule numbers refer to `spec/execution.md` (`E1`...), `spec/execution-2.md` (`V1`...) and
-//! `spec/executor-protocol.md` (`X1`...).
+//! Rule numbers refer to `spec/execution.md` (`E1`...), `spec/execution-2.md` (`V1`...),
+//! `spec/execution-3.md` (`V27`...) and `spec/executor-protocol.md` (`X1`...).
 
 mod admission;
 mod application;

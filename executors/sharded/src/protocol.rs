@@ -1,4 +1,4 @@
-//! Frames, phases and request layouts (X1 to X9).
+//! Frames, phases and request layouts (X1 to X10).
 
 use std::fs::File;
 use std::io::{self, IoSlice, Read, Take, Write};
@@ -36,6 +36,7 @@ enum RequestType {
     Discard = 6,
     ApplyV2 = 7,
     ExecuteV2 = 8,
+    ExecuteV3 = 9,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,8 +90,9 @@ impl Connection {
             4 => (RequestType::Execute, Phase::Ready),
             5 => (RequestType::Commit, Phase::Pending),
             6 => (RequestType::Discard, Phase::Pending),
-            7 if self.max_version == RuleVersion::V2 => (RequestType::ApplyV2, Phase::Ready),
-            8 if self.max_version == RuleVersion::V2 => (RequestType::ExecuteV2, Phase::Ready),
+            7 if self.max_version >= RuleVersion::V2 => (RequestType::ApplyV2, Phase::Ready),
+            8 if self.max_version >= RuleVersion::V2 => (RequestType::ExecuteV2, Phase::Ready),
+            9 if self.max_version >= RuleVersion::V3 => (RequestType::ExecuteV3, Phase::Ready),
             unknown_type => bail!("unknown request type {unknown_type}"),
         };
         ensure!(phase == required_phase, "request {request_type:?} is not allowed in phase {phase:?}");
@@ -134,7 +136,7 @@ pub fn serve_standard_streams() -> Result<()> {
         input: io::stdin().as_fd().try_clone_to_owned().context("cannot duplicate standard input")?.into(),
         output: io::stdout().as_fd().try_clone_to_owned().context("cannot duplicate standard output")?.into(),
         buffer: Region::allocate(0, false)?,
-        max_version: RuleVersion::V2,
+        max_version: RuleVersion::V3,
     };
     serve_connection(&mut connection).inspect_err(|error| {
         let message = format!("{error:#}");
@@ -148,7 +150,7 @@ fn serve_connection(connection: &mut Connection) -> Result<()> {
     let Some((request_type, length)) = connection.read_header(Phase::New)? else { return Ok(()) };
     let HelloRequest { version, thread_count, chain_id } = parse_hello(connection.read_payload(length)?)?;
     connection.max_version = RuleVersion::from_number(version.get())
-        .with_context(|| format!("protocol version is {version}, expected 1 or 2"))?;
+        .with_context(|| format!("protocol version is {version}, expected 1, 2 or 3"))?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.min(thread_count.get() as usize))
@@ -169,14 +171,17 @@ fn serve_state(connection: &mut Connection, chain_id: &Digest) -> Result<()> {
     let mut phase = Phase::Ready;
     while let Some((request_type, length)) = connection.read_header(phase)? {
         phase = Phase::Ready;
-        let is_version_2 = matches!(request_type, RequestType::ApplyV2 | RequestType::ExecuteV2);
-        let version = if is_version_2 { RuleVersion::V2 } else { RuleVersion::V1 };
+        let version = match request_type {
+            RequestType::ExecuteV3 => RuleVersion::V3,
+            RequestType::ApplyV2 | RequestType::ExecuteV2 => RuleVersion::V2,
+            _ => RuleVersion::V1,
+        };
         match request_type {
             RequestType::Apply | RequestType::ApplyV2 => {
                 let state_root = state.apply_write_set(&parse_apply(connection.read_payload(length)?, version)?)?;
                 connection.write_reply(request_type as u8, &[&state_root])?;
             }
-            RequestType::Execute | RequestType::ExecuteV2 => {
+            RequestType::Execute | RequestType::ExecuteV2 | RequestType::ExecuteV3 => {
                 let mut payload = (&connection.input).take(length as u64);
                 let (result, with_outputs) =
                     execute_payload(&mut state, chain_id, version, &mut payload).inspect_err(|_| {
@@ -185,8 +190,11 @@ fn serve_state(connection: &mut Connection, chain_id: &Digest) -> Result<()> {
                     })?;
                 let Outputs { summary, receipts, changes, hold_changes } = &state.outputs;
                 let counts = [receipts.len(), changes.len(), hold_changes.len()].map(|count| U32::new(count as u32));
-                let (summary, counts) =
-                    if is_version_2 { (summary.as_bytes(), &counts[..]) } else { (&[][..], &counts[..2]) };
+                let (summary, counts) = if version >= RuleVersion::V2 {
+                    (summary.as_bytes(), &counts[..])
+                } else {
+                    (&[][..], &counts[..2])
+                };
                 let parts = [
                     result.as_bytes(),
                     summary,
@@ -250,10 +258,10 @@ fn take_records<'a, T: FromBytes + Immutable>(bytes: &mut &'a [u8], count_name: 
 
 fn parse_apply(payload: &[u8], version: RuleVersion) -> Result<WriteSet<'_>> {
     let (new_height, rest) = split_header::<U64>(payload)?;
-    let (payments_after, rest) = if version == RuleVersion::V2 { split_header(rest)? } else { (U64::ZERO, rest) };
+    let (payments_after, rest) = if version >= RuleVersion::V2 { split_header(rest)? } else { (U64::ZERO, rest) };
     let ([change_count, id_count], rest) = split_header::<[U32; 2]>(rest)?;
     let ([payment_count, hold_change_count], mut rest) =
-        if version == RuleVersion::V2 { split_header(rest)? } else { ([U32::ZERO; 2], rest) };
+        if version >= RuleVersion::V2 { split_header(rest)? } else { ([U32::ZERO; 2], rest) };
     let write_set = WriteSet {
         version,
         new_height: new_height.get(),
@@ -296,7 +304,7 @@ fn execute_payload(
     ensure!(with_outputs <= 1, "with_outputs is {with_outputs}, expected 0 or 1");
     let max_body_count = version.get_max_block_transactions();
     ensure!(body_count <= max_body_count, "body_count {body_count} exceeds MAX_BLOCK_TRANSACTIONS ({max_body_count})");
-    let settings = if version == RuleVersion::V2 { read_settings(payload)? } else { Settings::default() };
+    let settings = if version >= RuleVersion::V2 { read_settings(payload)? } else { Settings::default() };
     ensure!(
         payload.limit() == (body_count * size_of::<Body>()) as u64,
         "execute payload of {length} bytes does not match body_count {body_count}"

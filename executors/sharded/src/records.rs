@@ -26,25 +26,34 @@ pub type Key = [u8; 32];
 pub enum RuleVersion {
     V1 = 1,
     V2 = 2,
+    V3 = 3,
 }
 
 impl RuleVersion {
     pub fn from_number(number: u32) -> Option<Self> {
-        [Self::V1, Self::V2].into_iter().find(|&version| version as u32 == number)
+        [Self::V1, Self::V2, Self::V3].into_iter().find(|&version| version as u32 == number)
+    }
+
+    /// Returns the version of the state on which these rules execute. Version 3 uses the state of version 2 (V27).
+    pub fn get_state_version(self) -> Self {
+        match self {
+            Self::V1 => Self::V1,
+            Self::V2 | Self::V3 => Self::V2,
+        }
     }
 
     /// The most heights by which a bucket's expiry exceeds the state's height (E3, V1).
     pub fn get_window_span(self) -> u64 {
         match self {
             Self::V1 => MAX_LIFETIME,
-            Self::V2 => LIFETIME_LIMIT,
+            Self::V2 | Self::V3 => LIFETIME_LIMIT,
         }
     }
 
     pub fn get_max_block_transactions(self) -> usize {
         match self {
             Self::V1 => 524_288,
-            Self::V2 => 245_760,
+            Self::V2 | Self::V3 => 245_760,
         }
     }
 }

@@ -88,7 +88,7 @@ impl State {
         // Memory is reserved before the bodies, so applying a plan is infallible.
         ledger.accounts.reserve_records(body_count)?;
         let mut payments_after = payments.get_payments_after();
-        if header.version == RuleVersion::V2 {
+        if header.version >= RuleVersion::V2 {
             ledger.holds.reserve_slots(body_count)?;
             payments.reserve_hashes(body_count)?;
             ledger.pending_payments = PendingPayments::with_capacity(body_count);
@@ -121,14 +121,14 @@ impl State {
         };
         let hash_write_set = || match version {
             RuleVersion::V1 => hash_changes(),
-            RuleVersion::V2 => {
+            RuleVersion::V2 | RuleVersion::V3 => {
                 let (changes_root, hold_changes_root) = schedule.run_both(hash_changes, hash_hold_changes);
                 hash_tagged(Tag::WriteSet, &[summary.as_bytes(), &changes_root, &hold_changes_root])
             }
         };
         let hash_receipts = || match version {
             RuleVersion::V1 => commit_records(Tag::Receipts, receipts, schedule),
-            RuleVersion::V2 => commit_salted_receipts(receipts, &summary.salt, schedule),
+            RuleVersion::V2 | RuleVersion::V3 => commit_salted_receipts(receipts, &summary.salt, schedule),
         };
         let hash_payments = || {
             self.payments.append_pending_bucket(height, pending_payments.get_hashes());
@@ -191,10 +191,10 @@ impl State {
         Ok(self.compute_root(schedule))
     }
 
-    /// Upgrades the state if the request's `version` is higher (V6).
+    /// Upgrades a state of version 1 if the request's `version` is higher (V6, V27).
     fn select_version(&mut self, version: RuleVersion) -> Result<()> {
         ensure!(version >= self.ledger.version, "a request of rule version 1 is not allowed on a state of version 2");
-        self.ledger.version = version;
+        self.ledger.version = version.get_state_version();
         self.check_supply()
     }
 
@@ -208,7 +208,7 @@ impl State {
         let Ledger { version, accounts, holds, supply, .. } = &self.ledger;
         let auxiliary_root = match version {
             RuleVersion::V1 => window_root,
-            RuleVersion::V2 => {
+            RuleVersion::V2 | RuleVersion::V3 => {
                 let integers = [*supply as u64, payments_after].map(u64::to_le_bytes);
                 hash_tagged(Tag::Auxiliary, &[&window_root, &payments_root, &holds.get_root(), integers.as_bytes()])
             }

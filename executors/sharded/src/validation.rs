@@ -1,4 +1,4 @@
-//! Turns an admitted body or group into a plan, without modifying the state: E9, V13, V14 and V17.
+//! Turns an admitted body or group into a plan, without modifying the state: E9, V13, V14, V17 and V30.
 
 #![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
 
@@ -111,12 +111,11 @@ impl Validator<'_> {
             Kind::JoinMember => self.plan_join(body, sender, value as u16),
             Kind::Freeze => {
                 let to = body.get_recipient_id();
-                let retained_bits =
-                    self.get_managed_account(body, sender, to)?.get_attributes() & !(DEBITS_FROZEN | CREDITS_FROZEN);
-                Ok(Effect::Freeze {
-                    to,
-                    attributes: retained_bits | (value as u16) << DEBITS_FROZEN.ilog2() | ADMITTED,
-                })
+                // V29: bits 0 and 1 of `value` are the flags, and bits 2 and 3 the mask of the flags to keep.
+                let (flags, keep_mask) = (value as u16 & 0b11, value as u16 >> 2);
+                let written_bits = (DEBITS_FROZEN | CREDITS_FROZEN) & !(keep_mask << DEBITS_FROZEN.ilog2());
+                let retained_bits = self.get_managed_account(body, sender, to)?.get_attributes() & !written_bits;
+                Ok(Effect::Freeze { to, attributes: retained_bits | flags << DEBITS_FROZEN.ilog2() | ADMITTED })
             }
             Kind::ReplaceKey => {
                 self.get_managed_account(body, sender, value as u32)?;
@@ -274,8 +273,9 @@ impl Validator<'_> {
         reject_if(limit_ms != 0 && self.header.time_ms > limit_ms, rejection)
     }
 
+    /// Whether the block executes on a state of version 2, as rule versions 2 and 3 do (V27).
     fn is_version_2(&self) -> bool {
-        self.header.version == RuleVersion::V2
+        self.header.version.get_state_version() == RuleVersion::V2
     }
 }
 
