@@ -7,10 +7,9 @@ import uuid
 from cluster import Cluster
 from cluster_clients import open_account, store_signed_transfer
 from proxies import is_submission, start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(211)
 def test_bug_211_expired_bytes_are_not_final_beside_a_pending_retry():
     with Cluster("--max-lifetime-ms=8000", interval_ms=100) as cluster:
         cluster.start_network()

@@ -6,10 +6,9 @@ from cluster import Cluster
 from cluster_clients import create_client, open_account
 from proxies import is_submission, start_http_proxy
 from qledger import Expired, Group, Leg, Settled
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(212)
 def test_bug_212_group_is_not_expired_while_a_copy_can_settle():
     def drop_early_submission(path, body, forward):
         return None if is_submission(path, body) and cluster.get_height() <= expiry_height else forward(0)

@@ -8,10 +8,9 @@ from cluster_clients import create_client, open_account, store_signed_transfer
 from polling import wait_for_value
 from proxies import LOOKUP_PATH, is_submission, start_http_proxy
 from qledger import Expired, QledgerError, Settled, Transaction, Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(213)
 def test_bug_213_resend_of_a_damaged_file_is_not_final():
     def lose_response(path, body, forward):
         response = forward(0)
@@ -33,7 +32,6 @@ def test_bug_213_resend_of_a_damaged_file_is_not_final():
                 assert result.returncode != 1, result.stdout + result.stderr
 
 
-@mark_known_bug(213)
 def test_bug_213_sdk_does_not_report_damaged_bytes_as_expired():
     with Cluster("--max-lifetime-ms=8000", interval_ms=100) as cluster:
         cluster.start_network()

@@ -7,12 +7,11 @@ from cluster import Cluster
 from cluster_clients import create_client, format_current_time, open_account, submit_transactions
 from polling import wait_for_value
 from qledger import Cancel, Cancelled, Payment, Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 WINDOW_BLOCKS = 160
 
 
-@mark_known_bug(214)
 def test_bug_214_later_cancel_does_not_hide_a_settlement():
     with Cluster("--max-lifetime-ms=8000", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

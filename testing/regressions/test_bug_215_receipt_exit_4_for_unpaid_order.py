@@ -4,10 +4,9 @@ import json
 import uuid
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(215)
 def test_bug_215_failed_output_does_not_claim_a_settlement():
     with Cluster() as cluster:
         cluster.start_network()

@@ -8,7 +8,7 @@ from cluster import Cluster
 from cluster_clients import create_client
 from proxies import LOOKUP_PATH, TcpProxy, start_http_proxy
 from qledger import QledgerError
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def misstate_holds(path, body, forward):
@@ -21,7 +21,6 @@ def misstate_holds(path, body, forward):
     return status, content
 
 
-@mark_known_bug(216)
 def test_bug_216_one_node_cannot_misstate_the_held_amount():
     with Cluster() as cluster:
         cluster.start_network()
@@ -41,7 +40,6 @@ def test_bug_216_one_node_cannot_misstate_the_held_amount():
             assert 999999 not in amounts
 
 
-@mark_known_bug(216)
 def test_bug_216_one_node_cannot_show_a_posted_hold_as_open():
     with Cluster() as cluster:
         cluster.start_network()

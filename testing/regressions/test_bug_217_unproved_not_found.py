@@ -9,7 +9,7 @@ from cluster_clients import create_client
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S
 from proxies import start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def deny_headers(path, body, forward):
@@ -19,7 +19,6 @@ def deny_headers(path, body, forward):
 
 
 @pytest.mark.parametrize("cause", ["denied-header", "wrong-url"])
-@mark_known_bug(217)
 def test_bug_217_existing_account_is_not_reported_as_absent(cause):
     with Cluster() as cluster:
         cluster.start_network()

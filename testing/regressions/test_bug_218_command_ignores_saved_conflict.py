@@ -13,7 +13,7 @@ from proxies import start_http_proxy
 from qledger import ConflictError, SecretKey
 from qledger.keys import build_message
 from qledger.schema import CertifiedHeader
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def build_conflicting_block(cluster, height):
@@ -39,7 +39,6 @@ def start_conflict_proxy(cluster, blocks):
     return start_http_proxy(cluster, handle_request)
 
 
-@mark_known_bug(218)
 def test_bug_218_command_fails_after_a_saved_conflict():
     with Cluster() as cluster:
         cluster.start_network()
@@ -72,7 +71,6 @@ def detect_payment_after_fork():
         return cluster.get_balance(1) != balance
 
 
-@mark_known_bug(218)
 def test_bug_218_forked_sdk_client_fails_after_a_conflict():
     has_paid = call_in_subprocess(detect_payment_after_fork)
     with check_regression():

@@ -4,10 +4,9 @@ import uuid
 
 from cluster import Cluster
 from cluster_clients import format_current_time, open_account
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(219)
 def test_bug_219_repeated_command_shows_its_receipt_after_a_rotation():
     with Cluster() as cluster:
         cluster.start_network()

@@ -5,10 +5,9 @@ from collections import Counter
 from cluster import Cluster
 from cluster_clients import Sender, create_client, open_account
 from qledger import OpenAccount, RotateKey, SecretKey, Settled
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(220)
 def test_bug_220_one_bad_sender_blocks_no_other_payment():
     with Cluster() as cluster:
         cluster.start_network()

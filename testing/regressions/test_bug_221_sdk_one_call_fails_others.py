@@ -8,7 +8,7 @@ from cluster import Cluster
 from cluster_clients import create_client, open_account
 from proxies import start_http_proxy
 from qledger import Hold, Payment, SecretKey, Settled, Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 class FailingKey(SecretKey):
@@ -22,7 +22,6 @@ def refuse_block_transactions(path, body, forward):
     return forward(0)
 
 
-@mark_known_bug(221)
 def test_bug_221_failing_key_fails_no_concurrent_call():
     with Cluster(interval_ms=100) as cluster, ThreadPoolExecutor(32) as pool:
         cluster.start_network()
@@ -35,7 +34,6 @@ def test_bug_221_failing_key_fails_no_concurrent_call():
             assert outcome_counts == {Settled: 199}
 
 
-@mark_known_bug(221)
 def test_bug_221_unverifiable_hold_fails_no_other_row():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

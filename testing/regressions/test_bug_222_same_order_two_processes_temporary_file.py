@@ -4,10 +4,9 @@ import uuid
 
 from cluster import Cluster, finish_command
 from cluster_clients import format_current_time
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(222)
 def test_bug_222_concurrent_processes_show_the_same_order():
     with Cluster() as cluster:
         cluster.start_network()

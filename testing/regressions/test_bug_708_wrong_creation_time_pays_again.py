@@ -7,10 +7,9 @@ from cluster import Cluster
 from cluster_clients import create_genesis_sender, format_current_time, settle_transactions
 from cluster_operations import start_network_in_the_past
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(708)
 def test_bug_708_retry_at_a_node_with_incomplete_history_pays_once():
     with Cluster("--max-lifetime-ms=8000", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

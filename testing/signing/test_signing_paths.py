@@ -82,9 +82,13 @@ def retry_previous_client(scenario: Scenario, program: str) -> Case:
     yield
     yield
     for journal_directory in (None, directory, None):
+        record = scenario.run_attempt(
+            run_pay, batch, "lying,dead", directory=journal_directory, timeout_s=SHORT_TIMEOUT_S
+        )
+        assert record.status == "OutcomeUnknown" and not record.submissions, record
         for has_creation_time in (False, True):
             record = scenario.run_attempt(
-                run_pay, batch, "lying,dead", directory=journal_directory, has_creation_time=has_creation_time
+                run_pay, batch, "lying,honest", directory=journal_directory, has_creation_time=has_creation_time
             )
             assert record.status == ("Settled" if journal_directory else "OutcomeUnknown"), record
     assert scenario.count_debits(batch) == 1, batch
@@ -181,7 +185,7 @@ def pay_new_order_after_upgrade(scenario: Scenario, name: str) -> Case:
 
 
 def show_superseded_rejection(scenario: Scenario, name: str) -> Case:
-    """A node hides a rejection, so the order settles. Then it shows only the rejection."""
+    """The only listed node hides a rejection, so the order settles. Then it shows only the rejection."""
     order, path = scenario.create_order(f"{name} after a hidden rejection", balance=1), PAYING_PATHS[name]
     yield
     assert scenario.run_attempt(path, order).status in ("Failed", "Rejected"), order
@@ -189,7 +193,9 @@ def show_superseded_rejection(scenario: Scenario, name: str) -> Case:
     rejection = httpx.get(url, trust_env=False, timeout=60).json()["receipt"]
     scenario.settle_version_1(Transfer(order.sender, 100))
     yield
-    assert scenario.run_attempt(path, order, "lying,dead").status == "Settled", order
+    record = scenario.run_attempt(path, order, "lying,dead", timeout_s=SHORT_TIMEOUT_S)
+    assert record.status == "OutcomeUnknown" and not record.submissions, record
+    assert scenario.run_attempt(path, order, "lying").status == "Settled", order
     scenario.stale_receipts[order.reference.hex()] = rejection
     record = scenario.run_attempt(path, order, "lying,dead")
     assert record.status == "Settled" and scenario.count_debits(order) == 1, record
@@ -278,7 +284,9 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
         assert record.status in PAID_STATUSES and scenario.count_debits(order) == 1, record
 
         order = scenario.create_order(f"{name} with a dead node")
-        record = scenario.run_attempt(PAYING_PATHS[name], order, "dead,honest")
+        record = scenario.run_attempt(PAYING_PATHS[name], order, "dead,honest", timeout_s=SHORT_TIMEOUT_S)
+        assert record.status in ("OutcomeUnknown", "NotSigned") and not record.submissions, record
+        record = scenario.run_attempt(PAYING_PATHS[name], order, "dead,honest", has_creation_time=True)
         assert record.status == "Settled" and scenario.count_debits(order) == 1, record
 
     def cancel_orders(path: SigningPath) -> None:
@@ -307,7 +315,10 @@ def test_new_orders_need_no_lookup_with_a_creation_time_and_tolerate_a_dead_node
         hide_later_generation()
 
         order, directory = scenario.create_order("recent rejected row", balance=1), scenario.create_directory()
-        assert scenario.run_attempt(run_pay, order, "dead,honest", directory=directory).status == "Failed"
+        assert (
+            scenario.run_attempt(run_pay, order, "dead,honest", has_creation_time=True, directory=directory).status
+            == "Failed"
+        )
         scenario.settle_version_1(Transfer(order.sender, 100))
-        record = scenario.run_attempt(retry_rejected, order, "dead,honest", directory=directory)
+        record = scenario.run_attempt(retry_rejected, order, "dead,honest", has_creation_time=True, directory=directory)
         assert record.status == "Settled" and scenario.count_debits(order) == 1, record

@@ -19,8 +19,9 @@ import httpx
 import pytest
 from playwright.sync_api import Page, expect
 
+from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_devnet, wait_until
-from qledger import SecretKey
+from qledger import Freeze, Payment, SecretKey
 from qledger.devnet import Devnet
 
 pytest_plugins = ["browser_fixtures"]
@@ -92,7 +93,8 @@ def receipts(network: Network, tmp_path_factory: pytest.TempPathFactory) -> dict
     receipts["fund"] = network.run_for_json(f"fund 21 --from {ISSUER} --amount 90")
     for name in ("freeze", "unfreeze"):
         receipts[name] = network.run_for_json(f"account {name} 21 --from {MEMBER}")
-    network.run_command(f"account freeze 21 --from {MEMBER} --only debits")
+    with network.devnet.create_client() as client:
+        client.send_payment(GenesisAccountKey(MEMBER), Payment(MEMBER, uuid.uuid4(), Freeze(21, credits=False)))
     receipts["rejection"] = network.run_for_json("transfer --from 21 --to 7 --amount 1", 1)
     receipts["cancel"] = network.run_for_json(f"cancel --from 22 --reference {uuid.uuid4()}")
     legs_path = tmp_path_factory.mktemp("group") / "legs.csv"
@@ -247,42 +249,26 @@ def test_cancel_of_a_hold_exits_by_what_was_paid(
     assert CASES[name][2] in network.run_command(command, status)
 
 
-def test_one_direction_changes_and_the_other_stays(network: Network) -> None:
+def test_bug_115_change_of_one_direction_is_refused_under_rule_version_2(network: Network) -> None:
     network.run_command("account join 40 --member 1")
-    for command, expected in [
-        ("freeze", {"debits", "credits"}),
-        ("freeze --only credits", {"debits", "credits"}),
-        ("unfreeze --only debits", {"credits"}),
-        ("freeze --only debits", {"debits", "credits"}),
-        ("unfreeze --only credits", {"debits"}),
-        ("unfreeze", set()),
-        ("unfreeze --only debits", set()),
-    ]:
+    for command, before, after in ("freeze", set(), {"debits", "credits"}), ("unfreeze", {"debits", "credits"}, set()):
+        network.run_command(f"account {command} 40 --from {MEMBER} --only debits", 1)
+        network.run_command(f"account {command} 40 --from {MEMBER} --only credits --reference {uuid.uuid4()}", 3)
+        assert network.get_frozen_directions(40) == before
         network.run_command(f"account {command} 40 --from {MEMBER}")
-        assert network.get_frozen_directions(40) == expected, command
-
-
-def test_concurrent_freezes_of_both_directions_both_last(network: Network) -> None:
-    network.run_command("account join 41 --member 1")
-    commands = [f"account freeze 41 --from {MEMBER} --only {direction}" for direction in ("debits", "credits")]
-    for _ in range(3):
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(network.run_command, commands))
-        assert network.get_frozen_directions(41) == {"debits", "credits"}
-        network.run_command(f"account unfreeze 41 --from {MEMBER}")
+        assert network.get_frozen_directions(40) == after
 
 
 def test_retry_returns_the_first_result_after_the_state_changed(network: Network) -> None:
     network.run_command("account join 42 --member 1")
     reference = f"--reference {uuid.uuid4()}"
     hold, freeze = network.create_hold(42, reference), f"account freeze 42 --from {MEMBER} {reference}"
-    first = network.run_for_json(f"{freeze} --only credits")
+    first = network.run_for_json(freeze)
     network.run_command(f"hold void {hold['reference']} --from 42")
     network.run_command(f"account unfreeze 42 --from {MEMBER}")
-    network.run_command(f"account freeze 42 --from {MEMBER} --only debits")
-    assert network.run_for_json(f"{freeze} --only credits") == first
-    network.run_command(f"{freeze} --only debits", 1)
-    assert network.get_frozen_directions(42) == {"debits"}
+    assert network.run_for_json(freeze) == first
+    network.run_command(freeze.replace("freeze", "unfreeze"), 1)
+    assert network.get_frozen_directions(42) == set()
     assert network.create_hold(42, reference) == hold
     assert "Hold voided" in network.run_command(f"hold create --from 42 --to 7 --amount 300 {reference}")
 

@@ -1,6 +1,7 @@
-//! JSON files named on the command line.
+//! JSON files named on the command line, or kept in the client's state directory.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +11,15 @@ use serde::de::DeserializeOwned;
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+/// Replaces `path` atomically and durably. The temporary name is unique, so concurrent processes need no lock.
+pub fn replace_shared_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_data()?;
+    file.persist(path)?;
+    qledger_files::sync_parent(path)
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis> {

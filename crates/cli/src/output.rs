@@ -8,12 +8,13 @@ use anyhow::{Context, Result};
 use qledger_node::key_file::PinError;
 use serde::Serialize;
 
+/// The exit status when an order is proved not to have taken effect.
+pub const NOT_PAID_STATUS: u8 = 1;
 /// The exit status for an invalid command line, including a refused output path. This run sent nothing.
 pub const USAGE_ERROR_STATUS: u8 = 2;
 /// The exit status when a transaction or an operation may still take effect.
-/// A definite failure is 1.
 pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
-/// The exit status when a command succeeded, but its output could not be written. A payment has settled.
+/// The exit status that replaces 0 if a command's output could not be written.
 pub const OUTPUT_FAILURE_STATUS: u8 = 4;
 /// The exit status when a service must not be restarted, because that could lock its PKCS#11 token (`EX_CONFIG`).
 const PIN_ERROR_STATUS: u8 = 78;

@@ -1,5 +1,6 @@
 //! The verifying client, and its reads of headers, memberships, accounts and blocks.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -146,9 +147,26 @@ impl Client {
         self.node_set.run_hedged(RequestKind::Read, |node| async move { node.get_halt().await }).await
     }
 
-    /// Fails with [`ClientError::NoAccount`] if a proof shows that `id` does not exist.
+    /// Fails with [`ClientError::NoAccount`] if a proof shows that `id` does not exist. No proof covers `held`, so it is
+    /// `None` unless two listed nodes report the same sum, or the only listed one reports it (W11).
     pub async fn get_account(&self, id: AccountId) -> Result<AccountView, ClientError> {
-        self.read_highest(|node| async move { self.fetch_account(&node, id).await }).await?
+        let held_by_url = &Mutex::new(HashMap::new());
+        let attempt = |node: RawClient| async move {
+            let (height, account) = self.fetch_account(&node, id).await?;
+            held_by_url
+                .lock()
+                .insert(node.get_url().to_owned(), account.as_ref().ok().and_then(|account| account.held));
+            Ok((height, account))
+        };
+        let account = self.read_highest(attempt).await.map_err(|error| match error {
+            // Only a proved absence may have this code.
+            ClientError::Api { url, detail } if detail.code == ErrorCode::NotFound => {
+                ClientError::InvalidResponse { url, reason: format!("{detail}, without a proof") }
+            }
+            error => error,
+        })??;
+        let report_count = held_by_url.lock().values().filter(|held| **held == account.held).count();
+        Ok(AccountView { held: account.held.filter(|_| report_count >= self.node_set.count_nodes().min(2)), ..account })
     }
 
     /// Waits, up to the timeout, for `height` to be finalized.

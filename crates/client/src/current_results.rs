@@ -6,7 +6,7 @@ use qledger_schema::MAX_PAYMENT_LOOKUPS;
 use qledger_types::Height;
 
 use crate::failover::Fanout;
-use crate::reference_check::AliasSearch;
+use crate::reference_check::{AliasSearch, Purpose};
 use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
 
 impl Client {
@@ -28,8 +28,9 @@ impl Client {
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
         let (height, mut receipts) = (self.get_verified_height(), HashMap::new());
         for chunk in payments.chunks(MAX_PAYMENT_LOOKUPS) {
-            receipts.extend(Box::pin(self.search_history(chunk, height, Some(find_alias))).await?.receipts);
+            let search = Box::pin(self.search_history(chunk, height, Some(find_alias), Purpose::Reporting)).await?;
+            receipts.extend(search.require_complete()?);
         }
-        self.compare_results(payments, &receipts, HashMap::new()).await
+        self.compare_every_result(payments, &receipts).await
     }
 }

@@ -36,8 +36,11 @@ pub enum ClientError {
     /// Proved by the state root.
     #[error("account {id} does not exist: the ledger has {account_count} accounts, verified at height {height}")]
     NoAccount { id: AccountId, account_count: u64, height: Height },
-    /// Two valid certificates contradict each other. Every later call of the client fails with this error.
-    #[error("CONFLICT: {0}. Do not rely on any listed node until the network's operators have examined them")]
+    /// Two valid certificates contradict each other. Every later call with this state directory fails too (K7).
+    #[error(
+        "CONFLICT: {0}. Do not rely on any listed node until the network's operators have examined them. Then move \
+         that file out of the state directory"
+    )]
     Conflict(String),
     #[error("cannot use the client state in {}: {reason}", path.display())]
     State { path: PathBuf, reason: String },

@@ -8,6 +8,7 @@ use qledger_types::{
 };
 
 use crate::payment::build_config_error;
+use crate::reference_check::Purpose;
 use crate::submit::ExpiryPolicy;
 use crate::{CheckOptions, Client, ClientError, KeySource, Payment, TransactionOutcome};
 
@@ -113,14 +114,37 @@ impl Client {
         // The preparer may have verified a later height than this client.
         self.get_signing_height().await?;
         let options = CheckOptions { min_unused_through: get_signed_height(bodies), ..CheckOptions::default() };
-        let receipts = self.check_references(&mut payments, options).await?;
-        if let Some(receipt) = payments.iter().find_map(|payment| receipts.get(&payment.id)) {
+        let search = self.check_references(&mut payments, options, Purpose::SigningGroup).await?;
+        if let Some(receipt) = payments.iter().find_map(|payment| search.receipts.get(&payment.id)) {
             let (reference, from, height) = (receipt.reference, receipt.from, receipt.height);
             let message = format!("reference {reference} already has a result in block {height}, for account {from}");
             return Err(ClientError::Config(message));
         }
+        search.require_complete()?;
         let unused_through = payments.iter().map(|payment| payment.unused_through).min().flatten();
         Group { unused_through, ..group.clone() }.check_bodies(bodies)
+    }
+
+    /// The outcomes of a group that has a result. It signs nothing.
+    pub async fn find_group(&self, group: &Group) -> Result<Option<Vec<TransactionOutcome>>, ClientError> {
+        self.check_legs(&mut group.list_payments().map_err(build_config_error)?, CheckOptions::ALWAYS_LOOK_UP).await
+    }
+
+    async fn check_legs(
+        &self,
+        legs: &mut [Payment],
+        options: CheckOptions<'_>,
+    ) -> Result<Option<Vec<TransactionOutcome>>, ClientError> {
+        self.state.load_head().await?;
+        let search = self.check_references(legs, options, Purpose::SigningGroup).await?;
+        self.state.save_head().await?;
+        if search.receipts.is_empty() {
+            return search.require_complete().map(|_| None);
+        }
+        let outcomes = self.compare_results(legs, &search.receipts, HashMap::new()).await?;
+        let unknown = TransactionOutcome::from_error("the leg has no known result");
+        let outcomes = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| unknown.clone())));
+        Ok(Some(self.complete_group(legs, &outcomes).await))
     }
 
     /// Needs no secret key. Pass the signed legs, in order, to [`Self::submit_transactions`].
@@ -130,16 +154,8 @@ impl Client {
         get_public_key: impl Fn(AccountId) -> PublicKey,
     ) -> Result<PreparedGroup, ClientError> {
         let mut payments = group.list_payments().map_err(build_config_error)?;
-        let outcomes = self.check_payments(&mut payments, CheckOptions::default()).await?;
-        if let Some(outcome) = outcomes.iter().flatten().min_by_key(|outcome| outcome.is_settled()) {
-            let substitute = match outcome {
-                TransactionOutcome::Executed(receipt) if outcome.is_settled() => {
-                    TransactionOutcome::Mismatch(receipt.clone())
-                }
-                _ => outcome.clone(),
-            };
-            let outcomes = outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| substitute.clone()));
-            return Ok(PreparedGroup::Decided(outcomes.collect()));
+        if let Some(outcomes) = self.check_legs(&mut payments, CheckOptions::default()).await? {
+            return Ok(PreparedGroup::Decided(outcomes));
         }
         let build_transfer = |(payment, &Leg { from, to, amount })| {
             self.build_body(&Payment { action: Action::Transfer { to, amount }, ..payment }, get_public_key(from))

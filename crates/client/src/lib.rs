@@ -6,6 +6,7 @@
 mod chain;
 mod client;
 mod coalescing;
+mod comparison;
 mod current_results;
 mod cutoff;
 mod error;
@@ -42,7 +43,7 @@ pub use error::*;
 pub use failover::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKind};
 pub use group::*;
 pub use options::*;
-pub use outcome::TransactionOutcome;
+pub use outcome::{OrderEvidence, TransactionOutcome, decide_group, decide_outcome};
 pub use payment::{KeySource, MARKER_FLAG, Payment};
 pub use payment_proof::{PAYMENT_PROOF_VERSION, PaymentProof};
 pub use proof::*;

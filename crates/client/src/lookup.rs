@@ -15,12 +15,11 @@ use crate::{Client, ClientError, RECEIPT_PROOF_VERSION, RawClient, ReceiptProof,
 type Lookup = Result<ReceiptProof, String>;
 
 impl Client {
-    /// Looks a transaction up without sending it. A `duplicate` gives its payment's result. An id without a receipt may
+    /// Looks a transaction up without sending it. It gives the outcome of its order. An id without a receipt may
     /// be mistyped, so only [`Self::submit_transaction`], which has the signed bytes, reports `Expired`.
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionOutcome, ClientError> {
         Ok(match self.find_receipt(id).await? {
-            Ok(proof) if proof.receipt.is_duplicate() => self.resolve_duplicate(&proof.receipt).await?,
-            Ok(proof) => TransactionOutcome::Executed(proof.receipt),
+            Ok(proof) => self.resolve_receipt(&proof.receipt).await?,
             Err(reason) => TransactionOutcome::Unknown { reason },
         })
     }
@@ -30,7 +29,8 @@ impl Client {
         Ok(self.find_receipt(id).await?.ok())
     }
 
-    async fn find_receipt(&self, id: &TransactionId) -> Result<Lookup, ClientError> {
+    /// The proof of the transaction's own receipt, or else the nodes' reasons for having none.
+    pub async fn find_receipt(&self, id: &TransactionId) -> Result<Lookup, ClientError> {
         let attempt = |node: RawClient| self.fetch_lookup(node.with_min_height(self.get_verified_height()), id);
         if let Ok(proof) = self.run_call(RequestKind::Read, attempt).await? {
             return Ok(Ok(proof));

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use qledger_schema::CLIENT_BATCH_TRANSACTIONS;
+use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, HOLD_ORDER_PREFIX};
 use qledger_types::{
-    AccountId, Action, Hash, Height, PaymentId, PublicKey, Reference, SigningKey, Transaction, TransactionBody,
-    sign_bulk,
+    AccountId, Action, Height, PaymentId, PublicKey, Reference, SigningKey, Transaction, TransactionBody, sign_bulk,
 };
 
+use crate::reference_check::{Purpose, ReferenceSearch};
 use crate::submit::{ExpiryPolicy, MAX_CONCURRENT_CHUNKS};
 use crate::{CheckOptions, Client, ClientError, TransactionOutcome};
 
@@ -20,6 +20,9 @@ const BULK_SIZE: usize = 512;
 
 /// Returns the key of a sender.
 pub type KeySource<'a> = &'a (dyn Fn(AccountId) -> Arc<dyn SigningKey> + Sync);
+
+/// The payments of one bulk, and its transactions or why they could not be signed.
+type SignedBulk = (Vec<PaymentId>, Result<Vec<Transaction>, ClientError>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Payment {
@@ -81,7 +84,10 @@ impl Client {
         action: Action,
     ) -> Result<TransactionBody, ClientError> {
         check_new_key(&action)?;
-        let (height, reference) = (self.refresh_window().await?.height, Reference(rand::random()));
+        let (height, mut reference) = (self.refresh_window().await?.height, Reference(rand::random()));
+        if matches!(action, Action::Post { .. } | Action::Void { .. }) {
+            reference.0[..HOLD_ORDER_PREFIX.len()].copy_from_slice(HOLD_ORDER_PREFIX);
+        }
         self.build_body(&Payment { unused_through: Some(height), ..Payment::new(from, reference, action) }, key)
     }
 
@@ -142,13 +148,27 @@ impl Client {
         let mut ids = HashSet::new();
         let mut requests = Vec::from_iter(payments.iter().copied().map(build_request));
         requests.retain(|request| ids.insert(request.id));
-        let mut receipts = self.check_references(&mut requests, options).await?;
-        let (mut reasons, mut signed_bodies) = (HashMap::new(), HashMap::new());
+        let ReferenceSearch { mut receipts, errors } =
+            self.check_references(&mut requests, options, Purpose::Signing).await?;
+        requests.retain(|request| !errors.contains_key(&request.id));
+        let mut reasons: HashMap<_, _> =
+            errors.into_iter().map(|(id, error)| (id, TransactionOutcome::from_error(error))).collect();
+        let (mut signed_bodies, mut separates_senders) = (HashMap::new(), false);
         loop {
             requests.retain(|request| !receipts.contains_key(&request.id));
-            let transactions = self.sign_payments(&requests, keys).await?;
+            let mut transactions = Vec::new();
+            for (ids, result) in self.sign_payments(&requests, keys, separates_senders).await? {
+                match result {
+                    Ok(bulk) => transactions.extend(bulk),
+                    Err(error) => {
+                        reasons.extend(ids.into_iter().map(|id| (id, TransactionOutcome::from_error(&error))))
+                    }
+                }
+            }
             let outcomes = self.submit_chunk(&transactions, ExpiryPolicy::ReportUnknown).await;
-            let mut has_refused_bulk = false;
+            let is_refused = |outcome: &TransactionOutcome| matches!(outcome, TransactionOutcome::Refused(_));
+            let mut has_refused_bulk = !separates_senders && outcomes.iter().any(is_refused);
+            separates_senders |= has_refused_bulk;
             for (Transaction { body, .. }, outcome) in transactions.iter().zip(outcomes) {
                 let id = PaymentId { from: body.from.get(), reference: body.reference };
                 match outcome.into_payment_result() {
@@ -170,35 +190,42 @@ impl Client {
         Ok(pairs.map(|(payment, outcome)| outcome.unwrap_or_else(|| reasons[&payment.id].clone())).collect())
     }
 
-    /// Returns bulks, in no specified order.
-    async fn sign_payments(&self, payments: &[Payment], keys: KeySource<'_>) -> Result<Vec<Transaction>, ClientError> {
-        let (mut bodies_by_key, mut sender_keys) = (BTreeMap::new(), HashMap::new());
+    /// Returns bulks, in no specified order. With `separates_senders`, each has one sender and one kind, so that a
+    /// refusal concerns all of its rows.
+    async fn sign_payments(
+        &self,
+        payments: &[Payment],
+        keys: KeySource<'_>,
+        separates_senders: bool,
+    ) -> Result<Vec<SignedBulk>, ClientError> {
+        let (mut bodies_by_key, mut sender_keys, mut bulks) = (BTreeMap::new(), HashMap::new(), Vec::new());
         for payment in payments {
             let key = sender_keys.entry(payment.id.from).or_insert_with(|| keys(payment.id.from));
-            let body = self.build_body(payment, key.get_public_key())?;
-            bodies_by_key.entry(body.key).or_insert_with(|| (Arc::clone(key), Vec::new())).1.push(body);
+            match self.build_body(payment, key.get_public_key()) {
+                Ok(body) => {
+                    let entry =
+                        bodies_by_key.entry((body.key, separates_senders.then_some((payment.id.from, body.kind))));
+                    entry.or_insert_with(|| (Arc::clone(key), Vec::new())).1.push(body);
+                }
+                Err(error) => bulks.push((vec![payment.id], Err(error))),
+            }
         }
         let chain_id = self.get_chain_id();
+        let sign_bodies = move || {
+            for (key, bodies) in bodies_by_key.into_values() {
+                bulks.extend(bodies.chunks(BULK_SIZE).map(|bulk| {
+                    let ids = bulk.iter().map(|body| PaymentId { from: body.from.get(), reference: body.reference });
+                    (ids.collect(), sign_bulk(&chain_id, &key, bulk).map_err(build_config_error))
+                }));
+            }
+            bulks
+        };
         // Waking another thread costs more than one signature.
         if payments.len() <= 1 && !sender_keys.values().any(|key| key.may_block()) {
-            return sign_bulks(&chain_id, bodies_by_key.into_values());
+            return Ok(sign_bodies());
         }
-        let signing = tokio::task::spawn_blocking(move || sign_bulks(&chain_id, bodies_by_key.into_values()));
-        signing.await.map_err(build_config_error)?
+        tokio::task::spawn_blocking(sign_bodies).await.map_err(build_config_error)
     }
-}
-
-fn sign_bulks(
-    chain_id: &Hash,
-    bodies_by_key: impl Iterator<Item = (Arc<dyn SigningKey>, Vec<TransactionBody>)>,
-) -> Result<Vec<Transaction>, ClientError> {
-    let mut transactions = Vec::new();
-    for (key, bodies) in bodies_by_key {
-        for bulk in bodies.chunks(BULK_SIZE) {
-            transactions.extend(sign_bulk(chain_id, &key, bulk).map_err(build_config_error)?);
-        }
-    }
-    Ok(transactions)
 }
 
 fn check_new_key(action: &Action) -> Result<(), ClientError> {

@@ -1,20 +1,19 @@
-//! Finds a payment's result by its reference, and compares it with the caller's order (K17, K18).
+//! Finds a payment's result by its reference (K17, K18).
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashMap;
 
+use futures_util::future::join_all;
 use qledger_schema::{ErrorCode, PaymentStatus, ReceiptView};
-use qledger_types::{Action, Height, PaymentId, Receipt, TransactionBody, TransactionId, TransactionKind};
+use qledger_types::{Height, PaymentId, Receipt, TransactionKind};
 
-use crate::failover::{Fanout, MAX_RETRY_DELAY, RETRY_DELAY};
+use crate::failover::{Fanout, MAX_RETRY_DELAY, RETRY_DELAY, is_permanent};
 use crate::fetch::ReceiptClaim;
 use crate::splitting::send_in_parts;
 use crate::submit::build_detail;
-use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
+use crate::{Client, ClientError, Payment, PaymentWindow, RawClient, RequestKind};
 
 /// A longer lookup is a [`RequestKind::Download`].
 const MAX_READ_LOOKUPS: usize = 16;
-
-pub(crate) const MISSING_RESULT_MESSAGE: &str = "the payment has an earlier result, which no listed node supplies";
 
 /// The proved receipts that consumed payment ids.
 pub(crate) type PaymentResults = HashMap<PaymentId, ReceiptView>;
@@ -22,9 +21,16 @@ pub(crate) type PaymentResults = HashMap<PaymentId, ReceiptView>;
 pub(crate) struct IndexSearch {
     pub receipts: PaymentResults,
     /// The listed nodes that did not answer, or lack history for a payment.
-    pub missing_urls: Vec<String>,
-    /// Those of them that did not answer.
-    pub silent_urls: Vec<String>,
+    pub missing_indexes: Vec<usize>,
+}
+
+/// Which nodes a search asks, and how long it waits for them.
+#[derive(Clone, Copy)]
+pub(crate) enum IndexScope<'a> {
+    /// The listed nodes, as long as K4 waits. One must answer, with the history if `needs_history` is set.
+    Prompt { needs_history: bool },
+    /// Each of these nodes, until it answers or the timeout passes.
+    Each(&'a [usize]),
 }
 
 /// One node's unverified answer.
@@ -35,7 +41,11 @@ struct IndexAnswer {
 
 impl Client {
     /// Searches up to the verified height at least, for at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments.
-    pub(crate) async fn search_indexes(&self, payments: &[Payment]) -> Result<IndexSearch, ClientError> {
+    pub(crate) async fn search_indexes(
+        &self,
+        payments: &[Payment],
+        scope: IndexScope<'_>,
+    ) -> Result<IndexSearch, ClientError> {
         self.state.load_head().await?;
         let ids = &Vec::from_iter(payments.iter().map(|payment| payment.id));
         let (height, answers) = (self.get_verified_height(), parking_lot::Mutex::new(Vec::new()));
@@ -50,19 +60,60 @@ impl Client {
                 });
                 // The receipts of a node without the whole history count too.
                 answers.lock().push(IndexAnswer { node: node.clone(), claims: claims.collect() });
-                check_history(&node, payments, &statuses)
+                statuses.iter().try_for_each(|status| node.check_min_height(status.height))?;
+                match scope {
+                    IndexScope::Prompt { needs_history: false } => Ok(()),
+                    _ => self.check_history(&node, payments, &statuses),
+                }
             }
         };
-        let complete_answers = self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
-        let missing_indexes = self.node_set.list_indexes(0).filter(|index| !complete_answers.contains(&(*index, ())));
-        let missing_urls: Vec<String> =
-            missing_indexes.map(|index| self.node_set.get_node(index).get_url().into()).collect();
-        let (answers, mut receipts, mut silent_urls) = (answers.into_inner(), HashMap::new(), missing_urls.clone());
-        silent_urls.retain(|url| answers.iter().all(|answer| answer.node.get_url() != url));
-        for answer in answers {
+        let missing_indexes = if let IndexScope::Each(indexes) = scope {
+            let requests = indexes.iter().map(|index| self.retry_node(*index, &attempt));
+            indexes.iter().zip(join_all(requests).await).filter(|(_, is_ok)| !is_ok).map(|(index, _)| *index).collect()
+        } else {
+            let complete_answers = self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
+            self.node_set.list_indexes(0).filter(|index| !complete_answers.contains(&(*index, ()))).collect()
+        };
+        let mut receipts = HashMap::new();
+        for answer in answers.into_inner() {
             self.verify_claims(answer, height, &mut receipts).await?;
         }
-        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_urls, silent_urls })
+        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_indexes })
+    }
+
+    /// Returns whether `attempt` succeeds at one node before a permanent error or the timeout.
+    async fn retry_node<F>(&self, node_index: usize, attempt: impl Fn(RawClient) -> F) -> bool
+    where
+        F: Future<Output = Result<(), ClientError>>,
+    {
+        let retries = async {
+            loop {
+                match attempt(self.node_set.get_node(node_index).clone()).await {
+                    Err(error) if !is_permanent(&error) => tokio::time::sleep(RETRY_DELAY).await,
+                    result => return result.is_ok(),
+                }
+            }
+        };
+        tokio::time::timeout(self.node_set.options.timeout, retries).await.unwrap_or(false)
+    }
+
+    /// Fails if `node` lacks a block that could change the result that it reports for a payment.
+    fn check_history(
+        &self,
+        node: &RawClient,
+        payments: &[Payment],
+        statuses: &[PaymentStatus],
+    ) -> Result<(), ClientError> {
+        let window = self.get_window().ok();
+        for (payment, PaymentStatus { known_from, receipt, .. }) in payments.iter().zip(statuses) {
+            if get_search_start(payment, receipt.as_ref(), window)
+                .is_some_and(|start| known_from.saturating_sub(1) > start)
+            {
+                let message = format!("the node knows references only from height {known_from}");
+                return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
+            }
+        }
+        Ok(())
     }
 
     /// Proves or refutes each claim up to `searched_height`. The payment window covers the later heights.
@@ -95,103 +146,20 @@ impl Client {
         }
         Ok(())
     }
-
-    /// The outcome of each payment that has a receipt. `bodies` holds those that the caller knows.
-    pub(crate) async fn compare_results(
-        &self,
-        payments: &[Payment],
-        receipts: &PaymentResults,
-        mut bodies: HashMap<TransactionId, TransactionBody>,
-    ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        let missing = Vec::from_iter(payments.iter().filter_map(|payment| {
-            let receipt = receipts.get(&payment.id).filter(|receipt| receipt.kind == payment.action.get_kind())?;
-            let needs_body = payment.is_marker() || receipt.extract_action().is_none();
-            (needs_body && !bodies.contains_key(&receipt.id)).then_some((receipt.height, receipt.id))
-        }));
-        bodies.extend(self.get_bodies(&missing).await?);
-        let compare_result = |payment: &Payment| {
-            let receipt = receipts.get(&payment.id)?.clone();
-            let action = receipt.extract_action().or_else(|| bodies.get(&receipt.id)?.parse_action().ok());
-            let is_cancel = receipt.kind == TransactionKind::Cancel;
-            Some(if is_cancel && payment.is_marker() && bodies[&receipt.id].deadline_ms.get() != payment.deadline_ms {
-                TransactionOutcome::Mismatch(receipt)
-            } else if is_cancel {
-                TransactionOutcome::Cancelled(receipt)
-            } else if payment.action == Action::Cancel
-                || action.is_some_and(|action| payment.action.is_retry_of(action))
-            {
-                TransactionOutcome::Executed(receipt)
-            } else {
-                TransactionOutcome::Mismatch(receipt)
-            })
-        };
-        Ok(payments.iter().map(compare_result).collect())
-    }
-
-    /// The result of the payment that the transaction of `duplicate` repeated.
-    pub(crate) async fn resolve_duplicate(&self, duplicate: &ReceiptView) -> Result<TransactionOutcome, ClientError> {
-        let action = match duplicate.extract_action() {
-            Some(action) => action,
-            None => {
-                let bodies = self.get_bodies(&[(duplicate.height, duplicate.id)]).await?;
-                bodies[&duplicate.id].parse_action().map_err(crate::payment::build_config_error)?
-            }
-        };
-        let outcome = self.find_outcomes(&[Payment::new(duplicate.from, duplicate.reference, action)]).await?.remove(0);
-        Ok(outcome.unwrap_or_else(|| TransactionOutcome::from_error(MISSING_RESULT_MESSAGE)))
-    }
-
-    pub(crate) async fn find_outcomes(
-        &self,
-        payments: &[Payment],
-    ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        let receipts = self.search_history(payments, self.state.get_head().height, None).await?.receipts;
-        self.compare_results(payments, &receipts, HashMap::new()).await
-    }
-
-    /// The bodies of executed transactions, each named by the height and id of its receipt. Downloads each block once.
-    pub async fn get_bodies(
-        &self,
-        receipts: &[(Height, TransactionId)],
-    ) -> Result<HashMap<TransactionId, TransactionBody>, ClientError> {
-        let (mut ids_by_height, mut bodies) = (BTreeMap::<Height, HashSet<TransactionId>>::new(), HashMap::new());
-        for (height, id) in receipts {
-            ids_by_height.entry(*height).or_default().insert(*id);
-        }
-        for (height, ids) in &ids_by_height {
-            bodies.extend(self.run_call(RequestKind::Download, |node| self.fetch_bodies(node, *height, ids)).await?);
-        }
-        Ok(bodies)
-    }
-
-    /// An id is the hash of its body, so the block's transactions need no other proof.
-    async fn fetch_bodies(
-        &self,
-        node: RawClient,
-        height: Height,
-        ids: &HashSet<TransactionId>,
-    ) -> Result<HashMap<TransactionId, TransactionBody>, ClientError> {
-        let chain_id = self.get_chain_id();
-        let transactions = node.get_block_transactions(&chain_id, height).await?;
-        let bodies = transactions.iter().map(|transaction| (transaction.body.compute_id(&chain_id), transaction.body));
-        let bodies: HashMap<_, _> = bodies.filter(|(id, _)| ids.contains(id)).collect();
-        if bodies.len() < ids.len() {
-            return Err(node.reject_response(format!("block {height} lacks a transaction that has a receipt in it")));
-        }
-        Ok(bodies)
-    }
 }
 
-/// Fails if `node` lacks a block that could have decided a payment for which it has no receipt.
-fn check_history(node: &RawClient, payments: &[Payment], statuses: &[PaymentStatus]) -> Result<(), ClientError> {
-    for (payment, PaymentStatus { known_from, height, receipt, .. }) in payments.iter().zip(statuses) {
-        node.check_min_height(*height)?;
-        if receipt.is_none() && known_from.saturating_sub(1) > payment.unused_through.unwrap_or(0) {
-            let message = format!("the node knows references only from height {known_from}");
-            return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
-        }
-    }
-    Ok(())
+/// The height after which a block may hold a result that takes precedence over `result`, or `None` if none can (K18).
+pub(crate) fn get_search_start(
+    payment: &Payment,
+    result: Option<&ReceiptView>,
+    window: Option<PaymentWindow>,
+) -> Option<Height> {
+    let bound = payment.unused_through.unwrap_or(0);
+    let Some(result) = result else { return Some(bound) };
+    // A result at or below the bound refutes that bound.
+    let start = if result.height > bound { bound } else { 0 };
+    let is_only_result = window.is_some_and(|window| start >= window.get_lowest_bound());
+    (!is_settlement(result) && !payment.is_marker() && !is_only_result).then_some(start)
 }
 
 /// Keeps the receipt of the lower rank.

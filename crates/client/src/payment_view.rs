@@ -3,17 +3,48 @@
 use std::ops::Range;
 
 use qledger_schema::{ErrorCode, PaymentView, ReceiptView, Related};
-use qledger_types::Height;
+use qledger_types::{AccountId, Action, Height, TransactionKind};
 
 use crate::failover::Fanout;
+use crate::reference_check::Purpose;
 use crate::submit::build_detail;
-use crate::{Client, ClientError, RawClient, RequestKind};
+use crate::{Client, ClientError, Payment, RawClient, RequestKind, SentPayments, TransactionOutcome};
 
 impl Client {
-    /// What became of the order whose proved result is `receipt`. Only the state `held` has no proof: it means that no
-    /// listed node that answered knows a release.
+    /// What became of the order of the proved `receipt`. The state `held` means that every listed node denies a
+    /// release, or that the payer's statement has none.
     pub async fn get_payment_view(&self, receipt: &ReceiptView) -> Result<PaymentView, ClientError> {
-        Ok(PaymentView::new(receipt, Some(&self.get_related_receipts(receipt).await?)))
+        Ok(self.find_order_result(receipt).await?.1)
+    }
+
+    /// Like [`Self::get_payment_view`], with the order's result, which may be that of another signing (W6).
+    pub async fn find_order_result(&self, receipt: &ReceiptView) -> Result<(ReceiptView, PaymentView), ClientError> {
+        let outcome = Box::pin(self.resolve_receipt(receipt)).await?;
+        let Some(result) = outcome.get_receipt() else { return Ok((receipt.clone(), PaymentView::new(receipt, None))) };
+        let related = if result.defers_to_hold() {
+            Box::pin(self.find_hold_release(receipt.from, self.read_action(receipt).await?)).await?
+        } else {
+            self.get_related_receipts(result).await?
+        };
+        let view = PaymentView::new(result, Some(&related));
+        let is_retry = !matches!(outcome, TransactionOutcome::Mismatch(_)) && result.kind == receipt.kind;
+        Ok((result.clone(), if result.id == receipt.id { view } else { view.with_duplicate(receipt, is_retry) }))
+    }
+
+    /// The related receipts of the hold that `action` posts or voids. An empty list proves nothing: it also follows
+    /// any error that is not fatal.
+    pub async fn find_hold_release(&self, from: AccountId, action: Action) -> Result<Vec<ReceiptView>, ClientError> {
+        let (Action::Post { hold_reference, .. } | Action::Void { hold_reference }) = action else {
+            return Ok(Vec::new());
+        };
+        let lookup = async {
+            let (hold, height) = (Payment::new(from, hold_reference, Action::Cancel), self.get_signing_height().await?);
+            match self.search_history(&[hold], height, None, Purpose::Reporting).await?.receipts.get(&hold.id) {
+                Some(hold) if hold.kind == TransactionKind::Hold => self.get_related_receipts(hold).await,
+                _ => Ok(Vec::new()),
+            }
+        };
+        lookup.await.or_else(|error| if error.is_fatal() { Err(error) } else { Ok(Vec::new()) })
     }
 
     /// For a hold, its release and then the post or void that caused it. For a leg, its whole group.
@@ -23,15 +54,18 @@ impl Client {
             Some(Related::Release) => return self.find_release(receipt).await,
             Some(Related::Indexes(indexes)) => indexes,
             Some(Related::Group) => {
-                let action = self.get_bodies(&[(receipt.height, receipt.id)]).await?[&receipt.id].parse_action();
-                let indexes = action.ok().and_then(|action| receipt.locate_group(action));
+                let indexes = receipt.locate_group(self.read_action(receipt).await?);
                 indexes.ok_or_else(|| ClientError::Config(format!("{} is not a leg of a group", receipt.id)))?
             }
         };
         self.get_receipt_range(receipt.height, indexes).await
     }
 
-    async fn get_receipt_range(&self, height: Height, indexes: Range<u32>) -> Result<Vec<ReceiptView>, ClientError> {
+    pub(crate) async fn get_receipt_range(
+        &self,
+        height: Height,
+        indexes: Range<u32>,
+    ) -> Result<Vec<ReceiptView>, ClientError> {
         let receipts = self.share_block_receipts(height).await?;
         Ok(indexes.map_while(|index| Some(ReceiptView::new(height, index, receipts.get(index as usize)?))).collect())
     }
@@ -50,12 +84,21 @@ impl Client {
             Ok(status.release.filter(|release| (hold.height..=height).contains(&release.height)))
         };
         let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
-        for claim in answers.into_iter().filter_map(|(_, claim)| claim) {
+        for claim in answers.iter().filter_map(|(_, claim)| claim.as_ref()).collect::<Vec<_>>() {
             let proved = self.get_receipt_range(claim.height, claim.index..claim.index.saturating_add(1)).await?;
             if let Some(indexes) = proved.first().and_then(|release| hold.locate_release(release)) {
                 return self.get_receipt_range(claim.height, indexes).await;
             }
         }
-        Ok(Vec::new())
+        if answers.len() == self.node_set.count_nodes() && answers.iter().all(|(_, claim)| claim.is_none()) {
+            return Ok(Vec::new());
+        }
+        let locate_release = |sent: &SentPayments| {
+            sent.list_receipts().find_map(|release| Some((release.height, hold.locate_release(&release)?)))
+        };
+        match Box::pin(self.read_statement_with_timeout(hold.from, hold.height - 1, height, locate_release)).await? {
+            Some((height, indexes)) => self.get_receipt_range(height, indexes).await,
+            None => Ok(Vec::new()),
+        }
     }
 }

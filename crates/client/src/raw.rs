@@ -203,7 +203,12 @@ impl RawClient {
         wait: Duration,
     ) -> Result<TransactionStatus, ClientError> {
         let path = format!("/v1/transactions/{id}?proof={with_proof}&wait_ms={}", wait.as_millis());
-        self.read_json(self.build_request(Method::GET, &path).timeout(self.request_timeout + wait)).await
+        let request = self.build_request(Method::GET, &path).timeout(self.request_timeout + wait);
+        let status: TransactionStatus = self.read_json(request).await?;
+        if status.id != *id {
+            return Err(self.reject_response(format!("the answer is for id {}, expected {id}", status.id)));
+        }
+        Ok(status)
     }
 
     /// Looks up at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments. The statuses are in the order of `ids`.
@@ -215,8 +220,9 @@ impl RawClient {
             .header(reqwest::header::ACCEPT, "application/json")
             .json(&keys);
         let PaymentList { payments } = self.read_json(request.timeout(self.request_timeout)).await?;
-        if payments.len() != ids.len() {
-            return Err(self.reject_response(format!("{} payments, expected {}", payments.len(), ids.len())));
+        let answered_ids = payments.iter().map(|&PaymentStatus { from, reference, .. }| PaymentId { from, reference });
+        if !answered_ids.eq(ids.iter().copied()) {
+            return Err(self.reject_response("the senders and references of the answer differ from the request's"));
         }
         Ok(payments)
     }
@@ -233,26 +239,25 @@ impl RawClient {
     }
 
     /// Submits up to [`qledger_schema::MAX_SUBMISSION_TRANSACTIONS`] in binary. The node answers as soon as none is
-    /// pending, or else after `wait`.
+    /// pending, or else after `wait`. It waives `history_incomplete`, so each reference must be zero or random.
     pub async fn submit_batch(
         &self,
         chain_id: &Hash,
         transactions: &[Transaction],
         wait: Duration,
     ) -> Result<BatchOutcomes, ClientError> {
-        Ok(self.submit_with_proofs(chain_id, transactions, wait, false).await?.0)
+        Ok(self.submit_with_query(chain_id, transactions, wait, "allow_incomplete_history=true").await?.0)
     }
 
-    /// Like [`Self::submit_batch`]. If `with_proof` is set, it also returns the node's unverified proofs.
-    pub(crate) async fn submit_with_proofs(
+    /// Like [`Self::submit_batch`]. If `query` asks for them, it also returns the node's unverified proofs.
+    pub(crate) async fn submit_with_query(
         &self,
         chain_id: &Hash,
         transactions: &[Transaction],
         wait: Duration,
-        with_proof: bool,
+        query: &str,
     ) -> Result<(BatchOutcomes, Vec<BlockProof>), ClientError> {
-        let proof = if with_proof { "&proof=true" } else { "" };
-        let query = format!("allow_incomplete_history=true&wait_ms={}{proof}", wait.as_millis());
+        let query = format!("{query}&wait_ms={}", wait.as_millis());
         let request = self
             .build_request(Method::POST, &format!("/v1/transactions/batch?{query}"))
             .header(CONTENT_TYPE, BINARY_CONTENT_TYPE)

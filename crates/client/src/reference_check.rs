@@ -1,14 +1,15 @@
 //! The one decision whether a caller's reference may be signed (K17).
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::OnceLock;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::{Either, select};
+use futures_util::{StreamExt, stream};
 use qledger_schema::{MAX_PAYMENT_LOOKUPS, ReceiptView};
 use qledger_types::{AccountId, Action, Height, MAX_LIFETIME, PaymentId};
-use tokio::time::Instant;
 
-use crate::payment_lookup::{IndexSearch, PaymentResults, insert_result, is_settlement};
-use crate::{Client, ClientError, Payment, RETRY_DELAY, SentPayments, TransactionOutcome};
+use crate::payment_lookup::{IndexScope, IndexSearch, PaymentResults, get_search_start, insert_result, is_settlement};
+use crate::{Client, ClientError, Payment, SentPayments, TransactionOutcome};
 
 const MAX_CONCURRENT_STATEMENTS: usize = 16;
 
@@ -38,6 +39,40 @@ pub enum PaymentLookup {
     UnusedThrough(Height),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// The caller relies only on the absence of a settlement, which a statement proves.
+    Reporting,
+    /// A rejected reference must not settle later. A statement omits rejections, so every listed node must deny one.
+    Signing,
+    /// The same for the legs of a group, which one leg's result decides.
+    SigningGroup,
+}
+
+/// A payment that is in neither map has no result.
+#[derive(Default)]
+pub(crate) struct ReferenceSearch {
+    pub receipts: PaymentResults,
+    pub errors: HashMap<PaymentId, ClientError>,
+}
+
+impl ReferenceSearch {
+    pub fn require_complete(self) -> Result<PaymentResults, ClientError> {
+        self.errors.into_values().next().map_or(Ok(self.receipts), Err)
+    }
+
+    fn lacks_result(&self, payment: &Payment) -> bool {
+        !self.receipts.contains_key(&payment.id)
+    }
+
+    /// Gives `error` to each of `payments` that has neither a result nor another error.
+    fn record_error<'a>(&mut self, payments: impl IntoIterator<Item = &'a Payment>, error: &ClientError) {
+        for payment in payments.into_iter().filter(|payment| !self.receipts.contains_key(&payment.id)) {
+            self.errors.entry(payment.id).or_insert_with(|| error.clone());
+        }
+    }
+}
+
 impl Client {
     /// Without a receipt, it fails unless K17 shows that no block after `unused_through` has one.
     pub async fn find_payment(
@@ -47,98 +82,107 @@ impl Client {
     ) -> Result<PaymentLookup, ClientError> {
         let height = self.get_latest_header().await?.height;
         let payment = Payment { unused_through, ..Payment::new(id.from, id.reference, Action::Cancel) };
-        let receipt = self.search_before_signing(&[payment], height, None).await?.receipts.remove(&id);
+        let receipt = self
+            .search_before_signing(&[payment], height, None, Purpose::Signing)
+            .await?
+            .require_complete()?
+            .remove(&id);
         Ok(receipt.map_or(PaymentLookup::UnusedThrough(height), PaymentLookup::Found))
     }
 
     /// Returns the outcome of each payment that has a result. Gives each other one the `unused_through` with which it
-    /// can be signed, or fails. With `always_looks_up` and `find_alias`, a payment that may have a hidden rejection
-    /// keeps its bound.
+    /// can be signed, or fails.
     pub async fn check_payments(
         &self,
         payments: &mut [Payment],
         options: CheckOptions<'_>,
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
         self.state.load_head().await?;
-        let receipts = self.check_references(payments, options).await?;
+        let receipts = self.check_references(payments, options, Purpose::Signing).await?.require_complete()?;
         self.state.save_head().await?;
-        self.compare_results(payments, &receipts, HashMap::new()).await
+        self.compare_every_result(payments, &receipts).await
+    }
+
+    /// Like [`Self::compare_results`], but fails instead of returning an unknown outcome.
+    pub(crate) async fn compare_every_result(
+        &self,
+        payments: &[Payment],
+        receipts: &PaymentResults,
+    ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
+        let outcomes = self.compare_results(payments, receipts, HashMap::new()).await?;
+        match outcomes.iter().flatten().find(|outcome| outcome.get_receipt().is_none()) {
+            Some(TransactionOutcome::Unknown { reason }) => Err(ClientError::UnverifiedReference(reason.clone())),
+            _ => Ok(outcomes),
+        }
     }
 
     pub(crate) async fn check_references(
         &self,
         payments: &mut [Payment],
         CheckOptions { always_looks_up, min_unused_through, find_alias }: CheckOptions<'_>,
-    ) -> Result<PaymentResults, ClientError> {
+        purpose: Purpose,
+    ) -> Result<ReferenceSearch, ClientError> {
         self.resolve_bounds(payments).await?;
-        let (window, mut receipts) = (self.get_window()?, HashMap::new());
+        let (window, mut checked) = (self.get_window()?, ReferenceSearch::default());
         let is_sufficient = |bound| window.covers_height(bound) && bound >= min_unused_through;
-        let (mut covered, mut uncovered) = (Vec::new(), Vec::new());
-        for payment in payments {
-            if !payment.unused_through.is_some_and(is_sufficient) {
-                uncovered.push(payment);
-            } else if always_looks_up {
-                covered.push(*payment);
+        let (covered, mut uncovered): (Vec<_>, Vec<_>) =
+            payments.iter_mut().partition(|payment| payment.unused_through.is_some_and(is_sufficient));
+        if always_looks_up {
+            for chunk in covered.chunks(MAX_PAYMENT_LOOKUPS) {
+                // The window prevents a second payment, so the nodes need no history.
+                let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
+                let scope = IndexScope::Prompt { needs_history: false };
+                checked.receipts.extend(Box::pin(self.search_indexes(&queries, scope)).await?.receipts);
             }
-        }
-        for chunk in covered.chunks(MAX_PAYMENT_LOOKUPS) {
-            // The window prevents a second payment, so the nodes need no history.
-            let omit_history = |payment: &Payment| Payment { unused_through: Some(Height::MAX), ..*payment };
-            receipts
-                .extend(Box::pin(self.search_indexes(&Vec::from_iter(chunk.iter().map(omit_history)))).await?.receipts);
-        }
-        for chunk in uncovered.chunks_mut(MAX_PAYMENT_LOOKUPS) {
-            let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
-            let search = Box::pin(self.search_before_signing(&queries, window.height, find_alias)).await?;
-            receipts.extend(search.receipts);
-            for payment in chunk.iter_mut().filter(|payment| !receipts.contains_key(&payment.id)) {
-                // A statement omits rejections, and a rejected reference could settle beside its successor (K25).
-                if find_alias.is_none() || search.missing_urls.is_empty() {
-                    payment.unused_through = Some(window.height);
-                } else if !always_looks_up {
-                    return Err(ClientError::UnverifiedReference(format!(
-                        "no answer with the whole history came from {}, and a rejection of this row may be hidden. Run \
-                         the same command again when every listed node answers, or list only archive nodes that do",
-                        search.missing_urls.join(", ")
-                    )));
+            for payment in covered {
+                let is_final = get_search_start(payment, checked.receipts.get(&payment.id), Some(window)).is_none();
+                if !is_final && checked.receipts.remove(&payment.id).is_some() {
+                    payment.unused_through = None;
+                    uncovered.push(payment);
                 }
             }
         }
-        Ok(receipts)
+        for chunk in uncovered.chunks_mut(MAX_PAYMENT_LOOKUPS) {
+            let queries = Vec::from_iter(chunk.iter().map(|payment| **payment));
+            match Box::pin(self.search_before_signing(&queries, window.height, find_alias, purpose)).await {
+                Ok(search) => {
+                    checked.receipts.extend(search.receipts);
+                    checked.errors.extend(search.errors);
+                }
+                Err(error) if error.is_fatal() => return Err(error),
+                Err(error) => checked.record_error(&queries, &error),
+            }
+            for payment in chunk {
+                if checked.lacks_result(payment) && !checked.errors.contains_key(&payment.id) {
+                    payment.unused_through = Some(window.height);
+                }
+            }
+        }
+        Ok(checked)
     }
 
-    /// [`Self::search_history`], which also fails if a body of version 1 may still pay one of `payments` (K26).
+    /// [`Self::search_history`], with an error for each payment that a body of version 1 may still pay (K26).
     async fn search_before_signing(
         &self,
         payments: &[Payment],
         height: Height,
         find_alias: Option<AliasSearch<'_>>,
-    ) -> Result<IndexSearch, ClientError> {
-        let deadline = Instant::now() + self.node_set.options.timeout;
+        purpose: Purpose,
+    ) -> Result<ReferenceSearch, ClientError> {
+        let mut search = self.search_history(payments, height, find_alias, purpose).await?;
         let upgrade_height = self.state.chain.lock().find_upgrade_height();
-        let Some(upgrade_height) = upgrade_height.filter(|upgrade_height| height < upgrade_height + MAX_LIFETIME)
-        else {
-            return self.search_history(payments, height, find_alias).await;
-        };
-        let cause = loop {
-            let search = self.search_history(payments, height, find_alias).await?;
-            let unused =
-                payments.iter().filter(|payment| !payment.is_marker() && !search.receipts.contains_key(&payment.id));
-            let mut bounds = unused.map(|payment| payment.unused_through);
-            if bounds.clone().flatten().any(|bound| bound < upgrade_height) {
-                break "the order may precede the upgrade".into();
-            } else if search.silent_urls.is_empty() || bounds.all(|bound| bound.is_some()) {
-                return Ok(search);
-            } else if Instant::now() >= deadline {
-                break format!("no answer came from {}", search.silent_urls.join(", "));
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
-        };
-        Err(ClientError::UnverifiedReference(format!(
-            "{cause}, and a transaction that was signed under rule version 1 can settle until height {}. Try again \
-             after that height; the current one is {height}",
-            upgrade_height + MAX_LIFETIME
-        )))
+        if let Some(upgrade_height) = upgrade_height.filter(|upgrade_height| height < upgrade_height + MAX_LIFETIME) {
+            let error = ClientError::UnverifiedReference(format!(
+                "the order may precede the upgrade, and a transaction that was signed under rule version 1 can settle \
+                 until height {}. Try again after that height; the current one is {height}",
+                upgrade_height + MAX_LIFETIME
+            ));
+            let precedes_upgrade = |payment: &&Payment| {
+                !payment.is_marker() && payment.unused_through.is_some_and(|bound| bound < upgrade_height)
+            };
+            search.record_error(payments.iter().filter(precedes_upgrade), &error);
+        }
+        Ok(search)
     }
 
     /// Steps 2 to 5 of K17, through the verified `height`, for at most [`MAX_PAYMENT_LOOKUPS`] payments.
@@ -147,34 +191,84 @@ impl Client {
         payments: &[Payment],
         height: Height,
         find_alias: Option<AliasSearch<'_>>,
-    ) -> Result<IndexSearch, ClientError> {
-        let mut search = Box::pin(self.search_indexes(payments)).await.map_err(|error| mark_unverified(error, &[]))?;
-        if search.missing_urls.is_empty() {
-            return Ok(search);
+        purpose: Purpose,
+    ) -> Result<ReferenceSearch, ClientError> {
+        let prompt = Box::pin(self.search_indexes(payments, IndexScope::Prompt { needs_history: true })).await;
+        let IndexSearch { receipts, missing_indexes } = prompt.map_err(|error| mark_unverified(error, None))?;
+        if missing_indexes.is_empty() {
+            return Ok(ReferenceSearch { receipts, errors: HashMap::new() });
         }
-        let mut payments_by_sender = BTreeMap::<AccountId, Vec<Payment>>::new();
-        let (payments_after, upgrade_height) =
-            self.get_window().map_or((0, 0), |window| (window.payments_after, window.upgrade_height));
-        for payment in payments {
-            let unused_through = match search.receipts.get(&payment.id) {
-                None => payment.unused_through,
-                Some(receipt) if is_settlement(receipt) || payment.is_marker() => continue,
-                // A body of version 1 may have settled before the cancel or the rejection.
-                Some(_) if payment.unused_through.unwrap_or(0) < upgrade_height => payment.unused_through,
-                // Once the window has dropped a rejection, a client from which it was hidden can settle the reference.
-                Some(receipt) if receipt.reason.is_some() && receipt.height <= payments_after => Some(receipt.height),
-                Some(_) => continue,
-            };
-            payments_by_sender.entry(payment.id.from).or_default().push(Payment { unused_through, ..*payment });
+        let is_decided = |search: &ReferenceSearch| match purpose {
+            Purpose::Reporting => search.errors.is_empty(),
+            Purpose::Signing => !payments.iter().any(|payment| search.lacks_result(payment)),
+            Purpose::SigningGroup => !search.receipts.is_empty(),
+        };
+        let statements = Box::pin(self.search_statements(payments, receipts.clone(), height, find_alias));
+        let late_answers = Box::pin(self.search_indexes(payments, IndexScope::Each(&missing_indexes)));
+        let (mut search, late) = match select(statements, late_answers).await {
+            Either::Left((search, _)) if is_decided(&search) => return Ok(search),
+            Either::Left((search, late_answers)) => (search, late_answers.await?),
+            Either::Right((Ok(late), _)) if late.missing_indexes.is_empty() => (ReferenceSearch::default(), late),
+            Either::Right((late, statements)) => (statements.await, late?),
+        };
+        let has_every_answer = late.missing_indexes.is_empty();
+        for (id, receipt) in receipts.into_iter().chain(late.receipts) {
+            if has_every_answer || is_settlement(&receipt) {
+                insert_result(&mut search.receipts, id, receipt);
+            }
         }
-        let searches = Vec::from_iter(
-            payments_by_sender.values().map(|payments| Box::pin(self.search_statement(payments, height, find_alias))),
-        );
-        let settled = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_STATEMENTS).try_concat().await;
-        for (id, receipt) in settled.map_err(|error| mark_unverified(error, &search.missing_urls))? {
-            insert_result(&mut search.receipts, id, receipt);
+        search.errors.retain(|id, _| !has_every_answer && !search.receipts.contains_key(id));
+        let urls = Vec::from_iter(late.missing_indexes.iter().map(|index| self.node_set.get_node(*index).get_url()));
+        let cause = format!("no answer with the whole history came from {}", urls.join(", "));
+        search.errors.values_mut().for_each(|error| *error = mark_unverified(error.clone(), Some(&cause)));
+        if purpose != Purpose::Reporting && !has_every_answer {
+            search.record_error(payments, &build_unverified_error(&format!("{cause}, so a rejection may be hidden")));
         }
         Ok(search)
+    }
+
+    /// Reads the statement of each sender that may have a result which takes precedence over those in `receipts`.
+    async fn search_statements(
+        &self,
+        payments: &[Payment],
+        receipts: PaymentResults,
+        height: Height,
+        find_alias: Option<AliasSearch<'_>>,
+    ) -> ReferenceSearch {
+        let (window, mut payments_by_sender) = (self.get_window().ok(), BTreeMap::<AccountId, Vec<Payment>>::new());
+        for payment in payments {
+            if let unused_through @ Some(_) = get_search_start(payment, receipts.get(&payment.id), window) {
+                payments_by_sender.entry(payment.id.from).or_default().push(Payment { unused_through, ..*payment });
+            }
+        }
+        // After one timeout no further read starts, so that the duration does not grow with the number of senders.
+        let timeout_error = &OnceLock::<ClientError>::new();
+        let reads = Vec::from_iter(payments_by_sender.values().map(|payments| {
+            Box::pin(async move {
+                if let Some(error) = timeout_error.get() {
+                    return (payments, Err(error.clone()));
+                }
+                let result = self.search_statement(payments, height, find_alias).await;
+                if let Err(error @ ClientError::Timeout { .. }) = &result {
+                    timeout_error.get_or_init(|| error.clone());
+                }
+                (payments, result)
+            })
+        }));
+        let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_STATEMENTS);
+        let mut search = ReferenceSearch { receipts, errors: HashMap::new() };
+        while let Some((payments, result)) = reads.next().await {
+            match result {
+                Ok(found) => {
+                    found.into_iter().for_each(|(id, receipt)| insert_result(&mut search.receipts, id, receipt))
+                }
+                Err(error) => {
+                    payments.iter().for_each(|payment| drop(search.receipts.remove(&payment.id)));
+                    search.record_error(payments, &error);
+                }
+            }
+        }
+        search
     }
 
     /// `payments` is not empty, and has one sender.
@@ -184,26 +278,25 @@ impl Client {
         height: Height,
         find_alias: Option<AliasSearch<'_>>,
     ) -> Result<PaymentResults, ClientError> {
-        let (sender, timeout) = (payments[0].id.from, self.node_set.options.timeout);
         let bound = payments.iter().map(|payment| payment.unused_through.unwrap_or(0)).fold(height, Height::min);
         let list_results = |sent: &SentPayments| {
             let find_receipt = |id: PaymentId| sent.find_receipt(&id.reference).or_else(|| find_alias?(id, sent));
             payments.iter().filter_map(|payment| Some((payment.id, find_receipt(payment.id)?))).collect()
         };
-        let result = tokio::time::timeout(timeout, self.read_sent_payments(sender, bound, height, list_results)).await;
-        let last_error = format!("the statement of account {sender} after height {bound} is incomplete");
-        result.unwrap_or(Err(ClientError::Timeout { timeout, last_error }))
+        self.read_statement_with_timeout(payments[0].id.from, bound, height, list_results).await
     }
 }
 
-fn mark_unverified(error: ClientError, missing_urls: &[String]) -> ClientError {
-    let cause = match missing_urls.join(", ") {
-        _ if error.is_fatal() || !error.is_retryable() => return error,
-        urls if urls.is_empty() => error.to_string(),
-        urls => format!(
-            "no answer with the whole history came from {urls}, and reading the sender's statement failed: {error}"
-        ),
-    };
+/// `missing_nodes` says why the sender's statement was read, if that is what failed.
+fn mark_unverified(error: ClientError, missing_nodes: Option<&str>) -> ClientError {
+    match missing_nodes {
+        _ if error.is_fatal() || !error.is_retryable() => error,
+        None => build_unverified_error(&error.to_string()),
+        Some(cause) => build_unverified_error(&format!("{cause}, and reading the sender's statement failed: {error}")),
+    }
+}
+
+fn build_unverified_error(cause: &str) -> ClientError {
     ClientError::UnverifiedReference(format!(
         "{cause}. Give the order's creation time (--created-at, or created_at_ms), or list an archive node and try \
          again when every listed node answers"

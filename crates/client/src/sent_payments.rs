@@ -85,6 +85,21 @@ impl Client {
         Ok(result)
     }
 
+    /// Like [`Self::read_sent_payments`], but the timeout applies to the whole statement.
+    pub(crate) async fn read_statement_with_timeout<T>(
+        &self,
+        sender: AccountId,
+        after_height: Height,
+        last_height: Height,
+        inspect: impl FnOnce(&SentPayments) -> T,
+    ) -> Result<T, ClientError> {
+        let timeout = self.node_set.options.timeout;
+        let result =
+            tokio::time::timeout(timeout, self.read_sent_payments(sender, after_height, last_height, inspect)).await;
+        let last_error = format!("the statement of account {sender} after height {after_height} is incomplete");
+        result.unwrap_or(Err(ClientError::Timeout { timeout, last_error }))
+    }
+
     /// `sent` is consistent at every await, so a call that times out keeps its progress.
     async fn extend_sent_payments(
         &self,

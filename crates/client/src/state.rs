@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use qledger_types::{CertifiedHeader, Genesis, Height};
@@ -9,6 +10,9 @@ use qledger_types::{CertifiedHeader, Genesis, Height};
 use crate::chain::VerifiedChain;
 use crate::store::{HeadSummary, STATE_VERSION, Store};
 use crate::{ClientError, ProofError, StateLocation, VerifiedHeader};
+
+/// How soon a running client notices a conflict that another process has saved.
+const CONFLICT_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What this user has verified about one chain. It contacts no node.
 pub struct ChainState {
@@ -19,13 +23,22 @@ pub struct ChainState {
     /// Lets concurrent calls share one write.
     writer: tokio::sync::Mutex<()>,
     conflict: OnceLock<ClientError>,
+    next_conflict_scan: Mutex<Instant>,
 }
 
 impl ChainState {
     pub fn open(genesis: &Genesis, location: &StateLocation) -> Result<Self, ClientError> {
         let chain = VerifiedChain::new(genesis).map_err(|error| ClientError::Config(error.to_string()))?.into();
         let store = location.create_directory(genesis.compute_chain_id())?.map(|directory| Store { directory });
-        let state = Self { chain, store, stored: None.into(), writer: ().into(), conflict: OnceLock::new() };
+        let state = Self {
+            chain,
+            store,
+            stored: None.into(),
+            writer: ().into(),
+            conflict: OnceLock::new(),
+            next_conflict_scan: Instant::now().into(),
+        };
+        state.check_conflict()?;
         state.merge_with_store(false)?;
         Ok(state)
     }
@@ -97,6 +110,14 @@ impl ChainState {
     }
 
     fn check_conflict(&self) -> Result<(), ClientError> {
+        let now = Instant::now();
+        if let Some(store) = self.store.as_ref().filter(|_| now >= *self.next_conflict_scan.lock()) {
+            if let Some(path) = store.find_conflict()? {
+                let message = format!("{} holds valid certificates that contradict each other", path.display());
+                self.conflict.get_or_init(|| ClientError::Conflict(message));
+            }
+            *self.next_conflict_scan.lock() = now + CONFLICT_SCAN_INTERVAL;
+        }
         self.conflict.get().cloned().map_or(Ok(()), Err)
     }
 

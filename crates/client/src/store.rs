@@ -99,6 +99,19 @@ impl Store {
         self.access_file(&name, |path| write_atomically(path, &serde_json::to_vec(transition)?))
     }
 
+    /// The path of a conflict that any process has saved.
+    pub fn find_conflict(&self) -> Result<Option<PathBuf>, ClientError> {
+        self.access_file("", |directory| {
+            for entry in fs::read_dir(directory)? {
+                let name = entry?.file_name();
+                if name.to_str().is_some_and(|name| name.starts_with("conflict-") && name.ends_with(".json")) {
+                    return Ok(Some(directory.join(name)));
+                }
+            }
+            Ok(None)
+        })
+    }
+
     /// Returns the path of the new file. The caller need not hold the lock.
     pub fn write_conflict(&self, headers: &[CertifiedHeader; 2]) -> Result<PathBuf, ClientError> {
         let [first, second] = headers.each_ref().map(|certified| certified.header.compute_hash().to_string());

@@ -8,19 +8,21 @@ use parking_lot::Mutex;
 use qledger_schema::{
     BlockProof, CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
 };
-use qledger_types::{SignatureLibrary, Transaction, TransactionBody, pack_units, split_units};
+use qledger_types::{Action, SignatureLibrary, Transaction, TransactionBody, TransactionKind, pack_units, split_units};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use crate::comparison::decide_signing;
 use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
-use crate::payment_lookup::MISSING_RESULT_MESSAGE;
 use crate::splitting::send_in_parts;
 use crate::tracker::{Progress, Sharing, Tracker};
 use crate::{Client, ClientError, Payment, PaymentWindow, RawClient, RequestKind, TransactionOutcome};
 
 /// How long one request waits at a node for the results.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
+const EXPIRY_MESSAGE: &str =
+    "this signing has expired, but another may settle; send the payment again with the same reference, or cancel it";
 pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
 /// Calls that look up unprotected bodies. Each has its own connections, which count against the process's limit.
 static LOOKUP_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(32);
@@ -29,6 +31,8 @@ static LOOKUP_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_ne
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ExpiryPolicy {
     ReadStatement,
+    /// The same for bodies whose references no other signing has, so that an expiry decides their orders.
+    ProveExpiry,
     /// For a caller that has the key: sending or cancelling the reference decides it in one block.
     ReportUnknown,
 }
@@ -42,7 +46,17 @@ impl Client {
     /// Like [`Self::submit_transaction`], for any count. The timeout applies to each chunk of 4,096. The order of
     /// execution is not specified. The transactions of a bulk or group must be complete and in order.
     pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
-        let submit_chunk = |chunk| self.submit_chunk(chunk, ExpiryPolicy::ReadStatement);
+        self.submit_chunks(transactions, ExpiryPolicy::ReadStatement).await
+    }
+
+    /// Like [`Self::submit_transactions`], for bodies whose random references are never signed again. An expiry then
+    /// describes the order, so it gives `Expired`.
+    pub async fn submit_sole_signings(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
+        self.submit_chunks(transactions, ExpiryPolicy::ProveExpiry).await
+    }
+
+    async fn submit_chunks(&self, transactions: &[Transaction], policy: ExpiryPolicy) -> Vec<TransactionOutcome> {
+        let submit_chunk = |chunk| self.submit_chunk(chunk, policy);
         let chunks = Vec::from_iter(pack_units(transactions, CLIENT_BATCH_TRANSACTIONS).map(submit_chunk));
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
     }
@@ -54,11 +68,17 @@ impl Client {
     ) -> Vec<TransactionOutcome> {
         let (chain_id, mut trackers) = (self.get_chain_id(), Vec::with_capacity(transactions.len()));
         for unit in split_units(transactions) {
+            let is_mixed = unit
+                .iter()
+                .any(|Transaction { body, .. }| (body.from, body.kind) != (unit[0].body.from, unit[0].body.kind));
+            let is_divisible =
+                is_mixed && policy == ExpiryPolicy::ReportUnknown && unit[0].body.kind != TransactionKind::Leg as u8;
             trackers.extend(unit.iter().map(|transaction| Tracker {
                 id: transaction.body.compute_id(&chain_id),
                 transaction: *transaction,
                 closed: Notify::new(),
                 is_single: unit.len() == 1 && !transaction.is_linked(),
+                is_divisible,
                 progress: Mutex::default(),
             }));
         }
@@ -70,11 +90,15 @@ impl Client {
         let submitted = submitted.await;
         let submitted = submitted.and(self.adopt_payment_results(&trackers).await);
         // Exempt from the call's timeout: a command keeps no progress, so a long statement would never be finished.
-        let decided = if policy == ExpiryPolicy::ReadStatement {
-            Box::pin(self.decide_expiries(&trackers)).await
-        } else {
+        let decided = if policy == ExpiryPolicy::ReportUnknown {
             Ok(())
+        } else {
+            Box::pin(self.decide_expiries(&trackers, policy)).await
         };
+        if policy != ExpiryPolicy::ReportUnknown {
+            self.check_stored_bytes(&trackers);
+        }
+        Box::pin(self.complete_groups(&trackers)).await;
         let outcomes = Vec::from_iter(trackers.iter().map(|tracker| tracker.progress.lock().outcome.clone()));
         let get_proving_height = |outcome: &Option<_>| match outcome {
             Some(TransactionOutcome::Executed(receipt)) => receipt.height,
@@ -84,12 +108,50 @@ impl Client {
         let saved = self.state.save_through(proving_height).await;
         let is_durable = saved.is_ok();
         let error = saved.and(decided).and(submitted).err();
-        let unknown =
-            TransactionOutcome::from_error(error.map_or(MISSING_RESULT_MESSAGE.into(), |error| error.to_string()));
-        let is_result = |outcome: &_| {
-            is_durable && !matches!(outcome, TransactionOutcome::Executed(receipt) if receipt.is_duplicate())
+        let unknown = TransactionOutcome::from_error(error.map_or(EXPIRY_MESSAGE.into(), |error| error.to_string()));
+        outcomes.into_iter().map(|outcome| outcome.filter(|_| is_durable).unwrap_or_else(|| unknown.clone())).collect()
+    }
+
+    /// The signature is the only checksum of stored bytes. Damaged ones name an order that nobody gave, so what the
+    /// ledger says about that order is no outcome (K19).
+    fn check_stored_bytes(&self, trackers: &[Tracker]) {
+        let is_inferred = |tracker: &&Tracker| {
+            let progress = tracker.progress.lock();
+            match &progress.outcome {
+                Some(TransactionOutcome::Executed(receipt)) => receipt.id != tracker.id && receipt.reason.is_some(),
+                Some(TransactionOutcome::Refused(_)) => false,
+                None | Some(TransactionOutcome::Unknown { .. }) => progress.expiry_report_count > 0,
+                Some(_) => true,
+            }
         };
-        outcomes.into_iter().map(|outcome| outcome.filter(is_result).unwrap_or_else(|| unknown.clone())).collect()
+        for unit in trackers.chunk_by(|tracker, _| tracker.transaction.is_linked()) {
+            let (inferred, transactions) =
+                (Vec::from_iter(unit.iter().filter(is_inferred)), unit.iter().map(|tracker| &tracker.transaction));
+            if inferred.is_empty() || SignatureLibrary::Zebra.verify_transactions(&self.get_chain_id(), transactions) {
+                continue;
+            }
+            let detail = build_detail(ErrorCode::InvalidSignature, Refusal::InvalidSignature);
+            inferred.iter().for_each(|tracker| tracker.set_outcome(TransactionOutcome::Refused(detail.clone())));
+        }
+    }
+
+    async fn complete_groups(&self, trackers: &[Tracker]) {
+        for (start, first) in trackers.iter().enumerate() {
+            if first.transaction.body.kind == TransactionKind::Leg as u8
+                && let Ok(Action::Leg { leg_index: 0, leg_count, .. }) = first.transaction.body.parse_action()
+                && let Some(group) = trackers.get(start..start + usize::from(leg_count))
+            {
+                let legs = Vec::from_iter(group.iter().filter_map(|leg| Payment::from_body(&leg.transaction.body)));
+                let unknown = TransactionOutcome::from_error("the leg has no known result");
+                let outcomes = Vec::from_iter(
+                    group.iter().map(|leg| leg.progress.lock().outcome.clone().unwrap_or_else(|| unknown.clone())),
+                );
+                if legs.len() == group.len() && outcomes.iter().any(|outcome| outcome.get_receipt().is_some()) {
+                    let outcomes = self.complete_group(&legs, &outcomes).await;
+                    group.iter().zip(outcomes).for_each(|(leg, outcome)| leg.set_outcome(outcome));
+                }
+            }
+        }
     }
 
     /// Looks up the bodies that consensus would not match with an earlier result, and withholds each unit that has
@@ -111,8 +173,7 @@ impl Client {
             for (tracker, outcome) in selected.iter().zip(Box::pin(self.find_outcomes(payments)).await?) {
                 // Bodies of version 1 that repeat a reference are separate payments.
                 let is_result = |receipt: &ReceiptView| receipt.unique || tracker.transaction.body.is_unique();
-                tracker.progress.lock().outcome =
-                    outcome.filter(|outcome| outcome.get_receipt().is_some_and(is_result));
+                tracker.progress.lock().outcome = outcome.filter(|outcome| outcome.get_receipt().is_none_or(is_result));
             }
         }
         for unit in trackers.chunk_by(|tracker, _| tracker.transaction.is_linked()) {
@@ -128,6 +189,7 @@ impl Client {
 
     /// Gives each unique transaction that did not consume its reference the result of the one that did.
     async fn adopt_payment_results(&self, trackers: &[Tracker]) -> Result<(), ClientError> {
+        let mut result = Ok(());
         for chunk in trackers.chunks(MAX_PAYMENT_LOOKUPS) {
             let (undecided, payments): (Vec<_>, Vec<_>) =
                 chunk.iter().filter_map(|tracker| Some((tracker, tracker.get_undecided_payment()?))).unzip();
@@ -137,15 +199,18 @@ impl Client {
             let outcomes = Box::pin(self.find_outcomes(&payments)).await;
             for (index, tracker) in undecided.into_iter().enumerate() {
                 let progress = &mut *tracker.progress.lock();
+                let receipt = progress.outcome.as_ref().and_then(TransactionOutcome::get_receipt);
+                let own_outcome = receipt.map(|receipt| decide_signing(payments[index].action, receipt));
                 match &outcomes {
-                    Ok(outcomes) => progress.outcome = outcomes[index].clone().or(progress.outcome.take()),
-                    // `wrong_key` or an expiry could hide the settlement of another body with the reference.
+                    Ok(outcomes) => {
+                        progress.outcome = outcomes[index].clone().or(own_outcome).or(progress.outcome.take())
+                    }
                     Err(_) => *progress = Progress::default(),
                 }
             }
-            outcomes?;
+            result = result.and(outcomes.map(drop));
         }
-        Ok(())
+        result
     }
 
     /// Runs one hedged call for those of `trackers` that are open and have this `sharing`.
@@ -180,7 +245,7 @@ impl Client {
             let transactions = Vec::from_iter(open.iter().map(|tracker| tracker.transaction));
             let proofs = Mutex::new(Vec::new());
             let submit_part = |part| {
-                node.submit_with_proofs(&chain_id, part, wait, true).map_ok(|(batch, part_proofs)| {
+                node.submit_with_query(&chain_id, part, wait, "proof=true").map_ok(|(batch, part_proofs)| {
                     proofs.lock().extend(part_proofs);
                     batch.outcomes
                 })
@@ -234,7 +299,11 @@ impl Client {
                 ),
                 Outcome::Refused(refusal) => {
                     let detail = build_detail(refusal.get_error_code(), refusal);
-                    if tracker.is_single && self.is_provably_invalid(&tracker.transaction, refusal) {
+                    let concerns_one_row =
+                        !matches!(refusal, Refusal::BacklogFull | Refusal::HistoryIncomplete | Refusal::UsedReference);
+                    if (tracker.is_divisible && concerns_one_row)
+                        || (tracker.is_single && self.is_provably_invalid(&tracker.transaction, refusal))
+                    {
                         tracker.set_outcome(TransactionOutcome::Refused(detail));
                         continue;
                     }
@@ -283,14 +352,24 @@ impl Client {
     }
 
     /// Decides each unconfirmed report of `expired`.
-    async fn decide_expiries(&self, trackers: &[Tracker]) -> Result<(), ClientError> {
+    async fn decide_expiries(&self, trackers: &[Tracker], policy: ExpiryPolicy) -> Result<(), ClientError> {
         let reported = Vec::from_iter(trackers.iter().filter(|tracker| {
             let progress = tracker.progress.lock();
             progress.outcome.is_none() && progress.expiry_report_count > 0
         }));
         let bodies = Vec::from_iter(reported.iter().map(|tracker| tracker.transaction.body));
         let outcomes = self.decide_expired_bodies(&bodies).await?;
-        reported.iter().for_each(|tracker| tracker.set_outcome(outcomes[&tracker.id].clone()));
+        let allows_retry = policy == ExpiryPolicy::ReadStatement && self.get_window().is_ok();
+        for (tracker, body) in reported.iter().zip(&bodies) {
+            tracker.set_outcome(match &outcomes[&tracker.id] {
+                TransactionOutcome::Expired
+                    if allows_retry && (body.is_unique() || Payment::from_any_body(body).is_some()) =>
+                {
+                    TransactionOutcome::from_error(EXPIRY_MESSAGE)
+                }
+                outcome => outcome.clone(),
+            });
+        }
         Ok(())
     }
 }

@@ -1,10 +1,9 @@
 //! The state of one transaction during its submission.
 
 use parking_lot::Mutex;
-use qledger_types::{Transaction, TransactionId};
+use qledger_types::{Transaction, TransactionId, TransactionKind};
 use tokio::sync::Notify;
 
-use crate::outcome::is_payment_result;
 use crate::{Payment, TransactionOutcome};
 
 /// Whose requests carry a transaction.
@@ -25,6 +24,8 @@ pub(crate) struct Tracker {
     pub transaction: Transaction,
     /// False in a bulk or group, where a refusal may be due to another transaction.
     pub is_single: bool,
+    /// Its caller can sign its bulk again without the other senders and kinds, so a refusal ends its submission.
+    pub is_divisible: bool,
     pub progress: Mutex<Progress>,
     /// Notified when its batch no longer sends it.
     pub closed: Notify,
@@ -52,7 +53,9 @@ impl Tracker {
     pub fn get_undecided_payment(&self) -> Option<Payment> {
         let progress = self.progress.lock();
         let is_undecided = match &progress.outcome {
-            Some(TransactionOutcome::Executed(receipt)) => !is_payment_result(receipt),
+            Some(TransactionOutcome::Executed(receipt)) => {
+                receipt.defers_to_reference() || (receipt.defers_to_hold() && receipt.kind != TransactionKind::Cancel)
+            }
             Some(TransactionOutcome::Refused(_)) => false,
             _ => progress.has_answer,
         };

@@ -45,10 +45,15 @@ impl PaymentWindow {
     /// `None` unless the window covers `unused_through`. There are only two values, so that a retry usually has the
     /// same bytes, and gets no `duplicate` receipt.
     pub fn select_lifetime(&self, unused_through: Height) -> Option<u16> {
-        let Self { height, max_lifetime, payments_after, upgrade_height } = *self;
+        let Self { height, max_lifetime, .. } = *self;
         let is_sufficient = |lifetime: &u16| height.saturating_sub(unused_through) <= u64::from(*lifetime) * 3 / 4;
         let lifetime = [compute_default_lifetime(max_lifetime), max_lifetime].into_iter().find(is_sufficient);
-        lifetime.filter(|_| unused_through >= payments_after.max(upgrade_height))
+        lifetime.filter(|_| unused_through >= self.get_lowest_bound())
+    }
+
+    /// Consensus remembers every result after this height.
+    pub(crate) fn get_lowest_bound(&self) -> Height {
+        self.payments_after.max(self.upgrade_height)
     }
 
     pub fn covers_height(&self, unused_through: Height) -> bool {

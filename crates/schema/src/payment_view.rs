@@ -33,7 +33,7 @@ pub struct LegView {
     pub reason: Option<String>,
 }
 
-/// A transaction that had no effect, because its reference already had a result.
+/// A transaction that had no effect, and whose order has the result of another signing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DuplicateView {
     pub id: TransactionId,
@@ -122,7 +122,8 @@ impl PaymentView {
             view.set_legs(related.filter(|legs| !legs.is_empty()).unwrap_or(std::slice::from_ref(result)));
         }
         match kind {
-            _ if result.is_duplicate() => view.set_unknown(),
+            _ if result.defers_to_reference() => view.set_unknown(),
+            _ if result.defers_to_hold() && related.unwrap_or_default().is_empty() => view.set_unknown(),
             _ if result.reason.is_some() => view.state = PaymentState::Rejected,
             Kind::Cancel => view.state = PaymentState::Cancelled,
             Kind::Hold | Kind::Post | Kind::Void | Kind::Release => view.set_hold(result, related.unwrap_or_default()),
@@ -188,6 +189,13 @@ impl PaymentView {
         match (self.state, result.kind) {
             (PaymentState::Unknown, _) if result.is_duplicate() => {
                 "This transaction had no effect: its reference has an earlier result, which may be a payment.".into()
+            }
+            (PaymentState::Unknown, _) if result.defers_to_reference() || result.defers_to_hold() => {
+                let source = if result.defers_to_hold() { "hold" } else { "reference" };
+                let cause = self.reason.as_deref().unwrap_or("cancelled");
+                format!(
+                    "This signing had no effect ({cause}). The order may settle through another: look its {source} up."
+                )
             }
             (PaymentState::Unknown, _) => {
                 format!("A hold of {amount} from {payer} for {payee}. This receipt alone shows no payment.")

@@ -2,9 +2,16 @@
 
 use std::ops::Range;
 
-use qledger_types::{Action, PaymentId, STATUS_DUPLICATE, TransactionKind as Kind, get_rejection_reason};
+use qledger_types::{Action, PaymentId, Reference, STATUS_DUPLICATE, TransactionKind as Kind, get_rejection_reason};
 
 use crate::{Frozen, ReceiptView, ReleaseCause};
+
+/// Starts the random reference of a post or void whose order is named by its hold (W9).
+pub const HOLD_ORDER_PREFIX: &[u8] = b"qlhold";
+
+pub fn is_named_by_hold(reference: &Reference) -> bool {
+    reference.0.starts_with(HOLD_ORDER_PREFIX)
+}
 
 /// Where a result's related receipts are.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,6 +31,19 @@ impl ReceiptView {
 
     pub fn is_duplicate(&self) -> bool {
         self.reason.as_deref() == get_rejection_reason(STATUS_DUPLICATE)
+    }
+
+    /// Whether it describes only one signing, because it did not consume its reference (V13).
+    pub fn defers_to_reference(&self) -> bool {
+        self.unique && matches!(self.reason.as_deref(), Some("unknown_sender" | "wrong_key" | "duplicate"))
+    }
+
+    /// Whether another signing of its post or void, with another random reference, can have settled or still can (W9).
+    pub fn defers_to_hold(&self) -> bool {
+        let is_conclusive =
+            matches!(self.reason.as_deref(), None | Some("zero_amount" | "exceeds_hold" | "hold_expired"));
+        let is_release = matches!(self.kind, Kind::Post | Kind::Void);
+        is_named_by_hold(&self.reference) && (self.kind == Kind::Cancel || (is_release && !is_conclusive))
     }
 
     pub fn get_operation(&self) -> &'static str {
@@ -55,7 +75,7 @@ impl ReceiptView {
     /// `None` if its view depends on no other receipt.
     pub fn locate_related(&self) -> Option<Related> {
         match self.kind {
-            Kind::Leg if !self.is_duplicate() => Some(Related::Group),
+            Kind::Leg if !self.defers_to_reference() => Some(Related::Group),
             _ if self.reason.is_some() => None,
             Kind::Hold => Some(Related::Release),
             Kind::Post | Kind::Void => Some(Related::Indexes(self.index.saturating_sub(1)..self.index)),

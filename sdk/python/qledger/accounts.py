@@ -1,7 +1,7 @@
 """Verified accounts and their gap-free statements."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from .arguments import check_integer
@@ -24,8 +24,19 @@ class AccountReader:
     reader: Reader
 
     def find_account(self, account: int) -> Account | AccountAbsence:
-        fetch_account = partial(self.reader.fetch_account, account=check_integer("account", account, 32))
-        return self.session.read_highest(fetch_account, lambda answer: answer.height)
+        check_integer("account", account, 32)
+        held_by_url: dict[str, int | None] = {}
+
+        def fetch_account(node: Node) -> Account | AccountAbsence:
+            if isinstance(answer := self.reader.fetch_account(node, account), Account):
+                held_by_url[node.url] = answer.held
+            return answer
+
+        answer = self.session.read_highest(fetch_account, lambda answer: answer.height)
+        required_count = min(2, len(self.session.nodes.urls))
+        if isinstance(answer, Account) and list(held_by_url.values()).count(answer.held) < required_count:
+            return replace(answer, held=None)
+        return answer
 
     def get_account(self, account: int) -> Account:
         if isinstance(answer := self.find_account(account), Account):

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from .arguments import Reference, check_integer, check_new_key, parse_reference
 
 MAX_MEMBERS = 4095
-CANCEL_KIND, LEG_KIND = 4, 14
+CANCEL_KIND, POST_KIND, VOID_KIND, LEG_KIND = 4, 12, 13, 14
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,7 +51,7 @@ class JoinMember:
 
 @dataclass(frozen=True, slots=True)
 class Freeze:
-    """Sent from the member's account. False unfreezes a direction, and in `send_payment` None keeps it.
+    """Sent from the member's account. It sets both directions: False unfreezes one, and None is refused (W10).
 
     It also admits `account`.
     """
@@ -119,18 +119,20 @@ class EncodedAction(NamedTuple):
     kind: int
     value: int
     target: bytes
-    # The flags of a freeze that are copied from the account, and so may differ in a retry (W10).
+    # The flags that a freeze must leave unchanged.
     kept_flags: int = 0
 
     def require_explicit_flags(self) -> None:
-        """Stored bytes would restore the flag as it was at their signing."""
         if self.kept_flags:
-            raise ValueError("Freeze has debits or credits None, which needs send_payment; expected True or False")
+            raise ValueError(
+                "Freeze with debits or credits None needs rule version 3: under rule version 2 a freeze sets both "
+                "directions, and so could undo a concurrent one; expected True or False"
+            )
 
     def is_retry_of(self, first: "EncodedAction") -> bool:
         """A leg's group hash depends on the height of signing, so it is not compared."""
         length = 8 if self.kind == LEG_KIND else 32
-        if self.kind != first.kind or (self.value ^ first.value) & ~self.kept_flags:
+        if self.kind != first.kind or self.value != first.value:
             return False
         return self.target[:length].rstrip(b"\0") == first.target[:length].rstrip(b"\0")
 
@@ -159,9 +161,9 @@ def encode_action(action: Action) -> EncodedAction:
             expiry = struct.pack("<Q", check_integer("expires_ms", expires_ms, 64))
             kind, target = 11, encode_account("recipient", recipient) + expiry
         case Post(hold_reference, value):
-            kind, target = 12, parse_reference(hold_reference)
+            kind, target = POST_KIND, parse_reference(hold_reference)
         case Void(hold_reference):
-            kind, value, target = 13, 0, parse_reference(hold_reference)
+            kind, value, target = VOID_KIND, 0, parse_reference(hold_reference)
         case Freeze(account, debits, credits):
             flags, kept_flags = bool(debits) | bool(credits) << 1, (debits is None) | (credits is None) << 1
             return EncodedAction(7, flags, encode_account("account", account), kept_flags)

@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
-from .actions import Action, Cancel, Post, Void
+from .actions import Action, Cancel, Post, Void, encode_action
 from .arguments import Reference, Timestamp, check_bytes, check_integer
 from .chain import VerifiedHeader
 from .coalescing import OWN_THREAD, Steps
@@ -16,15 +16,15 @@ from .cutoff import CutoffReader
 from .errors import QledgerError
 from .groups import Group, build_group_bodies
 from .keys import SecretKey
-from .outcomes import Expired, Outcome
+from .outcomes import Decided, Outcome, Settled, build_unknown, decide_outcome
 from .payer import Keys, select_keys
 from .payments import Payment
 from .records import Account, Receipt, StatementEntry
-from .resolver import build_unknown
+from .resolver import INVALID_SIGNATURE
 from .schema import Genesis
 from .state import get_default_directory
 from .stream import BlockEnd, Cursor, iterate_receipts
-from .transactions import MAX_LIFETIME, Order, Transaction, pack_lists, sign_bulk, split_units
+from .transactions import MAX_LIFETIME, Order, Transaction, draw_reference, pack_lists, sign_bulk, split_units
 from .transport import normalize_urls
 from .views import PaymentView
 
@@ -82,7 +82,8 @@ class Client:
         """A forked child lacks the parent's threads, shares its connections, and may inherit a lock that is held."""
         if (components := self._process_components).process_id != os.getpid():
             settings = replace(self._settings, min_height=components.session.get_verified_height())
-            components = self._process_components = Components(settings)
+            with components.session.state.guard_conflicts():
+                components = self._process_components = Components(settings)
         return components
 
     @property
@@ -126,18 +127,12 @@ class Client:
         """Safe to repeat: a retry returns the first receipt. After OutcomeUnknown, call it again or cancel."""
         order = payment.encode_order()
         key = key if isinstance(key, SecretKey) else select_keys(key, [order])[payment.sender]
-        if order.action.kept_flags:
-            return self._components.freezes.send_freeze(key, order)
         return self._components.single_payer.send_payment(key, order)
 
     def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
         """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""
         orders = [payment.encode_order() for payment in payments]
-        keys, send_freeze = select_keys(keys, orders), self._components.freezes.send_freeze
-        outcomes = iter(
-            self._decide_orders(keys, [item for item in orders if not item.action.kept_flags], is_cancel=False)
-        )
-        return [send_freeze(keys[item.id[0]], item) if item.action.kept_flags else next(outcomes) for item in orders]
+        return self._decide_orders(keys, orders, is_cancel=False)
 
     def cancel_payment(
         self,
@@ -160,10 +155,12 @@ class Client:
         self._check_chain_ids([transaction])
         if not transaction.is_unique():
             raise ValueError("transaction is not a unique transaction, so it cannot be cancelled")
+        if not transaction.has_valid_signature():
+            return INVALID_SIGNATURE
         order = transaction.decode_order()
         # `sign_transaction` returns such bytes for a reference with a result, which may be a body of version 1.
         if order.lifetime == 1 and transaction.list_heights()[-1] <= self.get_latest_header().height:
-            if not isinstance(outcome := self.submit_transaction(transaction), Expired):
+            if isinstance(outcome := self.submit_transaction(transaction), Decided):
                 return outcome
         return self._decide_orders(key, [order], is_cancel=True)[0]
 
@@ -235,7 +232,7 @@ class Client:
         return replace(group, unused_through=unused_through).sign_legs(self.chain_id, key, prepared)
 
     def _require_unused(self, orders: Sequence[Order], min_unused_through: int) -> list[Order]:
-        steps = self._components.references.check_orders(orders, min_unused_through=min_unused_through)
+        steps = self._components.references.check_orders(orders, min_unused_through=min_unused_through, is_group=True)
         unused, report = self._components.session.run_steps(steps)
         if report.results:
             sender, reference = min(report.results)
@@ -272,16 +269,20 @@ class Client:
         """Draw a random reference. A repeated post or void takes the reference of the first one instead (W9)."""
         if isinstance(action, Post | Void):
             self.get_latest_header()
-            if first := self._components.views.find_releasing_receipt(sender, action):
+            encoded = encode_action(action)
+            release = self._components.resolver.comparator.releases.find_for_action(
+                check_integer("sender", sender, 32), encoded
+            )
+            if isinstance(outcome := decide_outcome(encoded, None, None, release), Settled):
+                first = outcome.receipt
                 return Payment(
                     sender, first.reference, action, deadline_ms=deadline_ms, unused_through=first.height - 1
                 )
-        return Payment(sender, os.urandom(16), action, deadline_ms=deadline_ms, unused_through=MAX_HEIGHT)
+        return Payment(sender, draw_reference(action), action, deadline_ms=deadline_ms, unused_through=MAX_HEIGHT)
 
     def _sign_payments(self, key: SecretKey, payments: Sequence[Payment]) -> Steps[list[Transaction]]:
-        orders = {order.id: order for order in map(Payment.encode_order, payments)}
-        for order in orders.values():
-            order.action.require_explicit_flags()
+        requested = [payment.encode_order() for payment in payments]
+        orders = {order.id: order for order in requested}
         unused, report = yield from self._components.references.check_orders(list(orders.values()))
         report.require_complete()
         orders |= {order.id: order for order in unused}
@@ -290,7 +291,7 @@ class Client:
             orders[payment_id] = orders[payment_id]._replace(unused_through=receipt.height - 1, lifetime=1)
         if len(orders) > 1:
             yield OWN_THREAD
-        return [sign_bulk(self.chain_id, key, [order.encode_body(key.public_key)])[0] for order in orders.values()]
+        return [sign_bulk(self.chain_id, key, [orders[item.id].encode_body(key.public_key)])[0] for item in requested]
 
     def submit_transaction(self, transaction: Transaction) -> Outcome:
         """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown."""

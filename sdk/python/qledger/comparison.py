@@ -1,15 +1,18 @@
-"""Compares an order with the result that its reference already has (K18 of spec/client.md)."""
+"""Collects the evidence from which an order's outcome follows (K18 of spec/client.md)."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import groupby
 
 from .actions import CANCEL_KIND, EncodedAction, encode_account
-from .errors import VerificationError
+from .errors import NODE_ERRORS, UnavailableError, VerificationError
 from .hedging import DOWNLOAD
 from .lookup import Results
-from .outcomes import Cancelled, Mismatch, Outcome, convert_receipt
-from .records import KINDS, Receipt
+from .outcomes import Outcome, Settled, decide_group, decide_outcome
+from .records import HOLD_ORDER_PREFIX, KINDS, Receipt
+from .releases import ReleaseFinder
 from .session import Session
 from .transactions import TRANSACTION_SIZE, Order, Transaction
 from .transport import Node, decode_records
@@ -21,33 +24,56 @@ RECEIPT_KINDS = {"transfer": 1, "fund": 9, "defund": 10}
 @dataclass(frozen=True)
 class ResultComparator:
     session: Session
+    releases: ReleaseFinder
 
     def compare_results(
         self, orders: Sequence[Order], results: Results, known_actions: dict[bytes, EncodedAction]
     ) -> list[Outcome | None]:
         """Return the outcome of each order that has a result. `known_actions` are by transaction id."""
-        pairs = [(order.action, results.get(order.id)) for order in orders]
-        compared = (
-            receipt for action, receipt in pairs if receipt and KINDS.get(action.kind) == receipt.kind != "cancel"
-        )
-        actions = known_actions | self.read_actions([item for item in compared if item.id not in known_actions])
+        compared = [
+            receipt
+            for order in orders
+            if (receipt := results.get(order.id)) and receipt.kind != "cancel" and receipt.id not in known_actions
+            if KINDS.get(order.action.kind) == receipt.kind or receipt.defers_to_hold()
+        ]
+        actions = known_actions | self.read_actions(compared)
 
-        def compare_result(action: EncodedAction, receipt: Receipt) -> Outcome:
-            if receipt.kind == "cancel":
-                return Cancelled(receipt)
-            is_retry = receipt.id in actions and action.is_retry_of(actions[receipt.id])
-            return convert_receipt(receipt) if is_retry or action.kind == CANCEL_KIND else Mismatch(receipt)
+        def compare_result(order: Order) -> Outcome | None:
+            receipt, release = results.get(order.id), []
+            receipt_action = actions.get(receipt.id) if receipt else None
+            if order.id[1].startswith(HOLD_ORDER_PREFIX) and (receipt is None or receipt.defers_to_hold()):
+                action = receipt_action if receipt_action and order.action.kind == CANCEL_KIND else order.action
+                release = self.releases.find_for_action(order.id[0], action)
+            outcome = decide_outcome(order.action, receipt, receipt_action, release)
+            return outcome if receipt or isinstance(outcome, Settled) else None
 
-        return [compare_result(action, receipt) if receipt else None for action, receipt in pairs]
+        return list(map(compare_result, orders))
+
+    def complete_group(self, legs: Sequence[Order], outcomes: Sequence[Outcome]) -> list[Outcome]:
+        """Call `decide_group` with the receipts of a settled leg's block."""
+        settled = {index: outcome.receipt for index, outcome in enumerate(outcomes) if isinstance(outcome, Settled)}
+        starts, group = [(receipt.height, receipt.index - index) for index, receipt in settled.items()], []
+        if starts == starts[:1] * len(legs):
+            group = list(settled.values())
+        else:
+            with suppress(*NODE_ERRORS, UnavailableError):
+                block = self.releases.index.reader.get_block_receipts(starts[0][0])
+                group = [block.get_receipt(starts[0][1] + index) for index in range(len(legs))]
+        return decide_group(legs, outcomes, group)
 
     def read_actions(self, receipts: Sequence[Receipt]) -> dict[bytes, EncodedAction]:
-        """Return the action of each receipt's transaction, by id."""
+        """Return the action of each receipt's transaction, by id. Omit those whose block no node supplies."""
         actions: dict[bytes, EncodedAction] = {}
         for receipt in receipts:
             if (kind := RECEIPT_KINDS.get(receipt.kind)) and receipt.recipient is not None:
                 actions[receipt.id] = EncodedAction(kind, receipt.amount, encode_account("to", receipt.recipient))
-        transactions = self.read_transactions([receipt for receipt in receipts if receipt.id not in actions])
-        return actions | {transaction_id: item.decode_action() for transaction_id, item in transactions.items()}
+        # The newest block is the likeliest to be served. After one timeout, no further block is requested.
+        missing = sorted((item for item in receipts if item.id not in actions), key=lambda item: -item.height)
+        with suppress(UnavailableError):
+            for _, block in groupby(missing, lambda item: item.height):
+                with suppress(*NODE_ERRORS):
+                    actions |= {item.id: item.decode_action() for item in self.read_transactions(list(block)).values()}
+        return actions
 
     def read_transactions(self, receipts: Sequence[Receipt]) -> dict[bytes, Transaction]:
         """Return each receipt's transaction, by id. Its signature is not verified."""

@@ -9,13 +9,13 @@ from .chain import VerifiedChain
 from .comparison import ResultComparator
 from .connections import HttpClient
 from .cutoff import CutoffReader
-from .freezes import FreezeSender
 from .headers import HeaderReader
 from .lookup import PaymentIndex
 from .nodes import NodeSet
 from .payer import Payer
 from .reader import Reader
 from .references import ReferenceChecker
+from .releases import ReleaseFinder
 from .resolver import OutcomeResolver
 from .schema import Genesis
 from .session import Session
@@ -57,8 +57,7 @@ class Components:
         self.index = PaymentIndex(self.session, self.reader, StatementIndex(self.accounts, self.cutoff))
         self.references = ReferenceChecker(PaymentWindow(self.session), self.index)
         self.submitter = Submitter(self.session, self.reader)
-        self.resolver = OutcomeResolver(self.index, ResultComparator(self.session))
+        self.resolver = OutcomeResolver(self.index, ResultComparator(self.session, ReleaseFinder(self.index)))
         self.views = ViewReader(self.index, self.resolver.comparator)
         self.payer = Payer(self.chain.chain_id, self.references, self.submitter, self.resolver)
         self.single_payer = SinglePayer(self.payer)
-        self.freezes = FreezeSender(self.accounts, self.payer)

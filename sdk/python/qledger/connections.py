@@ -17,11 +17,25 @@ from .errors import TransportError, sanitize_text
 # The receipts of a full block take 52 MiB.
 MAX_RESPONSE_BYTES = 64 << 20
 MAX_ERROR_BYTES = 64 << 10
+MAX_INTERIM_RESPONSES = 64
 READ_SIZE = 1 << 20
 CONNECT_TIMEOUT_S = 2.0
 MAX_IDLE_CONNECTIONS = 64
 # Below the 30 s after which a node closes an idle connection.
 MAX_IDLE_S = 20.0
+
+
+class FinalResponse(HTTPResponse):
+    """Skips every interim response (RFC 9110, 15.2). The base class skips only status 100."""
+
+    def begin(self) -> None:
+        for _ in range(MAX_INTERIM_RESPONSES + 1):
+            super().begin()
+            if self.status >= 200:
+                return
+            # The base class reads a status line only while it has no headers.
+            self.headers = None  # type: ignore[assignment]
+        raise HTTPException(f"the node sent over {MAX_INTERIM_RESPONSES} interim responses")
 
 
 class HttpClient:
@@ -53,6 +67,7 @@ class HttpClient:
             connection = reused or self._create_connection(url, timeout_s)
             try:
                 if connection.sock is None:
+                    connection.response_class = FinalResponse
                     connection.connect()
                 # Setting a timeout is a system call, and so releases the interpreter lock.
                 if connection.sock.gettimeout() != timeout_s:

@@ -45,7 +45,7 @@ class UnavailableError(QledgerError):
 
 
 class ConflictError(QledgerError):
-    """Two valid certificates contradict each other. Every later call of the client raises this error too."""
+    """Two valid certificates contradict each other. Every later call with this state directory fails too (K7)."""
 
     def __init__(self, first: "CertifiedHeader", second: "CertifiedHeader") -> None:
         super().__init__(first, second)
@@ -58,7 +58,7 @@ class ConflictError(QledgerError):
         return (
             f"CONFLICT: the valid certificates of heights {first} and {second} contradict each other; both are in "
             f"{self.path or 'certified_headers'}. Do not rely on any listed node until the network's operators have "
-            "examined them"
+            "examined them. Then move that file out of the state directory"
         )
 
 

@@ -38,13 +38,16 @@ Results = dict[PaymentId, Receipt]
 class Evidence(Enum):
     """What suffices to report that a payment has no result."""
 
+    # For signing. A rejected reference must not settle later, and a statement omits rejections.
+    EVERY_NODE = auto()
+    # For a caller that relies only on the absence of a settlement.
     EVERY_NODE_OR_STATEMENT = auto()
-    # The same, but a statement does not replace the answer of a node that is down.
-    EVERY_NODE_ANSWERS = auto()
     STATEMENT = auto()
 
 
-class PaymentStatus(msgspec.Struct):
+class PaymentStatus(msgspec.Struct, rename={"sender": "from"}):
+    sender: int
+    reference: str
     height: U63
     known_from: U63
     receipt: ReceiptPosition | None
@@ -62,10 +65,8 @@ class LookupReport:
     height: int
     results: Results = field(default_factory=dict)
     errors: dict[PaymentId, str] = field(default_factory=dict)
-
-    def merge_report(self, other: "LookupReport") -> None:
-        self.results |= other.results
-        self.errors |= other.errors
+    # One leg's result decides a group, so the other legs then get an error instead of a longer wait.
+    is_group: bool = False
 
     def require_complete(self) -> None:
         if self.errors:
@@ -91,13 +92,23 @@ class PaymentIndex:
         }
 
     def find_results(
-        self, orders: Sequence[Order], evidence: Evidence = Evidence.EVERY_NODE_OR_STATEMENT
+        self, orders: Sequence[Order], evidence: Evidence = Evidence.EVERY_NODE_OR_STATEMENT, *, is_group: bool = False
     ) -> Steps[LookupReport]:
         """Search the heights after each order's `unused_through`."""
-        report = LookupReport(self.session.get_verified_height())
+        report = LookupReport(self.session.get_verified_height(), is_group=is_group)
         if orders:
             yield self._coalescers[evidence], (orders, report), len(orders)
         return report
+
+    def get_search_start(self, order: Order, result: Receipt | None) -> int | None:
+        """Return the height after which a result may take precedence over `result`, or None if none can (K18)."""
+        bound, chain = order.unused_through or 0, self.session.chain
+        if result is None:
+            return bound
+        # A result at or below the bound refutes that bound.
+        start = bound if result.height > bound else 0
+        is_only_result = start >= max(chain.get_payments_after(), chain.last_version_1_height)
+        return None if result.is_settlement() or is_only_result else start
 
     def _look_up_batch(self, evidence: Evidence, batch: Batch) -> None:
         self.session.prepare_call(is_local=True)
@@ -115,8 +126,8 @@ class PaymentIndex:
                 if self.session.nodes.lower_body_limit(node.url, error, len(body)):
                     continue
                 raise
-            if len(page) != len(keys):
-                raise VerificationError(f"the response has {len(page)} payments, expected {len(keys)}")
+            if [{"from": status.sender, "reference": status.reference} for status in page] != keys:
+                raise VerificationError("the senders and references of the response differ from the request's")
             node.check_min_height(min(status.height for status in page))
             statuses += page
         return statuses
@@ -160,8 +171,9 @@ class Lookup:
         self._pruned_heights: dict[str, int] = {}
         self._open_urls = set(self._nodes.urls)
         self._node_errors: dict[str, QledgerError] = {}
-        self._statement_ids: set[PaymentId] = set()
-        self._completed_statement_ids: set[PaymentId] = set()
+        # Each payment id with the height after which its sender's statement is read.
+        self._started_reads: set[tuple[PaymentId, int | None]] = set()
+        self._completed_reads: set[tuple[PaymentId, int | None]] = set()
         self._statement_errors: dict[int, QledgerError] = {}
         self._statement_worker_count = 0
         self._callbacks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
@@ -171,7 +183,7 @@ class Lookup:
         try:
             for url in self._nodes.urls:
                 self._nodes.workers.start_task(partial(self._ask_node, url))
-            while self._undecided and (self._open_urls or self._statement_worker_count):
+            while self._waiters and self._undecided and (self._open_urls or self._statement_worker_count):
                 if (now := time.monotonic()) >= self._deadline:
                     break
                 wake_time = self._fallback_time if now < self._fallback_time else self._deadline
@@ -197,27 +209,22 @@ class Lookup:
             self._session.state.save_head()
         for waiter in self._waiters:
             orders, report = waiter.item
-            if any(order.id in self._undecided for order in orders):
+            open_ids = [order.id for order in orders if order.id in self._undecided]
+            found = {
+                item.id: results[item.id] for item in orders if item.id in results and item.id not in self._undecided
+            }
+            if open_ids and not (report.is_group and found):
                 remaining.append(waiter)
                 continue
             report.height = self._report.height
-            report.results = {order.id: results[order.id] for order in orders if order.id in results}
+            report.results = found
             report.errors = {order.id: errors[order.id] for order in orders if order.id in errors}
+            report.errors |= dict.fromkeys(open_ids, "another leg of the group has a result")
             waiter.resume_call()
         self._waiters = remaining
 
     def _get_search_start(self, order: Order) -> int | None:
-        """Return the height after which a settlement may be hidden, or None if the known result is final."""
-        result, chain, unused_through = (
-            self._report.results.get(order.id),
-            self._session.chain,
-            order.unused_through or 0,
-        )
-        # A body of version 1 may have settled before a cancel or a rejection.
-        if result is None or (not result.is_settlement() and unused_through < chain.last_version_1_height):
-            return unused_through
-        # Once the window has dropped a rejection, a client from which it was hidden can settle the reference.
-        return result.height if result.reason and result.height <= chain.get_payments_after() else None
+        return self._index.get_search_start(order, self._report.results.get(order.id))
 
     def _decide_orders(self) -> None:
         awaited_urls = (url for url in self._open_urls - self._node_errors.keys() if self._nodes.is_available(url))
@@ -225,24 +232,21 @@ class Lookup:
             return
         has_every_answer = len(self._pruned_heights) == len(self._nodes.urls)
         trusts_denials = has_every_answer and self._evidence != Evidence.STATEMENT
-        trusts_statement = has_every_answer or self._evidence != Evidence.EVERY_NODE_ANSWERS
         lowest, highest = min(self._pruned_heights.values()), max(self._pruned_heights.values())
         orders_by_sender: dict[int, list[Order]] = {}
         for order in list(self._undecided.values()):
-            if (unused_through := self._get_search_start(order)) is None:
+            start = self._get_search_start(order)
+            trusts_statement = self._evidence != Evidence.EVERY_NODE or order.id in self._report.results
+            is_read = trusts_statement and (order.id, start) in self._completed_reads
+            if start is None or is_read or (trusts_denials and highest <= start):
                 del self._undecided[order.id]
-                continue
-            is_denied = trusts_denials and highest <= unused_through
-            is_denied |= order.id in self._completed_statement_ids and (
-                trusts_statement or order.id in self._report.results
-            )
-            if is_denied:
-                del self._undecided[order.id]
-            # A statement omits rejections, so one node must deny those. None consumed a reference under version 1.
-            elif lowest <= max(unused_through, self._session.chain.last_version_1_height):
-                if order.id not in self._statement_ids:
-                    self._statement_ids.add(order.id)
-                    orders_by_sender.setdefault(order.id[0], []).append(order._replace(unused_through=unused_through))
+            # Only a node with the blocks can serve the statement.
+            elif (
+                lowest <= max(start, self._session.chain.last_version_1_height)
+                and (order.id, start) not in self._started_reads
+            ):
+                self._started_reads.add((order.id, start))
+                orders_by_sender.setdefault(order.id[0], []).append(order._replace(unused_through=start))
         tasks = deque(orders_by_sender.items())
         for _ in range(min(len(tasks), MAX_CONCURRENT_STATEMENTS)):
             self._statement_worker_count += 1
@@ -292,7 +296,7 @@ class Lookup:
 
     def _record_statement(self, orders: Iterable[Order], receipts: Iterable[Receipt]) -> None:
         self._record_results(receipts)
-        self._completed_statement_ids.update(order.id for order in orders)
+        self._completed_reads.update((order.id, order.unused_through) for order in orders)
 
     def _record_statement_error(self, sender: int, error: Exception) -> None:
         self._statement_errors[sender] = require_recoverable(error)
@@ -310,12 +314,12 @@ class Lookup:
                 self._undecided.pop(payment_id, None)
 
     def _describe_failure(self, order: Order) -> str:
-        (sender, reference), unused_through = order.id, order.unused_through or 0
+        (sender, reference), unused_through = order.id, self._get_search_start(order) or 0
         reasons: dict[str, object] = {**dict.fromkeys(self._open_urls, "no response"), **self._node_errors}
         for url, height in self._pruned_heights.items():
             if height > unused_through:
                 reasons[url] = f"the node knows references only from height {height + 1}"
-        if order.id in self._statement_ids and order.id not in self._completed_statement_ids:
+        if (read := (order.id, unused_through)) in self._started_reads and read not in self._completed_reads:
             reasons["the sender's statement"] = self._statement_errors.get(sender, "incomplete at the timeout")
         details = "; ".join(f"{source}: {reason}" for source, reason in reasons.items())
         return (

@@ -10,11 +10,12 @@ from .errors import QledgerError
 from .groups import Group, build_group_bodies, find_signed_extension
 from .keys import SecretKey
 from .lookup import Results
-from .outcomes import Cancelled, Expired, Mismatch, Outcome, OutcomeUnknown, Rejected, Settled
+from .outcomes import Decided, Outcome, OutcomeUnknown, Rejected, Settled, build_unknown
+from .records import HOLD_ORDER_PREFIX
 from .references import ReferenceChecker
-from .resolver import OutcomeResolver, build_unknown
+from .resolver import INVALID_SIGNATURE, OutcomeResolver
 from .submission import Submitter, Tracker, Unit
-from .transactions import Order, PaymentId, Transaction, sign_bulk, split_units
+from .transactions import Order, PaymentId, Transaction, has_valid_signatures, sign_bulk, split_units
 
 # A node refuses a bulk whole, so it must fit an account's budget for rejections.
 BULK_SIZE = 512
@@ -36,6 +37,20 @@ def has_stale_heights(tracker: Tracker) -> bool:
     """Whether the transaction failed only because the head or the longest lifetime has changed since its signing."""
     is_too_far = tracker.refusal is not None and tracker.refusal.code == "expiry_too_far"
     return tracker.receipt is None and (tracker.is_expired or is_too_far)
+
+
+def check_stored_bytes(unit: Unit, outcomes: list[Outcome]) -> list[Outcome]:
+    """The signature is the only checksum of stored bytes. Damaged ones name an order that nobody gave (K19)."""
+
+    def is_inferred(tracker: Tracker, outcome: Outcome) -> bool:
+        if isinstance(outcome, Decided):
+            return not isinstance(outcome, Settled) and outcome.receipt.id != tracker.id
+        return tracker.is_expired
+
+    flags = list(map(is_inferred, unit.trackers, outcomes))
+    if not any(flags) or has_valid_signatures([tracker.transaction for tracker in unit.trackers]):
+        return outcomes
+    return [INVALID_SIGNATURE if flag else outcome for flag, outcome in zip(flags, outcomes, strict=True)]
 
 
 @dataclass(frozen=True)
@@ -69,10 +84,7 @@ class Payer:
             submitted = yield from self.resolver.resolve_trackers(trackers)
             for tracker, outcome in zip(trackers, submitted, strict=True):
                 request = requests[tracker.transaction.payment_id]
-                if (
-                    isinstance(outcome, Settled | Rejected | Cancelled | Mismatch)
-                    and outcome.receipt.is_payment_result()
-                ):
+                if isinstance(outcome, Decided):
                     results[request.id] = outcome.receipt
                     if isinstance(outcome, Settled | Rejected) and request.action != CANCEL:
                         signed_actions[outcome.receipt.id] = request.action
@@ -80,7 +92,8 @@ class Payer:
                     unknown[request.id] = outcome
                 else:
                     unknown[request.id] = build_unknown(f"the reference is unused after {outcome}")
-            if any(receipt.id not in signed_actions for receipt in results.values()):
+            names_hold = any(reference.startswith(HOLD_ORDER_PREFIX) for _, reference in requests)
+            if names_hold or any(receipt.id not in signed_actions for receipt in results.values()):
                 yield OWN_THREAD
             outcomes = self.resolver.comparator.compare_results(orders, results, signed_actions)
         except QledgerError as error:
@@ -116,18 +129,15 @@ class Payer:
         orders = group.list_orders()
         keys = select_keys(keys, orders)
         try:
-            unused, report = yield from self.references.check_orders(orders)
-            report.require_complete()
+            unused, report = yield from self.references.check_orders(orders, is_group=True)
             yield OWN_THREAD
-            outcomes = self.resolver.comparator.compare_results(orders, report.results, {})
+            if report.results:
+                comparator, unknown = self.resolver.comparator, build_unknown("the leg has no known result")
+                outcomes = comparator.compare_results(orders, report.results, {})
+                return comparator.complete_group(orders, [outcome or unknown for outcome in outcomes])
+            report.require_complete()
         except QledgerError as error:
             return [build_unknown(error)] * len(orders)
-        if report.results:
-            # A leg without a receipt has the outcome of the leg that prevents it.
-            cause = min(filter(None, outcomes), key=lambda outcome: isinstance(outcome, Settled))
-            return [
-                outcome or (Mismatch(cause.receipt) if isinstance(cause, Settled) else cause) for outcome in outcomes
-            ]
         bodies = build_group_bodies(unused, {sender: key.public_key for sender, key in keys.items()})
         signing_keys = {key.public_key: key for key in keys.values()}
         legs = []
@@ -138,22 +148,24 @@ class Payer:
     def submit_chunk(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
         outcomes, start = (yield from self._submit_transactions(transactions)), 0
         for unit in split_units(transactions):
-            if isinstance(outcomes[start], Expired) and all(item.data[1] == LEG_KIND for item in unit):
-                outcomes[start : start + len(unit)] = yield from self._submit_extensions(unit)
+            if all(item.data[1] == LEG_KIND for item in unit):
+                indexes = slice(start, start + len(unit))
+                outcomes[indexes] = yield from self._submit_extensions(unit, outcomes[indexes])
             start += len(unit)
         return outcomes
 
-    def _submit_extensions(self, legs: Sequence[Transaction]) -> Steps[list[Outcome]]:
-        """Decide an expired group. Its signers have signed extensions, which can settle while the window covers it."""
+    def _submit_extensions(self, legs: Sequence[Transaction], outcomes: list[Outcome]) -> Steps[list[Outcome]]:
+        """The signers of an expired group have signed extensions, which can settle while the window covers it."""
         chain, unused_through = self.submitter.session.chain, min(leg.list_heights().start for leg in legs) - 1
-        while unused_through >= chain.get_payments_after():
-            if (extension := find_signed_extension(legs, chain.head.height)) is None:
-                reason = "the legs expired and lack extension_signatures, with which the group can still settle"
-                return [build_unknown(f"{reason}; prepare it again with the same reference, or cancel it")] * len(legs)
-            if not isinstance((outcomes := (yield from self._submit_transactions(extension)))[0], Expired):
-                return outcomes
-        # An extension may have settled since the previous statement was read.
-        return (yield from self._submit_transactions(legs))
+        submitted = legs
+        while (
+            isinstance(outcomes[0], OutcomeUnknown)
+            and any(leg.list_heights().stop <= chain.head.height + 1 for leg in submitted)
+            and unused_through >= chain.get_payments_after()
+            and (extension := find_signed_extension(legs, chain.head.height))
+        ):
+            submitted, outcomes = extension, (yield from self._submit_transactions(extension))
+        return outcomes
 
     def _submit_transactions(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
         units = [Unit.from_transactions(unit) for unit in split_units(transactions)]
@@ -162,7 +174,20 @@ class Payer:
         except QledgerError as error:
             return [build_unknown(error)] * len(transactions)
         yield from self.submitter.submit_units([unit for unit in units if unit.trackers[0].id not in unsafe_ids])
-        return (yield from self.resolver.resolve_trackers([tracker for unit in units for tracker in unit.trackers]))
+        resolved = iter((yield from self.resolver.resolve_trackers([item for unit in units for item in unit.trackers])))
+        outcomes = [
+            item for unit in units for item in check_stored_bytes(unit, [next(resolved) for _ in unit.trackers])
+        ]
+        for start, first in enumerate(transactions):
+            if first.data[1] == LEG_KIND and (position := first.decode_leg_position())[0] == 0:
+                yield OWN_THREAD
+                indexes = slice(start, start + position[1])
+                legs = [leg.decode_order() for leg in transactions[indexes]]
+                try:
+                    outcomes[indexes] = self.resolver.comparator.complete_group(legs, outcomes[indexes])
+                except QledgerError as error:
+                    outcomes[indexes] = [build_unknown(error)] * len(legs)
+        return outcomes
 
     def _check_unprotected_bodies(self, units: Sequence[Unit]) -> Steps[set[bytes]]:
         """Look up the bodies that consensus would not match with an earlier result (K26).

@@ -8,6 +8,8 @@ ACCOUNT = struct.Struct("<32sQQ")
 RECEIPT = struct.Struct("<32s16sBB6xIIQQQQQ")
 RECEIPT_PARTIES = struct.Struct("<56xII40x")
 NO_ACCOUNT = 0xFFFFFFFF
+# Starts the random reference of a post or void whose order is named by its hold (W9 of spec/payment-view.md).
+HOLD_ORDER_PREFIX = b"qlhold"
 
 Direction = Literal["debit", "credit"]
 Kind = Literal[
@@ -78,7 +80,7 @@ class Account:
     member: int | None = None
     are_debits_frozen: bool = False
     are_credits_frozen: bool = False
-    # The sum of the open holds, which `balance` excludes, if the node reports it. No proof covers this field (W11).
+    # The sum of the open holds, which `balance` excludes. It has no proof, and is None unless two nodes agree (W11).
     held: int | None = None
 
     @classmethod
@@ -130,8 +132,22 @@ class Receipt:
             return self.reason is None and self.kind != "release" and any(self.reference)
         return self.reason not in ("unknown_sender", "wrong_key", "duplicate")
 
+    def defers_to_reference(self) -> bool:
+        """Whether it describes only one signing, because it did not consume its reference (V13)."""
+        return self.is_unique and not self.is_payment_result()
+
+    def defers_to_hold(self) -> bool:
+        """Whether another signing of its post or void, with another reference, can have settled or still can (W9)."""
+        is_conclusive = self.reason in (None, "zero_amount", "exceeds_hold", "hold_expired")
+        is_open = self.kind == "cancel" or (self.kind in ("post", "void") and not is_conclusive)
+        return is_open and self.reference.startswith(HOLD_ORDER_PREFIX)
+
     def is_result_of(self, payment_id: tuple[int, bytes]) -> bool:
         return (self.sender, self.reference) == payment_id and self.is_payment_result()
+
+    def is_release_of(self, hold: "Receipt") -> bool:
+        is_later = (self.height, self.index) > (hold.height, hold.index)
+        return is_later and (self.kind, self.sender, self.reference) == ("release", hold.sender, hold.reference)
 
     def is_settlement(self) -> bool:
         """Whether the order took effect, unlike after a rejection or a cancel."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from .coalescing import Steps
 from .lookup import Evidence, LookupReport, PaymentIndex
-from .transactions import Order
+from .transactions import MAX_LIFETIME, Order
 from .window import PaymentWindow
 
 
@@ -15,7 +15,7 @@ class ReferenceChecker:
     index: PaymentIndex
 
     def check_orders(
-        self, orders: Sequence[Order], *, reads_head: bool = True, min_unused_through: int = 0
+        self, orders: Sequence[Order], *, reads_head: bool = True, min_unused_through: int = 0, is_group: bool = False
     ) -> Steps[tuple[list[Order], LookupReport]]:
         """Return the orders that are safe to sign, with `unused_through` and `lifetime`, and a report on the others.
 
@@ -23,7 +23,7 @@ class ReferenceChecker:
         is one that is not known to be unused through `min_unused_through`.
         """
         orders = yield from self.assign_lifetimes(orders, reads_head, min_unused_through)
-        report = yield from self.find_results([order for order in orders if not order.lifetime])
+        report = yield from self.find_results([order for order in orders if not order.lifetime], is_group=is_group)
         lifetime = self.window.select_lifetime(report.height) or self.window.get_max_lifetime()
         return [
             order if order.lifetime else Order(*order[:3], report.height, lifetime)
@@ -48,21 +48,17 @@ class ReferenceChecker:
             for order, height in zip(orders, heights, strict=True)
         ]
 
-    def find_results(self, orders: Sequence[Order]) -> Steps[LookupReport]:
-        """Also report an error for each order that a body of version 1 may still pay (K26)."""
-        if (expiry_height := self.window.get_version_1_expiry()) is None:
-            return (yield from self.index.find_results(orders))
-        bounded = [order for order in orders if order.unused_through is not None]
-        report = yield from self.index.find_results(bounded)
-        for order in bounded:
-            is_before_upgrade = (order.unused_through or 0) < self.index.session.chain.last_version_1_height
-            if is_before_upgrade and order.id not in report.results:
+    def find_results(self, orders: Sequence[Order], *, is_group: bool = False) -> Steps[LookupReport]:
+        """Require every node's denial, and fail each order that a body of version 1 may still pay (K26)."""
+        report = yield from self.index.find_results(orders, Evidence.EVERY_NODE, is_group=is_group)
+        upgrade_height = self.index.session.chain.last_version_1_height
+        for order in orders if report.height < upgrade_height + MAX_LIFETIME else ():
+            precedes_upgrade = order.unused_through is not None and order.unused_through < upgrade_height
+            if precedes_upgrade and order.id not in report.results:
                 report.errors[order.id] = (
                     "the order may precede the upgrade, and a transaction that was signed under rule version 1 can "
-                    f"settle until height {expiry_height}; try again after that height"
+                    f"settle until height {upgrade_height + MAX_LIFETIME}; try again after that height"
                 )
-        unbounded = [order for order in orders if order.unused_through is None]
-        report.merge_report((yield from self.index.find_results(unbounded, Evidence.EVERY_NODE_ANSWERS)))
         return report
 
     def resolve_heights(self, orders: Sequence[Order]) -> Steps[list[Order]]:

@@ -7,24 +7,28 @@ from .coalescing import OWN_THREAD, Steps
 from .comparison import ResultComparator
 from .errors import QledgerError
 from .lookup import Evidence, PaymentIndex, Results, rank_result
-from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, convert_receipt
+from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled, build_unknown, decide_outcome
 from .records import Receipt
 from .submission import REFUSALS, Tracker
 from .transactions import PaymentId
 
-MISSING_RESULT_MESSAGE = "the payment has an earlier result, which no listed node supplies"
+EXPIRY_MESSAGE = (
+    "this signing has expired, but another may settle; send the payment again with the same reference, or cancel it"
+)
 INVALID_SIGNATURE = Refused(*REFUSALS[2][1:])
 
 
-def build_unknown(reason: object) -> OutcomeUnknown:
-    return OutcomeUnknown(f"outcome unknown: {reason}")
+def convert_own_receipt(receipt: Receipt) -> Outcome | None:
+    """Return the outcome of the transaction of `receipt`, or None if that receipt describes only one signing."""
+    if receipt.defers_to_reference() or (receipt.defers_to_hold() and receipt.kind != "cancel"):
+        return None
+    return Settled(receipt) if receipt.reason is None else Rejected(receipt)
 
 
 def get_direct_outcome(tracker: Tracker) -> Outcome | None:
     """Return None if other bytes may have given the payment a result."""
     if (receipt := tracker.receipt) is not None:
-        is_result = receipt.id == tracker.id and (not receipt.is_unique or receipt.is_payment_result())
-        return convert_receipt(receipt) if is_result else None
+        return convert_own_receipt(receipt) if receipt.id == tracker.id else None
     if tracker.has_invalid_signature:
         return INVALID_SIGNATURE
     return None if tracker.is_expired or tracker.refusal else build_unknown(tracker.failure)
@@ -33,7 +37,8 @@ def get_direct_outcome(tracker: Tracker) -> Outcome | None:
 def get_unused_outcome(tracker: Tracker) -> Outcome:
     """Return the outcome that applies if the payment has no result."""
     if (receipt := tracker.receipt) is not None:
-        return build_unknown(MISSING_RESULT_MESSAGE) if receipt.reason == "duplicate" else convert_receipt(receipt)
+        action = tracker.transaction.decode_action()
+        return decide_outcome(action, receipt if receipt.id == tracker.id else None, action)
     return Expired() if tracker.is_expired else build_unknown(tracker.failure)
 
 
@@ -57,7 +62,16 @@ class OutcomeResolver:
             found = iter(self._find_outcomes(undecided) if undecided else [])
         except QledgerError as error:
             found = iter([build_unknown(error)] * len(undecided))
-        return [outcome or next(found) for outcome in outcomes]
+        decided = [outcome or next(found) for outcome in outcomes]
+        return [
+            build_unknown(EXPIRY_MESSAGE) if isinstance(outcome, Expired) and self._allows_retry(tracker) else outcome
+            for tracker, outcome in zip(trackers, decided, strict=True)
+        ]
+
+    def _allows_retry(self, tracker: Tracker) -> bool:
+        """Whether other bytes can pay the same order (K19)."""
+        has_payment_id = tracker.transaction.is_unique() or any(tracker.transaction.payment_id[1])
+        return has_payment_id and self.index.session.chain.get_max_lifetime() is not None
 
     def _find_version_1_receipts(self, trackers: Sequence[Tracker]) -> None:
         """Check reports of expiry for stored bytes that have no payment id (K19)."""
@@ -78,17 +92,18 @@ class OutcomeResolver:
         defaults = list(map(get_unused_outcome, trackers))
         orders = [tracker.transaction.decode_order() for tracker in trackers]
         receipts = [item.receipt for item in trackers if item.receipt and item.receipt.is_payment_result()]
-        settled_ids = {(receipt.sender, receipt.reference) for receipt in receipts if receipt.is_settlement()}
+        known = {(receipt.sender, receipt.reference): receipt for receipt in receipts}
         errors: dict[PaymentId, str] = {}
-        # A program signs a new reference after Expired, so that outcome needs a proof.
+        # No number of nodes' reports proves that expired bytes never settled.
         for is_expired in {isinstance(default, Expired) for default in defaults}:
             pairs = zip(orders, defaults, strict=True)
             selected = [order for order, default in pairs if isinstance(default, Expired) == is_expired]
-            selected = [order for order in selected if order.id not in settled_ids]
+            selected = [item for item in selected if self.index.get_search_start(item, known.get(item.id)) is not None]
             evidence = Evidence.STATEMENT if is_expired else Evidence.EVERY_NODE_OR_STATEMENT
             report = self.index.session.run_steps(self.index.find_results(selected, evidence))
             receipts += report.results.values()
             errors |= report.errors
+        receipts = [receipt for receipt in receipts if (receipt.sender, receipt.reference) not in errors]
         receipts.sort(key=rank_result, reverse=True)
         results: Results = {(receipt.sender, receipt.reference): receipt for receipt in receipts}
         outcomes = self.comparator.compare_results(orders, results, {})
@@ -104,7 +119,7 @@ class OutcomeResolver:
 
     def resolve_receipt(self, receipt: Receipt) -> Outcome:
         """Return the outcome of the payment of which `receipt` records one signing."""
-        if not receipt.is_unique or receipt.is_payment_result():
-            return convert_receipt(receipt)
+        if outcome := convert_own_receipt(receipt):
+            return outcome
         transaction = self.comparator.read_transactions([receipt])[receipt.id]
         return self._resolve_by_lookup([Tracker(receipt.id, transaction, True, True, receipt)])[0]

@@ -10,7 +10,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 from .coalescing import Scheduler
-from .errors import NODE_ERRORS, UnavailableError, WrongChainError
+from .errors import NODE_ERRORS, ApiError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
 from .hedging import MAX_FANOUT, READ, Call, RequestKind
 from .nodes import STALL_TIMEOUT_S
@@ -84,7 +84,13 @@ class Session:
             with self.state.guard_conflicts():
                 return attempt(node.replace_min_height(min_height))
 
-        return Call(self.nodes, kind, fanout, min(self.timeout_s, max_timeout_s), run_attempt).collect_answers()
+        try:
+            return Call(self.nodes, kind, fanout, min(self.timeout_s, max_timeout_s), run_attempt).collect_answers()
+        except ApiError as error:
+            # Only a proved absence may have this code.
+            if error.code == "not_found":
+                raise UnavailableError(f"a node answered HTTP status 404 without a proof: {error.message}") from error
+            raise
 
     def prepare_call(self, *, is_local: bool = False) -> bool:
         """Adopt the stored head, and survey the nodes if that is due. Return whether it did survey them."""

@@ -6,9 +6,8 @@ from .actions import CANCEL_KIND
 from .coalescing import Coalescer, Steps, Waiter
 from .errors import QledgerError
 from .keys import SecretKey
-from .outcomes import Outcome, Settled
+from .outcomes import Outcome, Settled, build_unknown
 from .payer import Payer
-from .resolver import build_unknown
 from .submission import Submission, Tracker, Unit
 from .transactions import Order, sign_bulk
 
@@ -54,7 +53,11 @@ class SinglePayer:
                 waiter.resume_call()
                 continue
             key = waiter.item.key
-            [transaction] = sign_bulk(self._payer.chain_id, key, [order.encode_body(key.public_key)])
+            try:
+                [transaction] = sign_bulk(self._payer.chain_id, key, [order.encode_body(key.public_key)])
+            except Exception as error:
+                waiter.resume_call(error)
+                continue
             waiter.item.units = (Unit([Tracker(transaction.id, transaction, is_single=True)]),)
             signed.append(waiter)
         if signed:

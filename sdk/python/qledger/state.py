@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -15,6 +16,8 @@ from .schema import U63, CertifiedHeader, Hex32, Transition, decode_json
 
 STATE_VERSION = 1
 MAX_SUMMARY_SIZE = 1024
+# How soon a running client notices a conflict that another process has saved.
+CONFLICT_SCAN_INTERVAL_S = 1.0
 
 
 class Versioned(msgspec.Struct):
@@ -27,6 +30,10 @@ class HeadSummary(Versioned):
     height: U63
     block_hash: Hex32
     transition_count: U63
+
+
+class SavedConflict(Versioned):
+    certified_headers: tuple[CertifiedHeader, CertifiedHeader]
 
 
 NO_HEAD = HeadSummary(STATE_VERSION, 0, "", 0)
@@ -47,6 +54,7 @@ class ChainState:
         self._exported: HeadSummary | None = None
         self._lock = threading.Lock()
         self._conflict: ConflictError | None = None
+        self._next_scan_time = time.monotonic()
         with self._convert_errors():
             create_directory(self.directory)
         self.load_head()
@@ -85,6 +93,9 @@ class ChainState:
     def load_head(self) -> None:
         """Adopt what other processes have verified. Without a change it costs one short read."""
         with self._convert_errors():
+            if (now := time.monotonic()) >= self._next_scan_time:
+                self._load_conflict()
+                self._next_scan_time = now + CONFLICT_SCAN_INTERVAL_S
             # This process's own head needs no import, and so no wait for the sync that may be in progress.
             if self._read_summary() not in (self._stored, self._exported):
                 with self._lock, lock_file(self.directory / "lock"):
@@ -103,6 +114,12 @@ class ChainState:
                 with lock_file(self.directory / "lock"):
                     self._import_files()
                     self._export_files()
+
+    def _load_conflict(self) -> None:
+        for path in self.directory.glob("conflict-*.json"):
+            error = ConflictError(*decode_json(path.read_bytes(), SavedConflict).certified_headers)
+            error.path, self._conflict = path, error
+            raise error
 
     def _read_summary(self) -> HeadSummary:
         # Three system calls. A file object makes about twice as many, and each releases the interpreter lock.

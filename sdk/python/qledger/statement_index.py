@@ -1,6 +1,7 @@
 """Proves from a sender's statement which of its references have settled."""
 
 import threading
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
@@ -59,6 +60,15 @@ class StatementIndex:
         ids = {transaction.id for transaction in transactions}
         entries = self._accounts.iterate_entries(account, self._count_entries(sender, after_height))
         return {entry.receipt.id: entry.receipt for entry in entries if entry.receipt.id in ids}
+
+    def find_release(self, hold: Receipt) -> Receipt | None:
+        deadline = time.monotonic() + self._accounts.session.timeout_s
+        for entry in self._accounts.iterate_entries(self._accounts.get_account(hold.sender), hold.sender_entry_count):
+            if entry.receipt.is_release_of(hold):
+                return entry.receipt
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"the statement of account {hold.sender} is incomplete at the timeout")
+        return None
 
     def _count_entries(self, account: int, height: int) -> int:
         return self._cutoff.get_balance(account, height).entry_count if height else 0

@@ -38,6 +38,8 @@ REFUSALS = {
     10: (409, "reference_used", "the reference of another transaction of the bulk or group has a result"),
     11: (503, "history_incomplete", "the node lacks recent blocks"),
 }
+# The refusals that signing a bulk in parts would not avoid.
+UNIT_REFUSAL_CODES = "backlog_full", "history_incomplete", "history_unavailable", "reference_used"
 
 
 @dataclass(slots=True)
@@ -60,6 +62,8 @@ class Tracker:
     refusal: ApiError | None = None
     # Why the submission ended before every tracker was closed.
     failure: str | None = None
+    # A node has refused its bulk, so it is signed again without the rows of other senders and kinds.
+    is_separated: bool = False
 
 
 # Trackers, each with the signed bytes that one request sends for it.
@@ -80,14 +84,19 @@ class Unit:
     def iterate_open_rows(self, max_row_count: int) -> Iterator[Rows]:
         """Yield the lists that must each be sent whole. Only with `key` are they at most `max_row_count` long."""
         trackers = [tracker for tracker in self.trackers if not tracker.is_closed]
-        if self.key is None or len(trackers) == len(self.trackers) <= max_row_count:
+        parts: dict[tuple[int, int] | None, list[Tracker]] = {}
+        for tracker in trackers:
+            sender_and_kind = tracker.transaction.payment_id[0], tracker.transaction.data[1]
+            parts.setdefault(sender_and_kind if tracker.is_separated else None, []).append(tracker)
+        if self.key is None or (len(parts) == 1 and len(trackers) == len(self.trackers) <= max_row_count):
             if trackers:
                 yield [(tracker, tracker.transaction) for tracker in self.trackers]
             return
-        for start in range(0, len(trackers), max_row_count):
-            bulk = trackers[start : start + max_row_count]
-            bodies = [tracker.transaction.data[: BODY.size] for tracker in bulk]
-            yield list(zip(bulk, sign_bulk(bulk[0].transaction.chain_id, self.key, bodies), strict=True))
+        for part in parts.values():
+            for start in range(0, len(part), max_row_count):
+                bulk = part[start : start + max_row_count]
+                bodies = [tracker.transaction.data[: BODY.size] for tracker in bulk]
+                yield list(zip(bulk, sign_bulk(bulk[0].transaction.chain_id, self.key, bodies), strict=True))
 
 
 @dataclass(slots=True)
@@ -176,10 +185,8 @@ class Submitter:
     def _send_request(self, node: Node, max_row_count: int, rows: Rows) -> Response:
         chain_id = self.session.chain.chain_id
         body = encode_records(b"QLTX", chain_id, 0, [transaction.data for _, transaction in rows])
-        # The client has made its own check (K17), so a node that lacks recent history may admit the transactions.
-        query = self._build_wait_query(node) | {"allow_incomplete_history": "true"}
         try:
-            data = node.fetch_bytes("transactions/batch", query, body)
+            data = node.fetch_bytes("transactions/batch", self._build_wait_query(node), body)
         except ApiError as error:
             if not self.session.nodes.lower_body_limit(node.url, error, len(body)):
                 raise
@@ -215,6 +222,8 @@ class Submitter:
             ):
                 tracker.refusal = error
                 response.errors.append(error)
+                if not (tracker.is_single or tracker.is_separated) and error.code not in UNIT_REFUSAL_CODES:
+                    tracker.is_separated = response.needs_resend = True
         claims.sort(key=lambda claim: claim[0].height)
         receipts = self.reader.fetch_receipts(node, [position for position, _ in claims])
         self.session.state.save_head(receipts[-1].height if receipts else 0)
@@ -226,6 +235,7 @@ class Submitter:
         receipt = self.reader.fetch_block_receipts(node, height).get_receipt(index)
         if not receipt.is_result_of(tracker.transaction.payment_id):
             raise VerificationError(f"receipt {height}-{index} is not the result of the payment of {tracker.id.hex()}")
+        self.session.state.save_head(height)
         tracker.receipt, tracker.is_closed = receipt, True
 
     def _record_refusal(self, tracker: Tracker, reason: int) -> ApiError | None:

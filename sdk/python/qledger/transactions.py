@@ -6,10 +6,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
-from .actions import LEG_KIND, Action, EncodedAction, encode_action
+from .actions import LEG_KIND, Action, EncodedAction, Post, Void, encode_action
 from .arguments import Reference, check_bytes, check_integer, parse_reference
 from .commitments import compute_hash
 from .keys import SecretKey, build_message, verify_signature
+from .records import HOLD_ORDER_PREFIX
 
 MAX_LIFETIME = 1024
 BODY = struct.Struct("<BBHIQQQ16s32s32s")
@@ -37,6 +38,11 @@ class Order(NamedTuple):
         (sender, reference), (kind, value, target, _), deadline_ms, unused_through, lifetime, _ = self
         expiry_height = (unused_through or 0) + lifetime
         return BODY.pack(2, kind, lifetime, sender, value, expiry_height, deadline_ms, reference, public_key, target)
+
+
+def draw_reference(action: Action) -> bytes:
+    prefix = HOLD_ORDER_PREFIX if isinstance(action, Post | Void) else b""
+    return prefix + os.urandom(16 - len(prefix))
 
 
 def get_expiry_height(transaction_id: bytes) -> int:
@@ -98,8 +104,27 @@ class Transaction:
         return range(max(0, expiry_height - lifetime) + 1, expiry_height + 1)
 
     def has_valid_signature(self) -> bool:
-        message = build_message(SIGNATURE_LABEL, self.chain_id, self.data[: BODY.size])
-        return verify_signature(self.public_key, message, self.data[BODY.size :])
+        return has_valid_signatures([self])
+
+
+def build_bulk_message(chain_id: bytes, bodies: Sequence[bytes]) -> bytes:
+    if len(bodies) == 1:
+        return build_message(SIGNATURE_LABEL, chain_id, bodies[0])
+    return build_message(b"qledger-bulk", chain_id, compute_hash(0x21, b"".join(bodies)))
+
+
+def has_valid_signatures(transactions: Sequence[Transaction]) -> bool:
+    """Whether valid signatures cover every transaction, alone or in a bulk."""
+    bodies = []
+    for transaction in transactions:
+        bodies.append(transaction.data[: BODY.size])
+        if (signature := transaction.data[BODY.size :]) != CONTINUED:
+            if not verify_signature(
+                transaction.public_key, build_bulk_message(transaction.chain_id, bodies), signature
+            ):
+                return False
+            bodies = []
+    return not bodies
 
 
 def split_units(transactions: Sequence[Transaction]) -> Iterator[list[Transaction]]:
@@ -127,10 +152,7 @@ def pack_lists(lists: Iterable[list[T]], limit: int) -> list[list[T]]:
 
 def sign_bulk(chain_id: bytes, key: SecretKey, bodies: Sequence[bytes]) -> list[Transaction]:
     """Cover distinct bodies with one signature."""
-    if len(bodies) == 1:
-        message = build_message(SIGNATURE_LABEL, chain_id, bodies[0])
-    else:
-        message = build_message(b"qledger-bulk", chain_id, compute_hash(0x21, b"".join(bodies)))
+    message = build_bulk_message(chain_id, bodies)
     rows = [Transaction(chain_id, body + CONTINUED) for body in bodies[:-1]]
     return [*rows, Transaction(chain_id, bodies[-1] + key.sign_message(message))]
 
@@ -156,7 +178,7 @@ def sign_transaction(
         raise ValueError(f"expiry_height is {expiry_height}, expected 1 to 65535 above unused_through {unused_through}")
     payment_id = (
         check_integer("sender", sender, 32),
-        os.urandom(16) if reference is None else parse_reference(reference),
+        draw_reference(action) if reference is None else parse_reference(reference),
     )
     deadline_ms = check_integer("deadline_ms", deadline_ms, 64)
     order = Order(payment_id, encode_action(action), deadline_ms, unused_through, lifetime)

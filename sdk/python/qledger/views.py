@@ -70,7 +70,7 @@ class PaymentView:
 def has_related_receipts(receipt: Receipt) -> bool:
     """Whether the view of `receipt` depends on other receipts (W1)."""
     if receipt.kind == "leg":
-        return receipt.reason != "duplicate"
+        return not receipt.defers_to_reference()
     if receipt.kind == "release":
         return receipt.detail == POST_CAUSE
     return receipt.kind in ("hold", "post", "void") and receipt.reason is None
@@ -99,7 +99,7 @@ def build_view(result: Receipt, related: Sequence[Receipt] | None) -> PaymentVie
     view = PaymentView(result.operation, result.reason, *identity, *get_parties(result), result.amount, is_complete)
     if result.kind == "leg":
         view = add_legs(view, related or [result])
-    if result.reason == "duplicate":
+    if result.defers_to_reference() or (result.defers_to_hold() and not related):
         view = mark_unknown(view)
     elif result.reason is not None:
         view = replace(view, state="rejected")
@@ -168,6 +168,9 @@ def build_summary(view: PaymentView, result: Receipt) -> str:
     match view.state:
         case "unknown" if result.reason == "duplicate":
             return "This transaction had no effect: its reference has an earlier result, which may be a payment."
+        case "unknown" if result.defers_to_reference() or result.defers_to_hold():
+            cause, source = result.reason or "cancelled", "hold" if result.defers_to_hold() else "reference"
+            return f"This signing had no effect ({cause}). The order may settle through another: look its {source} up."
         case "unknown":
             return f"A hold of {view.amount} from {payer} for {payee}. This receipt alone shows no payment."
         case "rejected":

@@ -12,7 +12,6 @@ from .errors import ApiError, UnavailableError, VerificationError
 from .hedging import DOWNLOAD, READ
 from .schema import HeightView
 from .session import Session
-from .transactions import MAX_LIFETIME
 from .transport import Node
 
 # Bounds the difference between the validators' clocks and the one that gave `created_at`.
@@ -51,12 +50,6 @@ class PaymentWindow:
         if (max_lifetime := self._chain.get_max_lifetime()) is None:
             raise ValueError("the chain runs rule version 1, under which clients do not send; see `qledger upgrade`")
         return max_lifetime
-
-    def get_version_1_expiry(self) -> int | None:
-        """Return the last height that can execute a body from before the upgrade, unless it has passed (K26)."""
-        upgrade_height = self._chain.last_version_1_height
-        is_pending = upgrade_height and self._chain.head.height < upgrade_height + MAX_LIFETIME
-        return upgrade_height + MAX_LIFETIME if is_pending else None
 
     def select_lifetime(self, unused_through: int | None) -> int | None:
         """Return None unless the window covers `unused_through` for another quarter of the longest lifetime."""

@@ -142,7 +142,9 @@ class MockChain:
             case ["payments", "lookup"]:
                 # Every receipt has reference 0, which no node indexes.
                 return {
-                    "payments": [{"height": height, "known_from": 1, "receipt": None}] * len(json.loads(request.body))
+                    "payments": [
+                        key | {"height": height, "known_from": 1, "receipt": None} for key in json.loads(request.body)
+                    ]
                 }
             case ["status"]:
                 return {

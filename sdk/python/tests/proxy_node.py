@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Any
 
 import httpx
 from mock_network import HttpResponse, MockNode, Request
@@ -21,6 +22,10 @@ class ProxyNode:
     max_body_size: int = 1 << 30
     # Lookups get HTTP status 429 until this time.monotonic value.
     rate_limited_until: float = 0
+    # Called before each request is forwarded. It may return a response of its own.
+    on_request: Callable[[Request], HttpResponse | None] = lambda _: None
+    # Replaces each item in the responses to payment lookups.
+    edit_status: Callable[[Any], Any] | None = None
     server: MockNode = field(init=False)
 
     def __post_init__(self) -> None:
@@ -36,6 +41,8 @@ class ProxyNode:
 
     def _handle_request(self, request: Request) -> object:
         is_lookup = request.path == "payments/lookup"
+        if replacement := self.on_request(request):
+            return replacement
         if self.failing_path is not None and self.failing_path in request.path:
             return HttpResponse(502, b"<html>Bad Gateway</html>")
         if len(request.body) > self.max_body_size:
@@ -52,6 +59,8 @@ class ProxyNode:
         # httpx raises RuntimeError once the proxy is closed.
         except (httpx.HTTPError, RuntimeError):
             return HttpResponse(502, b"")
+        if is_lookup and response.is_success and self.edit_status:
+            return {"payments": list(map(self.edit_status, response.json()["payments"]))}
         if not (is_lookup and response.is_success and self.denies_results):
             return HttpResponse(response.status_code, response.content)
         statuses = json.loads(response.content)["payments"]

@@ -67,6 +67,14 @@ def test_malformed_response_is_a_transport_error(response: bytes, message: str) 
         HttpClient([url], None, None).send_request(url, "/", None, "", 10)
 
 
+def test_bug_113_interim_responses_are_skipped() -> None:
+    interim = b"HTTP/1.1 103 Early Hints\r\nLink: </style.css>\r\n\r\nHTTP/1.1 102 Processing\r\n\r\n"
+    with serve_response(interim + RESPONSE) as (url, _):
+        assert HttpClient([url], None, None).send_request(url, "/", None, "", 10) == (200, b"ok")
+    with serve_response(100 * interim) as (url, _), pytest.raises(TransportError, match="interim responses"):
+        HttpClient([url], None, None).send_request(url, "/", None, "", 10)
+
+
 def test_urls_are_normalized_or_refused() -> None:
     assert normalize_url("HTTPS://Node.invalid:443/a b/", True) == "https://node.invalid/a%20b"
     assert normalize_url("http://[::1]:8600", True) == "http://[::1]:8600"

@@ -17,9 +17,9 @@ import pytest
 from devnet_process import REPOSITORY, run_command, run_devnet, wait_until
 from qledger import (
     ApiError,
+    Cancelled,
     Client,
     Cursor,
-    Expired,
     OpenAccount,
     OutcomeUnknown,
     Receipt,
@@ -91,7 +91,9 @@ def test_expiry(devnet: Devnet, node_count: int) -> None:
     account, key = devnet.open_funded_account()
     with Client(devnet.genesis, devnet.urls[:node_count]) as client:
         transaction = sign_transaction(client.chain_id, key, account, Transfer(1, 1), client.get_latest_header().height)
-        assert client.submit_transaction(transaction) == Expired()
+        outcome = client.submit_transaction(transaction)
+        assert isinstance(outcome, OutcomeUnknown) and "this signing has expired" in outcome.reason
+        assert isinstance(client.cancel_transaction(key, transaction), Cancelled)
 
 
 def test_batch_statement_and_resumed_stream(devnet: Devnet, client: Client) -> None:

@@ -89,7 +89,10 @@ def test_one_denial_does_not_pay_again(
         transaction = client.sign_transaction(key, payment.sender, payment.action, reference=payment.reference)
         assert transaction.list_heights()[-1] <= client.verified_height
         assert client.submit_transaction(transaction) == outcome
-        assert isinstance(client.send_payment(key, replace(payment, reference=uuid4())), Settled)
+    submission_count = count_submissions(*proxies)
+    with create_client(devnet, *proxies, timeout_s=2) as client:
+        assert isinstance(client.send_payment(key, replace(payment, reference=uuid4())), OutcomeUnknown)
+    assert count_submissions(*proxies) == submission_count
 
 
 def test_nothing_is_signed_without_every_denial_or_the_statement(
@@ -121,7 +124,7 @@ def test_entry_nodes_first_result_does_not_block_the_rest_of_a_bulk(
         outcomes = client.send_payments(key, [replace(misdated, reference=uuid4()), misdated])
     assert isinstance(outcomes[0], Settled) and outcomes[1] == outcome
     queries = [request.query for request in proxy.server.requests if request.path == "transactions/batch"]
-    assert {query["allow_incomplete_history"] for query in queries} == {"true"}
+    assert queries and not any("allow_incomplete_history" in query for query in queries)
 
 
 def test_lookup_waits_out_a_rate_limit(devnet: Devnet, old_payment: OldPayment, create_proxy: ProxyFactory) -> None:
@@ -161,6 +164,7 @@ def test_group_is_not_signed_after_another_senders_cancel(devnet: Devnet, create
         with pytest.raises(ValueError, match=f"sender {second} has already used"):
             client.sign_group(keys[first], group, [Transaction(client.chain_id, body + bytes(64)) for body in bodies])
         assert count_submissions(*proxies) == 0
+    with devnet.create_client() as client:
         group = replace(group, reference=uuid4())
         legs = client.prepare_group(group)
         for key in keys.values():

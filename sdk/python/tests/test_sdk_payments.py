@@ -163,7 +163,12 @@ def test_one_node_with_the_history_suffices(devnet: Devnet, client: Client, monk
 
     def hide_history(node: Node, path: str, body: bytes, schema: type[PaymentList]) -> PaymentList:
         answer = post_json(node, path, body, schema)
-        pruned = PaymentList([PaymentStatus(status.height, receipt.height + 1, None) for status in answer.payments])
+        pruned = PaymentList(
+            [
+                PaymentStatus(status.sender, status.reference, status.height, receipt.height + 1, None)
+                for status in answer.payments
+            ]
+        )
         return answer if node.url == devnet.urls[-1] else pruned
 
     monkeypatch.setattr(Node, "post_json", hide_history)

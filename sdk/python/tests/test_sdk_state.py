@@ -76,7 +76,9 @@ def test_settlement_by_former_keys_is_not_reported(network: Network, earlier_cou
 
 
 @pytest.mark.parametrize("earlier_count", [3, 2050])
-def test_forged_block_inside_a_retired_epoch_is_not_returned(network: Network, earlier_count: int) -> None:
+def test_forged_block_inside_a_retired_epoch_is_not_returned(
+    network: Network, earlier_count: int, tmp_path: Path
+) -> None:
     forged_chain = MockChain()
     forged_chain.append_block([network.chain.sign_transfer()])
     append_blocks(network.chain, earlier_count).rotate_keys()
@@ -90,7 +92,7 @@ def test_forged_block_inside_a_retired_epoch_is_not_returned(network: Network, e
     # A hedged request may get the real block first.
     with suppress(ConflictError):
         assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
-    honest_client = network.create_client(network.honest_handler, network.honest_handler)
+    honest_client = network.create_client(network.honest_handler, network.honest_handler, state_directory=tmp_path)
     assert next(honest_client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
 
 

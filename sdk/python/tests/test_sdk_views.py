@@ -3,7 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
-from dataclasses import asdict, replace
+from dataclasses import asdict
 from typing import Any
 from uuid import uuid4
 
@@ -18,7 +18,6 @@ from qledger import (
     Hold,
     JoinMember,
     Leg,
-    Mismatch,
     Payment,
     Post,
     Receipt,
@@ -29,7 +28,6 @@ from qledger import (
     Void,
     sign_transaction,
 )
-from qledger.accounts import AccountReader
 from qledger.devnet import Devnet
 from qledger.views import add_duplicate, build_view
 
@@ -83,6 +81,7 @@ def test_repeated_post_or_void_returns_the_first_receipt(devnet: Devnet, client:
     first, second = (settle_action(client, key, account, Hold(1, 300)).reference for _ in range(2))
     for action in (Post(first, 250), Void(second)):
         assert settle_action(client, key, account, action) == settle_action(client, key, account, action)
+    assert len(client.sign_transactions(key, account, [Post(first, 250), Post(first, 250), Transfer(1, 1)])) == 3
     for action in (Post(first, 249), Void(first), Post(second, 250)):
         assert isinstance(client.submit_transaction(client.sign_transaction(key, account, action)), Rejected)
 
@@ -129,31 +128,17 @@ def test_views_of_a_group_and_of_a_second_signing(devnet: Devnet, client: Client
     assert view.duplicate and (view.duplicate.id, view.duplicate.is_retry) == (duplicate.id, True)
 
 
-def test_freeze_of_one_direction_keeps_the_other(
-    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_bug_115_freeze_of_one_direction_is_refused_under_rule_version_2(devnet: Devnet, client: Client) -> None:
     (bank, key), (customer, customer_key) = devnet.open_funded_account(1), devnet.open_funded_account(1)
     run_command(devnet, "membership", "propose", "member", "bank", f"--account={bank}")
     settle_action(client, customer_key, customer, JoinMember(1))
     settle_action(client, key, bank, Freeze(customer, credits=False))
     payment = Payment(bank, uuid4(), Freeze(customer, debits=None))
-    outcome = client.send_payment(key, payment)
-    account = client.get_account(customer)
-    assert isinstance(outcome, Settled) and account.are_debits_frozen and account.are_credits_frozen
-    assert settle_action(client, key, bank, Freeze(customer, False, False)).operation == "unfreeze"
-    assert client.send_payment(key, payment) == client.send_payment(key, replace(payment, unused_through=0)) == outcome
-    with pytest.raises(ValueError, match="needs send_payment"):
+    with pytest.raises(ValueError, match="needs rule version 3"):
+        client.send_payment(key, payment)
+    with pytest.raises(ValueError, match="needs rule version 3"):
+        client.send_payments(key, [payment])
+    with pytest.raises(ValueError, match="needs rule version 3"):
         client.sign_transaction(key, bank, payment.action)
-    assert client.send_payment(key, replace(payment, action=Freeze(customer, None, False))) == Mismatch(outcome.receipt)
-
-    def freeze_debits_after_read(reader: AccountReader, account: int) -> object:
-        monkeypatch.setattr(AccountReader, "find_account", find_account)
-        state = find_account(reader, account)
-        settle_action(client, key, bank, Freeze(customer, credits=False))
-        return state
-
-    find_account = AccountReader.find_account
-    monkeypatch.setattr(AccountReader, "find_account", freeze_debits_after_read)
-    assert isinstance(client.send_payment(key, replace(payment, reference=uuid4())), Settled)
     account = client.get_account(customer)
-    assert account.are_debits_frozen and account.are_credits_frozen
+    assert account.are_debits_frozen and not account.are_credits_frozen

@@ -14,8 +14,9 @@ pub(super) fn build_receipt_view(located: LocatedReceipt) -> ReceiptView {
 
 /// The view at `height`. Reads the disk.
 pub(super) fn read_view(ledger: &Ledger, receipt: &ReceiptView, height: Height) -> ApiResult<PaymentView> {
-    if receipt.is_duplicate()
+    if receipt.defers_to_reference()
         && let Some(first) = ledger.find_payments(&[receipt.get_payment_id()])?.records[0].result
+        && first.height <= height
         && let first = build_receipt_view(first)
         && let Some((action, first_action)) = read_action(ledger, receipt)?.zip(read_action(ledger, &first)?)
     {

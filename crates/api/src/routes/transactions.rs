@@ -253,7 +253,7 @@ async fn build_status(
         }
     }
     if let Some(receipt) = answer.receipt.clone().filter(|_| !with_proof) {
-        answer.view = Some(if receipt.is_duplicate() || receipt.locate_related().is_some() {
+        answer.view = Some(if receipt.defers_to_reference() || receipt.locate_related().is_some() {
             let read = move |ledger: &Ledger| read_view(ledger, &receipt, height);
             context.read_history(&context.history_workers, reader, read).await?
         } else {

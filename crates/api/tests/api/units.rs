@@ -95,7 +95,7 @@ async fn new_client_signs_and_submits_without_the_read_barrier() {
 }
 
 #[tokio::test]
-async fn reference_is_not_signed_unless_a_node_has_its_history() {
+async fn reference_is_not_signed_unless_every_node_has_its_history() {
     let node = TestNode::with_rules(Rules::default());
     let archive = node.serve_api().await;
     let pruned = start_lying_node(&archive, |_, body| replace_field(body, "/payments/0/known_from", 5.into())).await;
@@ -109,7 +109,8 @@ async fn reference_is_not_signed_unless_a_node_has_its_history() {
     assert!(node.intake.lock().is_empty());
     client.find_payment(payment.id, Some(3)).await.unwrap_err();
     client.find_payment(payment.id, Some(4)).await.unwrap();
-    node.build_client(&[&pruned, &archive], LONG_WAIT).find_payment(payment.id, None).await.unwrap();
+    node.build_client(&[&pruned, &archive], LONG_WAIT).find_payment(payment.id, None).await.unwrap_err();
+    node.build_client(&[&archive], LONG_WAIT).find_payment(payment.id, None).await.unwrap();
 }
 
 #[tokio::test]
@@ -119,7 +120,11 @@ async fn expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails() {
     let [expired, settled] = [TransactionBody { lifetime: 1.into(), expiry_height: 1.into(), ..body }, body]
         .map(|body| body.sign(&node.chain_id, &derive_key(1)));
     node.finalize_empty_blocks(1).await;
-    assert_eq!(node.build_client(&[&api], LONG_WAIT).submit_transaction(&expired).await, TransactionOutcome::Expired);
+    let outcome = node.build_client(&[&api], LONG_WAIT).submit_transaction(&expired).await;
+    assert!(
+        matches!(&outcome, TransactionOutcome::Unknown { reason } if reason.contains("has expired")),
+        "{outcome:?}"
+    );
     node.finalize_block(&[settled], Vec::new()).await;
     let error = r#"{"error": {"code": "history_unavailable", "message": "pruned"}}"#;
     let refuse_lookup = axum::routing::post((axum::http::StatusCode::GONE, error));

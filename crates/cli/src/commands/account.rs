@@ -2,13 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use qledger_schema::Amount;
 use qledger_types::{AccountId, Action, MAX_MEMBERS, MemberId, PublicKey};
 
-use super::freeze::{Direction, FreezeChange};
 use super::key::parse_public_key;
-use crate::sending::{SendOptions, send_action};
+use crate::sending::{SendOptions, mark_unsent, send_action};
 
 const MEMBER_IDS: std::ops::RangeInclusive<i64> = 1..=MAX_MEMBERS as i64;
 
@@ -72,6 +71,12 @@ pub enum Command {
     },
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Direction {
+    Debits,
+    Credits,
+}
+
 #[derive(clap::Args)]
 pub struct MemberTarget {
     account: AccountId,
@@ -101,11 +106,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         ),
         Command::RotateKey { account, change } => (account, Action::RotateKey { key: change.new_key }, change.options),
         Command::Join { account, member, options } => (account, Action::JoinMember { member }, options),
-        Command::Freeze { target: MemberTarget { account, from }, only: Some(direction), options } => {
-            return FreezeChange { from, account, direction, is_frozen: true }.send_change(options);
-        }
-        Command::Unfreeze { target: MemberTarget { account, from }, only: Some(direction), options } => {
-            return FreezeChange { from, account, direction, is_frozen: false }.send_change(options);
+        Command::Freeze { only: Some(_), options, .. } | Command::Unfreeze { only: Some(_), options, .. } => {
+            let message = "--only needs rule version 3: under rule version 2 a freeze sets both directions, and so could \
+                           undo a concurrent one. Omit --only to set both";
+            return mark_unsent(Err(anyhow!(message)), &options.payment);
         }
         Command::Freeze { target, only: None, options } => {
             (target.from, Action::Freeze { to: target.account, debits: true, credits: true }, options)

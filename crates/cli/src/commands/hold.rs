@@ -3,12 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use qledger_client::{Client, PaymentLookup};
-use qledger_schema::{Amount, ReceiptView};
-use qledger_types::{AccountId, Action, PaymentId, Reference, TransactionKind};
+use qledger_client::{OrderEvidence, decide_outcome};
+use qledger_schema::Amount;
+use qledger_types::{AccountId, Action, Reference};
 
 use crate::connection::run_async;
-use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS};
 use crate::sending::{Report, SendOptions, decide_action, mark_unknown, parse_time_ms, send_action};
 
 #[derive(clap::Subcommand)]
@@ -60,52 +59,29 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             send_action(from, Action::Hold { to, amount: amount.0, expires_ms: expires_ms.unwrap_or(0) }, &options)
         }
         Command::Post { amount, release } => {
-            release.send_release(Action::Post { hold_reference: release.hold_reference, amount: amount.0 }, amount)
+            release.send_release(Action::Post { hold_reference: release.hold_reference, amount: amount.0 })
         }
-        Command::Void(release) => {
-            release.send_release(Action::Void { hold_reference: release.hold_reference }, Amount(0))
-        }
+        Command::Void(release) => release.send_release(Action::Void { hold_reference: release.hold_reference }),
     }
 }
 
 impl ReleaseArguments {
     /// Without a reference, the hold names the order (W9).
-    fn send_release(&self, action: Action, amount: Amount) -> Result<ExitCode> {
+    fn send_release(&self, action: Action) -> Result<ExitCode> {
         if self.options.payment.reference.is_some() {
             return send_action(self.from, action, &self.options);
         }
         let report = Report::prepare_output(&self.options.result)?;
         let client = mark_unknown(self.options.result.build_client())?;
         run_async(async {
-            // A hold is released once, so sending is safe even if this lookup fails.
-            let first = match self.find_first_result(&client, action, amount).await {
-                Ok(Some(first)) => first,
-                _ => {
-                    let (outcome, advice) =
-                        mark_unknown(decide_action(&client, self.from, action, &self.options).await)?;
-                    let first = if outcome.is_settled() {
-                        Ok(None)
-                    } else {
-                        self.find_first_result(&client, action, amount).await
-                    };
-                    match first.with_exit_status(UNKNOWN_OUTCOME_STATUS, "the hold's state is unknown")? {
-                        Some(first) => first,
-                        None => return report.write_outcome(&client, &outcome, &advice).await,
-                    }
-                }
-            };
-            report.write_receipt(&client, &first).await.map(|()| ExitCode::SUCCESS)
+            // A hold is released once, so sending is safe even if this lookup misses the release.
+            let release = client.find_hold_release(self.from, action).await?;
+            let (outcome, advice) =
+                match decide_outcome(action, OrderEvidence { release: &release, ..Default::default() }) {
+                    first if first.is_settled() => (first, String::new()),
+                    _ => mark_unknown(decide_action(&client, self.from, action, &self.options).await)?,
+                };
+            report.write_outcome(&client, &outcome, &advice).await
         })
-    }
-
-    async fn find_first_result(&self, client: &Client, action: Action, amount: Amount) -> Result<Option<ReceiptView>> {
-        let id = PaymentId { from: self.from, reference: self.hold_reference };
-        let related = match client.find_payment(id, None).await? {
-            PaymentLookup::Found(hold) if hold.kind == TransactionKind::Hold => {
-                client.get_related_receipts(&hold).await?
-            }
-            _ => Vec::new(),
-        };
-        Ok(related.into_iter().find(|receipt| (receipt.kind, receipt.amount) == (action.get_kind(), amount)))
     }
 }

@@ -9,7 +9,6 @@ mod devnet;
 mod dispute;
 mod evidence;
 mod executor;
-mod freeze;
 mod funding;
 mod genesis;
 mod group;
@@ -32,6 +31,8 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Result;
+
+use crate::output::default_to_unknown;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -111,20 +112,20 @@ pub enum Command {
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Devnet(arguments) => devnet::run_command(arguments),
-        Command::Transfer(arguments) => transfer::run_command(arguments),
+        Command::Transfer(arguments) => default_to_unknown(transfer::run_command(arguments)),
         Command::Pay(arguments) => pay::run_command(arguments),
-        Command::Payment(arguments) => reference::run_lookup(arguments),
-        Command::Cancel(arguments) => reference::run_cancel(arguments),
-        Command::Hold(command) => hold::run_command(command),
-        Command::Group(command) => group::run_command(command),
-        Command::Fund(arguments) => funding::run_fund(arguments),
-        Command::Defund(arguments) => funding::run_defund(arguments),
+        Command::Payment(arguments) => default_to_unknown(reference::run_lookup(arguments)),
+        Command::Cancel(arguments) => default_to_unknown(reference::run_cancel(arguments)),
+        Command::Hold(command) => default_to_unknown(hold::run_command(command)),
+        Command::Group(command) => default_to_unknown(group::run_command(command)),
+        Command::Fund(arguments) => default_to_unknown(funding::run_fund(arguments)),
+        Command::Defund(arguments) => default_to_unknown(funding::run_defund(arguments)),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),
         Command::Cutoff(command) => cutoff::run_command(command),
-        Command::Receipt(arguments) => receipt::run_command(arguments),
+        Command::Receipt(arguments) => default_to_unknown(receipt::run_command(arguments)),
         Command::Header(arguments) => header::run_command(arguments),
-        Command::Account(command) => account::run_command(command),
+        Command::Account(command) => default_to_unknown(account::run_command(command)),
         Command::Key(command) => key::run_command(command),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Bench(arguments) => bench::run_command(arguments),

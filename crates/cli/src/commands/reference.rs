@@ -1,17 +1,19 @@
 //! `qledger cancel` and `qledger payment`, which name a payment by its sender and reference.
 
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
-use qledger_client::{CheckOptions, Client, Payment, PaymentLookup, TransactionOutcome};
+use qledger_client::{Client, Payment, PaymentLookup, TransactionOutcome};
 use qledger_schema::PaymentState;
 use qledger_types::{AccountId, Action, Height, Reference, TransactionKind};
 
 use crate::connection::run_async;
 use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
 use crate::sending::{
-    Report, ResultOptions, SenderKeys, mark_unknown, parse_creation_time, require_receipt, wait_for_outcome,
+    Report, ResultOptions, load_key_unless_decided, mark_unknown, parse_creation_time, require_receipt,
+    wait_for_outcome,
 };
 
 #[derive(clap::Args)]
@@ -103,11 +105,13 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
 }
 
 /// A payment that already has a result needs no key.
-pub async fn cancel_payment(client: &Client, payment: Payment, key_paths: &[PathBuf]) -> Result<TransactionOutcome> {
-    let (mut payments, from) = ([payment], payment.id.from);
-    if let Some(outcome) = client.check_payments(&mut payments, CheckOptions::default()).await?.remove(0) {
-        return Ok(outcome);
-    }
-    let key = SenderKeys::load_keys(client, key_paths, [from].into()).await?.get_key(from);
-    Ok(wait_for_outcome(client.cancel_payment(&payments[0], key)).await)
+pub async fn cancel_payment(
+    client: &Client,
+    mut payment: Payment,
+    key_paths: &[PathBuf],
+) -> Result<TransactionOutcome> {
+    Ok(match load_key_unless_decided(client, &mut payment, key_paths).await? {
+        ControlFlow::Break(outcome) => outcome,
+        ControlFlow::Continue(key) => wait_for_outcome(client.cancel_payment(&payment, key)).await,
+    })
 }

@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qledger_client::{Client, Payment, PaymentProof, ReceiptProof, TransactionOutcome};
-use qledger_schema::{Amount, ReceiptView, TransactionRequest};
-use qledger_types::{AccountId, Action, Transaction};
+use qledger_schema::{Amount, ReceiptView, Refusal, TransactionRequest};
+use qledger_types::{AccountId, Action, SignatureLibrary, Transaction};
 
 use super::reference::cancel_payment;
 use crate::connection::run_async;
@@ -71,7 +71,11 @@ async fn cancel_if_expired(
 fn load_transaction(client: &Client, path: &Path) -> Result<Transaction> {
     let request: TransactionRequest = read_json(path)?;
     check_chain_id(path, request.chain_id, client.get_chain_id())?;
-    Ok(request.to_transaction()?)
+    let transaction = request.to_transaction()?;
+    // Damaged fields would name an order that nobody gave.
+    let is_valid = SignatureLibrary::Zebra.verify_transactions(&request.chain_id, [&transaction]);
+    ensure!(is_valid, "the file holds an invalid transaction: {}", Refusal::InvalidSignature);
+    Ok(transaction)
 }
 
 /// An earlier proof may be replaced, because an archive node can serve it again.

@@ -7,17 +7,18 @@ mod report;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
-use qledger_schema::TransactionRequest;
-use qledger_types::{AccountId, Action, Transaction, TransactionBody};
+use qledger_schema::{TransactionRequest, is_named_by_hold};
+use qledger_types::{AccountId, Action, SigningKey, Transaction, TransactionBody};
 
 pub use self::keys::*;
 pub use self::options::*;
 pub use self::report::*;
 use crate::connection::run_async;
-use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, print_line};
+use crate::output::{ExitStatusContext, NOT_PAID_STATUS, UNKNOWN_OUTCOME_STATUS, print_line};
 use crate::signals::Interrupts;
 
 /// For an error before sending, in a command that may be a retry.
@@ -36,7 +37,12 @@ pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Re
             && outcome.is_settled()
             && !options.result.json
         {
-            print_line!("Account {} now has key {key}", receipt.to.unwrap_or(from));
+            // A repeat shows the first receipt, and the key may have changed since.
+            let id = receipt.to.unwrap_or(from);
+            match client.get_account(id).await {
+                Ok(account) if account.key == key => print_line!("Account {id} now has key {key}"),
+                _ => print_line!("Account {id} got key {key} in block {}", receipt.height),
+            }
         }
         Ok(exit_code)
     })
@@ -44,7 +50,11 @@ pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Re
 
 /// For an error before sending. With a reference, the command may be a retry.
 pub fn mark_unsent<T>(result: Result<T>, options: &PaymentOptions) -> Result<T> {
-    if options.reference.is_some() { mark_unknown(result) } else { result.context("nothing was sent") }
+    if options.reference.is_some() {
+        mark_unknown(result)
+    } else {
+        result.with_exit_status(NOT_PAID_STATUS, "nothing was sent")
+    }
 }
 
 /// Also returns the advice for an unknown outcome.
@@ -75,23 +85,38 @@ async fn sign_action(
     options: &PaymentOptions,
 ) -> Result<ControlFlow<TransactionOutcome, Transaction>> {
     let PaymentOptions { unused_through, created_at_ms, .. } = *options;
-    let mut payment = options.reference.map(|reference| Payment {
-        unused_through,
-        created_at_ms,
-        ..Payment::new(from, reference, action)
-    });
-    if payment.is_some()
-        && let Some(outcome) = client.check_payments(payment.as_mut_slice(), CheckOptions::default()).await?.remove(0)
-    {
-        return Ok(ControlFlow::Break(outcome));
-    }
-    let key = SenderKeys::load_keys(client, options.key.as_slice(), [from].into()).await?.get_key(from);
-    let body = match &payment {
-        Some(payment) => client.build_body(payment, key.get_public_key())?,
-        None => client.build_new_body(from, key.get_public_key(), action).await?,
+    let (body, key) = if let Some(reference) = options.reference {
+        let mut payment = Payment { unused_through, created_at_ms, ..Payment::new(from, reference, action) };
+        match load_key_unless_decided(client, &mut payment, options.key.as_slice()).await? {
+            ControlFlow::Break(outcome) => return Ok(ControlFlow::Break(outcome)),
+            ControlFlow::Continue(key) => (client.build_body(&payment, key.get_public_key())?, key),
+        }
+    } else {
+        let key = SenderKeys::load_keys(client, options.key.as_slice(), [from].into()).await?.get_key(from);
+        (client.build_new_body(from, key.get_public_key(), action).await?, key)
     };
     let body = TransactionBody { deadline_ms: options.deadline_ms.unwrap_or(0).into(), ..body };
     Ok(ControlFlow::Continue(body.try_sign(&client.get_chain_id(), &*key)?))
+}
+
+/// Breaks with the result that `payment` already has, which needs no key. Otherwise it sets its `unused_through`.
+pub async fn load_key_unless_decided(
+    client: &Client,
+    payment: &mut Payment,
+    key_paths: &[PathBuf],
+) -> Result<ControlFlow<TransactionOutcome, Arc<dyn SigningKey>>> {
+    let (from, payments) = (payment.id.from, std::slice::from_mut(payment));
+    if let Some(outcome) = client.check_payments(payments, CheckOptions::default()).await?.remove(0) {
+        return Ok(ControlFlow::Break(outcome));
+    }
+    match SenderKeys::load_keys(client, key_paths, [from].into()).await {
+        Ok(keys) => Ok(ControlFlow::Continue(keys.get_key(from))),
+        // An order that the window covers has not been looked up yet.
+        Err(error) => {
+            let outcomes = client.check_payments(payments, CheckOptions::ALWAYS_LOOK_UP).await;
+            outcomes.ok().and_then(|mut outcomes| outcomes.remove(0)).map(ControlFlow::Break).ok_or(error)
+        }
+    }
 }
 
 /// Fails on SIGINT or SIGTERM, because a silent exit would invite a second payment.
@@ -109,11 +134,21 @@ pub async fn wait_for_outcome(submission: impl Future<Output = TransactionOutcom
 }
 
 pub fn describe_next_step(body: &TransactionBody, path: &Path) -> String {
-    let cancel = Payment::from_body(body).map_or(String::new(), |Payment { id, unused_through, .. }| {
+    let alternative = Payment::from_body(body).map_or(String::new(), |Payment { id, action, unused_through, .. }| {
         let (from, reference, height) = (id.from, id.reference, unused_through.unwrap_or(0));
-        format!(", or decide it with `qledger cancel --from {from} --reference {reference} --unused-through {height}`")
+        match action {
+            Action::Post { hold_reference, .. } | Action::Void { hold_reference } if is_named_by_hold(&reference) => {
+                format!(", or see the hold with `qledger payment --from {from} --reference {hold_reference}`")
+            }
+            _ => format!(
+                ", or decide it with `qledger cancel --from {from} --reference {reference} --unused-through {height}`"
+            ),
+        }
     });
-    format!("It may still settle. Do not sign a new one; use `qledger transfer --resend {}`{cancel}", path.display())
+    format!(
+        "It may still settle. Do not sign a new one; use `qledger transfer --resend {}`{alternative}",
+        path.display()
+    )
 }
 
 /// Keeps the signed bytes until the outcome is known, so that an interrupted transaction can be sent again.
@@ -122,6 +157,6 @@ fn store_transaction(client: &Client, transaction: &Transaction) -> Result<PathB
     let directory = client.get_state_directory().context("the client has no state directory")?;
     let path = directory.join(format!("transfer-{id}.json"));
     let bytes = serde_json::to_vec(&TransactionRequest::from_transaction(client.get_chain_id(), transaction)?)?;
-    qledger_files::write_atomically(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    crate::files::replace_shared_file(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use qledger_client::{Client, TransactionOutcome};
 use qledger_schema::{PaymentView, ReceiptView};
 use qledger_types::TransactionKind;
@@ -11,8 +11,8 @@ use qledger_types::TransactionKind;
 use super::ResultOptions;
 use crate::commands::transfer::{prepare_proof_file, save_proof};
 use crate::output::{
-    ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line, print_progress,
-    report_output_failure,
+    ExitStatusContext, NOT_PAID_STATUS, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line,
+    print_progress, report_output_failure,
 };
 use crate::output_file::OutputFile;
 use crate::payment_text::{describe_fields, describe_state, get_lookup_status, print_json_view};
@@ -54,10 +54,9 @@ impl Report {
 
     /// Unlike a sending command, a lookup exits by the payment's current state (W8).
     pub async fn write_lookup(&self, client: &Client, receipt: &ReceiptView) -> Result<ExitCode> {
-        let view = client.get_payment_view(receipt).await.map_err(anyhow::Error::from);
-        let view = view.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
-        self.write_view(receipt, &view)?;
-        self.write_proof(client, receipt).await;
+        let (result, view) = client.find_order_result(receipt).await?;
+        self.write_view(&result, &view)?;
+        self.write_proof(client, &result).await;
         Ok(get_lookup_status(&view))
     }
 
@@ -85,18 +84,24 @@ pub fn require_receipt<'a>(outcome: &'a TransactionOutcome, advice: &str) -> Res
     let reason = match outcome {
         TransactionOutcome::Executed(receipt) => return Ok(receipt),
         TransactionOutcome::Cancelled(ReceiptView { from, reference, height, .. }) => {
-            bail!("account {from} cancelled reference {reference} in block {height}, so it will never settle")
+            let cause =
+                anyhow!("account {from} cancelled reference {reference} in block {height}, so it will never settle");
+            return Err(cause).with_exit_status(NOT_PAID_STATUS, "not executed");
         }
         TransactionOutcome::Mismatch(receipt) => {
             let view = PaymentView::new(receipt, None);
-            bail!(
+            let cause = anyhow!(
                 "the reference was used with other fields, so this order will never settle. The first {} was {}\n{}",
                 view.operation,
                 describe_state(&view),
                 describe_fields(&view, Some(receipt))
-            )
+            );
+            return Err(cause).with_exit_status(NOT_PAID_STATUS, "not executed");
         }
-        TransactionOutcome::Expired => bail!("the transaction expired, and will never settle"),
+        TransactionOutcome::Expired => {
+            let cause = anyhow!("the transaction expired, and will never settle");
+            return Err(cause).with_exit_status(NOT_PAID_STATUS, "not executed");
+        }
         // A file with invalid bytes is damaged, and the bytes that were first sent may have settled.
         TransactionOutcome::Refused(detail) => anyhow!("the file holds an invalid transaction: {detail}"),
         TransactionOutcome::Unknown { reason } => {

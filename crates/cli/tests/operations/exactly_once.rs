@@ -81,14 +81,40 @@ fn retry_through_a_lying_node_returns_the_first_receipt_or_signs_nothing() {
 }
 
 #[test]
-fn new_orders_without_a_creation_time_settle_while_a_listed_node_is_down() {
+fn test_bug_114_orders_without_a_creation_time_need_every_listed_node() {
     let (workspace, devnet) = start_short_window();
-    let (_node, _dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::Honest);
+    let (node, dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::Honest);
     workspace.write_file("rows.csv", "from,to,amount\n1,2,10\n3,2,20\n");
-    workspace.run_command(&format!("transfer --from 1 --to 2 --amount 5 --reference {UUID} {nodes}"));
-    workspace.run_command(&format!("pay rows.csv --batch-id b --total 30 {nodes}"));
-    workspace.run_command(&format!("group send rows.csv --reference {:032} --total 30 {nodes}", 7));
+    let commands = [
+        format!("transfer --from 1 --to 2 --amount 5 --reference {UUID}"),
+        "pay rows.csv --batch-id b --total 30".into(),
+        format!("group send rows.csv --reference {:032} --total 30", 7),
+    ];
+    for command in &commands {
+        workspace.assert_failure(&format!("{command} {nodes} --timeout 3"), 3, &dead_node.url);
+    }
+    assert_eq!(node.count_requests(SUBMISSION_PATH), 0);
+    // More nodes than one survey asks.
+    let proxies = Vec::from_iter((0..17).map(|_| Proxy::start(&devnet, Behavior::Honest)));
+    let urls = Vec::from_iter(proxies.iter().map(|proxy| proxy.url.as_str())).join(",");
+    for command in &commands {
+        workspace.run_command(&format!("{command} --node {urls}"));
+    }
     workspace.assert_received(2, 65);
+}
+
+#[test]
+fn test_bug_220_refused_sender_does_not_block_the_rest_of_its_bulk() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet();
+    let build_payment = |from| Payment::new(from, Reference(rand::random()), Action::Transfer { to: 2, amount: 5 });
+    let mut payments = [1, 3, 1, 1_000_000, 1].map(build_payment);
+    payments[4].action = Action::RotateKey { key: qledger_types::PublicKey([0; 32]) };
+    let client = build_client(&devnet);
+    let outcomes = Runtime::new().unwrap().block_on(client.send_payments(&payments, &|_| Arc::new(TestKey::new(1))));
+    let settled_flags = Vec::from_iter(outcomes.iter().map(TransactionOutcome::is_settled));
+    assert_eq!(settled_flags, [true, false, true, false, false], "{outcomes:?}");
+    workspace.assert_received(2, 10);
 }
 
 #[test]
@@ -119,7 +145,7 @@ fn group_sign_checks_every_sender() {
         workspace.read_file("group.json"),
     );
     for option in [String::new(), format_creation_time()] {
-        workspace.assert_failure(&format!("{sign} {option}"), 1, "for account 100");
+        workspace.assert_failure(&format!("{sign} {option}"), 3, "for account 100");
     }
     assert_eq!(workspace.read_file("group.json"), unsigned);
 }
@@ -194,10 +220,15 @@ fn stale_journal_does_not_pay_a_correction_of_a_row_that_another_copy_retried() 
     workspace.run_command(&retry);
     workspace.wait_for_blocks(WINDOW_BLOCKS);
 
-    let (lying_node, _dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::DenyReceipts);
-    for nodes in ["", &nodes] {
+    let (lying_node, dead_node, with_dead_node) = start_faulty_nodes(&devnet, Behavior::DenyReceipts);
+    let honest_node = Proxy::start(&devnet, Behavior::Honest);
+    for (nodes, message) in [
+        (String::new(), "from 1, to 100, amount 20"),
+        (format!("--node {} --node {}", lying_node.url, honest_node.url), "from 1, to 100, amount 20"),
+        (format!("{with_dead_node} --timeout 3"), &dead_node.url),
+    ] {
         fs::copy(workspace.get_path("batch.csv.pay-journal"), workspace.get_path("stale")).unwrap();
-        workspace.assert_failure(&format!("{correction} --journal stale {nodes}"), 3, "from 1, to 100, amount 20");
+        workspace.assert_failure(&format!("{correction} --journal stale {nodes}"), 3, message);
     }
     assert_eq!(lying_node.count_requests(SUBMISSION_PATH), 0);
     workspace.assert_received(100, 20);

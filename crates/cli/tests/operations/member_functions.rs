@@ -50,10 +50,10 @@ fn member_opens_freezes_and_recovers_an_account_that_the_issuer_funds() {
     run_twice(&workspace, "defund 100 --from 0 --amount 20");
     workspace.assert_failure("fund 100 --from 1 --amount 70", 1, "not_authorized");
 
-    run_twice(&workspace, "account freeze 100 --from 1 --only debits");
-    workspace.assert_failure("transfer --from 100 --to 2 --amount 1 --key a.key", 1, "debits_frozen");
+    workspace.assert_failure("account freeze 100 --from 1 --only debits", 1, "needs rule version 3");
     workspace.run_command("transfer --from 3 --to 100 --amount 4");
     run_twice(&workspace, "account freeze 100 --from 1");
+    workspace.assert_failure("transfer --from 100 --to 2 --amount 1 --key a.key", 1, "debits_frozen");
     workspace.assert_failure("transfer --from 3 --to 100 --amount 4", 1, "credits_frozen");
     run_twice(&workspace, "account replace-key 100 --from 1 --new-key b.key");
     run_twice(&workspace, "account unfreeze 100 --from 1");
@@ -77,7 +77,8 @@ fn hold_is_posted_in_part_or_voided_by_its_payer_only() {
     assert_mismatch(&workspace, holds[0], "2999", "2998");
     workspace.assert_failure(&holds[0].replace("2999", "2001"), 1, "hold_expired");
     let [first, second] = holds.map(derive_reference);
-    workspace.assert_failure(&format!("hold post {first} --from 3 --amount 5"), 1, "unknown_hold");
+    workspace.assert_failure(&format!("hold post {first} --from 3 --amount 5"), 3, "unknown_hold");
+    workspace.assert_failure(&format!("hold post {first} --from 3 --amount 5 --reference {UUID}"), 1, "unknown_hold");
     let post = format!("hold post {first} --from 2 --amount 5");
     run_twice(&workspace, &post);
     assert_mismatch(&workspace, &post, &first, &second);
@@ -96,7 +97,7 @@ fn group_settles_whole_and_once() {
     workspace.write_file("legs.csv", "from,to,amount\n2,4,1\n");
     assert_mismatch(&workspace, send, "4096", "1");
     workspace.write_file("legs.csv", &format!("from,to,amount\n{rows}2,4,1\n"));
-    workspace.assert_failure(&format!("group send legs.csv --total 4097 --reference {UUID}"), 1, "4097 legs");
+    workspace.assert_failure(&format!("group send legs.csv --total 4097 --reference {UUID}"), 3, "4097 legs");
     workspace.write_file("legs.csv", "from,to,amount\n2,4,1\n3,500,1\n");
     workspace.assert_failure(
         &format!("group send legs.csv --total 2 --reference {UUID}"),
@@ -121,10 +122,10 @@ fn senders_check_and_sign_a_group_offline() {
     let height = &workspace.run_for_json("balance 2")["height"];
     devnet.stop_all().unwrap();
     let sign_online = format!("group sign --reference {UUID} a.json --legs legs.csv --key a.key");
-    workspace.assert_failure(&format!("{sign_online} --unused-through 0"), 1, "unused only through height 0");
+    workspace.assert_failure(&format!("{sign_online} --unused-through 0"), 3, "unused only through height 0");
     let sign = format!("group sign --reference {UUID} --unused-through {height}");
-    workspace.assert_failure(&format!("{sign} a.json --legs other.csv --key a.key"), 1, "leg 1 of 2 differs");
-    workspace.assert_failure(&format!("{sign} altered.json --legs other.csv --key a.key"), 1, "was altered");
+    workspace.assert_failure(&format!("{sign} a.json --legs other.csv --key a.key"), 3, "leg 1 of 2 differs");
+    workspace.assert_failure(&format!("{sign} altered.json --legs other.csv --key a.key"), 3, "was altered");
     workspace.run_command(&format!("{sign} a.json --legs legs.csv --key a.key"));
     workspace.run_command(&format!("{sign} b.json --legs legs.csv --key b.key"));
     devnet.start_all().unwrap();
@@ -134,6 +135,6 @@ fn senders_check_and_sign_a_group_offline() {
         workspace.run_for_json("group submit a.json b.json"),
         workspace.run_for_json("group submit b.json a.json")
     );
-    workspace.assert_failure(&sign_online, 1, "already has a result");
+    workspace.assert_failure(&sign_online, 3, "already has a result");
     workspace.assert_received(3, 6);
 }

@@ -46,13 +46,14 @@ fn unknown_outcomes_block_edits_and_settle_once_after_a_halt() {
     let read_height = || workspace.run_for_json("balance 2")["height"].as_u64().unwrap();
     // Votes that were sent before the kill can still finalize one block.
     workspace.assert_failure("transfer --from 8 --to 9 --amount 1 --timeout 1", 3, "outcome unknown");
-    workspace.assert_failure("pay batch.csv --batch-id b --total 30 --timeout 2", 3, "2 unknown;");
+    let options = format!("--batch-id b --total 30 --timeout 2 --created-at {}", jiff::Timestamp::now());
+    workspace.assert_failure(&format!("pay batch.csv {options}"), 3, "2 unknown;");
     let halted_height = read_height();
 
     workspace.write_file("batch.csv", &original.replace(",10,", ",11,"));
     workspace.assert_failure("pay batch.csv --batch-id b --total 31", 3, "The first is: from 1, to 2, amount 10");
     workspace.write_file("copy.csv", original);
-    workspace.assert_failure("pay copy.csv --batch-id b --total 30 --timeout 2", 3, "2 unknown;");
+    workspace.assert_failure(&format!("pay copy.csv {options}"), 3, "2 unknown;");
     workspace.assert_failure("pay batch.csv.result.csv --batch-id b --total 30", 3, "already sent");
 
     devnet.start_all().unwrap();

@@ -58,8 +58,12 @@ fn cancel_exits_with_0_exactly_if_the_payment_cannot_settle() {
     workspace.run_command(&build_command("cancel", 3));
 
     devnet.kill_nodes(&[2, 3]).unwrap();
-    workspace.assert_failure(&build_command("transfer --to 2 --amount 5 --timeout 3", 4), 3, "qledger cancel");
-    workspace.assert_failure(&build_command("cancel --timeout 1", 4), 3, "unknown");
+    workspace.assert_failure(
+        &build_command("transfer --to 2 --amount 5 --timeout 3 --unused-through 0", 4),
+        3,
+        "qledger cancel",
+    );
+    workspace.assert_failure(&build_command("cancel --timeout 1 --unused-through 0", 4), 3, "unknown");
     devnet.start_all().unwrap();
     match workspace.build_command(&build_command("cancel", 4)).output().unwrap().status.code() {
         Some(0) => workspace.assert_received(2, 0),

@@ -104,7 +104,7 @@ impl NodeSet {
 }
 
 /// Whether asking the same node again is unlikely to help.
-fn is_permanent(error: &ClientError) -> bool {
+pub(crate) fn is_permanent(error: &ClientError) -> bool {
     !error.is_retryable()
         || matches!(error, ClientError::WrongChain { .. })
         || error.get_code() == Some(ErrorCode::HistoryUnavailable)

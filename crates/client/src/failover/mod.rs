@@ -16,7 +16,7 @@ use qledger_types::Hash;
 
 use self::budget::HedgeBudget;
 use self::health::Node;
-pub(crate) use self::hedging::Fanout;
+pub(crate) use self::hedging::{Fanout, is_permanent};
 use self::latency::LatencyEstimator;
 pub use self::ranking::NodeHealth;
 use self::unavailable_file::UnavailableFile;

@@ -146,9 +146,14 @@ async fn send_group(arguments: SendArguments) -> Result<ExitCode> {
     let (report, group) = (Report::prepare_output(&arguments.result)?, arguments.group.read_group()?);
     let client = mark_unknown(arguments.result.build_client())?;
     let senders = group.legs.iter().map(|leg| leg.from).collect();
-    let keys = mark_unknown(SenderKeys::load_keys(&client, &arguments.key_paths, senders).await)?;
-    let outcomes = run_until_interrupt(client.send_group(&group, &|from| keys.get_key(from))).await;
-    report_outcomes(&client, &report, arguments.result.json, outcomes.and_then(|outcomes| Ok(outcomes?))).await
+    let outcomes = match SenderKeys::load_keys(&client, &arguments.key_paths, senders).await {
+        Ok(keys) => run_until_interrupt(client.send_group(&group, &|from| keys.get_key(from)))
+            .await
+            .and_then(|outcomes| Ok(outcomes?)),
+        // A group that already has a result needs no key.
+        Err(error) => Ok(mark_unknown(client.find_group(&group).await.ok().flatten().ok_or(error))?),
+    };
+    report_outcomes(&client, &report, arguments.result.json, outcomes).await
 }
 
 async fn prepare_group(arguments: PrepareArguments) -> Result<()> {
@@ -225,10 +230,10 @@ async fn submit_variant(client: &Client, variants: &[Vec<Transaction>]) -> Resul
     };
     client.get_signing_height().await?;
     loop {
-        // An expiry is final only if no variant was executable before the statement was read.
-        let executable = find_executable();
-        let outcomes = client.submit_transactions(executable.unwrap_or(&variants[0])).await;
-        if !outcomes.contains(&TransactionOutcome::Expired) || executable.is_none() {
+        let legs = find_executable().unwrap_or(&variants[0]);
+        let outcomes = client.submit_transactions(legs).await;
+        let has_expired = legs.iter().any(|leg| leg.body.expiry_height.get() <= client.get_verified_height());
+        if outcomes[0].get_receipt().is_some() || !has_expired || find_executable().is_none() {
             return Ok(outcomes);
         }
     }

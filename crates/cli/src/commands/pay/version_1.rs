@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use qledger_client::{CheckOptions, SentPayments};
+use qledger_client::SentPayments;
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, Height, MAX_LIFETIME, TransactionKind};
+use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{Order, build_alias_search};
@@ -24,12 +24,10 @@ impl Sender {
         let is_version_1 = |index: usize| self.journal.lock().get_attempts()[index].get_order().is_none();
         let rows = self.rows.iter().zip(matches).filter(|(_, index)| index.is_some_and(is_version_1));
         let orders = Vec::from_iter(rows.map(|(&row, _)| Order { row, generation: 0, unused_through }));
-        let mut payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
+        let payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
         let find_alias = build_alias_search(&orders, &self.batch_id, true);
-        let options =
-            CheckOptions { always_looks_up: true, min_unused_through: Height::MAX, find_alias: Some(&find_alias) };
         ensure!(
-            self.client.check_payments(&mut payments, options).await?.iter().all(Option::is_none),
+            self.client.find_results(&payments, &find_alias).await?.iter().all(Option::is_none),
             "another copy of the file has signed a row that this journal holds under rule version 1. Run the same \
              command again after height {expiry_height}, when those transactions have expired"
         );
@@ -41,7 +39,7 @@ impl Sender {
         let unresolved = self.list_unresolved(Attempt::get_transaction);
         let resend_chunk = |sender: Arc<Self>, chunk: Vec<_>| async move {
             let (indexes, transactions): (Vec<_>, Vec<_>) = chunk.into_iter().unzip();
-            let outcomes = sender.client.submit_transactions(&transactions).await;
+            let outcomes = sender.client.submit_sole_signings(&transactions).await;
             sender.record_outcomes(indexes.into_iter().zip(outcomes))
         };
         self.run_chunks("sent again", &unresolved, MAX_CONCURRENT_CHUNKS, &self.stop_reason, resend_chunk)
