@@ -1,4 +1,4 @@
-//! The rules that depend on a body alone: its form (E4, V7), its height range (E7, V12) and usable keys (V18).
+//! The rules that depend on a body alone: its form (E4, V7, V28, V29), height range (E7, V12) and usable keys (V18).
 
 use bytemuck::{Pod, Zeroable};
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -24,21 +24,26 @@ struct HoldTarget {
 }
 
 impl Body {
-    /// Returns the rule for this body's kind, or `None` if the body is malformed.
+    /// Returns the rule for this body's kind, or `None` if the body is malformed or V28 skips it.
     pub fn find_rule(&self, version: RuleVersion) -> Option<&'static Rule> {
         let is_header_valid = match self.version {
-            1 => self.lifetime == 0 && usize::from(self.kind) <= VERSION_1_RULES.len(),
-            2 => version == RuleVersion::Two && (1..=self.expiry_height).contains(&self.lifetime.into()),
+            1 => {
+                self.lifetime == 0
+                    && usize::from(self.kind) <= VERSION_1_RULES.len()
+                    && (version < RuleVersion::Three || self.reference == [0; 16])
+            }
+            2 => version >= RuleVersion::Two && (1..=self.expiry_height).contains(&self.lifetime.into()),
             _ => false,
         };
         let rules: &[Rule] = if version == RuleVersion::One { &VERSION_1_RULES } else { &VERSION_2_RULES };
         let rule = rules.get(usize::from(self.kind).checked_sub(1)?)?;
-        let value_range = match rule.value {
-            Value::Zero => 0..=0,
-            Value::Amount => 0..=u64::MAX,
-            Value::Member => 1..=MAX_MEMBERS.into(),
-            Value::Flags => 0..=3,
-            Value::AccountId => 0..=u32::MAX.into(),
+        let value = self.value;
+        let is_value_valid = match rule.value {
+            Value::Zero => value == 0,
+            Value::Amount => true,
+            Value::Member => (1..=MAX_MEMBERS.into()).contains(&value),
+            Value::Flags => value <= 3 || (version >= RuleVersion::Three && matches!(value, 4 | 6 | 8 | 9)),
+            Value::AccountId => value <= u32::MAX.into(),
         };
         let is_target_valid = match rule.target {
             Target::Empty => self.target == [0; 32],
@@ -51,7 +56,7 @@ impl Body {
                 leg.leg_index < leg.leg_count && leg.leg_count <= MAX_GROUP_LEGS
             }
         };
-        (is_header_valid && value_range.contains(&{ self.value }) && is_target_valid).then_some(rule)
+        (is_header_valid && is_value_valid && is_target_valid).then_some(rule)
     }
 
     pub fn is_unique(&self) -> bool {

@@ -156,13 +156,14 @@ fn read_header(file: &File, max_version: RuleVersion) -> Result<(Header, RuleVer
     read_records(file, 0, std::slice::from_mut(&mut header))?;
     let Header { magic, version, height, account_count, slot_count, payments_after, .. } = header;
     ensure!(magic == MAGIC, "magic is \"{}\", expected \"{}\"", magic.escape_ascii(), MAGIC.escape_ascii());
-    let max_version = max_version as u32;
+    // Rule version 3 has no checkpoint format of its own (V27).
+    let max_version = max_version.min(RuleVersion::Two) as u32;
     let version = RuleVersion::from_number(version)
         .filter(|_| version <= max_version)
         .with_context(|| format!("format version {version} is outside 1 to {max_version}"))?;
     let padding_offset = match version {
         RuleVersion::One => std::mem::offset_of!(Header, payment_bucket_count),
-        RuleVersion::Two => std::mem::offset_of!(Header, padding),
+        RuleVersion::Two | RuleVersion::Three => std::mem::offset_of!(Header, padding),
     };
     let padding = &bytemuck::bytes_of(&header)[padding_offset..];
     ensure!(padding.iter().all(|byte| *byte == 0), "header bytes {padding_offset} to 4095 are not all zero");

@@ -129,9 +129,11 @@ impl Ledger<'_> {
                 account.update_attributes(MEMBER_MASK | OPENED_BY_MEMBER | ADMITTED, member_id | admitted_bit);
             }
             Effect::SetFreezeFlags => {
-                let frozen_bits = DEBITS_FROZEN.checked_mul(body.value as u16)?;
+                // V29. Under rule version 2, `value` is at most 3, so `kept_bits` is 0.
+                let frozen_bits = DEBITS_FROZEN.checked_mul(body.value as u16 & 0b11)?;
+                let kept_bits = DEBITS_FROZEN.checked_mul(body.value as u16 >> 2)?;
                 let account = self.modify_account(transaction, Recipient)?;
-                account.update_attributes(DEBITS_FROZEN | CREDITS_FROZEN, frozen_bits | ADMITTED);
+                account.update_attributes((DEBITS_FROZEN | CREDITS_FROZEN) & !kept_bits, frozen_bits | ADMITTED);
             }
             Effect::IncreaseSupply => self.supply = self.supply.checked_add(amount)?,
             Effect::DecreaseSupply => self.supply = self.supply.checked_sub(amount)?,

@@ -1,4 +1,4 @@
-//! Framing, phases and request dispatch (X1 to X9).
+//! Framing, phases and request dispatch (X1 to X10).
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Take, Write};
 
@@ -25,6 +25,7 @@ const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
 const APPLY_2: u8 = 7;
 const EXECUTE_2: u8 = 8;
+const EXECUTE_3: u8 = 9;
 const FAILURE: u8 = 255;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -84,8 +85,12 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
         let Some(_) = self.read_header("empty", &[IMPORT])? else { return Ok(()) };
         let mut state = self.handle_payload("import", |this| this.handle_import(&workers))?;
 
-        while let Some(request_type) = self.read_header("ready", &[APPLY, EXECUTE, APPLY_2, EXECUTE_2])? {
-            let version = if request_type < APPLY_2 { RuleVersion::One } else { RuleVersion::Two };
+        while let Some(request_type) = self.read_header("ready", &[APPLY, EXECUTE, APPLY_2, EXECUTE_2, EXECUTE_3])? {
+            let version = match request_type {
+                APPLY | EXECUTE => RuleVersion::One,
+                APPLY_2 | EXECUTE_2 => RuleVersion::Two,
+                _ => RuleVersion::Three,
+            };
             if matches!(request_type, APPLY | APPLY_2) {
                 self.handle_payload("apply", |this| this.handle_apply(&workers, &mut state, version))?;
                 continue;
@@ -116,7 +121,7 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
     fn handle_hello(&mut self) -> Result<(Workers, ChainId)> {
         let Hello { version, thread_count, chain_id } = self.read_record()?;
         self.max_version =
-            RuleVersion::from_number(version).with_context(|| format!("version is {version}, expected 1 or 2"))?;
+            RuleVersion::from_number(version).with_context(|| format!("version is {version}, expected 1 to 3"))?;
         ensure!(
             (1..=MAX_THREAD_COUNT).contains(&thread_count),
             "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
@@ -147,7 +152,7 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
                 let (new_height, [change_count, id_count]) = (self.read_record()?, self.read_record::<[u32; 2]>()?);
                 (APPLY, WriteSetHeader { new_height, change_count, id_count, ..WriteSetHeader::zeroed() })
             }
-            RuleVersion::Two => (APPLY_2, self.read_record()?),
+            RuleVersion::Two | RuleVersion::Three => (APPLY_2, self.read_record()?),
         };
         self.check_remaining_bytes(header.count_record_bytes()).with_context(|| format!("{header:?}"))?;
         apply_write_set(workers, &mut state.committed, &mut self.apply_buffers, version, &header, &mut self.input)?;
@@ -168,6 +173,7 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
         let (reply_type, settings) = match version {
             RuleVersion::One => (EXECUTE, Settings::default()),
             RuleVersion::Two => (EXECUTE_2, self.read_settings()?),
+            RuleVersion::Three => (EXECUTE_3, self.read_settings()?),
         };
         self.check_remaining_bytes(body_count * size_of::<Body>())
             .with_context(|| format!("body_count {body_count}"))?;
@@ -220,7 +226,11 @@ impl<R: Read + Send, W: Write> Connection<R, W> {
             return Ok(None);
         }
         let FrameHeader { frame_type, length } = self.read_record().context("frame header")?;
-        let last_type = if self.max_version == RuleVersion::One { DISCARD } else { EXECUTE_2 };
+        let last_type = match self.max_version {
+            RuleVersion::One => DISCARD,
+            RuleVersion::Two => EXECUTE_2,
+            RuleVersion::Three => EXECUTE_3,
+        };
         ensure!((HELLO..=last_type).contains(&frame_type), "unknown request type {frame_type}");
         ensure!(
             allowed_types.contains(&frame_type),

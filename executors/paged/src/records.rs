@@ -19,15 +19,16 @@ pub type Digest = [u8; 32];
 pub type ChainId = [u8; 32];
 pub type TransactionHash = [u8; 24];
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RuleVersion {
     One = 1,
     Two = 2,
+    Three = 3,
 }
 
 impl RuleVersion {
     pub fn from_number(number: u32) -> Option<Self> {
-        [Self::One, Self::Two].into_iter().find(|version| *version as u32 == number)
+        [Self::One, Self::Two, Self::Three].into_iter().find(|version| *version as u32 == number)
     }
 
     /// Returns the largest difference between a bucket's expiry and the height (E3, V1).

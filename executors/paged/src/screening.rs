@@ -45,8 +45,8 @@ struct TransactionHashInput {
     body: Body,
 }
 
-/// Fills `candidates` by E7 and V12, except for groups and repeats within the block. Fills `id_pairs` with the two
-/// accounts to load for each body.
+/// Fills `candidates` by E7, V12 and V28, except for groups and repeats within the block. Fills `id_pairs` with the
+/// two accounts to load for each body.
 pub fn screen_bodies(
     state: &CommittedState,
     block: &Block,
@@ -98,7 +98,7 @@ pub fn screen_bodies(
         candidate.is_consumed =
             candidate.is_unique && payments.contains_hash(&candidate.payment_hash, candidate.keyed_payment_hash);
         candidate.has_usable_key =
-            rule.target == Target::Key && block.version == RuleVersion::Two && is_usable_key(&body.target);
+            rule.target == Target::Key && block.version >= RuleVersion::Two && is_usable_key(&body.target);
         id_pair[1] = match rule.target {
             // The recipient of a hold of this block is loaded for the body that creates the hold.
             Target::HoldReference => {

@@ -66,7 +66,9 @@ impl CommittedState {
     pub fn get_supply_for_version(&self, version: RuleVersion) -> Result<Option<u64>> {
         match (version, self.supply) {
             (RuleVersion::One, Some(_)) => bail!("the request has rule version 1, but the state has version 2"),
-            (RuleVersion::Two, None) => self.compute_supply().map(Some).context("cannot upgrade the state"),
+            (RuleVersion::Two | RuleVersion::Three, None) => {
+                self.compute_supply().map(Some).context("cannot upgrade the state")
+            }
             (_, supply) => Ok(supply),
         }
     }

@@ -151,7 +151,7 @@ pub static VERSION_1_RULES: [Rule; 3] = [
     Rule { checks: &[DeadlinePassed], ..ROTATE_KEY },
 ];
 
-/// V14 and V15, indexed by `kind - 1`.
+/// V14 and V15, indexed by `kind - 1`. Rule version 3 uses the same rows (V30).
 pub static VERSION_2_RULES: [Rule; 14] = [
     TRANSFER,
     OPEN_ACCOUNT,

@@ -56,7 +56,7 @@ fn decode_hex(value: &Value) -> Option<Vec<u8>> {
 #[test]
 fn replays_conformance_vectors() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../spec/vectors");
-    let paths = [directory.join("version-2"), directory.clone()]
+    let paths = [directory.join("version-3"), directory.join("version-2"), directory.clone()]
         .into_iter()
         .flat_map(|path| path.read_dir().unwrap())
         .map(|entry| entry.unwrap().path());
@@ -229,5 +229,164 @@ fn import_and_apply_index_large_windows_and_match_a_sequential_root() {
             "every replay is skipped, and every other body is a duplicate"
         );
         executor.assert_exit(true);
+    }
+}
+
+/// Encodes an account with an all-zero key.
+fn encode_account(balance: u64, attributes: u16) -> [u8; 48] {
+    [&[0; 32][..], &balance.to_le_bytes(), &[0; 6], &attributes.to_le_bytes()].concat().try_into().unwrap()
+}
+
+/// Sends `hello` with `version`, and imports `accounts` as a state of version 1 at height 0.
+fn start_with_accounts(version: u32, accounts: &[[u8; 48]]) -> Executor {
+    let mut executor = Executor::start_process(version, 1, &[9; 32]);
+    executor.import_checkpoint(&encode_checkpoint(0, accounts, &[])).unwrap();
+    executor
+}
+
+/// Encodes a body from account 0. Its `target` is account 1 or, as a key, the identity point, which is not usable.
+fn encode_body(version: u8, kind: u8, value: u64, reference: u128) -> [u8; 112] {
+    let mut body = [0; 112];
+    body[..3].copy_from_slice(&[version, kind, if version == 1 { 0 } else { 100 }]);
+    body[8..16].copy_from_slice(&value.to_le_bytes());
+    body[16] = 100;
+    body[32..48].copy_from_slice(&reference.to_le_bytes());
+    body[80] = 1;
+    body
+}
+
+/// Encodes the payload of request type 8 or 9, in which account 0 acts for member 1.
+fn encode_block_with_settings(height: u64, bodies: &[[u8; 112]]) -> Vec<u8> {
+    let fields = [bodies.len() as u32, 1000, 0, u32::MAX, 1, 0, 0].map(u32::to_le_bytes);
+    [&height.to_le_bytes()[..], &[0; 8], &[1], fields.as_flattened(), bodies.as_flattened()].concat()
+}
+
+/// Executes `bodies` at height 1, discards the block and returns the reply to `request_type`.
+fn execute_and_discard_block(executor: &mut Executor, request_type: u8, bodies: &[[u8; 112]]) -> Vec<u8> {
+    let reply = executor.send_request(request_type, &encode_block_with_settings(1, bodies)).unwrap();
+    executor.send_request(6, &[]).unwrap();
+    reply
+}
+
+/// Returns the receipts and the changes of a `reply` to request type 8 or 9 that has no hold changes.
+fn split_outputs(reply: &[u8]) -> (&[[u8; 104]], &[[u8; 52]]) {
+    let receipt_count = u32::from_le_bytes(reply[128..132].try_into().unwrap()) as usize;
+    let (receipts, changes) = reply[140..].split_at(receipt_count * 104);
+    (receipts.as_chunks().0, changes.as_chunks().0)
+}
+
+fn list_statuses(reply: &[u8]) -> Vec<u8> {
+    split_outputs(reply).0.iter().map(|receipt| receipt[49]).collect()
+}
+
+#[test]
+fn test_bug_105_skips_version_1_bodies_with_a_reference() {
+    let mut executor = start_with_accounts(3, &[encode_account(100, 0); 2]);
+    let empty_reply = execute_and_discard_block(&mut executor, 9, &[]);
+    for byte_index in 0..16 {
+        let bodies = [(1, 1), (2, 1), (3, 0)].map(|(kind, value)| encode_body(1, kind, value, 1 << (8 * byte_index)));
+        assert_eq!(execute_and_discard_block(&mut executor, 9, &bodies), empty_reply, "byte_index {byte_index}");
+        assert_eq!(list_statuses(&execute_and_discard_block(&mut executor, 8, &bodies)), [0, 11, 11]);
+    }
+    executor.assert_exit(true);
+}
+
+#[test]
+fn test_bug_105_executes_zero_references_and_unique_bodies_as_version_2_does() {
+    let mut executor = start_with_accounts(3, &[encode_account(100, 0); 2]);
+    let bodies = [(1, 1, 0), (2, 2, 0), (1, 3, 0), (2, 4, 0), (2, 5, 7), (2, 6, 7)]
+        .map(|(version, amount, reference)| encode_body(version, 1, amount, reference));
+    let reply = execute_and_discard_block(&mut executor, 9, &bodies);
+    assert_eq!(list_statuses(&reply), [0, 0, 0, 10, 0, 10]);
+    assert_eq!(reply, execute_and_discard_block(&mut executor, 8, &bodies));
+    executor.assert_exit(true);
+}
+
+#[test]
+fn test_bug_115_keeps_the_masked_freeze_flags() {
+    let mut executor = start_with_accounts(3, &[encode_account(0, 0), encode_account(0, 1)]);
+    // Each `value`, and the resulting flags for the initial flags 0 to 3.
+    let masked_cases = [(4, [0, 1, 0, 1]), (6, [2, 3, 2, 3]), (8, [0, 0, 2, 2]), (9, [1, 1, 3, 3])];
+    for (value, results) in (0..4u16).map(|value| (value, [value; 4])).chain(masked_cases) {
+        for (initial_flags, expected_flags) in (0..).zip(results) {
+            let bodies = [encode_body(2, 7, initial_flags, 1), encode_body(2, 7, value.into(), 2)];
+            let reply = execute_and_discard_block(&mut executor, 9, &bodies);
+            assert_eq!(list_statuses(&reply), [0, 0]);
+            let (receipts, changes) = split_outputs(&reply);
+            assert_eq!(receipts[1][52..54], value.to_le_bytes());
+            let mut expected_account = encode_account(0, 0x8001 | expected_flags << 12);
+            expected_account[40] = 2;
+            assert_eq!(changes[1][4..], expected_account, "value {value}, initial_flags {initial_flags}");
+        }
+    }
+    executor.assert_exit(true);
+}
+
+#[test]
+fn test_bug_115_skips_malformed_freeze_values_and_reports_rejected_masks() {
+    // Account 1 has no member, so each well-formed freeze is rejected with status 18.
+    let mut executor = start_with_accounts(3, &[encode_account(0, 0); 2]);
+    let values = (0..=32).chain([1 << 16 | 4, 1 << 32 | 9, u64::MAX]);
+    let bodies: Vec<_> = values.map(|value| encode_body(2, 7, value, value.into())).collect();
+    for (request_type, expected_details) in [(8, &[0, 1, 2, 3][..]), (9, &[0, 1, 2, 3, 4, 6, 8, 9])] {
+        let reply = execute_and_discard_block(&mut executor, request_type, &bodies);
+        let details: Vec<_> = split_outputs(&reply).0.iter().map(|receipt| receipt[52]).collect();
+        assert_eq!(details, expected_details, "request_type {request_type}");
+        assert_eq!(list_statuses(&reply), vec![18; details.len()]);
+    }
+    executor.assert_exit(true);
+}
+
+#[test]
+fn upgrades_to_version_3_from_versions_1_and_2() {
+    let execute_blocks = |request_types: [u8; 3]| {
+        let mut executor = start_with_accounts(3, &[encode_account(100, 0); 2]);
+        let mut replies = Vec::new();
+        for (height, request_type) in (1..).zip(request_types) {
+            let block = encode_block_with_settings(height, &[encode_body(2, 1, 1, height.into())]);
+            let reply = executor.send_request(request_type, &block).unwrap();
+            assert_eq!(list_statuses(&reply), [0]);
+            executor.send_request(5, &[]).unwrap();
+            replies.push(reply);
+        }
+        assert!(executor.send_request(4, &encode_block(4, 0..)).unwrap_err().contains("the state has version 2"));
+        executor.assert_exit(false);
+        replies
+    };
+    let expected_replies = execute_blocks([8, 8, 8]);
+    for request_types in [[9, 9, 9], [8, 9, 8], [9, 8, 9]] {
+        assert_eq!(execute_blocks(request_types), expected_replies, "request_types {request_types:?}");
+    }
+}
+
+#[test]
+fn discards_the_upgrade_to_version_3() {
+    let mut executor = start_with_accounts(3, &[encode_account(100, 0); 2]);
+    let expected_reply = executor.send_request(4, &encode_block(1, 0..)).unwrap();
+    executor.send_request(6, &[]).unwrap();
+    execute_and_discard_block(&mut executor, 9, &[encode_body(2, 1, 1, 1)]);
+    assert!(executor.send_request(4, &encode_block(1, 0..)).unwrap() == expected_reply);
+    executor.assert_exit(true);
+}
+
+#[test]
+fn fails_the_upgrade_to_version_3_on_supply_overflow_or_an_older_hello() {
+    let cases = [(3, u64::MAX, "cannot upgrade"), (2, 1, "unknown request type 9"), (1, 1, "unknown request type 9")];
+    for (version, balance, expected_message) in cases {
+        let mut executor = start_with_accounts(version, &[encode_account(balance, 0); 2]);
+        let message = executor.send_request(9, &encode_block_with_settings(1, &[])).unwrap_err();
+        assert!(message.contains(expected_message), "version {version}: {message}");
+        executor.assert_exit(false);
+    }
+}
+
+#[test]
+fn rejects_checkpoint_format_version_3() {
+    let mut checkpoint = encode_checkpoint(0, &[[0; 48]], &[]);
+    for (format_version, expected_success) in [(2, true), (3, false)] {
+        checkpoint[8] = format_version;
+        let mut executor = Executor::start_process(3, 1, &[9; 32]);
+        assert_eq!(executor.import_checkpoint(&checkpoint).is_ok(), expected_success);
+        executor.assert_exit(expected_success);
     }
 }
