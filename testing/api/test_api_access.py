@@ -56,8 +56,14 @@ def wait_for_blocks(url: str, block_count: int) -> None:
 
 
 def write_certificate(directory: Path) -> str:
-    key, name, now = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=node"), datetime.datetime.now()
-    builder = x509.CertificateBuilder(name, name, key.public_key(), x509.random_serial_number(), now, now)
+    key, name, now = (
+        Ed25519PrivateKey.generate(),
+        x509.Name.from_rfc4514_string("CN=node"),
+        datetime.datetime.now(datetime.UTC),
+    )
+    builder = x509.CertificateBuilder(
+        name, name, key.public_key(), x509.random_serial_number(), now, now + datetime.timedelta(days=1)
+    )
     encoding = serialization.Encoding.PEM
     certificate = builder.sign(key, None).public_bytes(encoding)
     key_bytes = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())

@@ -214,7 +214,7 @@ def test_control_characters_in_files_do_not_reach_the_terminal(devnet: Devnet, t
             f"from,marker{controls},amount\n1,2,3\n",
             ["pay", f"--devnet={devnet.directory}", "--batch-id=b", "--total=3"],
         ),
-        (f"marker{controls} = 1\n", ["node", "check", "--config"]),
+        (json.dumps(f"marker{controls}") + " = 1\n", ["node", "check", "--config"]),
     ]:
         path.write_text(content)
         message = run_program(*arguments, path).stderr

@@ -8,7 +8,7 @@ import pytest
 
 from cluster import Cluster
 from process_faults import limit_memory_growth
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from tls_api import TlsNode
 
 # Each byte is entry 21 of HPACK's static table: the field `age` with an empty value.
@@ -16,7 +16,6 @@ FIELDS = b"\x95" * 3700
 
 
 @pytest.mark.extended("needs 3 GiB of memory")
-@mark_known_bug(501)
 def test_bug_501_header_lists_do_not_exhaust_memory():
     with Cluster(interval_ms=1000) as cluster:
         cluster.configure_nodes({"threads.io": 4}, 3)

@@ -10,12 +10,11 @@ from cluster import Cluster
 from cluster_clients import open_account, settle_transactions
 from polling import wait_for_value
 from process_faults import limit_memory_growth
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from tls_api import TlsNode
 
 
 @pytest.mark.extended("needs 2 GiB of memory")
-@mark_known_bug(503)
 def test_bug_503_unread_responses_do_not_exhaust_memory():
     with Cluster(interval_ms=1000) as cluster:
         cluster.start_network()

@@ -11,13 +11,12 @@ from cluster_clients import BODY_BYTES, open_account, randomize_reference, settl
 from process_faults import limit_memory_growth
 from qledger import Hold, Void
 from qledger.transactions import sign_bulk
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 HOLDS_PER_BULK, BULK_COUNT, EXPORT_COUNT = 2048, 600, 12
 
 
 @pytest.mark.extended("needs gigabytes of memory")
-@mark_known_bug(504)
 def test_bug_504_export_memory_is_independent_of_later_holds():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

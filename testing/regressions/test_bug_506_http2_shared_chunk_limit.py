@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from tls_api import TlsNode
 
 
@@ -22,7 +22,6 @@ def count_failed_connections(node):
     return failure_count
 
 
-@mark_known_bug(506)
 def test_bug_506_unread_responses_close_no_other_connection():
     with Cluster(interval_ms=1000) as cluster:
         cluster.configure_nodes({"threads.io": 4}, 3)

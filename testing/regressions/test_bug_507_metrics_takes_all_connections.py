@@ -6,13 +6,12 @@ from contextlib import suppress
 from api_node import raise_descriptor_limit
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from tls_api import TlsNode
 
 MAX_CONNECTIONS = 1024
 
 
-@mark_known_bug(507)
 def test_bug_507_one_token_cannot_take_all_connections():
     raise_descriptor_limit()
     with Cluster(interval_ms=1000) as cluster:

@@ -9,7 +9,7 @@ import pytest
 from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from isolation import start_call
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from tls_api import DATA, TlsNode, is_stream_end
 
 
@@ -30,7 +30,6 @@ def keep_requests_open(node, path):
 
 
 @pytest.mark.extended("needs several cores")
-@mark_known_bug(508)
 def test_bug_508_large_reads_do_not_exclude_other_members():
     with Cluster(account_count=200_000, interval_ms=1000) as cluster:
         cluster.start_network()

@@ -6,7 +6,7 @@ from cluster import Cluster
 from cluster_operations import override_address
 from isolation import start_call
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def read_lines(url, lines):
@@ -15,7 +15,6 @@ def read_lines(url, lines):
             lines.append(line)
 
 
-@mark_known_bug(509)
 def test_bug_509_member_stream_ends_on_an_isolated_node():
     with Cluster() as cluster:
         cluster.start_network()

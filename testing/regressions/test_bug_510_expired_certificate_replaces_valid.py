@@ -5,12 +5,11 @@ import time
 import pytest
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from tls_api import TlsNode
 
 
 @pytest.mark.parametrize("validity_hours", [(-48, -1), (12, 48)], ids=["expired", "not-yet-valid"])
-@mark_known_bug(510)
 def test_bug_510_reload_keeps_the_valid_certificate(validity_hours):
     with Cluster() as cluster:
         cluster.start_network()

@@ -1,9 +1,11 @@
 //! Named limits on what requests hold at the same time.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use qledger_schema::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -11,6 +13,13 @@ use crate::error::{ApiError, ApiResult};
 
 /// How long work may queue before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For each pool of workers. A member's further work waits behind its own, so that the queue alternates between members.
+const MAX_QUEUED_PER_MEMBER: usize = 4;
+
+tokio::task_local! {
+    /// The name of the member for which the task works.
+    pub static MEMBER_NAME: Arc<str>;
+}
 
 #[derive(Clone)]
 pub struct Budget {
@@ -19,6 +28,9 @@ pub struct Budget {
     semaphore: Arc<Semaphore>,
     /// The node's budget, if this is a member's share of it.
     parent: Option<Arc<Budget>>,
+    /// Up to this use, a share takes nothing from its parent, so that other members cannot exclude it.
+    guaranteed_count: usize,
+    queue_positions: Arc<Mutex<HashMap<Arc<str>, Arc<Semaphore>>>>,
 }
 
 /// Returns its units to the budget when dropped.
@@ -29,13 +41,18 @@ pub struct Reservation {
 
 impl Budget {
     pub fn new(name: &'static str, limit: u32) -> Self {
-        Self { name, limit, semaphore: Arc::new(Semaphore::new(limit as usize)), parent: None }
+        let semaphore = Arc::new(Semaphore::new(limit as usize));
+        Self { name, limit, semaphore, parent: None, guaranteed_count: 0, queue_positions: Arc::default() }
     }
 
     /// One member's part: three quarters, so that some is always left for the others, but at least `min_limit`.
     pub fn create_share(&self, min_limit: u32) -> Self {
         let limit = (self.limit - self.limit / 4).max(min_limit);
-        Self { parent: Some(Arc::new(self.clone())), ..Self::new(self.name, limit) }
+        Self::new(self.name, limit).with_parent(self, 0)
+    }
+
+    pub fn with_parent(self, parent: &Self, guaranteed_count: usize) -> Self {
+        Self { parent: Some(Arc::new(parent.clone())), guaranteed_count, ..self }
     }
 
     pub fn get_name(&self) -> &'static str {
@@ -58,8 +75,11 @@ impl Budget {
             None => ApiError::from_limit(name, *limit),
             Some(_) => ApiError::new(ErrorCode::Overloaded, format!("this member is at its share of {name}: {limit}")),
         })?;
-        let parent_reservation =
-            parent.as_ref().map(|parent| parent.reserve_units(permit.num_permits())).transpose()?;
+        let parent_reservation = parent
+            .as_ref()
+            .filter(|_| self.count_reserved() > self.guaranteed_count)
+            .map(|parent| parent.reserve_units(permit.num_permits()))
+            .transpose()?;
         Ok(Reservation { _permit: permit, _parent_permit: parent_reservation.map(|reservation| reservation._permit) })
     }
 
@@ -74,7 +94,15 @@ impl Budget {
         &self,
         work: impl FnOnce() -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let permit = self.reserve_within(1, QUEUE_TIMEOUT).await?;
+        let member_name = MEMBER_NAME.try_with(Arc::clone).unwrap_or_default();
+        let create_positions = || Arc::new(Semaphore::new(MAX_QUEUED_PER_MEMBER));
+        let positions = Arc::clone(self.queue_positions.lock().entry(member_name).or_insert_with(create_positions));
+        let acquire_permit = async {
+            let _position = positions.acquire().await;
+            Arc::clone(&self.semaphore).acquire_owned().await.ok()
+        };
+        let permit =
+            self.complete_reservation(tokio::time::timeout(QUEUE_TIMEOUT, acquire_permit).await.ok().flatten())?;
         // The permit moves to the thread, because the work goes on if the client disconnects.
         let task = tokio::task::spawn_blocking(move || (work(), permit).0);
         task.await.map_err(ApiError::from_internal)?
@@ -98,6 +126,22 @@ pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn test_bug_508_member_waits_behind_few_jobs_of_another() {
+        let (budget, order) = (Budget::new("worker_count", 1), Arc::new(Mutex::new(Vec::new())));
+        let jobs = ["busy"; 20].into_iter().chain(["other"]).map(|name| {
+            let order = Arc::clone(&order);
+            let record_name = move || {
+                order.lock().push(name);
+                Ok(())
+            };
+            MEMBER_NAME.scope(name.into(), budget.run_blocking(record_name))
+        });
+        let reservation = budget.reserve_units(1);
+        tokio::join!(biased; futures_util::future::join_all(jobs), async { drop(reservation) });
+        assert_eq!(order.lock().iter().position(|name| *name == "other"), Some(MAX_QUEUED_PER_MEMBER));
+    }
 
     #[tokio::test]
     async fn request_behind_a_stalled_one_is_refused() {

@@ -128,7 +128,7 @@ impl ApiConfig {
     /// Also reads and checks the files that it names.
     pub fn validate_settings(&self) -> Result<(), ConfigError> {
         self.limits.validate_settings()?;
-        let tls = load_tls(self)?;
+        let tls = load_tls(self, false)?;
         let tokens = self.tokens_file.as_ref().map(|path| load_tokens(path, drop)).transpose()?;
         if let Some(host) = self.allowed_hosts.iter().find(|host| host.contains([':', '/', '*'])) {
             return Err(ConfigError(format!(

@@ -38,7 +38,7 @@ pub struct Context {
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     pub connections: Connections,
-    /// Unsent chunks of HTTP/2 responses.
+    /// The share of `resources.excess_chunks` of all clients without a valid token.
     pub excess_chunks: Budget,
     pub resources: Resources,
     pub fair_share: Mutex<FairShare>,
@@ -80,7 +80,7 @@ impl Context {
             metrics: Metrics::default(),
             shutdown: CancellationToken::new(),
             connections: Connections::new(limits.max_connections),
-            excess_chunks: Budget::new("unsent chunks", crate::http2::MAX_EXCESS_CHUNKS),
+            excess_chunks: resources.create_chunk_share(),
             resources,
             fair_share: Mutex::default(),
             admitting_transactions: Budget::new("max_admitting_transactions", admitting_limit),

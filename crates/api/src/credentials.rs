@@ -25,15 +25,20 @@ pub fn compute_file_digests(config: &ApiConfig) -> FileDigests {
         .map(|path| Some(Sha256::digest(std::fs::read(path.as_ref()?).ok()?).into()))
 }
 
-pub fn load_tls(config: &ApiConfig) -> Result<Option<TlsAcceptor>, ConfigError> {
+/// A certificate that `is_replacement` must be in its validity period. The first need not be, because a validator with
+/// an expired one must still start and vote.
+pub fn load_tls(config: &ApiConfig, is_replacement: bool) -> Result<Option<TlsAcceptor>, ConfigError> {
     let (certificate_path, key_path) = match (&config.tls_certificate, &config.tls_key) {
         (Some(certificate_path), Some(key_path)) => (certificate_path, key_path),
         (None, None) => return Ok(None),
         _ => return Err(ConfigError("api.tls_certificate and api.tls_key must be set together".into())),
     };
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(certificate_path)
         .and_then(Iterator::collect)
         .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
+    if let Some(leaf) = certificates.first().filter(|_| is_replacement) {
+        check_validity(leaf).map_err(|reason| ConfigError::from_file("tls_certificate", certificate_path, reason))?;
+    }
     let key =
         PrivateKeyDer::from_pem_file(key_path).map_err(|error| ConfigError::from_file("tls_key", key_path, error))?;
     let mut config =
@@ -43,6 +48,15 @@ pub fn load_tls(config: &ApiConfig) -> Result<Option<TlsAcceptor>, ConfigError> 
             .map_err(|error| ConfigError::from_file("tls_certificate", certificate_path, error))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into(), b"http/1.0".into()];
     Ok(Some(Arc::new(config).into()))
+}
+
+fn check_validity(certificate: &CertificateDer) -> Result<(), String> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).map_err(|error| error.to_string())?;
+    let validity = certificate.validity();
+    if validity.is_valid() {
+        return Ok(());
+    }
+    Err(format!("the certificate is valid only from {} to {}", validity.not_before, validity.not_after))
 }
 
 /// Always passes the valid lines to `apply_file`, and none for an unreadable file, so that no mistake in an edit keeps
@@ -57,7 +71,8 @@ pub fn load_tokens(path: &Path, apply_file: impl FnOnce(TokensFile)) -> Result<(
 
 /// An unusable certificate leaves the previous one in use.
 pub fn install_credentials(context: &Context) -> Result<(), ConfigError> {
-    let tls_result = load_tls(&context.config).map(|tls| *context.tls.write() = tls);
+    let is_replacement = context.tls.read().is_some();
+    let tls_result = load_tls(&context.config, is_replacement).map(|tls| *context.tls.write() = tls);
     let tokens_path = context.config.tokens_file.as_ref();
     let result =
         tls_result.and(tokens_path.map_or(Ok(()), |path| load_tokens(path, |file| context.apply_tokens(file))));

@@ -11,9 +11,11 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::Either;
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
@@ -28,10 +30,27 @@ const MAX_CONCURRENT_STREAMS: u32 = 4096;
 /// Holds the largest submission, which therefore takes no round trip for flow control.
 const RECEIVE_WINDOW_BYTES: u32 = 4 << 20;
 const MAX_CHUNK_BYTES: usize = 64 << 10;
-/// A connection's further unsent chunks count against [`MAX_EXCESS_CHUNKS`].
+/// A connection's further unsent chunks count against their response's [`ChunkBudget`].
 const FREE_CHUNK_COUNT: usize = 16;
-/// For all connections together. Bounds the responses that count against no member, such as refusals.
-pub const MAX_EXCESS_CHUNKS: u32 = 65_536;
+/// HPACK counts 32 bytes per field, so this also limits their number, and a decoded list to about 50 KiB.
+const MAX_HEADER_LIST_BYTES: u32 = 16 << 10;
+
+/// An extension of a member's response: what its unsent chunks count against, or `None` if it counts as an open request.
+/// Other responses share [`Context::excess_chunks`].
+#[derive(Clone)]
+pub struct ChunkBudget(pub Option<Budget>);
+
+/// Starts no task for a connection that is about to be closed, whose one poll may have decoded thousands of requests.
+#[derive(Clone)]
+struct RequestExecutor(Arc<Monitor>);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for RequestExecutor {
+    fn execute(&self, request: F) {
+        if !self.0.overflow.is_cancelled() {
+            tokio::spawn(request);
+        }
+    }
+}
 
 struct Progress {
     request_count: usize,
@@ -43,7 +62,6 @@ struct Progress {
 
 struct Monitor {
     progress: Mutex<Progress>,
-    excess_chunks: Budget,
     overflow: CancellationToken,
 }
 
@@ -53,13 +71,16 @@ impl Monitor {
         OpenRequest(Arc::clone(self))
     }
 
-    fn track_chunk(self: &Arc<Self>) -> Arc<UnsentChunk> {
+    fn track_chunk(self: &Arc<Self>, budget: &ChunkBudget) -> Arc<UnsentChunk> {
         let mut progress = self.progress.lock();
         let sequence = progress.next_sequence;
         progress.next_sequence += 1;
         progress.unsent_chunks.insert(sequence, Instant::now());
-        let reservation = (progress.unsent_chunks.len() > FREE_CHUNK_COUNT)
-            .then(|| self.excess_chunks.reserve_units(1).inspect_err(|_| self.overflow.cancel()).ok());
+        let reservation = budget
+            .0
+            .as_ref()
+            .filter(|_| progress.unsent_chunks.len() > FREE_CHUNK_COUNT)
+            .map(|budget| budget.reserve_units(1).inspect_err(|_| self.overflow.cancel()).ok());
         Arc::new(UnsentChunk { monitor: Arc::clone(self), sequence, _reservation: reservation.flatten() })
     }
 
@@ -106,6 +127,7 @@ struct MonitoredBody {
     body: Body,
     remainder: Bytes,
     request: OpenRequest,
+    budget: ChunkBudget,
     /// Held until the next poll, which a closed flow-control window prevents.
     last_chunk: Option<Arc<UnsentChunk>>,
 }
@@ -126,7 +148,7 @@ impl hyper::body::Body for MonitoredBody {
                 None => return Poll::Ready(None),
             }
         }
-        let (length, chunk) = (self.remainder.len().min(MAX_CHUNK_BYTES), self.request.0.track_chunk());
+        let (length, chunk) = (self.remainder.len().min(MAX_CHUNK_BYTES), self.request.0.track_chunk(&self.budget));
         self.last_chunk = Some(Arc::clone(&chunk));
         Poll::Ready(Some(Ok(Frame::data(attach_guard(self.remainder.split_to(length), chunk)))))
     }
@@ -152,23 +174,34 @@ pub async fn serve_http2(
         next_sequence: 0,
         unsent_chunks: BTreeMap::new(),
     };
-    let excess_chunks = context.excess_chunks.clone();
-    let monitor = Arc::new(Monitor { progress: progress.into(), excess_chunks, overflow: CancellationToken::new() });
+    let monitor = Arc::new(Monitor { progress: progress.into(), overflow: CancellationToken::new() });
     let service = service_fn(|request| {
         let (response, request) = (service.call(request), monitor.track_request());
-        async move {
-            Ok::<_, Infallible>(response.await?.map(|body| {
-                let last_chunk = Some(request.0.track_chunk());
-                MonitoredBody { body, remainder: Bytes::new(), request, last_chunk }
+        let shared_budget = ChunkBudget(Some(context.excess_chunks.clone()));
+        let mut response = Box::pin(async move {
+            let mut response = response.await?;
+            let budget = response.extensions_mut().remove().unwrap_or(shared_budget);
+            let last_chunk = Some(request.0.track_chunk(&budget));
+            Ok::<_, Infallible>(response.map(|body| MonitoredBody {
+                body,
+                remainder: Bytes::new(),
+                request,
+                budget,
+                last_chunk,
             }))
+        });
+        // The first poll authenticates and counts the request, so that no queued task escapes the limits.
+        match response.as_mut().now_or_never() {
+            Some(result) => Either::Left(std::future::ready(result)),
+            None => Either::Right(response),
         }
     });
     let mut connection = pin!(
-        hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        hyper::server::conn::http2::Builder::new(RequestExecutor(Arc::clone(&monitor)))
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             // A hedging client may cancel all of its requests at once.
             .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
-            .max_header_list_size(MAX_BUFFER_BYTES as u32)
+            .max_header_list_size(MAX_HEADER_LIST_BYTES)
             .max_send_buf_size(MAX_BUFFER_BYTES)
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)

@@ -16,6 +16,12 @@ use crate::signature_check::SignatureCheck;
 
 /// An export for a member with 600,000 accounts holds up to 70 MB.
 const MAX_EXPORTS: u32 = 16;
+/// Of all members together, beyond each one's `GUARANTEED_OPEN_REQUESTS`.
+const MAX_OPEN_REQUESTS: u32 = 65_536;
+const GUARANTEED_OPEN_REQUESTS: usize = 256;
+/// Up to this many unread bytes, a member's responses do not depend on the others'.
+const GUARANTEED_RESPONSE_BYTES: usize = 512 << 10;
+const MAX_EXCESS_CHUNKS: u32 = 65_536;
 
 /// An extension of every request for a non-public endpoint.
 #[derive(Clone)]
@@ -37,6 +43,10 @@ pub struct Resources {
     pub waiting_transactions: Budget,
     pub request_bytes: Budget,
     pub response_bytes: Budget,
+    /// Always the whole node's.
+    pub open_requests: Budget,
+    /// Unsent chunks of HTTP/2 responses that count as no open request, such as refusals.
+    pub excess_chunks: Budget,
 }
 
 impl Resources {
@@ -47,7 +57,14 @@ impl Resources {
             waiting_transactions: Budget::new("max_waiting_transactions", limits.max_waiting_transactions),
             request_bytes: Budget::new("max_request_bytes", limits.max_request_bytes),
             response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
+            open_requests: Budget::new("max_open_requests", MAX_OPEN_REQUESTS),
+            excess_chunks: Budget::new("unsent chunks", MAX_EXCESS_CHUNKS),
         }
+    }
+
+    /// For one member, or for all clients without a valid token.
+    pub fn create_chunk_share(&self) -> Budget {
+        Budget::new("unsent chunks", MAX_EXCESS_CHUNKS / 8).with_parent(&self.excess_chunks, 0)
     }
 
     fn create_shares(&self) -> Self {
@@ -56,7 +73,12 @@ impl Resources {
             exports: self.exports.create_share(0),
             waiting_transactions: self.waiting_transactions.create_share(MAX_SUBMISSION_TRANSACTIONS as u32),
             request_bytes: self.request_bytes.create_share(MAX_BINARY_BODY_BYTES as u32),
-            response_bytes: self.response_bytes.create_share(0),
+            response_bytes: self
+                .response_bytes
+                .create_share(0)
+                .with_parent(&self.response_bytes, GUARANTEED_RESPONSE_BYTES),
+            open_requests: self.open_requests.clone(),
+            excess_chunks: self.create_chunk_share(),
         }
     }
 }
@@ -88,8 +110,10 @@ impl Member {
     pub fn new_anonymous(limits: &Limits, resources: Resources) -> Self {
         Self {
             name: "".into(),
+            open_requests: Budget::new("max_connections", limits.max_connections)
+                .create_share(0)
+                .with_parent(&resources.open_requests, GUARANTEED_OPEN_REQUESTS),
             resources,
-            open_requests: Budget::new("max_connections", limits.max_connections).create_share(0),
             signature_check: Arc::default(),
             request_limiter: None,
             transaction_limiter: None,

@@ -16,15 +16,17 @@ use hyper::body::Body as _;
 use qledger_schema::ErrorCode;
 
 use crate::ApiConfig;
-use crate::budget::attach_guard;
+use crate::budget::{MEMBER_NAME, attach_guard};
 use crate::connections::Connection;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+use crate::http2::ChunkBudget;
 use crate::member::Caller;
 use crate::tokens::Scope;
 
-/// Smaller responses are bounded well enough by `max_connections`.
-const LARGE_RESPONSE_BYTES: u64 = 512 << 10;
+/// Heads and responses up to this size are bounded well enough by the number of requests.
+const FREE_BYTES: usize = 4 << 10;
+const FIELD_OVERHEAD_BYTES: usize = 128;
 /// These hold no account, transaction or receipt.
 const MONITORING_PATHS: [&str; 4] = ["/metrics", "/v1/status", "/v1/halt", "/v1/openapi.json"];
 
@@ -42,7 +44,7 @@ pub async fn guard_request(
 async fn run_request(
     context: &Context,
     connection: Arc<Connection>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> ApiResult<Response> {
     check_host(&context.config, &request)?;
@@ -51,23 +53,57 @@ async fn run_request(
     if path.starts_with("/health/") || crate::web::is_page_file(path) {
         return Ok(next.run(request).await);
     }
-    let caller = authorize_request(context, &connection, &request)?;
+    let (caller, scope) = authenticate_request(context, &connection, &request)?;
     let member = Arc::clone(&caller.member);
+    let result = run_member_request(context, connection, caller, scope, request, next).await;
+    Ok(result.unwrap_or_else(|error| {
+        (Extension(ChunkBudget(Some(member.resources.excess_chunks.clone()))), error).into_response()
+    }))
+}
+
+/// An estimate of the memory that the request's line and header fields take.
+fn count_head_bytes(request: &Request) -> usize {
+    let field_bytes =
+        request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES);
+    let uri = request.uri();
+    field_bytes.sum::<usize>() + uri.path().len() + uri.query().map_or(0, str::len) + uri.host().map_or(0, str::len)
+}
+
+async fn run_member_request(
+    context: &Context,
+    connection: Arc<Connection>,
+    caller: Caller,
+    scope: Scope,
+    mut request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let (member, path) = (Arc::clone(&caller.member), request.uri().path());
+    member.charge_request()?;
+    if scope == Scope::Monitoring && !MONITORING_PATHS.contains(&path) {
+        let message = format!("a monitoring token is valid only for {}", MONITORING_PATHS.join(", "));
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
     // Without tokens, a scrape has the same member as the clients that may have used up its share.
-    let reservation = member.open_requests.reserve_units((path != "/metrics").into())?;
-    let request_guard = (reservation, connection.begin_request(Arc::clone(&member.name)));
+    let is_exempt = path == "/metrics" && context.config.tokens_file.is_none();
     request.extensions_mut().insert(caller);
+    if is_exempt {
+        return Ok(next.run(request).await);
+    }
+    let request_guard = (member.open_requests.reserve_units(1)?, connection.begin_request(Arc::clone(&member.name)));
+    let _head = member.resources.request_bytes.reserve_units(count_head_bytes(&request).saturating_sub(FREE_BYTES))?;
     let is_multiplexed = request.version() == Version::HTTP_2;
-    let (parts, body) = next.run(request).await.into_parts();
+    if is_multiplexed {
+        // Moves from the connection's task to the request's own.
+        tokio::task::yield_now().await;
+    }
+    let (mut parts, body) = MEMBER_NAME.scope(Arc::clone(&member.name), next.run(request)).await.into_parts();
+    parts.extensions.insert(ChunkBudget(None));
     let body = match body.size_hint().exact() {
-        // One HTTP/2 connection holds many unread responses, so each keeps its request open.
-        Some(..=LARGE_RESPONSE_BYTES) if is_multiplexed => {
-            attach_guard(collect_bytes(body).await?, request_guard).into()
-        }
-        Some(..=LARGE_RESPONSE_BYTES) => body,
         Some(length) => {
-            let reservation = member.resources.response_bytes.reserve_units(length as usize)?;
-            attach_guard(collect_bytes(body).await?, reservation).into()
+            let counted_length = if length as usize > FREE_BYTES { length as usize } else { 0 };
+            let reservation = member.resources.response_bytes.reserve_units(counted_length)?;
+            // One HTTP/2 connection holds many unread responses, so each keeps its request open.
+            attach_guard(collect_bytes(body).await?, (reservation, is_multiplexed.then_some(request_guard))).into()
         }
         // A stream's request lasts as long as its body.
         None => Body::from_stream(body.into_data_stream().inspect(move |_| _ = (&request_guard,))),
@@ -79,19 +115,16 @@ async fn collect_bytes(body: Body) -> ApiResult<bytes::Bytes> {
     axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::from_internal)
 }
 
-fn authorize_request(context: &Context, connection: &Connection, request: &Request) -> ApiResult<Caller> {
+fn authenticate_request(context: &Context, connection: &Connection, request: &Request) -> ApiResult<(Caller, Scope)> {
     if context.config.tokens_file.is_none() {
         let (member, signature_check) =
             (Arc::clone(&context.anonymous_member), Arc::clone(&connection.signature_check));
-        return Ok(Caller { may_read_ledger: true, member, signature_check, revocation: Default::default() });
+        return Ok((
+            Caller { may_read_ledger: true, member, signature_check, revocation: Default::default() },
+            Scope::Member,
+        ));
     }
-    let (caller, scope) = context.tokens.read().authenticate_request(request.headers())?;
-    caller.member.charge_request()?;
-    if scope == Scope::Monitoring && !MONITORING_PATHS.contains(&request.uri().path()) {
-        let message = format!("a monitoring token is valid only for {}", MONITORING_PATHS.join(", "));
-        return Err(ApiError::new(ErrorCode::Forbidden, message));
-    }
-    Ok(caller)
+    context.tokens.read().authenticate_request(request.headers())
 }
 
 /// Stops DNS rebinding: a web page whose own domain resolves to the loopback address. With TLS, the browser does.

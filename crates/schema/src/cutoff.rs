@@ -85,14 +85,14 @@ pub struct SnapshotBuilder {
     height: Height,
     /// Each with whether a receipt has determined it.
     balances: HashMap<AccountId, (MemberBalance, bool)>,
-    holds: Vec<OpenHold>,
-    /// `None` if the first later receipt created the hold.
+    holds: BTreeMap<(AccountId, Reference), OpenHold>,
+    /// `None` if a later receipt created the hold. Its release removes that entry, unless it must hide one of `holds`.
     reverted_holds: BTreeMap<(AccountId, Reference), Option<OpenHold>>,
 }
 
 impl SnapshotBuilder {
     pub fn new(member: MemberId, height: Height) -> Self {
-        Self { member, height, balances: HashMap::default(), holds: Vec::new(), reverted_holds: BTreeMap::new() }
+        Self { member, height, balances: HashMap::default(), holds: BTreeMap::new(), reverted_holds: BTreeMap::new() }
     }
 
     /// Ignores the accounts of other members.
@@ -107,7 +107,12 @@ impl SnapshotBuilder {
     fn add_holds(&mut self, slots: &[Hold]) {
         for slot in slots.iter().filter(|slot| slot.amount != 0 && self.balances.contains_key(&slot.from.get())) {
             let (from, to, amount) = (slot.from.get(), slot.to.get(), Amount(slot.amount.get()));
-            self.holds.push(OpenHold { from, reference: slot.reference, to, amount });
+            self.holds.entry((from, slot.reference)).or_insert(OpenHold {
+                from,
+                reference: slot.reference,
+                to,
+                amount,
+            });
         }
     }
 
@@ -139,13 +144,17 @@ impl SnapshotBuilder {
             {
                 let hold = OpenHold { from, reference, to: receipt.to.get(), amount: Amount(receipt.amount.get()) };
                 let earlier_hold = (kind == TransactionKind::Release).then_some(hold);
-                self.reverted_holds.entry((from, reference)).or_insert(earlier_hold);
+                let key = (from, reference);
+                let is_later_hold = self.reverted_holds.entry(key).or_insert(earlier_hold).is_none();
+                if is_later_hold && kind == TransactionKind::Release && !self.holds.contains_key(&key) {
+                    self.reverted_holds.remove(&key);
+                }
             }
         }
     }
 
     pub fn build_snapshot(mut self) -> MemberSnapshot {
-        for hold in self.holds {
+        for hold in self.holds.into_values() {
             self.reverted_holds.entry((hold.from, hold.reference)).or_insert(Some(hold));
         }
         let mut holds = Vec::new();

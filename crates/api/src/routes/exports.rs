@@ -24,6 +24,7 @@ use super::blocks::read_block;
 use super::build_history_error;
 use super::cutoff::{read_page, require_history_after};
 use super::stream::PROXY_BUFFERING;
+use crate::budget::MEMBER_NAME;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query};
@@ -106,9 +107,9 @@ pub async fn get_export(
     let shutdown = context.shutdown.clone();
     let mut export = Export { context, member, format, skip_count: skip, sender: sender.clone() };
     tokio::spawn(async move {
-        let _reservation = reservation;
+        let (_reservation, member_name) = (reservation, Arc::clone(&caller.member.name));
         let reason = tokio::select! {
-            result = export.send_export(kind, after_height, height) => match result {
+            result = MEMBER_NAME.scope(member_name, export.send_export(kind, after_height, height)) => match result {
                 Ok(()) => return,
                 Err(error) => error.0.error.message,
             },
@@ -188,12 +189,12 @@ impl Export {
     async fn wait_for_ledger(&self, min_height: Height) -> ApiResult<Arc<Ledger>> {
         loop {
             let ledger = self.context.get_ready_ledger(0).await?;
-            let deadline = tokio::time::Instant::now() + Duration::from_secs(1);
-            if self.context.wait_for_height(&ledger, min_height, deadline).await {
+            let start_time = tokio::time::Instant::now();
+            if self.context.wait_while_following(&ledger, min_height, start_time + KEEPALIVE_INTERVAL).await? {
                 return Ok(ledger);
             }
             drop(ledger);
-            tokio::time::sleep_until(deadline).await;
+            tokio::time::sleep_until(start_time + Duration::from_secs(1)).await;
         }
     }
 

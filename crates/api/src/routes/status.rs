@@ -152,7 +152,7 @@ pub async fn get_halt(
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
 pub async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
-    let Resources { streams, exports, waiting_transactions, request_bytes, response_bytes } = &context.resources;
+    let Resources { streams, exports, waiting_transactions, request_bytes, response_bytes, .. } = &context.resources;
     for budget in
         [streams, exports, waiting_transactions, &context.admitting_transactions, request_bytes, response_bytes]
     {

@@ -89,3 +89,25 @@ async fn idle_connections_and_closed_windows_time_out() {
         }
     }
 }
+
+#[tokio::test]
+async fn test_bug_501_request_with_many_header_fields_is_refused() {
+    let (api, create_builder) = serve_tls(&TestNode::new(), Limits::default()).await;
+    for (field_count, expected) in [(100, true), (1000, false)] {
+        let request = create_builder().build().unwrap().get(format!("{}/v1/status", api.get_url()));
+        let response = (0..field_count).fold(request, |request, _| request.header("age", "1")).send().await;
+        assert_eq!(response.is_ok_and(|response| response.status() == 200), expected);
+    }
+}
+
+#[tokio::test]
+async fn test_bug_503_unread_response_of_medium_size_is_counted() {
+    let node = TestNode::new();
+    let (api, create_builder) = serve_tls(&node, Limits { max_response_bytes: 1 << 20, ..Limits::default() }).await;
+    node.finalize_block(&node.build_unsigned_transfers(2900), Vec::new()).await;
+    let url = format!("{}/v1/blocks/1/transactions", api.get_url());
+    let http = create_builder().http2_initial_stream_window_size(1).build().unwrap();
+    let unread_responses = [http.get(&url).send().await.unwrap(), http.get(&url).send().await.unwrap()];
+    assert!(unread_responses.iter().all(|response| response.status() == 200));
+    assert_eq!(http.get(&url).send().await.unwrap().status(), 503);
+}

@@ -1,0 +1,13 @@
+# Bug 506: A client without a token closes members' connections
+
+Found by an independent model tester.
+
+**How it showed.** Unread refusals used up the one budget for unsent chunks, and the next connection that needed it was closed.
+
+**Cause.** All responses shared that budget.
+
+**Fix.** A response that counts as a member's open request needs none of it. A member's refusals have an eighth of it, and all clients without a token another eighth. Eight such parties together can still fill it, which closes only connections with over 16 unsent chunks and a refusal among them.
+
+**Test.** The test in `test_bug_506_http2_shared_chunk_limit.py` fails on 04284e4.
+
+**Cost.** None measured.

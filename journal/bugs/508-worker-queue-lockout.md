@@ -1,0 +1,13 @@
+# Bug 508: One member's reads exclude the others
+
+Found by an independent model tester.
+
+**How it showed.** Beside 6,000 open reads of one member, about half of another's requests timed out in the workers' queue.
+
+**Cause.** Each pool of workers had one queue in arrival order.
+
+**Fix.** A member has at most four positions in a pool's queue. Its further work waits behind its own. All `/v1/stream` subscribers still share one queue, on their own pool.
+
+**Test.** `test_bug_508_member_waits_behind_few_jobs_of_another` runs in CI. The extended test in `testing/regressions` fails on 04284e4.
+
+**Cost.** One more lock and semaphore for each job; not measured separately.
