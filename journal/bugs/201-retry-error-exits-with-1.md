@@ -11,3 +11,5 @@ for an order without a reference that was never sent.
 seeded test in that file, which repeats paid and pending orders under local errors, signals and faulty nodes.
 
 **Cost.** `group prepare` and `group sign` now exit with 3 for their refusals.
+
+`pay` gave status 3 only if the journal beside the file had rows, although the ledger is the record of a batch. Every error of `pay --batch-id` now defaults to 3, also for an invalid file. `test_bug_201_local_error_of_pay_is_an_unknown_outcome` got status 1 with the program of 04284e4.

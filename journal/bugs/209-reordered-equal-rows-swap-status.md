@@ -4,7 +4,7 @@ A model tester found it on 04284e4. Two rows differed only in their labels, and 
 
 **Cause.** Equal rows were numbered by line, and the journal had no labels.
 
-**Fix.** The journal stores a digest of each row's label, and a row keeps the occurrence of its label (K22). Either of two equal rows can therefore be corrected, and the settled one cannot. A new batch numbers equal rows in the order of their labels, so that a re-sorted copy without the journal agrees.
+**Fix.** The journal stores a digest of each row's label, and a row keeps the occurrence of its label (K22). Either of two equal rows can therefore be corrected, and the settled one cannot. A new batch numbers equal rows in the order of their labels, so that a re-sorted copy without the journal agrees. The result file pairs bodies of version 1 by the labels that their journal already had.
 
 The options were decided by counterexample:
 
@@ -18,7 +18,7 @@ The options were decided by counterexample:
 Two copies can now keep different ones of two rejected equal rows, and retry both. A retry that skips an occurrence therefore counts as a version, which closes the removed row.
 
 Labels are not on the ledger. A copy without the journal cannot tell equal rows apart if their labels were changed into another order, or if an earlier release paid them and the lines
-have moved since. Equal rows with bodies of version 1 are still paired by line.
+have moved since.
 
 **Test.** The `test_bug_209_*` in `crates/cli/tests/operations/pay_copies.rs`. With the program of 04284e4, the statuses were exchanged, and the correction was refused. The test of the retry guards the fix itself, and passes on 04284e4.
 

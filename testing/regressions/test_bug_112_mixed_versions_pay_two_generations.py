@@ -1,6 +1,7 @@
 """A rejected row must settle at most once, with d329190 on one machine and the current release on another."""
 
 import json
+from functools import partial
 
 import pytest
 
@@ -9,11 +10,13 @@ from cluster_clients import open_account
 from cluster_operations import get_earlier_program
 from polling import wait_for_value
 from proxies import LOOKUP_PATH, is_submission, start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-def hide_receipts(path, body, forward):
+def hide_receipts(submissions, path, body, forward):
     """The pruning node 3 takes the submissions, because a lying node would skip its own entry lookup."""
+    if is_submission(path, body):
+        submissions.append(body)
     status, content = forward(3 if is_submission(path, body) else 0)
     if status == 200 and path.startswith(LOOKUP_PATH):
         payments = [item | {"receipt": None} for item in json.loads(content)["payments"]]
@@ -22,7 +25,6 @@ def hide_receipts(path, body, forward):
 
 
 @pytest.mark.extended("needs d329190")
-@mark_known_bug(112)
 def test_bug_112_mixed_releases_settle_one_generation():
     with Cluster("--rule-version=1", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})
@@ -41,8 +43,11 @@ def test_bug_112_mixed_releases_settle_one_generation():
         height = cluster.get_height()
         cluster.wait_for_blocks(0, 162)
         wait_for_value(lambda: cluster.wait_for_json(3, f"/v1/accounts/0/payments/{'1' * 32}")["known_from"] > height)
-        nodes = [start_http_proxy(cluster, hide_receipts), f"http://{cluster.reserve_address()}"]
+        submissions = []
+        nodes = [start_http_proxy(cluster, partial(hide_receipts, submissions)), f"http://{cluster.reserve_address()}"]
         cluster.try_command(f"pay b.csv {options}", machine="b", nodes=nodes)
         cluster.try_command(f"pay a.csv {options} --retry-rejected", program=get_earlier_program())
         with check_regression():
             assert cluster.get_balance(7) - balance <= 1250
+            # An entry node's own index would mask the client's mistake.
+            assert not submissions

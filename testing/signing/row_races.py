@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 from itertools import product
+from typing import Any
 
 from devnet_process import wait_until
 from qledger import OpenAccount, Payment, Rejected, Transfer
@@ -55,7 +56,7 @@ def withhold_row(run_attempt: Callable[..., Record], withholds_markers: bool = F
 
 
 def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
-    """Unless `origin` is "settled marker", the copy finds no marker of the batch, and sends one after the rejection."""
+    """Unless `origin` is "settled marker", the copy may find no marker of the batch."""
     order = scenario.create_order(f"rejected row, {origin}, {variant}", balance=1)
     if origin == "other senders":
         senders = [order.sender] + [
@@ -64,6 +65,12 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
         order = replace(order, sender=senders.pop(), other_senders=senders)
     run_with_journal = partial(scenario.run_attempt, order=order, directory=scenario.create_directory())
     run_copy = partial(scenario.run_attempt, run_pay, replace(order, other_senders=()))
+
+    def run_copy_beside_dead_node(**options: Any) -> Record:
+        record = run_copy("lying,dead", timeout_s=SHORT_TIMEOUT_S, **options)
+        assert record.status == "OutcomeUnknown" and not record.submissions, record
+        return record
+
     yield
     if origin == "rejected marker":
         send_rejected_marker_and_row(scenario, order)
@@ -78,19 +85,19 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
         record = run_with_journal(path, nodes="lying,dead")
     elif variant == "journaled retry":
         wait_until(lambda: bool(run_with_journal(path, nodes="read_only", timeout_s=SHORT_TIMEOUT_S).submissions))
-        run_copy("lying,dead")
+        run_copy_beside_dead_node()
         run_copy("lying,pruned", has_creation_time=True)
         record = run_with_journal(path)
     elif variant == "retry in flight":
         with withhold_row(partial(run_with_journal, path)):
-            assert run_copy("lying,dead").status == "OutcomeUnknown", order
+            run_copy_beside_dead_node()
         record = run_with_journal(path)
     elif variant == "only a lying node":
         # Outside the fault model, but the rejected generation has settled before the retry starts.
         assert run_copy("lying").status == "Settled", order
         record = run_with_journal(path)
     else:
-        with withhold_row(partial(run_copy, "lying,dead"), variant.endswith("late marker")):
+        with withhold_row(run_copy_beside_dead_node, variant.endswith("late marker")):
             record = run_with_journal(path)
     if origin != "settled marker" and record.status != "Settled":
         # The copy's marker delays the next generation by one window.

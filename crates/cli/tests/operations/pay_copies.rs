@@ -7,7 +7,7 @@ use std::sync::Arc;
 use qledger_client::Payment;
 use qledger_devnet::Devnet;
 use qledger_load::keys::TestKey;
-use qledger_types::{Action, Hash, HashTag, Reference};
+use qledger_types::{Action, Hash, HashTag, Reference, encode};
 
 use crate::fixture::{Workspace, wait_until};
 use crate::proxy::{Behavior, Proxy};
@@ -360,4 +360,59 @@ fn test_bug_209_remaining_equal_row_is_retried_once_under_any_label() {
     let output = b.start_pay("1,100,5,renamed", "--retry-rejected").wait_with_output().unwrap();
     assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
     workspace.assert_received(100, 5);
+}
+
+#[test]
+fn test_bug_209_equal_rows_of_a_version_1_journal_keep_their_statuses() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    let rows = ["A", "B"].map(|label| (1u32, 500u32, 5u64, label, [0u8; 176], None::<u64>));
+    let (rejected, settled) = ((0u64, 1u8, 1u64, 0u32, "insufficient_funds"), (1u64, 0u8, 1u64, 1u32));
+    let frames = [encode(&(0u8, &rows[..])), encode(&(1u8, 2u32, rejected, settled))]
+        .map(|entry| [encode(&(entry.len() as u32, crc32fast::hash(&entry))), entry].concat())
+        .concat();
+    let (chain_id, length) = (devnet.get_genesis().compute_chain_id(), 60 + frames.len() as u64);
+    let header = encode(&(*b"QLEDGERP", 1u32, chain_id, length, !length));
+    fs::write(workspace.get_path("journal"), [header, frames].concat()).unwrap();
+    for option in ["", "--retry-rejected"] {
+        a.assert_pay("1,500,5,A 1,500,5,B", &format!("--journal journal {option}"), 1, "1 settled, 1 rejected;");
+        assert_eq!(a.read_statuses(), ["A=rejected", "B=settled"]);
+    }
+}
+
+/// Asserts that a copy of a batch of d329190 submits nothing, because an entry node's own lookup would mask a mistake.
+fn assert_hidden_batch_is_not_signed(first_amount: u64, copied_row: &str) {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    send_transfer_marker(&devnet, first_amount, 1);
+    send_transfer(&devnet, derive_row_reference(7, first_amount, 0), 7, first_amount);
+    let [lying_node, dead_node] =
+        [Behavior::DenyReceipts, Behavior::Down].map(|behavior| Proxy::start(&devnet, behavior));
+    let options = format!("--node {} --node {} --timeout 4", lying_node.url, dead_node.url);
+    a.assert_pay(copied_row, &options, 3, "unknown");
+    assert_eq!(lying_node.count_requests("/v1/transactions/batch"), 0);
+}
+
+#[test]
+fn test_bug_110_edited_row_is_not_signed_while_a_marker_may_be_hidden() {
+    assert_hidden_batch_is_not_signed(1250, "1,7,1350,");
+}
+
+#[test]
+fn test_bug_112_rejected_generation_is_not_signed_while_it_may_be_hidden() {
+    assert_hidden_batch_is_not_signed(LARGE_AMOUNT, LARGE_ROW);
+}
+
+#[test]
+fn test_bug_815_retry_waits_for_the_denial_of_a_slow_node() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    // Neither this marker nor the command line gives the row a bound, so every listed node must deny a result.
+    send_transfer_marker(&devnet, LARGE_AMOUNT, 1);
+    a.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    fund_sender(&workspace);
+    let slow_node = Proxy::start(&devnet, Behavior::DelayMs(600));
+    let urls = (0..3).map(|index| devnet.get_layout().get_api_url(index).unwrap()).chain([slow_node.url.clone()]);
+    let nodes: String = urls.map(|url| format!(" --node {url}")).collect();
+    a.assert_pay(LARGE_ROW, &format!("--retry-rejected{nodes}"), 0, "1 settled;");
 }

@@ -21,6 +21,7 @@ pub enum Behavior {
     ChangeNumber(u64),
     /// Delays each request whose body has this `u64` until [`Proxy::release_requests`].
     HoldNumber(u64),
+    DelayMs(u64),
 }
 
 #[derive(Default)]
@@ -56,6 +57,7 @@ impl Proxy {
                     request_gate.has_request.store(true, Ordering::Relaxed);
                     request_gate.release.wait().await;
                 }
+                Behavior::DelayMs(delay_ms) => tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await,
                 _ => {}
             }
             let request = http.request(parts.method, format!("{upstream_url}{}", parts.uri));

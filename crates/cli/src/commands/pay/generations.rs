@@ -1,10 +1,11 @@
 //! The one entrance for signing a row. At most one of its generations settles, even if a node hides a rejection (K25).
 //!
-//! A copy that has only a statement's evidence signs with its sender's marker as the bound. A copy that signs a later
-//! generation first settles a fence, unless that marker precedes the rejection. Each reads the other's entry after it
-//! has settled its own, so at least one of them stops.
+//! This release signs a generation only if the window or every listed node excludes its rejection. A copy that runs
+//! 04284e4 also signs with its sender's marker as the bound. So a copy that signs a later generation first settles a
+//! fence, unless that marker precedes the rejection. Each reads the other's entry after it has settled its own, so at
+//! least one of them stops.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -41,7 +42,6 @@ impl Sender {
         }
         let find_alias = build_alias_search(&orders, &self.batch_id, true);
         let options = CheckOptions { find_alias: Some(&find_alias), ..CheckOptions::default() };
-        self.raise_bounds(&mut payments, &mut outcomes, keys, options).await?;
 
         let mut is_decided = outcomes.iter().map(Option::is_some);
         payments.retain(|_| is_decided.next() == Some(false));
@@ -133,62 +133,5 @@ impl Sender {
             }
         }
         Ok(outcomes)
-    }
-
-    /// Looks up each undecided payment whose bound the window does not cover, and gives it the best safe bound.
-    async fn raise_bounds(
-        &self,
-        payments: &mut [Payment],
-        outcomes: &mut Outcomes,
-        keys: &SenderKeys,
-        options: CheckOptions<'_>,
-    ) -> Result<()> {
-        let window = self.client.get_window()?;
-        let list_uncovered = |payments: &[Payment], outcomes: &Outcomes| {
-            let is_covered =
-                |index: &usize| payments[*index].unused_through.is_some_and(|height| window.covers_height(height));
-            Vec::from_iter((0..payments.len()).filter(|index| outcomes[*index].is_none() && !is_covered(index)))
-        };
-        let indexes = list_uncovered(payments, outcomes);
-        let mut checked = Vec::from_iter(indexes.iter().map(|index| payments[*index]));
-        let found = self.client.check_payments(&mut checked, CheckOptions { always_looks_up: true, ..options }).await?;
-        for ((index, payment), outcome) in indexes.into_iter().zip(checked).zip(found) {
-            (payments[index], outcomes[index]) = (payment, outcome);
-        }
-        let indexes = list_uncovered(payments, outcomes);
-        let bounds =
-            self.find_marker_bounds(indexes.iter().map(|index| payments[*index].id.from).collect(), keys).await?;
-        for index in indexes {
-            if let Some(height) = bounds.get(&payments[index].id.from) {
-                // The statement excludes a settlement only through the height of the lookup.
-                payments[index].unused_through = Some(window.height.min(*height));
-            }
-        }
-        Ok(())
-    }
-
-    /// The height of each sender's marker, which is sent if it is absent, unless a fence precedes it.
-    async fn find_marker_bounds(
-        &self,
-        senders: BTreeSet<AccountId>,
-        keys: &SenderKeys,
-    ) -> Result<HashMap<AccountId, Height>> {
-        let (Some(registration), true) = self.journal.lock().get_registration() else { return Ok(HashMap::new()) };
-        if senders.is_empty() {
-            return Ok(HashMap::new());
-        }
-        let unused_through = self.get_bound().await?;
-        let build_marker = |from| Payment { unused_through, ..registration.build_marker(from, &self.batch_id) };
-        let mut heights = self.settle_cancels(&Vec::from_iter(senders.into_iter().map(build_marker)), keys).await?;
-        let mut fences = self.list_cancels(heights.keys(), derive_fence_reference(&self.batch_id)).await?;
-        let min_unused_through = heights.values().copied().max().unwrap_or(0);
-        let options = CheckOptions { min_unused_through, ..CheckOptions::ALWAYS_LOOK_UP };
-        let outcomes = self.client.check_payments(&mut fences, options).await?;
-        for fence in outcomes.iter().filter_map(|outcome| outcome.as_ref()?.get_receipt()) {
-            if fence.height <= heights[&fence.from] {
-                heights.remove(&fence.from);
-            }
-        }
-        Ok(heights)
     }
 }

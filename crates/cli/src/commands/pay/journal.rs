@@ -73,6 +73,8 @@ pub struct Journal {
     marked_senders: BTreeSet<AccountId>,
     file_deadlines: BTreeSet<u64>,
     labels: HashMap<RowId, RowLabel>,
+    /// By attempt index: the label of each body of version 1, also for the attempts that replace it.
+    version_1_labels: HashMap<usize, String>,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -86,7 +88,8 @@ pub fn may_hold_attempts(path: &Path) -> bool {
 
 impl Journal {
     fn new(file: File, chain_id: Hash, committed_length: u64) -> Self {
-        let (attempts, batch_id, registration, marked_senders, file_deadlines, labels) = Default::default();
+        let (attempts, batch_id, registration, marked_senders, file_deadlines, labels, version_1_labels) =
+            Default::default();
         Self {
             file,
             chain_id,
@@ -97,6 +100,7 @@ impl Journal {
             marked_senders,
             file_deadlines,
             labels,
+            version_1_labels,
         }
     }
 
@@ -149,13 +153,20 @@ impl Journal {
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {
         match entry {
-            Entry::Signed(rows) => self.attempts.extend(rows.into_iter().map(|row| {
-                let transaction = Box::new(zerocopy::transmute!(row.transaction_bytes));
-                Attempt::new(Request::Version1((&row.payment).into(), transaction), row.replaced_index)
-            })),
+            Entry::Signed(rows) => {
+                for SignedRow { payment, transaction_bytes, replaced_index } in rows {
+                    let request =
+                        Request::Version1((&payment).into(), Box::new(zerocopy::transmute!(transaction_bytes)));
+                    self.version_1_labels.insert(self.attempts.len(), payment.reference);
+                    self.attempts.push(Attempt::new(request, replaced_index));
+                }
+            }
             Entry::Ordered(orders) => {
-                self.attempts
-                    .extend(orders.into_iter().map(|(order, index)| Attempt::new(Request::Unique(order), index)));
+                for (order, replaced_index) in orders {
+                    let label = replaced_index.and_then(|index| self.version_1_labels.get(&index)).cloned();
+                    self.version_1_labels.extend(label.map(|label| (self.attempts.len(), label)));
+                    self.attempts.push(Attempt::new(Request::Unique(order), replaced_index));
+                }
             }
             Entry::Resolved(results) => {
                 let results = results.into_iter().map(|(index, resolution)| (index, resolution, None));
@@ -221,6 +232,10 @@ impl Journal {
 
     pub fn get_labels(&self) -> &HashMap<RowId, RowLabel> {
         &self.labels
+    }
+
+    pub fn get_version_1_labels(&self) -> &HashMap<usize, String> {
+        &self.version_1_labels
     }
 
     pub fn get_attempts(&self) -> &[Attempt] {

@@ -11,7 +11,7 @@ use qledger_types::{AccountId, Hash, HashTag, Reference};
 use super::batch::RowId;
 use super::input::PaymentRow;
 use super::journal::Journal;
-use crate::files::{check_version, read_json};
+use crate::files::{check_version, read_json, replace_shared_file};
 
 const EXTENSION: &str = "pay-journal";
 
@@ -132,7 +132,7 @@ impl SenderRecord {
     }
 
     pub fn save_senders(&self) -> Result<()> {
-        let result = qledger_files::write_atomically(&self.path, &serde_json::to_vec(self)?);
+        let result = replace_shared_file(&self.path, &serde_json::to_vec(self)?);
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

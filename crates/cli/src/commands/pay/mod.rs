@@ -32,6 +32,7 @@ use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
 use self::location::{find_journal, get_default_path, has_journal, link_journal};
 use self::matching::match_attempts;
+use self::numbering::pair_version_1_rows;
 use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
 use crate::connection::NetworkArguments;
@@ -169,7 +170,8 @@ fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
 /// Returns the row count of each status.
 fn write_result_file(sender: &Sender, path: &Path, options: ReportOptions) -> Result<BTreeMap<Status, usize>> {
     let (row_ids, journal) = (sender.list_row_ids(), sender.journal.lock());
-    let (matches, mut counts) = (match_attempts(&row_ids, journal.get_attempts())?, BTreeMap::new());
+    let (mut matches, mut counts) = (match_attempts(&row_ids, journal.get_attempts())?, BTreeMap::new());
+    pair_version_1_rows(&sender.payment_rows, &mut matches, journal.get_version_1_labels());
     prepare_result_file(path)?.write_content(|writer| {
         counts = write_results(writer, &sender.payment_rows, &matches, &journal, options)?;
         Ok(())

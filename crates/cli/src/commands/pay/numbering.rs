@@ -104,3 +104,28 @@ pub fn list_row_ids(
     }
     ids
 }
+
+/// Bodies of version 1 have no occurrence, so `matches` pairs them with equal rows by line. Pairs them by label instead.
+pub fn pair_version_1_rows(
+    rows: &[PaymentRow],
+    matches: &mut [Option<usize>],
+    labels_by_attempt: &HashMap<usize, String>,
+) {
+    if labels_by_attempt.is_empty() {
+        return;
+    }
+    for mut indexes in group_equal_rows(rows).into_values() {
+        let mut remaining = Vec::from_iter(indexes.iter().map(|index| matches[*index]));
+        let (mut attempts_by_label, mut taken) = (HashMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for &attempt_index in remaining.iter().rev().flatten() {
+            attempts_by_label.entry(labels_by_attempt.get(&attempt_index)).or_default().push(attempt_index);
+        }
+        indexes.retain(|&index| {
+            matches[index] = attempts_by_label.get_mut(&Some(&rows[index].payment.reference)).and_then(Vec::pop);
+            taken.extend(matches[index]);
+            matches[index].is_none()
+        });
+        remaining.retain(|attempt_index| attempt_index.is_none_or(|index| !taken.contains(&index)));
+        indexes.into_iter().zip(remaining).for_each(|(index, attempt_index)| matches[index] = attempt_index);
+    }
+}
