@@ -24,7 +24,7 @@ use crate::store::{ArchiveError, decode_object};
 /// The size at which a pack ends. A read of one block fetches its whole pack.
 const PACK_BYTES: usize = 1 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Between two objects of the scrub.
+/// Between two steps of the scrub.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A retry sends the whole state again, during which no block is uploaded.
@@ -88,9 +88,7 @@ impl Uploader {
                     _ if self.is_stopped.load(Ordering::Relaxed) => break,
                     Ok(true) => {}
                     Ok(false) if scrub_time.elapsed() >= SCRUB_INTERVAL => {
-                        scrub
-                            .verify_next_object(&self.archive)
-                            .unwrap_or_else(|error| self.archive.report_error(&error));
+                        scrub.run_step(&self.archive).unwrap_or_else(|error| self.archive.report_error(&error));
                         scrub_time = Instant::now();
                     }
                     Ok(false) => std::thread::sleep(POLL_INTERVAL),

@@ -202,7 +202,7 @@ fn test_bug_707_scrub_reports_each_damaged_object_of_a_released_volume() {
     let objects = ["blocks", "lists", "index"].map(|kind| fixture.list_objects(kind)).concat();
     let find_error = || {
         let mut scrub = qledger_archive::ArchiveScrub::default();
-        objects.iter().find_map(|_| scrub.verify_next_object(&fixture.archive).err())
+        objects.iter().find_map(|_| scrub.run_step(&fixture.archive).err())
     };
     assert!(find_error().is_none());
     for path in objects.iter().filter(|path| !path.to_str().unwrap().contains("/000000000257-")) {
