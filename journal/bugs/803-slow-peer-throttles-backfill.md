@@ -9,3 +9,14 @@
 **Suggested fix.** Prefer peers by reply time and hedge a late request, as crates/replica/src/block_sync.rs does. Name and suspend a peer that repeatedly loses to the hedge.
 
 **Test.** `testing/regressions/test_bug_803_slow_peer_throttles_backfill.py`, an expected failure.
+# Bug 803
+
+Found in 04284e4 by a model tester. One peer with 2 s of latency limited a backfill to 3 blocks/s.
+
+**Cause.** The rotation ignored reply times, and blocks are stored in order.
+
+**Fix.** A peer whose last reply was much slower than the fastest supplier's is named, and asked last for 10 minutes (Y9).
+
+**Cost.** Nearby peers get more of the requests. Speed was not measured.
+
+**Test.** `test_bug_803_*`.

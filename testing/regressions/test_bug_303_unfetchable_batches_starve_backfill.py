@@ -15,7 +15,7 @@ def test_bug_303_new_batches_are_fetched_despite_unavailable_old_ones():
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "archive": True}, OBSERVER)
         key = cluster.run_command(f"key generate nodes/{OBSERVER}/validator.key")
         for index in cluster.indexes:
-            (cluster.get_node_directory(index) / "observers.txt").write_text(f"{key}\n")
+            (cluster.get_node_directory(index) / "observers.txt").write_text(f"observer {key}\n")
         cluster.start_nodes(OBSERVER)
         cluster.start_network()
         cluster.start_load("--rate=200 --seconds=900 --threads=1")

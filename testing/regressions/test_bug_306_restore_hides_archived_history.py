@@ -36,6 +36,10 @@ def check_answers(cluster: Cluster, paths: list[str]) -> bool:
     return not paths
 
 
+def is_released(cluster: Cluster, height: int) -> bool:
+    return cluster.get_metric(3, "archive_released_height") >= height
+
+
 def test_bug_306_archive_stays_whole_through_restores_state_syncs_and_damage():
     generator = random.Random(SEED)
     with Cluster(interval_ms=50, account_count=16) as cluster:
@@ -54,6 +58,8 @@ def test_bug_306_archive_stays_whole_through_restores_state_syncs_and_damage():
         for fault in generator.sample(["restore", "replace", "damage"], 3):
             height = cluster.get_height(3)
             paths = list_paths(cluster, generator.sample(range(1, height), 30), height)
+            # The peers are about to prune the oldest backfilled blocks, and no fault may destroy their only copy.
+            wait_for_value(partial(is_released, cluster, height - 64))
             cluster.kill_processes(3)
             if fault == "damage":
                 max(data.glob("blocks/*")).unlink()
@@ -66,7 +72,7 @@ def test_bug_306_archive_stays_whole_through_restores_state_syncs_and_damage():
             with check_regression():
                 assert poll_until(partial(check_answers, cluster, paths), 60), (fault, paths[:3])
         height = cluster.get_height()
-        wait_for_value(lambda: cluster.get_metric(3, "archive_released_height") >= height)
+        wait_for_value(partial(is_released, cluster, height))
         assert cluster.processes["bench"].poll() is None
         cluster.kill_processes("bench")
         with check_regression():

@@ -193,7 +193,7 @@ impl ArchivedHistory {
         children.into_iter().find(|child| child.get_heights().contains(&height)).ok_or(ArchiveError::Damaged(name))
     }
 
-    async fn fetch_block(&self, volume: &Volume, height: Height) -> ArchiveResult<ArchivedBlock> {
+    pub(crate) async fn fetch_block(&self, volume: &Volume, height: Height) -> ArchiveResult<ArchivedBlock> {
         let pack = self.find_child(self.find_child(volume.segments, height).await?, height).await?;
         let name = pack.build_pack_name();
         let blocks: Vec<Vec<u8>> = decode_object(&name, &self.read_cached(&name, None, &pack.hash).await?)?;

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use qledger_storage::Ledger;
 use qledger_types::Height;
 use rangemap::RangeSet;
@@ -17,19 +17,24 @@ const NEWEST_CATALOG_COUNT: usize = 64;
 
 impl ArchivedHistory {
     /// Adds each volume that has a height which is neither stored nor archived. After an error it keeps what it has
-    /// found, and can be called again.
-    pub(crate) fn recover_volumes(&self, ledger: &Ledger, needs_whole_history: bool) -> Result<()> {
+    /// found, and can be called again. Returns false if it waits for backfill to store a block that confirms a catalog.
+    pub(crate) fn recover_volumes(
+        &self,
+        ledger: &Ledger,
+        needs_whole_history: bool,
+        is_backfilling: bool,
+    ) -> Result<bool> {
         let published = 1..ledger.get_height() + 1;
         let (stored, mut archived) = (ledger.list_stored_heights(), self.get_catalog().list_heights());
         let mut missing: RangeSet<Height> = (&stored | &archived).gaps(&published).collect();
         if missing.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let names = self.store.list_names(CATALOG_DIRECTORY)?;
         let mut references: Vec<_> = names.iter().filter_map(|name| ObjectReference::parse_file_name(name)).collect();
         references.sort_by_key(|reference| Reverse(reference.last_height));
-        let (own_volumes, mut result) = (self.get_catalog().volumes.clone(), Ok(()));
-        let mut merged = own_volumes.clone();
+        let (own_volumes, mut result) = (self.get_catalog().volumes.clone(), Ok(true));
+        let (mut merged, mut has_fork) = (own_volumes.clone(), false);
         for (rank, reference) in references.iter().enumerate() {
             // The release of each volume wrote a catalog whose name ends with it.
             let is_useful = missing.first().is_some_and(|gap| {
@@ -39,8 +44,27 @@ impl ArchivedHistory {
             if !is_useful {
                 continue;
             }
-            let volumes = match self.read_catalog(reference) {
-                Ok(catalog) => catalog.volumes,
+            let compare_catalog = |catalog: Catalog| {
+                let Some(useful) = (&catalog.list_heights() & &missing).last().cloned() else { return Ok(None) };
+                Ok(Some((self.compare_history(ledger, &catalog, useful.end - 1)?, catalog.volumes)))
+            };
+            let volumes = match self.read_catalog(reference).and_then(compare_catalog) {
+                Ok(None) => continue,
+                Ok(Some((Some(true), volumes))) => volumes,
+                Ok(Some((Some(false), _))) => {
+                    tracing::warn!(
+                        name = reference.build_name(CATALOG_DIRECTORY),
+                        "ignoring a catalog of another history"
+                    );
+                    has_fork = true;
+                    continue;
+                }
+                Ok(Some((None, _))) if is_backfilling => {
+                    result = result.map(|_| false);
+                    break;
+                }
+                Ok(Some((None, _))) if has_fork => continue,
+                Ok(Some((None, volumes))) => volumes,
                 Err(error) => {
                     let is_outage = matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_)));
                     result = Err(error);
@@ -48,10 +72,7 @@ impl ArchivedHistory {
                 }
             };
             for volume in volumes {
-                let ObjectReference { first_height, last_height, .. } = volume.segments;
-                if (1..=last_height).contains(&first_height)
-                    && last_height < Height::MAX
-                    && missing.overlaps(&volume.get_heights())
+                if missing.overlaps(&volume.get_heights())
                     && insert_volume(&mut merged, volume, self.config.volume_heights)
                 {
                     missing.remove(volume.get_heights());
@@ -80,10 +101,34 @@ impl ArchivedHistory {
         result
     }
 
+    /// Whether `catalog` belongs to the ledger's history, and not to the other branch of a fork. `None` if no stored
+    /// block determines one of its blocks from `min_height` on.
+    fn compare_history(&self, ledger: &Ledger, catalog: &Catalog, min_height: Height) -> Result<Option<bool>> {
+        let known: RangeSet<_> =
+            ledger.list_stored_heights().into_iter().map(|range| range.start - 1..range.end).collect();
+        let height = (&known & &catalog.list_heights()).last().map(|heights| heights.end - 1);
+        let Some(height) = height.filter(|height| *height >= min_height) else { return Ok(None) };
+        let expected_hash = match ledger.get_block_summary(height + 1)? {
+            Some(child) => child.block.header.parent_hash,
+            None => {
+                let summary = ledger.get_block_summary(height)?;
+                summary.with_context(|| format!("block {height} is not stored"))?.block.header.compute_hash()
+            }
+        };
+        let archived = wait_for_future(self.fetch_block(&catalog.get_volumes(&(height..height + 1))[0], height))?;
+        Ok(Some(archived.finalized.block.header.compute_hash() == expected_hash))
+    }
+
     fn read_catalog(&self, reference: &ObjectReference) -> Result<Catalog> {
         let name = reference.build_name(CATALOG_DIRECTORY);
         let bytes = wait_for_future(self.store.read_object(&name, None, &reference.hash))?;
-        Catalog::decode_file(&bytes).unwrap_or_else(|| Err(ArchiveError::Damaged(name).into()))
+        let is_ordered = |catalog: &Catalog| {
+            let lists = || catalog.volumes.iter().map(|volume| volume.segments);
+            lists().all(|list| (1..=list.last_height).contains(&list.first_height) && list.last_height < Height::MAX)
+                && lists().is_sorted_by(|left, right| left.last_height < right.first_height)
+        };
+        let catalog = Catalog::decode_file(&bytes).transpose()?.filter(is_ordered);
+        Ok(catalog.ok_or(ArchiveError::Damaged(name))?)
     }
 }
 

@@ -33,6 +33,10 @@ const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_mins(5);
 const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 /// How long backfill may make no progress before history is archived without the missing blocks and batches.
 const BACKFILL_TIMEOUT: Duration = Duration::from_hours(1);
+/// The same, before a catalog is adopted that no stored block confirms.
+const RECOVERY_BACKFILL_TIMEOUT: Duration = Duration::from_mins(1);
+/// A recovery that waits for backfill is repeated after this multiple of its duration.
+const RECOVERY_DELAY_FACTOR: u32 = 20;
 const NICE_INCREMENT: i32 = 5;
 
 /// Dropping it stops the uploader's thread after its current request.
@@ -55,6 +59,7 @@ pub struct Uploader {
     abandoned_height: Height,
     /// `None` once the store's catalogs have been read.
     next_recovery_time: Option<Instant>,
+    recovery_wait: BackfillWait,
     /// The first height of a damaged volume that is not uploaded again yet, and when the damage was found.
     damaged_volume: Option<(Height, Instant)>,
     next_release_time: Instant,
@@ -70,6 +75,7 @@ impl Uploader {
             backfill_timeout: (!needs_whole_history).then_some(BACKFILL_TIMEOUT),
             backfill_wait: BackfillWait::default(),
             next_recovery_time: Some(Instant::now()),
+            recovery_wait: BackfillWait::default(),
             damaged_volume: None,
             next_release_time: Instant::now(),
             abandoned_height: 0,
@@ -123,12 +129,22 @@ impl Uploader {
         if self.next_recovery_time.is_none_or(|time| Instant::now() < time) {
             return Ok(false);
         }
-        let result = self.archive.recover_volumes(ledger, self.backfill_timeout.is_none());
-        self.next_recovery_time = result.as_ref().err().map(|error| match error.downcast_ref() {
-            Some(ArchiveError::Unavailable(_)) => Instant::now(),
-            _ => Instant::now() + DAMAGE_RETRY_INTERVAL,
+        let gap = ledger.list_required_gaps(self.backfill_timeout.is_none())?.pop();
+        let is_backfilling = gap.is_some_and(|gap| {
+            !ledger.is_height_unavailable(*gap.end())
+                && !self.recovery_wait.has_stalled(ledger, *gap.end(), RECOVERY_BACKFILL_TIMEOUT)
         });
-        result.map(|()| false)
+        let start_time = Instant::now();
+        let result = self.archive.recover_volumes(ledger, self.backfill_timeout.is_none(), is_backfilling);
+        self.next_recovery_time = match result.as_ref().map_err(|error| error.downcast_ref()) {
+            Ok(true) => None,
+            Ok(false) => {
+                Some(Instant::now() + (RECOVERY_DELAY_FACTOR * start_time.elapsed()).min(DAMAGE_RETRY_INTERVAL))
+            }
+            Err(Some(ArchiveError::Unavailable(_))) => Some(Instant::now()),
+            Err(_) => Some(Instant::now() + DAMAGE_RETRY_INTERVAL),
+        };
+        result.map(|_| false)
     }
 
     /// Runs `transfer`, which returns its byte count, and then sleeps as `bytes_per_second` requires.
@@ -228,7 +244,12 @@ impl Uploader {
         {
             return Ok(false);
         }
-        let segment = self.upload_segment(ledger, heights, &incomplete)?;
+        let segment = self.upload_segment(ledger, heights.clone(), &incomplete).inspect_err(|error| {
+            // A lost file damages many blocks. These reads list them for backfill now, before the peers prune them.
+            if !error.is::<ArchiveError>() && !self.is_stopped.load(Ordering::Relaxed) {
+                heights.for_each(|height| _ = (ledger.read_block_batches(height), ledger.get_block(height)));
+            }
+        })?;
         self.archive.record_segment(segment).map(|()| true)
     }
 

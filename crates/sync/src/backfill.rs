@@ -24,12 +24,41 @@ const MAX_REQUESTS: usize = 4;
 const MIN_IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(8);
 const SUSPENSION: Duration = Duration::from_secs(60);
+/// A peer is slow if its last reply took this multiple of the fastest supplier's, plus `SLOW_MARGIN`.
+const SLOW_FACTOR: u32 = 4;
+const SLOW_MARGIN: Duration = Duration::from_millis(200);
+/// A slow peer is tried first again after this time.
+const REPLY_LIFETIME: Duration = Duration::from_mins(10);
+
+struct Reply {
+    start_time: Instant,
+    duration: Duration,
+    is_found: bool,
+}
 
 #[derive(Default)]
 struct PeerRotation {
     request_count: usize,
     last_supplier: Option<PublicKey>,
     suspended_until: BTreeMap<PublicKey, Instant>,
+    last_replies: BTreeMap<PublicKey, Reply>,
+}
+
+impl PeerRotation {
+    fn list_slow_peers(&self) -> BTreeSet<PublicKey> {
+        let fastest = self.last_replies.values().filter(|reply| reply.is_found).map(|reply| reply.duration).min();
+        let is_slow =
+            |reply: &Reply| fastest.is_some_and(|fastest| reply.duration > SLOW_FACTOR * fastest + SLOW_MARGIN);
+        self.last_replies.iter().filter(|(_, reply)| is_slow(reply)).map(|(peer, _)| *peer).collect()
+    }
+
+    fn record_reply(&mut self, peer: PublicKey, start_time: Instant, is_found: bool) {
+        let (duration, was_slow) = (start_time.elapsed(), self.list_slow_peers().contains(&peer));
+        self.last_replies.insert(peer, Reply { start_time, duration, is_found });
+        if !was_slow && self.list_slow_peers().contains(&peer) {
+            tracing::info!(%peer, ?duration, "backfill replaced a peer that is slow");
+        }
+    }
 }
 
 /// One task. Each kind of item has its own, so that an unavailable one delays no other kind.
@@ -91,7 +120,9 @@ impl<T: Transport> Backfill<T> {
     {
         let mut absent_peers = BTreeSet::new();
         for peer in self.select_peers().into_iter().take(max_attempts) {
-            match fetch(peer).await {
+            let (start_time, result) = (Instant::now(), fetch(peer).await);
+            self.rotation.lock().record_reply(peer, start_time, result.is_ok());
+            match result {
                 Ok(value) => {
                     self.rotation.lock().last_supplier = Some(peer);
                     return Ok(value);
@@ -108,16 +139,22 @@ impl<T: Transport> Backfill<T> {
     }
 
     /// Starts at another peer on each call, to spread the load. The last supplier follows, because it may be the only
-    /// one, and then the others in random order.
+    /// one, and then the others in random order. Slow peers are last.
     fn select_peers(&self) -> Vec<PublicKey> {
         let (mut peers, mut rotation, now) = (self.transport.list_peers(), self.rotation.lock(), Instant::now());
         rotation.suspended_until.retain(|_, until| *until > now);
         peers.retain(|peer| !rotation.suspended_until.contains_key(peer));
         rotation.request_count += 1;
         let first = rotation.request_count.checked_rem(peers.len()).map(|index| peers[index]);
-        let hasher = RandomState::new();
+        rotation.last_replies.retain(|_, reply| now < reply.start_time + REPLY_LIFETIME);
+        let (hasher, slow_peers) = (RandomState::new(), rotation.list_slow_peers());
         peers.sort_by_cached_key(|&peer| {
-            (Some(peer) != first, Some(peer) != rotation.last_supplier, hasher.hash_one(peer.0))
+            (
+                slow_peers.contains(&peer),
+                Some(peer) != first,
+                Some(peer) != rotation.last_supplier,
+                hasher.hash_one(peer.0),
+            )
         });
         peers
     }

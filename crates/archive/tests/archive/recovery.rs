@@ -149,3 +149,15 @@ fn test_bug_323_node_with_one_checkpoint_searches_its_archive() {
     let source = Fixture::create_pruned();
     replace_disk(&source.config, fs::read(source.node.build_path("archive-catalog")).ok()).check_history().unwrap();
 }
+
+#[test]
+fn test_bug_306_catalog_of_another_branch_is_not_adopted() {
+    let (other_chain, (node, config)) = (Chain::new(LAST_HEIGHT), build_node());
+    let mut source = Fixture::attach_ledger(node.open_ledger(&other_chain), node, config);
+    source.node.commit_through_checkpoint(&source.ledger, &other_chain, LAST_HEIGHT);
+    source.prune_history();
+    let mut fixture = replace_disk(&source.config, None);
+    fixture.ledger.set_unavailable_heights([KEPT_HEIGHT - 1].into());
+    fixture.upload_history();
+    assert!((1..KEPT_HEIGHT).all(|height| fixture.view.get_block(height) == Ok(None)));
+}

@@ -196,3 +196,27 @@ async fn test_bug_320_blocks_are_fetched_from_the_only_peer_of_250_that_has_them
         transport.requests.lock().iter().filter(|request| matches!(request, Request::Block { .. })).count();
     assert!(request_count <= 250 + 2 * 8, "{request_count}");
 }
+
+#[tokio::test]
+async fn test_bug_803_slow_peer_is_not_asked_again_while_others_have_the_blocks() {
+    let chain = TestChain::new(9);
+    let honest = build_honest_responder(&chain.open_server(9).await);
+    let transport = MockTransport::new([Arc::clone(&honest)]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let (ledger, (sender, slow_heights)) = (chain.install_synced(synced, 8), std::sync::mpsc::channel());
+    let respond_slowly = move |request| {
+        if let Request::Block { height, .. } = request {
+            sender.send(height).unwrap();
+        }
+        honest(request)
+    };
+    // The rotation asks peer 1 first.
+    transport.connect_peer(1, Arc::new(respond_slowly));
+    transport.block_delays.lock().insert(build_peer_key(1), std::time::Duration::from_secs(8));
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), true));
+    wait_until(|| ledger.list_history_gaps().is_empty()).await;
+    task.abort();
+    // Blocks 7 to 4 are requested before the other peer's first reply.
+    let slow_heights: Vec<_> = slow_heights.try_iter().collect();
+    assert!(slow_heights[0] == 8 && slow_heights.iter().all(|height| *height >= 4), "{slow_heights:?}");
+}

@@ -226,6 +226,7 @@ pub struct MockTransport {
     responders: Mutex<BTreeMap<PublicKey, Responder>>,
     /// How long each peer takes to answer a chunk request.
     pub chunk_delays: Mutex<BTreeMap<PublicKey, Duration>>,
+    pub block_delays: Mutex<BTreeMap<PublicKey, Duration>>,
     pub requests: Mutex<Vec<Request>>,
     pub latest_epoch: AtomicU64,
 }
@@ -262,8 +263,12 @@ impl Transport for MockTransport {
         let request = Request::decode_bytes(&request)?;
         self.requests.lock().push(request);
         let responder = self.responders.lock().get(&peer).cloned().ok_or("the peer is not connected")?;
-        let chunk_delay = self.chunk_delays.lock().get(&peer).copied();
-        if let (Request::Chunk { .. }, Some(delay)) = (request, chunk_delay) {
+        let delay = match request {
+            Request::Chunk { .. } => self.chunk_delays.lock().get(&peer).copied(),
+            Request::Block { .. } => self.block_delays.lock().get(&peer).copied(),
+            _ => None,
+        };
+        if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }
         match responder(request) {
