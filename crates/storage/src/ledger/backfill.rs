@@ -213,9 +213,9 @@ impl Ledger {
                 (block.batches.len() >= block.finalized.block.body.cut.len()).then_some(block.batches)
             });
         };
-        manifest
-            .list_located()
-            .map(|(hash, location)| self.shared.read_located_batch(height, hash, *location))
-            .collect()
+        // Every batch is read, so that one call lists all damaged ones as missing.
+        let batches =
+            manifest.list_located().map(|(hash, location)| self.shared.read_located_batch(height, hash, *location));
+        Ok(batches.collect::<Result<Vec<_>>>()?.into_iter().collect())
     }
 }
