@@ -57,10 +57,11 @@ impl BlockExecutor {
         self.prepared.read_bodies(&self.chain_id, block, state.committed.payments_after, input)?;
         self.prepared.exclude_skipped_legs(&state.replay_window);
         self.prepared.resolve_holds(&state.holds);
-        let mut pending = Snapshot { version: block.version, height: block.height, ..state.committed.clone() };
+        let version = block.version.get_state_version();
+        let mut pending = Snapshot { version, height: block.height, ..state.committed.clone() };
         let (additions, payments) = self.execute_bodies(state, block, &mut pending.totals)?;
         let mut summary = None;
-        if block.version == RuleVersion::Two {
+        if block.version >= RuleVersion::Two {
             pending.payments_after =
                 pending.payments_after.max(block.height.saturating_sub(block.settings.max_lifetime));
             summary = Some(build_summary(&state.committed, &pending)?);

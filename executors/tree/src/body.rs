@@ -1,8 +1,8 @@
-//! Transaction bodies and their decoding (E4, V7).
+//! Transaction bodies and their decoding (E4, V7, V29).
 
 #![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
 
-use crate::records::{Key, MAX_MEMBERS, Reference, ShortHash, U16, U32, U64};
+use crate::records::{Key, MAX_MEMBERS, Reference, RuleVersion, ShortHash, U16, U32, U64};
 use bytemuck::{Pod, Zeroable, cast_ref};
 
 const MAX_GROUP_LEGS: u16 = 4096;
@@ -63,7 +63,7 @@ impl Body {
         self.version == 2
     }
 
-    /// Returns `None` if the body is malformed under rule version 2.
+    /// Returns `None` if the body is malformed under rule version 3. See also `Action::has_valid_mask`.
     #[inline(always)]
     pub fn decode_action(&self) -> Option<Action<'_>> {
         let lifetime = u64::from(self.lifetime.get());
@@ -87,7 +87,7 @@ impl Body {
             4 if value == 0 && self.target == [0; 32] => Action::Cancel,
             5 if is_member_id() => Action::OpenMemberAccount { key, member: value as u16 },
             6 if is_member_id() && self.target == [0; 32] => Action::JoinMember { member: value as u16 },
-            7 if value <= 3 && has_only_to() => Action::Freeze { to, flags: value as u16 },
+            7 if matches!(value, 0..=4 | 6 | 8 | 9) && has_only_to() => Action::Freeze { to, flags: value as u16 },
             8 => Action::ReplaceKey { to: u32::try_from(value).ok()?, key },
             9 if has_only_to() => Action::Fund { to, amount: value },
             10 if has_only_to() => Action::Defund { to, amount: value },
@@ -103,6 +103,12 @@ impl Body {
 }
 
 impl<'a> Action<'a> {
+    /// Returns false for a freeze with a mask if `version` is below 3, where it is malformed (V29).
+    #[inline(always)]
+    pub fn has_valid_mask(self, version: RuleVersion) -> bool {
+        version >= RuleVersion::Three || !matches!(self, Self::Freeze { flags: 4.., .. })
+    }
+
     /// Returns the body's `to`.
     #[inline(always)]
     pub fn get_recipient_id(self) -> Option<u32> {

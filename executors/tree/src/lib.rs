@@ -1,6 +1,7 @@
 //! A qledger executor whose accounts are stored in a persistent copy-on-write Merkle tree.
 //!
-//! Rule numbers refer to `spec/execution.md` (E), `spec/execution-2.md` (V) and `spec/executor-protocol.md` (X).
+//! Rule numbers refer to `spec/execution.md` (E), `spec/execution-2.md` and `spec/execution-3.md` (V), and
+//! `spec/executor-protocol.md` (X).
 
 mod applier;
 mod arena;

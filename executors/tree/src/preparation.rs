@@ -182,7 +182,9 @@ impl PreparedBodies {
 /// Returns `None` if `body` is malformed or ineligible.
 #[inline]
 fn derive_metadata(body: &Body, block: &Block, payments_after: u64) -> Option<BodyMetadata> {
-    let action = body.decode_action().filter(|_| is_eligible(body, block, payments_after))?;
+    let action = body
+        .decode_action()
+        .filter(|action| action.has_valid_mask(block.version) && is_eligible(body, block, payments_after))?;
     Some(BodyMetadata {
         account_ids: [body.from.get(), action.get_recipient_id().unwrap_or(NO_ACCOUNT)],
         releases_hold: action.get_hold_reference().is_some(),
@@ -191,7 +193,7 @@ fn derive_metadata(body: &Body, block: &Block, payments_after: u64) -> Option<Bo
         creates_hold: matches!(action, Action::Hold { .. }),
         is_leg: action.get_leg().is_some(),
         is_unique: body.is_unique(),
-        has_unusable_key: block.version == RuleVersion::Two
+        has_unusable_key: block.version >= RuleVersion::Two
             && action.get_new_key().is_some_and(|key| !is_usable_key(key)),
     })
 }

@@ -1,4 +1,4 @@
-//! Framing, phases and request validation (X1 to X9).
+//! Framing, phases and request validation (X1 to X10).
 
 use crate::block::BlockExecutor;
 use crate::body::Body;
@@ -27,6 +27,7 @@ const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
 const APPLY_2: u8 = 7;
 const EXECUTE_2: u8 = 8;
+const EXECUTE_3: u8 = 9;
 const FAILURE: u8 = 255;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -69,7 +70,11 @@ impl Connection {
         }
         let FrameHeader { frame_type, length } = read_record(self.input.get_mut(), "frame header")?;
         let length = length.get();
-        let max_type = if self.max_version == RuleVersion::One { DISCARD } else { EXECUTE_2 };
+        let max_type = match self.max_version {
+            RuleVersion::One => DISCARD,
+            RuleVersion::Two => EXECUTE_2,
+            RuleVersion::Three => EXECUTE_3,
+        };
         ensure!((HELLO..=max_type).contains(&frame_type), "unknown request type {frame_type}");
         ensure!(allowed_types.contains(&frame_type), "request type {frame_type} is not allowed in phase {phase}");
         ensure!(length <= MAX_PAYLOAD_BYTES, "payload length {length} exceeds the limit of {MAX_PAYLOAD_BYTES}");
@@ -107,7 +112,7 @@ pub fn serve_stdio() -> Result<()> {
     // Duplicated descriptors bypass the line buffering of `Stdout`.
     let input = BufReader::new(File::from(io::stdin().as_fd().try_clone_to_owned()?)).take(0);
     let output = BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
-    let mut connection = Connection { input, output, max_version: RuleVersion::Two };
+    let mut connection = Connection { input, output, max_version: RuleVersion::Three };
     serve_connection(&mut connection).inspect_err(|error| {
         // The caller logs `error`; a failure to send it means that the node has closed the pipe.
         let _ = connection.write_failure(error);
@@ -122,7 +127,7 @@ fn serve_connection(connection: &mut Connection) -> Result<()> {
     connection.check_unread_length(0, "hello")?;
     let (version, thread_count) = (hello.version.get(), hello.thread_count.get());
     connection.max_version = RuleVersion::from_number(version)
-        .with_context(|| format!("version {version} is unsupported, expected 1 or 2"))?;
+        .with_context(|| format!("version {version} is unsupported, expected 1 to 3"))?;
     ensure!(
         (1..=MAX_THREAD_COUNT).contains(&thread_count),
         "thread_count {thread_count} is outside 1 to {MAX_THREAD_COUNT}"
@@ -141,7 +146,7 @@ fn serve_state_requests(connection: &mut Connection, mut executor: BlockExecutor
     let mut state = handle_import(connection)?;
     loop {
         let request_type = match state.pending {
-            None => connection.read_request_type("ready", &[APPLY, EXECUTE, APPLY_2, EXECUTE_2])?,
+            None => connection.read_request_type("ready", &[APPLY, EXECUTE, APPLY_2, EXECUTE_2, EXECUTE_3])?,
             Some(_) => connection.read_request_type("pending", &[COMMIT, DISCARD])?,
         };
         match request_type {
@@ -150,6 +155,7 @@ fn serve_state_requests(connection: &mut Connection, mut executor: BlockExecutor
             Some(APPLY_2) => handle_apply(connection, &mut state, RuleVersion::Two)?,
             Some(EXECUTE) => handle_execute(connection, &mut state, &mut executor, RuleVersion::One)?,
             Some(EXECUTE_2) => handle_execute(connection, &mut state, &mut executor, RuleVersion::Two)?,
+            Some(EXECUTE_3) => handle_execute(connection, &mut state, &mut executor, RuleVersion::Three)?,
             Some(COMMIT) => {
                 connection.check_unread_length(0, "commit")?;
                 state.commit_block();
@@ -173,8 +179,8 @@ fn handle_import(connection: &mut Connection) -> Result<State> {
     connection.input.read_exact(&mut path).context("cannot read the checkpoint path")?;
     let path = String::from_utf8(path).context("the checkpoint path is not UTF-8")?;
     // 512 characters are at most 2,048 bytes, so the cause fits within `MAX_MESSAGE_BYTES` (X2).
-    let (state, state_root) =
-        import_checkpoint(&path, connection.max_version).with_context(|| format!("cannot import {path:.512}"))?;
+    let (state, state_root) = import_checkpoint(&path, connection.max_version.get_state_version())
+        .with_context(|| format!("cannot import {path:.512}"))?;
     connection.write_reply(IMPORT, &[&state_root])?;
     Ok(state)
 }
@@ -202,7 +208,7 @@ fn read_settings(input: &mut impl Read) -> Result<Settings> {
     Ok(Settings::new(max_lifetime, hold_quota, issuer, members))
 }
 
-/// X7, X9.
+/// X7, X9, X10.
 fn handle_execute(
     connection: &mut Connection,
     state: &mut State,
@@ -220,6 +226,7 @@ fn handle_execute(
     let (reply_type, settings) = match version {
         RuleVersion::One => (EXECUTE, Settings::default()),
         RuleVersion::Two => (EXECUTE_2, read_settings(&mut connection.input)?),
+        RuleVersion::Three => (EXECUTE_3, read_settings(&mut connection.input)?),
     };
     connection.check_unread_length(body_count * size_of::<Body>(), "execute")?;
 

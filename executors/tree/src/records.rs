@@ -22,11 +22,17 @@ pub type Reference = [u8; 16];
 pub enum RuleVersion {
     One = 1,
     Two = 2,
+    Three = 3,
 }
 
 impl RuleVersion {
     pub fn from_number(number: u32) -> Option<Self> {
-        [Self::One, Self::Two].into_iter().find(|&version| version as u32 == number)
+        [Self::One, Self::Two, Self::Three].into_iter().find(|&version| version as u32 == number)
+    }
+
+    /// Returns the version of the state and of its checkpoints under this rule version (V27).
+    pub fn get_state_version(self) -> Self {
+        if self == Self::One { Self::One } else { Self::Two }
     }
 
     /// The most heights by which a bucket's expiry can exceed the state's height (E3, V1).
@@ -72,7 +78,7 @@ define_little_endian!(U64, u64);
 pub struct Account {
     pub key: [u8; 32],
     pub balance: U64,
-    /// The entry count. Under rule version 2, the high 16 bits are the attributes.
+    /// The entry count. From rule version 2 on, the high 16 bits are the attributes.
     pub entry_word: U64,
 }
 

@@ -1,5 +1,5 @@
-//! The transaction rules of both versions (E9, E10, V13 to V17), as pure functions from a state and a transaction to
-//! a rejection or a list of postings. Nothing here can modify the state.
+//! The transaction rules of all versions (E9, E10, V13 to V17, V30), as pure functions from a state and a transaction
+//! to a rejection or a list of postings. Nothing here can modify the state.
 //!
 //! Version 1 is the special case in which no account has attributes and every key is usable.
 
@@ -205,10 +205,12 @@ impl<'a> Context<'_, 'a> {
         list_postings([Sender(self.sender.handle, SetAttributes(attributes))])
     }
 
+    /// V30. Bits 0 and 1 of `flags` set the freeze bits, and bits 2 and 3 keep them.
     fn decide_freeze(&self, to: u32, flags: u16) -> Decision<'a> {
         let recipient = self.find_administered_account(to)?;
-        let attributes =
-            Attributes((recipient.attributes.0 & !Attributes::FREEZE_MASK) | (flags << 12) | Attributes::ADMITTED);
+        let (set_bits, kept_bits) = ((flags & 0b11) << 12, (flags >> 2) << 12);
+        let overwritten_bits = Attributes::FREEZE_MASK & !kept_bits;
+        let attributes = Attributes((recipient.attributes.0 & !overwritten_bits) | set_bits | Attributes::ADMITTED);
         list_postings([Sender(self.sender.handle, CountOnly), Recipient(recipient.handle, SetAttributes(attributes))])
     }
 

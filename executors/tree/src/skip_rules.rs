@@ -1,4 +1,4 @@
-//! The conditions for skipping a body that do not depend on the replay window (E7, V9, V12).
+//! The conditions for skipping a body that do not depend on the replay window (E7, V9, V12, V28).
 
 #![deny(clippy::arithmetic_side_effects, clippy::indexing_slicing, clippy::unwrap_used, clippy::expect_used)]
 
@@ -7,16 +7,16 @@ use crate::hashing::{Tag, start_hash, truncate_digest};
 use crate::ledger_view::Block;
 use crate::records::{MAX_LIFETIME, RuleVersion};
 
-/// Returns whether a well-formed `body` passes E7.2 and E7.3, or V12.2 to V12.4 if it is unique.
+/// Returns whether a well-formed `body` passes E7.2, E7.3 and V28, or V12.2 to V12.4 if it is unique.
 #[inline]
 pub fn is_eligible(body: &Body, block: &Block, payments_after: u64) -> bool {
     let expiry_height = body.expiry_height.get();
     let expires_within = |lifetime| expiry_height.checked_sub(block.height).is_some_and(|distance| distance < lifetime);
     if !body.is_unique() {
-        return expires_within(MAX_LIFETIME);
+        return expires_within(MAX_LIFETIME) && (block.version < RuleVersion::Three || body.reference == [0; 16]);
     }
     let unused_through = expiry_height.checked_sub(body.lifetime.get().into());
-    block.version == RuleVersion::Two
+    block.version >= RuleVersion::Two
         && expires_within(block.settings.max_lifetime)
         && unused_through.is_some_and(|height| (payments_after..block.height).contains(&height))
 }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 /// The part of the state that is copied for each block.
 #[derive(Clone)]
 pub struct Snapshot {
+    /// 1 or 2, because rule version 3 has no state of its own (V27).
     pub version: RuleVersion,
     pub height: u64,
     pub payments_after: u64,
@@ -25,7 +26,7 @@ impl Snapshot {
     pub fn compute_state_root(&self, window_root: &Digest, payments_root: &Digest) -> Result<Digest> {
         let auxiliary_root = match self.version {
             RuleVersion::One => *window_root,
-            RuleVersion::Two => {
+            RuleVersion::Two | RuleVersion::Three => {
                 let holds_root = self.slots.compute_commitment(Tag::Holds);
                 let integers = [self.totals.get_checked_supply()?, self.payments_after].map(u64::to_le_bytes);
                 hash_parts(Tag::Auxiliary, &[window_root, payments_root, &holds_root, integers.as_flattened()])
@@ -48,10 +49,10 @@ pub struct State {
 }
 
 impl State {
-    /// Checks that a block or write set of `version` may follow (V6).
+    /// Checks that a block or write set of `version` may follow (V6, V27).
     pub fn check_rule_version(&self, version: RuleVersion) -> Result<()> {
         ensure!(version >= self.committed.version, "a state of rule version 2 accepts no request of version 1");
-        if version > self.committed.version {
+        if version.get_state_version() > self.committed.version {
             self.committed.totals.get_checked_supply().context("cannot upgrade to rule version 2")?;
         }
         Ok(())

@@ -33,6 +33,11 @@ fn replies_match_version_2_vectors() {
     replay_directory("../../spec/vectors/version-2");
 }
 
+#[test]
+fn replies_match_version_3_vectors() {
+    replay_directory("../../spec/vectors/version-3");
+}
+
 fn replay_directory(relative_path: &str) {
     let vector_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(relative_path);
     let mut paths: Vec<_> = vector_directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
