@@ -7,10 +7,9 @@ import time
 from cluster import Cluster
 from cluster_clients import open_account, settle_transactions, submit_transactions
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(310)
 def test_bug_310_settled_transaction_never_reads_as_unexecuted():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})

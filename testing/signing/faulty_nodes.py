@@ -10,32 +10,57 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from json import dumps, loads
 from typing import Any
 
+import httpx
+
 from api_node import is_ready, is_running
-from devnet_process import read_node_entry, run_process, wait_until
+from devnet_process import find_program, read_node_entry, run_process, wait_until
 from qledger.devnet import Devnet
 
 PRUNED_INDEX = 3
 LOOKUP_PATH, SUBMISSION_PATH = "/v1/payments/lookup", "/v1/transactions"
+INTAKE_DIRECTORY, LIST_HEADER_BYTES = "intake", 56
+# Result 5 with reason 9 or 11 (docs/api.md).
+REFERENCE_REFUSALS = bytes([5, 9]), bytes([5, 11])
 
 
 @contextmanager
 def run_pruned_node(devnet: Devnet) -> Iterator[None]:
-    """Restart node PRUNED_INDEX with the shortest retention."""
+    """Restart node PRUNED_INDEX with the shortest retention, as a faulty validator for `force_admission`."""
     node, path = read_node_entry(devnet, PRUNED_INDEX), devnet.directory / f"nodes/{PRUNED_INDEX}/node.toml"
     os.kill(node["pid"], signal.SIGTERM)
     wait_until(lambda: not is_running(node["pid"]))
     path.write_text(path.read_text().replace("[storage]\n", "[storage]\nretain_heights = 32\n"))
-    with run_process(*node["command"]):
+    (intake_directory := devnet.directory / INTAKE_DIRECTORY).mkdir()
+    behavior = dumps({"unchecked_intake": {"directory": str(intake_directory)}})
+    with run_process(
+        str(find_program("qledger-chaos")), "byzantine-node", f"--config={path}", f"--behavior={behavior}"
+    ):
         wait_until(lambda: is_ready(node["api"]))
         yield
+
+
+def force_admission(devnet: Devnet, content: bytes) -> None:
+    """Submit a QLTX list to the pruned node. If it refuses a reference, put the list into its lane anyway."""
+
+    def is_refused() -> bool:
+        url = f"{devnet.urls[PRUNED_INDEX]}{SUBMISSION_PATH}/batch"
+        response = httpx.post(url, content=content, trust_env=False, timeout=60)
+        results = response.content[LIST_HEADER_BYTES:] if response.is_success else b""
+        return any(results[offset : offset + 2] in REFERENCE_REFUSALS for offset in range(0, len(results), 16))
+
+    if is_refused():
+        (path := devnet.directory / os.urandom(8).hex()).write_bytes(content[LIST_HEADER_BYTES:])
+        path.rename(devnet.directory / INTAKE_DIRECTORY / path.name)
+        wait_until(lambda: not is_refused())
 
 
 class FaultyNode(ThreadingHTTPServer):
     """`behavior` is one of:
 
     - honest: node 0, which has the whole history.
-    - lying: denies every receipt, or shows the one in `stale_receipts`, by reference. It submits through the pruned
-      node, so no entry lookup masks a client's error.
+    - lying: denies every receipt, or shows the one in `stale_receipts`, by reference. It submits by
+      `force_admission`, so no entry lookup masks a client's error.
+    - unchecked: like lying for submissions, and otherwise honest.
     - withholding: like lying, and serves no statement.
     - pruned: the pruned node.
     - slow: answers no lookup before it is closed.
@@ -83,7 +108,10 @@ class RequestHandler(BaseHTTPRequestHandler):
             return
         if is_submission:
             node.on_submission(body)
-        url = node.devnet.urls[PRUNED_INDEX if node.behavior == "pruned" or (is_lying and is_submission) else 0]
+        is_unchecked = is_submission and (is_lying or node.behavior == "unchecked")
+        if is_unchecked:
+            force_admission(node.devnet, body)
+        url = node.devnet.urls[PRUNED_INDEX if node.behavior == "pruned" or is_unchecked else 0]
         headers = {name: self.headers[name] for name in ("Content-Type", "Accept") if name in self.headers}
         with closing(HTTPConnection(url.removeprefix("http://"), timeout=60)) as connection:
             connection.request(self.command, self.path, body or None, headers)

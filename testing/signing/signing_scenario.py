@@ -1,21 +1,23 @@
 """Runs attempts through faulty nodes, and records what each one sent and got."""
 
 import json
+import random
 import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from devnet_keys import GenesisAccountKey
-from faulty_nodes import LOOKUP_PATH, SUBMISSION_PATH, FaultyNode
+from faulty_nodes import LOOKUP_PATH, SUBMISSION_PATH, FaultyNode, force_admission
 from qledger import Client, OpenAccount, Receipt, SecretKey, Settled, Transaction, UnavailableError
 from qledger.actions import Action, encode_action
 from qledger.client import DEFAULT_LIFETIME
 from qledger.devnet import Devnet
 from qledger.transactions import BODY, sign_bulk
+from qledger.transport import encode_records
 from signing_paths import AMOUNT, Attempt, Order, SigningPath
 
 # A case yields after its setup, where any upgrade happens, and then until the window and the pruned node have dropped
@@ -48,15 +50,24 @@ class Scenario:
 
     def sign_version_1(self, action: Action, order: Order, lifetime: int = DEFAULT_LIFETIME) -> Transaction:
         (kind, value, target, _), expiry_height = encode_action(action), self.client.compute_expiry_height(lifetime)
+        # Without a reference, only a distant deadline makes equal actions distinct.
+        deadline_ms = 0 if any(order.reference) else random.randrange(1 << 44, 1 << 45)
         body = BODY.pack(
-            1, kind, 0, order.sender, value, expiry_height, 0, order.reference, order.key.public_key, target
+            1, kind, 0, order.sender, value, expiry_height, deadline_ms, order.reference, order.key.public_key, target
         )
         return sign_bulk(self.client.chain_id, order.key, [body])[0]
 
+    def force_admission(self, transaction: Transaction) -> None:
+        """No entry lookup refuses it, as if a node had withheld it."""
+        force_admission(self.devnet, encode_records(b"QLTX", transaction.chain_id, 0, [transaction.data]))
+
     def settle_version_1(self, action: Action, order: Order | None = None) -> Receipt:
-        """Settle a body of version 1, which both rule versions execute. Without `order`, account 0 sends it."""
-        order = order or Order("setup", 0, GenesisAccountKey(0))
-        outcome = self.client.submit_transaction(self.sign_version_1(action, order))
+        """Settle a body of version 1. Without `order`, account 0 sends it, with a zero reference."""
+        order = order or replace(Order("setup", 0, GenesisAccountKey(0)), reference=bytes(16))
+        transaction = self.sign_version_1(action, order)
+        if any(order.reference):
+            self.force_admission(transaction)
+        outcome = self.client.submit_transaction(transaction)
         assert isinstance(outcome, Settled), outcome
         return outcome.receipt
 

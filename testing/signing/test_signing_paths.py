@@ -146,7 +146,7 @@ def pay_refused_and_expired_row(scenario: Scenario) -> Case:
     digest = int.from_bytes(compute_hash(0x33, struct.pack("<I", len(senders)) + row_ids + b"\0")[:8], "little")
     marker_reference = compute_hash(0x32, struct.pack("<I", 1) + b"b")[:16]
     scenario.client.send_payment(test_key, Payment(order.sender, marker_reference, Transfer(order.sender, digest)))
-    scenario.settle_version_1(RotateKey(order.key.public_key), replace(order, key=test_key))
+    scenario.settle_version_1(RotateKey(order.key.public_key), replace(order, key=test_key, reference=bytes(16)))
     # Only the highest sender's test key is checked in advance, and account 26 already has its marker (K23).
     # So its row is signed with its replaced key, and nodes refuse it.
     rows = "".join(f"{sender},{RECIPIENT},{AMOUNT}\n" for sender in senders)

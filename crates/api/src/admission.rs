@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use qledger_schema::{ErrorCode, Refusal};
 use qledger_storage::{Ledger, Outcome};
 use qledger_types::{
-    Height, MAX_LIFETIME, Records, Transaction, TransactionBody, TransactionId, UnusableKey, check_unit, split_units,
+    Height, MAX_LIFETIME, Records, Reference, Transaction, TransactionBody, TransactionId, UnusableKey, check_unit,
+    split_units,
 };
 
 use crate::context::Context;
@@ -54,6 +55,13 @@ pub async fn admit_transactions(
     transactions: impl AsRef<[Transaction]> + Send + 'static,
     allow_incomplete_history: bool,
 ) -> ApiResult<Lookup> {
+    let lifetimes = Lifetimes::read_limits(context, ledger, ledger.get_height());
+    let required_height =
+        transactions.as_ref().iter().map(|transaction| lifetimes.compute_required_height(&transaction.body)).max();
+    context.require_height(ledger, required_height.unwrap_or(0)).await.map_err(|_| {
+        let message = format!("the node's height is {}, below a body's expiry_height - lifetime", ledger.get_height());
+        ApiError::new(ErrorCode::HeightNotReached, message)
+    })?;
     let transaction_count = transactions.as_ref().len();
     let mut grant = request_grant(context, &caller.member, transactions.as_ref())?;
     wait_for_release(&grant, 0).await;
@@ -148,8 +156,9 @@ pub fn check_new_key(transaction: &Transaction) -> Result<(), UnusableKey> {
 }
 
 /// The heights at which the chain would execute a body.
-struct Lifetimes {
+pub struct Lifetimes {
     height: Height,
+    rule_version: u16,
     /// `None` under rule version 1.
     max_lifetime: Option<u16>,
     payments_after: Height,
@@ -163,18 +172,31 @@ impl Lifetimes {
         let backlog_count = context.node.get_replica_status().map_or(0, |status| status.backlog_count);
         Self {
             height,
+            rule_version: membership.get_rule_version(),
             max_lifetime: membership.get_max_lifetime(),
             payments_after: ledger.get_state().get_summary().auxiliary.map_or(0, |state| state.payments_after),
             backlog_heights: backlog_count / membership.get_block_limit(),
         }
     }
 
+    /// The height that the payment lookup must have reached for `body`. Under rule version 2, any block up to its
+    /// `unused_through` may have settled its reference in a body of version 1, which consensus does not match.
+    fn compute_required_height(&self, body: &TransactionBody) -> Height {
+        let (first_height, expiry) = body.list_heights().into_inner();
+        let is_executable = expiry <= self.height + Height::from(self.max_lifetime.unwrap_or(0));
+        if self.rule_version == 2 && body.is_unique() && is_executable { first_height.saturating_sub(1) } else { 0 }
+    }
+
     /// Refuses an unexpired body that a block would skip (E7, V12), or that would expire behind the backlog.
-    fn check_body(&self, body: &TransactionBody) -> Result<(), Refusal> {
+    pub fn check_body(&self, body: &TransactionBody) -> Result<(), Refusal> {
+        // It would consume no payment id, so it could settle beside a unique body of the same order.
+        if self.rule_version > 1 && !body.is_unique() && body.reference != Reference::ZERO {
+            return Err(Refusal::RuleVersion);
+        }
         let (first_height, expiry) = body.list_heights().into_inner();
         let limit = if body.is_unique() { self.max_lifetime.ok_or(Refusal::RuleVersion)?.into() } else { MAX_LIFETIME };
         let is_covered = !body.is_unique() || first_height > self.payments_after;
-        if expiry > self.height + limit || !is_covered {
+        if expiry > self.height + limit || !is_covered || self.compute_required_height(body) > self.height {
             return Err(Refusal::ExpiryTooFar);
         }
         if expiry <= self.height + self.backlog_heights { Err(Refusal::BacklogFull) } else { Ok(()) }
@@ -222,9 +244,9 @@ fn screen_transactions(
         }
     }
 
-    apply_first_results(ledger, transactions, &mut lookup, allow_incomplete_history)?;
-
     let lifetimes = Lifetimes::read_limits(context, ledger, lookup.height);
+    apply_first_results(ledger, transactions, &mut lookup, &lifetimes, allow_incomplete_history)?;
+
     let check_transaction = |index: usize| {
         let body = &transactions[index].body;
         lifetimes.check_body(body)?;

@@ -4,7 +4,7 @@ use qledger_schema::{ErrorCode, ReceiptView, Refusal};
 use qledger_storage::{Ledger, LocatedReceipt, Outcome};
 use qledger_types::{Action, PaymentId, Reference, Transaction, TransactionBody};
 
-use crate::admission::{Lookup, list_units, refuse_unit};
+use crate::admission::{Lifetimes, Lookup, list_units, refuse_unit};
 use crate::error::{ApiError, ApiResult};
 
 /// Gives each pending body the first result of its payment id, and refuses the rest of its unit. A unique result
@@ -13,6 +13,7 @@ pub fn apply_first_results(
     ledger: &Ledger,
     transactions: &[Transaction],
     lookup: &mut Lookup,
+    lifetimes: &Lifetimes,
     allow_incomplete_history: bool,
 ) -> ApiResult<()> {
     let (indexes, payments): (Vec<_>, Vec<_>) = (transactions.iter().map(|transaction| &transaction.body).enumerate())
@@ -24,20 +25,28 @@ pub fn apply_first_results(
         return Ok(());
     }
     let history = ledger.find_local_payments(&payments)?;
-    let is_sufficient = allow_incomplete_history || ledger.is_horizon_covered(history.known_from)?;
+    let pruned = ledger.find_pruned_payments(&payments, history.known_from)?;
+    let is_day_covered = ledger.is_horizon_covered(pruned.known_from)?;
     let mut refusals = vec![None; transactions.len()];
-    for (index, record) in indexes.into_iter().zip(history.records) {
+    for ((index, record), pruned_result) in indexes.into_iter().zip(history.records).zip(pruned.results) {
         let body = &transactions[index].body;
         let first_height = *body.list_heights().start();
+        // No answer may hold a receipt above its height. The window still covers a unique one at the body's expiry.
+        let is_left_to_consensus = |height, is_unique| {
+            let is_executable = || lifetimes.check_body(body) != Err(Refusal::ExpiryTooFar);
+            body.is_unique() && is_unique && (height > lookup.height || height >= first_height && is_executable())
+        };
+        let is_unresolved = pruned_result.is_some_and(|pruned| {
+            !is_left_to_consensus(pruned.height, pruned.is_unique)
+                && record.result.is_none_or(|first| first.height > pruned.height)
+        });
+        // The waiver vouches only for the blocks up to `unused_through`. A later one may have a body of version 1.
+        let is_sufficient = is_day_covered || allow_incomplete_history && pruned.known_from <= first_height;
         refusals[index] = match record.result {
-            // Bodies of version 1 may repeat a reference among themselves, but must not follow their unique retry.
+            // Earlier bodies of version 1 may be other orders. `check_body` refuses this one if it is new.
             result if !body.is_unique() && result.is_none_or(|first| first.receipt.is_unique == 0) => None,
-            // No answer may hold a receipt above its height. The window still covers a unique one at the body's expiry.
-            Some(LocatedReceipt { height, receipt, .. })
-                if body.is_unique() && receipt.is_unique == 1 && height >= first_height.min(lookup.height + 1) =>
-            {
-                None
-            }
+            _ if is_unresolved => Some(Refusal::HistoryIncomplete),
+            Some(first) if is_left_to_consensus(first.height, first.receipt.is_unique == 1) => None,
             Some(first) if first.height > lookup.height => Some(Refusal::HistoryIncomplete),
             Some(first) => {
                 lookup.verdicts[index] = Ok(Outcome::Executed(first));

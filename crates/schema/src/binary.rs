@@ -126,11 +126,15 @@ pub enum Refusal {
     RejectionBudget = 7,
     #[error("the sender or its member has used up the budget for account openings; send the same bytes again later")]
     OpeningBudget = 8,
-    #[error("the chain runs rule version 1, which has no unique transactions")]
+    #[error(
+        "the chain's rule version excludes this body: version 1 has no unique body, and the later ones need a unique body for a nonzero reference"
+    )]
     RuleVersion = 9,
     #[error("another transaction of its bulk or group has a reference with an earlier result")]
     UsedReference = 10,
-    #[error("the node lacks blocks of the last day, which may hold a result for this reference; ask another node")]
+    #[error(
+        "the node lacks blocks of the last day, which may hold a result for this reference; look it up, or ask another node"
+    )]
     HistoryIncomplete = 11,
 }
 

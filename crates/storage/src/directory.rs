@@ -19,6 +19,7 @@ pub const BATCH_DIRECTORY: &str = "batches";
 pub const BLOCK_DIRECTORY: &str = "blocks";
 pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 pub const INDEX_DIRECTORY: &str = "index";
+pub const PRUNED_PAYMENT_DIRECTORY: &str = "pruned-payments";
 const DOWNLOAD_DIRECTORY: &str = "download";
 const FORMAT_FILE: &str = "format";
 const FORMAT_MAGIC: &[u8; 8] = b"QLEDGERD";
@@ -85,7 +86,14 @@ impl DataDirectory {
                 .map_write_error(&format_path)?;
         }
         // A killed process may have left directory entries that are not durable yet.
-        for name in [BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, DOWNLOAD_DIRECTORY] {
+        for name in [
+            BATCH_DIRECTORY,
+            BLOCK_DIRECTORY,
+            CHECKPOINT_DIRECTORY,
+            INDEX_DIRECTORY,
+            PRUNED_PAYMENT_DIRECTORY,
+            DOWNLOAD_DIRECTORY,
+        ] {
             let subdirectory = path.join(name);
             fs::create_dir_all(&subdirectory).map_write_error(&subdirectory)?;
             sync_path(&subdirectory).map_write_error(&subdirectory)?;

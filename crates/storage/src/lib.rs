@@ -39,8 +39,8 @@ pub use index::posting::{Position, Posting, decode_position};
 pub use index::{IndexExport, decode_index_page};
 pub use ledger::{
     ArchivedBlock, CandidateBlock, Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome,
-    PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord, PositionQuery, RemoteHistory, Snapshot, StatementEntry,
-    StatementPage, StorageStatistics, list_new_offences,
+    PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord, PositionQuery, PrunedLookup, PrunedResult, RemoteHistory,
+    Snapshot, StatementEntry, StatementPage, StorageStatistics, list_new_offences,
 };
 pub use manifest::MissingBatches;
 pub use member_outputs::MemberOutputs;

@@ -77,7 +77,7 @@ pub async fn run_backfill<T: Transport>(
     verifier: Arc<dyn SignatureVerifier>,
     is_archive: bool,
 ) {
-    let [memberships, blocks, recent_batches, old_batches] = std::array::from_fn(|_| Backfill {
+    let [memberships, blocks, payments, recent_batches, old_batches] = std::array::from_fn(|_| Backfill {
         transport: Arc::clone(&transport),
         ledger: Arc::clone(&ledger),
         verifier: Arc::clone(&verifier),
@@ -87,6 +87,7 @@ pub async fn run_backfill<T: Transport>(
     tokio::join!(
         memberships.run_membership_task(),
         blocks.run_block_task(is_archive),
+        payments.run_payment_task(),
         recent_batches.run_batch_task(BatchScope::Recent),
         old_batches.run_batch_task(BatchScope::Old),
     );

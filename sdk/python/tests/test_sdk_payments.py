@@ -10,6 +10,7 @@ from uuid import UUID, uuid4
 import pytest
 from mock_network import sign_version_1
 
+from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from qledger import (
     Action,
@@ -195,11 +196,19 @@ def test_expired_copy_of_a_settled_payment_is_unknown_if_the_lookup_fails(
     assert isinstance(client.submit_transaction(expired), OutcomeUnknown)
 
 
-def test_cancel_finds_a_settled_body_of_version_1(devnet: Devnet, client: Client) -> None:
-    (account, key), reference = devnet.open_funded_account(10), uuid4().bytes
-    height = client.get_latest_header().height
-    transaction = sign_version_1(client.chain_id, key, account, height + 600, reference)
-    outcome = client.submit_transaction(transaction)
-    assert isinstance(outcome, Settled)
-    for unused_through in (height, None):
-        assert client.cancel_payment(key, account, reference, unused_through=unused_through) == outcome
+def test_cancel_finds_a_settled_body_of_version_1(tmp_path: Path) -> None:
+    with (
+        run_devnet(tmp_path / "net", "--block-interval-ms=100", "--rule-version=1") as devnet,
+        Client(devnet.genesis, devnet.urls, timeout_s=60) as client,
+    ):
+        account, key, reference = 2, GenesisAccountKey(2), uuid4().bytes
+        height = client.get_latest_header().height
+        outcome = client.submit_transaction(sign_version_1(client.chain_id, key, account, height + 600, reference))
+        assert isinstance(outcome, Settled)
+        upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={devnet.directory}"]
+        # It is refused until every executor has imported the state.
+        wait_until(lambda: subprocess.run(upgrade).returncode == 0)
+        upgrade_height = client.get_latest_header().height
+        wait_until(lambda: client.get_latest_header().height > upgrade_height + 1)
+        for unused_through in (height, None):
+            assert client.cancel_payment(key, account, reference, unused_through=unused_through) == outcome

@@ -12,7 +12,7 @@ from .chain import Chain
 from .derived_state import KeyChanges, get_genesis_accounts
 from .encoding import verify_transaction
 from .heights import Answer, get_min_height
-from .history import LIST_HEADER, TRANSACTION, Array, History, expand_ranges
+from .history import LIST_HEADER, TRANSACTION, Array, Exchange, History, expand_ranges
 from .report import Report
 
 # docs/api.md, binary lists.
@@ -83,6 +83,15 @@ class ReceiptIndex:
 def compute_hash_prefixes(history: History, chain_id: bytes, indexes: range) -> Array:
     bodies = history.transactions["body"][indexes.start : indexes.stop].tolist()
     return np.frombuffer(b"".join([compute_transaction_hash(chain_id, body)[:8] for body in bodies]), "<u8")
+
+
+def is_rule_version_refusal(history: History, chain: Chain, exchange: Exchange) -> bool:
+    """Whether it refuses the JSON submission of a version 1 body that has a reference and outlives rule version 1."""
+    if exchange.status != 400 or exchange.split_path() != ["transactions"] or not exchange.sent:
+        return False
+    body = Body.decode(history.transactions[exchange.sent[0][0]].tobytes()[:112])
+    is_excluded = not body.is_unique and any(body.reference) and chain.get_settings(body.expiry_height) is not None
+    return is_excluded and b"rule version" in exchange.body
 
 
 class ResultChecker:
@@ -210,6 +219,7 @@ class ResultChecker:
         first_height = max(get_min_height(answer.exchange), answer.height - max_advance)
         settings = self._chain.get_settings(first_height + 1)
         max_lifetime = settings.max_lifetime if settings and body.is_unique else MAX_LIFETIME
+        is_upgraded = self._chain.get_settings(answer.height + 1) is not None
         keys = self._list_keys(body.sender, first_height, answer.height)
         if reason == Refusal.INVALID_SIGNATURE:
             is_justified = not verify_transaction(self._chain.chain_id, signed)
@@ -221,7 +231,7 @@ class ResultChecker:
                 Refusal.WRONG_KEY: any(key not in (None, body.key) for key in keys),
                 Refusal.BACKLOG_FULL: True,
                 Refusal.OPENING_BUDGET: body.kind in (Kind.OPEN_ACCOUNT, Kind.OPEN_MEMBER_ACCOUNT),
-                Refusal.RULE_VERSION: body.is_unique and settings is None,
+                Refusal.RULE_VERSION: settings is None if body.is_unique else is_upgraded and any(body.reference),
                 Refusal.HISTORY_INCOMPLETE: body.is_unique and self._history.may_lack_history(answer.exchange),
             }
             is_justified = conditions.get(reason, False) and not 0 < executed_height <= first_height

@@ -212,6 +212,8 @@ pub async fn get_transaction(
     let was_received = || context.intake_log.lock().has_received(&id);
     Ok(Json(match answer.status {
         TransactionState::Pending if !was_received() => mark_unknown(answer, UnknownReason::NotReceived),
+        // The id of a release (V19) never expires.
+        TransactionState::Expired if id.get_expiry_height() == 0 => mark_unknown(answer, UnknownReason::NotReceived),
         TransactionState::Expired if !was_received() => mark_unknown(answer, UnknownReason::NotInHistory),
         _ => answer,
     }))

@@ -14,6 +14,11 @@ fn build_transfer(from: AccountId, key_id: AccountId, amount: u8) -> Transaction
     TransactionBody::new_unique(id, key, Action::Transfer { to: 9, amount: amount.into() }, 0, 100)
 }
 
+fn sign_transfer_after(node: &TestNode, amount: u8, unused_through: Height) -> Transaction {
+    let body = build_transfer(1, 1, amount);
+    TransactionBody { expiry_height: body.expiry_height + unused_through, ..body }.sign(&node.chain_id, &derive_key(1))
+}
+
 fn sign_group(node: &TestNode, senders_and_keys: [(AccountId, AccountId); 3]) -> Vec<Transaction> {
     let legs = build_group(&senders_and_keys.map(|(from, key_id)| build_transfer(from, key_id, 5))).unwrap();
     legs.iter().zip(senders_and_keys).map(|(leg, (_, key_id))| leg.sign(&node.chain_id, &derive_key(key_id))).collect()
@@ -26,7 +31,10 @@ fn sign_rows(node: &TestNode, senders_and_amounts: [(AccountId, u8); 3]) -> Vec<
 
 /// The transfer before `unit` must be admitted nevertheless.
 async fn assert_refused_whole(node: &TestNode, api: &RawClient, unit: &[Transaction], refusal: Refusal) {
-    let transfer = node.sign_transfer(7, 8, 1);
+    let body = node.sign_transfer(7, 8, 1).body;
+    // Every rule version admits a zero reference. The amount makes it distinct.
+    let body = TransactionBody { reference: Reference::ZERO, amount: u64::from(body.reference.0[0]).into(), ..body };
+    let transfer = body.sign(&node.chain_id, &derive_key(7));
     let outcomes = node.submit_batch(api, &[&[transfer], unit].concat(), Duration::ZERO).await;
     assert_eq!(outcomes[1..], vec![Outcome::Refused(refusal); unit.len()]);
     assert_eq!(std::mem::take(&mut *node.intake.lock()), [transfer]);
@@ -139,7 +147,7 @@ async fn node_without_the_last_day_admits_a_payment_only_with_the_waiver() {
     source.finalize_empty_blocks(2).await;
     let node = TestNode::from_snapshot(&source);
     let api = node.serve_api().await;
-    let payments = [1, 2].map(|amount| build_transfer(1, 1, amount).sign(&node.chain_id, &derive_key(1)));
+    let payments = [1, 2].map(|amount| sign_transfer_after(&node, amount, 2));
     let request = TransactionRequest::from_transaction(node.chain_id, &payments[0]).unwrap();
     let code = get_code(api.submit_transaction(&request, false, Duration::ZERO).await);
     assert!(code == ErrorCode::HistoryIncomplete && code.is_retryable());
@@ -149,6 +157,55 @@ async fn node_without_the_last_day_admits_a_payment_only_with_the_waiver() {
     }
     wait_until(async || api.submit_transaction(&request, false, Duration::ZERO).await.is_ok()).await;
     assert_eq!(*node.intake.lock(), [payments[1], payments[0]]);
+}
+
+#[tokio::test]
+async fn test_bug_102_waiver_covers_no_block_after_unused_through() {
+    let source = TestNode::with_rules(Rules::default());
+    source.finalize_empty_blocks(2).await;
+    let node = TestNode::from_snapshot(&source);
+    let (api, retry) = (node.serve_api().await, [sign_transfer_after(&node, 1, 1)]);
+    assert_eq!(node.submit_batch(&api, &retry, Duration::ZERO).await, [Outcome::Refused(Refusal::HistoryIncomplete)]);
+    node.ledger.insert_block(&source.ledger.get_block(2).unwrap().unwrap()).unwrap();
+    assert_eq!(node.submit_batch(&api, &retry, Duration::ZERO).await, [Outcome::Pending]);
+}
+
+#[tokio::test]
+async fn test_bug_103_node_below_unused_through_admits_nothing() {
+    let node = TestNode::with_rules(Rules { version: 2, ..Rules::default() });
+    let api = node.serve_with_limits(qledger_api::Limits { min_height_timeout_ms: 1, ..Default::default() }).await;
+    let retry = [sign_transfer_after(&node, 1, 2)];
+    node.finalize_empty_blocks(1).await;
+    assert_eq!(get_code(api.submit_batch(&node.chain_id, &retry, Duration::ZERO).await), ErrorCode::HeightNotReached);
+    assert!(node.intake.lock().is_empty());
+    node.finalize_empty_blocks(1).await;
+    assert_eq!(node.submit_batch(&api, &retry, Duration::ZERO).await, [Outcome::Pending]);
+}
+
+#[tokio::test]
+async fn test_bug_104_and_105_new_body_of_version_1_needs_a_zero_reference() {
+    let node = TestNode::with_rules(Rules { version: 2, ..Rules::default() });
+    let (api, [settled, new]) = (node.serve_api().await, [1, 2].map(|amount| node.sign_transfer(1, 2, amount)));
+    node.finalize_block(&[settled], Vec::new()).await;
+    let unreferenced = TransactionBody { reference: Reference::ZERO, ..new.body }.sign(&node.chain_id, &derive_key(1));
+    assert_eq!(
+        node.submit_batch(&api, &[settled, new, unreferenced], Duration::ZERO).await,
+        [
+            Outcome::Executed { height: 1, index: 0, status: 0 },
+            Outcome::Refused(Refusal::RuleVersion),
+            Outcome::Pending
+        ]
+    );
+    assert_eq!(*node.intake.lock(), [unreferenced]);
+}
+
+#[tokio::test]
+async fn id_of_a_future_release_is_not_reported_as_final() {
+    let node = TestNode::with_rules(Rules::default());
+    node.finalize_empty_blocks(1).await;
+    let (api, id) = (node.serve_api().await, TransactionId::new(0, &[1; 24]));
+    let status = api.get_transaction(&id, false, Duration::ZERO).await.unwrap();
+    assert_eq!(status.unknown_reason, Some(qledger_schema::UnknownReason::NotReceived));
 }
 
 /// The extension of a group has such a lifetime (K21).

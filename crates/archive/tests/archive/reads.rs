@@ -31,7 +31,8 @@ fn admission_and_the_ledger_itself_never_read_the_archive() {
     let lookup = fixture.view.find_local_payments(&[find_payment(1), find_payment(KEPT_HEIGHT)]).unwrap();
     let heights: Vec<_> = lookup.records.iter().map(|record| record.result.map(|result| result.height)).collect();
     assert_eq!((lookup.known_from, heights), (KEPT_HEIGHT, vec![None, Some(KEPT_HEIGHT)]));
-    assert!(fixture.view.is_horizon_covered(KEPT_HEIGHT).unwrap());
+    let pruned = fixture.view.find_pruned_payments(&[find_payment(1)], KEPT_HEIGHT).unwrap();
+    assert_eq!((pruned.known_from, pruned.results[0].map(|result| result.height)), (1, Some(1)));
     assert_eq!(fixture.view.find_outcomes(&[CHAIN.get_receipts(1)[0].id]).unwrap().1, [Outcome::Unknown]);
     assert_eq!(fixture.ledger.get_block(1), Ok(None));
     assert_eq!(fixture.archive.get_statistics().error_count, 0);

@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Sign this many transfers at once. Their senders share a key: see `devnet --custody-keys`
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MAX_UNIT_TRANSACTIONS as i64))]
     bulk: u16,
-    /// Give each transfer a payment id
+    /// Fail under rule version 1, where transfers have no payment id
     #[arg(long)]
     unique: bool,
     /// Send each transfer by its own call of the Rust client, which selects the node and verifies the receipt

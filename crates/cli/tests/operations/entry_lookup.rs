@@ -3,14 +3,14 @@
 use qledger_client::{ClientError, RawClient};
 use qledger_load::keys::TestKey;
 use qledger_schema::{Outcome, Refusal, TransactionRequest, TransactionStatus};
-use qledger_types::{Action, PaymentId, Reference, Rules, SigningKey, TransactionBody, build_group};
+use qledger_types::{Action, PaymentId, Reference, SigningKey, TransactionBody, build_group};
 
 use crate::fixture::{TIMEOUT, Workspace};
 
 #[tokio::test]
 async fn order_signed_again_after_the_window_gets_its_first_result() {
     let workspace = Workspace::create();
-    let devnet = workspace.start_devnet_with_rules(Some(Rules { max_lifetime_ms: 10_000, ..Rules::default() }));
+    let devnet = workspace.start_devnet_with_rules(None);
     let (layout, key) = (devnet.get_layout(), TestKey::new(1));
     let chain_id = layout.load_genesis().unwrap().compute_chain_id();
     let node = RawClient::new(&layout.list_api_urls().unwrap()[0], &Default::default()).unwrap();
@@ -31,9 +31,11 @@ async fn order_signed_again_after_the_window_gets_its_first_result() {
         (3, build_transfer(20), build_transfer(21)),
     ];
     let version_1_body = TransactionBody::new(1, key.get_public_key(), orders[2].1, Reference([3; 16]), 1000);
-    let mut first_results = Vec::new();
-    for body in [build_body(1, orders[0].1).await, build_body(2, orders[1].1).await, version_1_body] {
-        first_results.push(submit_body(body).await.unwrap());
+    let mut first_results = vec![submit_body(version_1_body).await.unwrap()];
+    workspace.run_command("upgrade --max-lifetime-ms 10000");
+    workspace.wait_for_blocks(2);
+    for (reference, action, _) in [orders[1], orders[0]] {
+        first_results.insert(0, submit_body(build_body(reference, action).await).await.unwrap());
     }
     workspace.wait_for_blocks(100);
 
@@ -43,6 +45,11 @@ async fn order_signed_again_after_the_window_gets_its_first_result() {
         let error = submit_body(build_body(reference, other_action).await).await.unwrap_err().to_string();
         assert!(error.contains("a different order") && error.contains(&first.id.to_string()), "{error}");
     }
+    // The window has dropped this retry's `unused_through`.
+    let retry = build_body(1, orders[0].1).await;
+    let lifetime = retry.expiry_height.get() + 1 - first_results[0].receipt.as_ref().unwrap().height;
+    let retry = TransactionBody { lifetime: u16::try_from(lifetime).unwrap().into(), ..retry };
+    assert_eq!(submit_body(retry).await.unwrap().receipt, first_results[0].receipt);
     let legs =
         build_group(&[build_body(4, build_transfer(100)).await, build_body(1, build_transfer(5)).await]).unwrap();
     let legs = Vec::from_iter(legs.iter().map(|leg| leg.try_sign(&chain_id, &key).unwrap()));

@@ -334,9 +334,12 @@ fn prepared_group_keeps_its_time_to_settle_after_the_block_interval_is_lowered()
 fn bulk_with_a_reference_that_the_entry_node_refuses_pays_its_other_rows() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet();
-    settle_transaction(&devnet, &sign_version_1(&devnet, Reference([1; 16]), 5, 1000));
+    let first =
+        workspace.run_for_json(&format!("transfer --from 1 --to 2 --amount 5 --reference {}", Reference([1; 16])));
+    // This bound is wrong for the first row, so only the entry node finds its result.
+    let unused_through = first["height"].as_u64().unwrap();
     let build_payment = |byte| Payment {
-        unused_through: Some(0),
+        unused_through: Some(unused_through),
         ..Payment::new(1, Reference([byte; 16]), Action::Transfer { to: 2, amount: 5 })
     };
     let (client, payments) = (build_client(&devnet), [1, 2, 3].map(build_payment));

@@ -141,22 +141,15 @@ async fn two_clients_that_share_only_their_orders_pay_each_once() {
 #[tokio::test]
 async fn cancel_finds_a_settled_body_of_version_1() {
     let workspace = Workspace::create();
-    let devnet = workspace.start_devnet_with_rules(Some(Rules::default()));
+    let devnet = workspace.start_devnet_with_rules(None);
     let (client, key, payment) = (build_client(&devnet), TestKey::new(1), build_payment(1, 5));
     let body = TransactionBody::new(1, key.get_public_key(), payment.action, payment.id.reference, 600);
     let sign_body = |body: TransactionBody| body.try_sign(&client.get_chain_id(), &key).unwrap();
     assert!(client.submit_transaction(&sign_body(body)).await.is_settled());
+    workspace.run_command("upgrade");
     for option in ["", "--unused-through 0"] {
         workspace.assert_failure(&format!("cancel --from 1 --reference {} {option}", body.reference), 1, "has settled");
     }
     workspace.run_command(&format!("transfer --from 1 --to 2 --amount 5 --reference {}", body.reference));
     workspace.assert_received(2, 5);
-
-    // A cancel cannot stop a body of version 1 that was admitted with it, so the later settlement becomes the result.
-    let late_body = TransactionBody { reference: Reference::parse_text(UUID).unwrap(), ..body };
-    let id = qledger_types::PaymentId { from: 1, reference: late_body.reference };
-    let cancel = TransactionBody::new_unique(id, body.key, Action::Cancel, 0, 1000);
-    let outcomes = client.submit_transactions(&[cancel, late_body].map(sign_body)).await;
-    assert!(outcomes.iter().all(TransactionOutcome::is_settled), "{outcomes:?}");
-    workspace.run_command(&format!("payment --from 1 --reference {UUID}"));
 }

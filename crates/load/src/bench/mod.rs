@@ -148,6 +148,8 @@ struct Run {
     membership: Arc<Membership>,
     /// In heights.
     lifetime: u16,
+    /// Set once the chain is known to run rule version 2 or later, where only a unique body can have a reference.
+    is_unique: AtomicBool,
     /// The first half of every reference, so that concurrent runs never sign equal transfers.
     id: [u8; 8],
     start: Instant,
@@ -198,7 +200,7 @@ impl Run {
 }
 
 fn select_lifetime(options: &BenchOptions, membership: &Membership) -> Result<u16> {
-    let limit = match options.is_unique {
+    let limit = match options.is_unique || membership.rules.is_some() {
         true => membership.get_max_lifetime().context("unique transfers need rule version 2")?.into(),
         false => MAX_LIFETIME - 1,
     };
@@ -253,6 +255,7 @@ impl Bench {
         let membership = runtime.block_on(client.get_membership()).context("cannot learn the rules")?;
         let run = Arc::new(Run {
             lifetime: select_lifetime(&options, &membership)?,
+            is_unique: membership.rules.is_some().into(),
             membership,
             chain_id: target.genesis.compute_chain_id(),
             id: rand::random(),

@@ -80,7 +80,7 @@ fn sign_transactions(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> V
     let build_bodies = |rows: &[(usize, TraceRow)], key| {
         Vec::from_iter(rows.iter().map(|&(index, TraceRow { from, to, amount, .. })| {
             let (action, reference) = (Action::Transfer { to, amount }, build_reference(run.id, index));
-            match run.options.is_unique {
+            match run.is_unique.load(Ordering::Relaxed) {
                 true => TransactionBody::new_unique(PaymentId { from, reference }, key, action, height, run.lifetime),
                 false => TransactionBody::new(from, key, action, reference, height + u64::from(run.lifetime)),
             }

@@ -29,7 +29,7 @@ use self::posting::{Position, Posting, build_postings, decode_position, get_filt
 use self::run::{Cursor, FILTER_EXTENSION, Run};
 pub use self::unexpired::UnexpiredIds;
 use crate::block_log::BlockLog;
-use crate::error::{Result, StorageError};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{list_paths, remove_file};
 use crate::monitor::Monitor;
 
@@ -59,6 +59,7 @@ pub struct Index {
     /// Disjoint, by first height.
     runs: Mutex<BTreeMap<Height, Arc<Run>>>,
     combined_filters: CombinedFilters,
+    is_durable: bool,
 }
 
 /// Parses `FIRST_HEIGHT-HEIGHTS-COUNT` followed by `suffix`.
@@ -91,7 +92,8 @@ impl Index {
         for path in list_paths(&directory)? {
             match Run::open(&path) {
                 Some(run) => found.push(run),
-                None if has_run(&path) => {}
+                // A mounted volume has `lost+found`.
+                None if has_run(&path) || path.is_dir() => {}
                 None => match CombinedFilter::open(&path) {
                     Some(filter) => combined_filters.insert_filter(filter)?,
                     None => remove_file(&path)?,
@@ -108,7 +110,20 @@ impl Index {
                 runs.insert(run.heights.start, Arc::new(run));
             }
         }
-        Ok(Self { directory, monitor, runs: Mutex::new(runs), combined_filters })
+        Ok(Self { directory, monitor, runs: Mutex::new(runs), combined_filters, is_durable: false })
+    }
+
+    /// Like [`Self::open`], for postings that no stored block can rebuild: a merge syncs its run, and its directory.
+    pub fn open_durable(directory: PathBuf, monitor: Arc<Monitor>) -> Result<Self> {
+        Ok(Self { is_durable: true, ..Self::open(directory, monitor)? })
+    }
+
+    pub fn list_heights(&self) -> RangeSet<Height> {
+        self.runs.lock().values().map(|run| run.heights.clone()).collect()
+    }
+
+    pub fn get_second_run_start(&self) -> Option<Height> {
+        self.runs.lock().keys().nth(1).copied()
     }
 
     fn list_runs(&self) -> Vec<Arc<Run>> {
@@ -122,8 +137,11 @@ impl Index {
     }
 
     pub fn index_block(&self, height: Height, receipts: &[Receipt]) -> Result<()> {
-        let run = Run::from_block(&self.directory, height, build_postings(height, receipts), &self.monitor)?;
-        self.insert_run(run)
+        self.index_postings(height, build_postings(height, receipts))
+    }
+
+    pub fn index_postings(&self, height: Height, postings: Vec<Posting>) -> Result<()> {
+        self.insert_run(Run::from_block(&self.directory, height, postings, &self.monitor)?)
     }
 
     fn insert_run(&self, run: Run) -> Result<()> {
@@ -168,7 +186,11 @@ impl Index {
         for inputs in list_complete_groups(&runs, span) {
             let heights = inputs[0].heights.start..inputs[0].heights.start + span;
             let merged = self.drop_damaged_run(Run::merge_runs(&self.directory, heights, inputs, &self.monitor))?;
-            merged.into_iter().try_for_each(|run| self.insert_run(run))?;
+            let Some(run) = merged else { continue };
+            for path in [run.get_path(), &self.directory].into_iter().filter(|_| self.is_durable) {
+                qledger_files::sync_path(path).map_write_error(path)?;
+            }
+            self.insert_run(run)?;
         }
         Ok(())
     }

@@ -121,6 +121,37 @@ pub fn get_filter_key(posting: Posting) -> Option<u64> {
     build_payments_range().contains(&posting).then(|| decode_id_key(posting).1 >> 1)
 }
 
+/// The bits of a payment hash that follow its key.
+fn get_hash_suffix(id: &TransactionId) -> u64 {
+    let bits = u64::from_be_bytes(*id.get_hash().first_chunk().expect("a hash has 24 bytes"));
+    truncate_bits(bits >> (64 - HASH_PREFIX_BITS - INDEX_BITS), INDEX_BITS)
+}
+
+/// For a posting of [`build_pruned_postings`].
+pub fn has_hash_suffix(posting: Posting, key: &TransactionId) -> bool {
+    truncate_bits(posting as u64, INDEX_BITS) == get_hash_suffix(key)
+}
+
+/// The postings of [`build_pruned_postings`] whose key is a block's time.
+pub fn build_times_range() -> Range<Posting> {
+    0..build_payments_range().start
+}
+
+pub fn decode_time_key(posting: Posting) -> u64 {
+    (posting >> KEY_SHIFT) as u64
+}
+
+/// What remains of a pruned block: its time, and its payment keys. No receipt can confirm a match, so each key has
+/// further bits of its hash instead of a receipt index.
+pub fn build_pruned_postings(height: Height, time_ms: u64, receipts: &[Receipt]) -> Vec<Posting> {
+    let decided = receipts.iter().filter(|receipt| receipt.get_decided_payment().is_some());
+    let hashes = compute_payment_hashes(receipts.iter().filter_map(Receipt::get_decided_payment));
+    let keys = decided.zip(&hashes).map(|(receipt, hash)| build_payment_key(hash, receipt.is_unique == 1));
+    let payments = keys.map(|key| build_id_range(&key).start | u128::from(get_hash_suffix(&key)));
+    let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS);
+    payments.chain([u128::from(time_ms) << KEY_SHIFT]).map(|posting| posting | position).collect()
+}
+
 /// Unsorted.
 pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
     let mut postings = Vec::with_capacity(4 * receipts.len());

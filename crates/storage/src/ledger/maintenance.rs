@@ -66,17 +66,19 @@ impl Shared {
             self.stores.checkpoints.remove_unused_files(self.stores.options.settings.retain_heights.is_none())?;
             let floor = self.stores.compute_retention_floor(self.get_height());
             if floor > pruned_floor {
-                tolerate_read_error(self.prune_history(floor).map(|()| pruned_floor = floor))?;
+                let prune_history = |floor| self.prune_history(floor).map(|()| pruned_floor = floor);
+                tolerate_read_error(self.index_before_pruning(floor).and_then(prune_history))?;
             }
             tolerate_read_error(self.index_newest_blocks())?;
             tolerate_read_error(self.stores.merge_runs(MERGE_FACTOR))?;
+            tolerate_read_error(self.maintain_pruned_payments(MERGE_FACTOR))?;
             merge_triggers.iter().for_each(|trigger| _ = trigger.try_send(()));
             Ok(())
         })
     }
 
     pub(super) fn run_large_merges(&self, span: u64, triggers: Receiver<()>) -> Result<()> {
-        self.run_steps(triggers, || self.stores.merge_runs(span))
+        self.run_steps(triggers, || self.stores.merge_runs(span).and_then(|()| self.maintain_pruned_payments(span)))
     }
 
     /// Indexes the newest unindexed heights, a few at a time, so that a rebuild delays neither new blocks nor pruning.

@@ -8,6 +8,7 @@ mod maintenance;
 mod parent_sequences;
 mod payment_keys;
 mod payments;
+mod pruned_payments;
 mod recovery;
 mod remote;
 mod required;
@@ -37,6 +38,7 @@ use self::parent_sequences::ParentSearch;
 use self::payment_keys::KeyScan;
 use self::payments::PaymentTable;
 pub use self::payments::{PAYMENT_HORIZON_MS, PaymentLookup, PaymentRecord};
+pub use self::pruned_payments::{PrunedLookup, PrunedResult};
 pub use self::remote::{ArchivedBlock, PositionQuery, RemoteHistory};
 use self::required::RequiredHistory;
 pub use self::required::list_new_offences;
@@ -112,6 +114,7 @@ struct Stores {
     memberships: MembershipLog,
     checkpoints: CheckpointStore,
     index: Index,
+    pruned_payments: Index,
     archive: OnceLock<Arc<dyn RemoteHistory>>,
 }
 

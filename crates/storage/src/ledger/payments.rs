@@ -134,6 +134,25 @@ impl<'a> PaymentSearch<'a> {
     }
 }
 
+impl Shared {
+    pub(super) fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
+        if first_height <= self.horizon_height.load(Ordering::Relaxed).max(1) {
+            return Ok(true);
+        }
+        let head_time_ms = self.get_head().certified.as_ref().map_or(0, |certified| certified.header.time_ms);
+        let first_time_ms = match self.get_block_summary(first_height)? {
+            Some(summary) => Some(summary.block.header.time_ms),
+            None => self.read_pruned_time(first_height)?,
+        };
+        let is_covered =
+            first_time_ms.is_some_and(|time_ms| head_time_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS);
+        if is_covered {
+            self.horizon_height.fetch_max(first_height, Ordering::Relaxed);
+        }
+        Ok(is_covered)
+    }
+}
+
 impl Ledger {
     /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view also
     /// searches the archive. Fails with `IndexLagging` rather than omit a stored block of the last day.
@@ -146,20 +165,9 @@ impl Ledger {
         self.get_local_ledger().find_payments(payments)
     }
 
-    /// Whether every block below `first_height` is outside retention, or [`PAYMENT_HORIZON_MS`] older than the head.
+    /// Whether every block below `first_height` is [`PAYMENT_HORIZON_MS`] older than the head.
     pub fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
-        let Shared { retention_floor, horizon_height, .. } = &*self.shared;
-        if first_height <= retention_floor.load(Ordering::Relaxed).max(horizon_height.load(Ordering::Relaxed)) {
-            return Ok(true);
-        }
-        let head_time_ms = self.get_head().certified.as_ref().map_or(0, |certified| certified.header.time_ms);
-        let first_time_ms = self.shared.get_block_summary(first_height)?.map(|summary| summary.block.header.time_ms);
-        let is_covered =
-            first_time_ms.is_some_and(|time_ms| head_time_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS);
-        if is_covered {
-            horizon_height.fetch_max(first_height, Ordering::Relaxed);
-        }
-        Ok(is_covered)
+        self.shared.is_horizon_covered(first_height)
     }
 
     /// The stored heights, without those that are both older than a day and waiting for an index rebuild. Admission

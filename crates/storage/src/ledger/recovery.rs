@@ -19,7 +19,7 @@ use crate::batch_log::BatchLog;
 use crate::block_log::BlockLog;
 use crate::cache::ByteCache;
 use crate::checkpoints::{CheckpointStore, Head, MAX_IDLE_INTERVALS};
-use crate::directory::{BATCH_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY};
+use crate::directory::{BATCH_DIRECTORY, CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, PRUNED_PAYMENT_DIRECTORY};
 use crate::error::{Result, StorageError};
 use crate::index::posting::{build_expiry_range, decode_id_key};
 use crate::index::{Index, LARGE_MERGE_SPANS, Query, UnexpiredIds};
@@ -57,6 +57,7 @@ impl Stores {
             memberships: MembershipLog::open(path, &options.genesis, Arc::clone(&monitor))?,
             checkpoints: CheckpointStore::open(path.join(CHECKPOINT_DIRECTORY), Arc::clone(&monitor))?,
             index: Index::open(path.join(INDEX_DIRECTORY), Arc::clone(&monitor))?,
+            pruned_payments: Index::open_durable(path.join(PRUNED_PAYMENT_DIRECTORY), Arc::clone(&monitor))?,
             archive: Default::default(),
             options,
             monitor,
@@ -196,6 +197,9 @@ impl Stores {
             if key.and_then(|key| membership.get_active(membership.find_by_key(&key)?)).is_some() {
                 state.get_checkpoint().preload_import();
             }
+            // The loader sends its first block, or ends, once it has found any damaged block below the checkpoint.
+            let mut receiver = receiver.into_iter().peekable();
+            receiver.peek();
             self.load_window_buckets(unexpired_ids, longest_lifetime, &state.get_checkpoint())?;
             self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
             for finalized in receiver {

@@ -143,6 +143,7 @@ impl Ledger {
         assert!(shared.stores.archive.set(Arc::clone(&archive)).is_ok(), "the ledger already has an archive");
         shared.retention_floor.fetch_max(shared.stores.compute_archive_floor(), Ordering::Relaxed);
         shared.stores.checkpoints.repair.keeps_copies.store(true, Ordering::Relaxed);
+        shared.trigger_maintenance();
         Arc::new(self.build_view(archive))
     }
 

@@ -7,6 +7,7 @@ mod history;
 mod lookup;
 mod lost_files;
 mod payments;
+mod pruned_payments;
 mod records;
 mod recovery;
 mod repair;

@@ -109,3 +109,15 @@ fn test_bug_502_receipts_of_a_colliding_key_are_read_once() {
     assert_eq!(ledger.get_statistics().damaged_record_count, 0);
     assert_eq!(ledger.read_receipts(70, 0..1), Ok(None));
 }
+
+#[test]
+fn settled_body_of_version_1_outranks_an_earlier_cancel() {
+    use qledger_types::TransactionKind::{Cancel, Transfer};
+    let (mut chain, node) = (Chain::new(0), Node::new());
+    let kinds = [(Cancel, true), (Transfer, false)];
+    chain
+        .append_receipts(kinds.map(|(kind, is_unique)| build_payment_receipt(INVOICE_PAYMENT, kind, is_unique)).into());
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=1);
+    assert_eq!(ledger.find_payments(&[INVOICE_PAYMENT]).unwrap().records[0].result.unwrap().index, 1);
+}

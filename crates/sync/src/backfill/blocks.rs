@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, stream};
 use qledger_storage::StorageError;
 use qledger_types::{FinalizedBlock, Height, PublicKey};
@@ -32,6 +33,41 @@ impl<T: Transport> Backfill<T> {
         loop {
             self.finish_pass(self.fill_gaps(is_archive, &mut failures).await).await;
         }
+    }
+
+    /// Fetches the last day's blocks below retention, of which the ledger keeps only the payment ids.
+    pub(super) async fn run_payment_task(&self) {
+        loop {
+            self.finish_pass(self.fill_payment_gap().await).await;
+        }
+    }
+
+    async fn fill_payment_gap(&self) -> Result<usize, StorageError> {
+        let Some(gap) = self.call_ledger(|ledger| ledger.find_payment_gap()).await? else { return Ok(0) };
+        let (mut blocks, mut stored_count) = (self.fetch_descending(gap), 0);
+        while let Some(result) = blocks.next().await {
+            match result {
+                Ok(finalized) => self.call_ledger(move |ledger| ledger.insert_pruned_block(&finalized)).await?,
+                Err(absent_peers) => {
+                    drop(blocks);
+                    tokio::time::sleep(RETRY_DELAY_PER_PEER * absent_peers.len() as u32).await;
+                    break;
+                }
+            }
+            stored_count += 1;
+        }
+        Ok(stored_count)
+    }
+
+    /// Requests the lower blocks only once a peer has supplied the last. An error holds the peers that lack a block.
+    fn fetch_descending(
+        &self,
+        gap: RangeInclusive<Height>,
+    ) -> BoxStream<'_, Result<Box<FinalizedBlock>, BTreeSet<PublicKey>>> {
+        let fetch_height = move |height| self.try_peers(usize::MAX, move |peer| self.fetch_block(peer, height));
+        let last_block = stream::once(fetch_height(*gap.end()));
+        let lower_blocks = stream::iter(gap.rev().take(MAX_BLOCKS_PER_GAP_PER_PASS).skip(1)).map(fetch_height);
+        last_block.chain(lower_blocks.buffered(MAX_REQUESTS)).boxed()
     }
 
     /// `failures` is keyed by the last height of a gap.
@@ -62,10 +98,7 @@ impl<T: Transport> Backfill<T> {
         gap: RangeInclusive<Height>,
         failures: &mut BTreeMap<Height, FailedFetch>,
     ) -> Result<usize, StorageError> {
-        let last_height = *gap.end();
-        let fetch_height = |height| self.try_peers(usize::MAX, move |peer| self.fetch_block(peer, height));
-        let lower_blocks = stream::iter(gap.rev().take(MAX_BLOCKS_PER_GAP_PER_PASS).skip(1)).map(fetch_height);
-        let mut blocks = stream::once(fetch_height(last_height)).chain(lower_blocks.buffered(MAX_REQUESTS)).boxed();
+        let (last_height, mut blocks) = (*gap.end(), self.fetch_descending(gap));
         let mut stored_count = 0;
         while let Some(result) = blocks.next().await {
             match result {

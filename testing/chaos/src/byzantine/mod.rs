@@ -10,6 +10,7 @@ mod power_loss;
 mod relay_loss;
 mod split_brain;
 mod sync_lie;
+mod unchecked_intake;
 mod withholding;
 
 use std::collections::BTreeSet;
@@ -59,6 +60,10 @@ pub enum Behavior {
         proposers: BTreeSet<ValidatorId>,
     },
     SyncLie(SyncLie),
+    /// Queues the transactions of each file that appears in `directory`, and deletes the file.
+    UncheckedIntake {
+        directory: PathBuf,
+    },
     Withholding(Withholding),
 }
 
@@ -100,6 +105,7 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
             Arc::new(conflicting_requests::ConflictingRequester::new(signal_path))
         }
         Behavior::Withholding(withholding) => Arc::new(withholding),
+        Behavior::UncheckedIntake { directory } => Arc::new(unchecked_intake::UncheckedIntake { directory }),
         Behavior::CorruptCollector => Arc::new(collector::CorruptCollector),
         Behavior::SplitBrain(split_brain) => Arc::new(split_brain),
         Behavior::IsolatedWitness { offender_config_path, signal_path } => {

@@ -51,6 +51,8 @@ pub struct Load {
     client: Mutex<Option<Client>>,
     pub client_calls: Mutex<Vec<ClientCall>>,
     chain_id: Hash,
+    /// False under rule version 1.
+    has_unique_bodies: bool,
     history: Arc<Mutex<History>>,
     runtime: Handle,
     rate: AtomicU64,
@@ -66,6 +68,7 @@ impl Load {
     /// The rate is 0 until [`Self::set_rate`]. `normal_rate` distinguishes a normal backlog from that of a halt.
     pub(super) fn start(
         chain_id: Hash,
+        has_unique_bodies: bool,
         history: Arc<Mutex<History>>,
         runtime: Handle,
         traffic: Traffic,
@@ -75,6 +78,7 @@ impl Load {
             client: Mutex::default(),
             client_calls: Mutex::default(),
             chain_id,
+            has_unique_bodies,
             history,
             runtime,
             rate: AtomicU64::new(0),
@@ -142,8 +146,7 @@ impl Load {
         for (offset, body) in bodies.iter_mut().enumerate() {
             body.reference = encode_reference(submission_index, offset);
             body.expiry_height = (height + MAX_LIFETIME / 2).into();
-            // The client signs only unique bodies, and looks up any other before it sends it (K26).
-            if client.is_some() {
+            if self.has_unique_bodies {
                 (body.version, body.lifetime) = (UNIQUE_TRANSACTION_VERSION, ((MAX_LIFETIME / 2) as u16).into());
             }
         }

@@ -104,7 +104,14 @@ impl Harness {
         let chain_id = devnet.get_genesis().compute_chain_id();
         let harness = Self {
             options: options.clone(),
-            load: Load::start(chain_id, Arc::clone(&history), runtime.handle().clone(), traffic, rate),
+            load: Load::start(
+                chain_id,
+                plan.rules.is_some(),
+                Arc::clone(&history),
+                runtime.handle().clone(),
+                traffic,
+                rate,
+            ),
             runtime,
             devnet,
             history,

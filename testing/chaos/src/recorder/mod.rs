@@ -102,7 +102,7 @@ impl Recorder {
             seed,
             run_id: rand::random(),
             highest_height: AtomicU64::new(0),
-            max_lifetime: AtomicU64::new(0),
+            max_lifetime: AtomicU64::new(genesis.build_membership().get_max_lifetime().map_or(0, u64::from)),
             sent_count: AtomicU64::new(0),
             resolved_count: AtomicU64::new(0),
             samples: Mutex::default(),

@@ -8,7 +8,9 @@ use anyhow::Result;
 use qledger_load::keys::{derive_public_key, sign_bodies};
 use qledger_load::traffic::Traffic;
 use qledger_schema::Outcome;
-use qledger_types::{AccountId, Action, MAX_LIFETIME, PublicKey, Reference, SecretKey, Transaction, TransactionBody};
+use qledger_types::{
+    AccountId, Action, MAX_LIFETIME, PaymentId, PublicKey, Reference, SecretKey, Transaction, TransactionBody,
+};
 use rand::RngExt;
 use tokio::time::sleep;
 
@@ -21,6 +23,8 @@ const BATCHES_PER_SECOND: u64 = 40;
 const EDGE_CASE_PERIOD: u64 = 100;
 /// One unique transfer in this many is signed twice, and so is the first of each batch.
 const REPEAT_PERIOD: usize = 100;
+/// From rule version 2 on, one batch in this many has bodies of version 1, which nodes must refuse.
+const VERSION_1_PERIOD: u32 = 100;
 const UNIQUE_BODY_VERSION: u8 = 2;
 const MAX_WAIT_MS: u64 = 6000;
 const RESEND_DELAY: Duration = Duration::from_millis(300);
@@ -42,7 +46,7 @@ impl Recorder {
             sent_count += due_count;
             let lifetime = if random.random_ratio(1, 50) { MAX_LIFETIME - 1 } else { random.random_range(20..150) };
             let (height, max_lifetime) = (self.get_height(), self.max_lifetime.load(Ordering::Relaxed));
-            let unused_through = (max_lifetime > 0 && random.random()).then_some(height);
+            let unused_through = (max_lifetime > 0 && !random.random_ratio(1, VERSION_1_PERIOD)).then_some(height);
             let expiry_height = height + unused_through.map_or(lifetime, |_| lifetime.min(max_lifetime - 1));
             let bodies = Vec::from_iter(traffic.by_ref().take(due_count as usize).map(|row| {
                 let action = Action::Transfer { to: row.to, amount: row.amount };
@@ -152,7 +156,11 @@ impl Recorder {
         let index = self.store.reserve_indexes(1);
         let public_key = key.map_or_else(|| derive_public_key(from), SecretKey::get_public_key);
         let reference = build_reference(true, self.run_id, index);
-        let body = TransactionBody::new(from, public_key, action, reference, self.get_height() + 100);
+        let (id, height) = (PaymentId { from, reference }, self.get_height());
+        let body = match self.max_lifetime.load(Ordering::Relaxed) {
+            0 => TransactionBody::new(from, public_key, action, reference, height + 100),
+            limit => TransactionBody::new_unique(id, public_key, action, height, (limit - 1).min(100).try_into()?),
+        };
         let transaction = match key {
             Some(key) => body.sign(&self.chain_id, key),
             None => sign_bodies(&self.chain_id, &[body])[0],
@@ -176,6 +184,11 @@ impl Recorder {
                 match self.request_json(node_index, &target, min_height, Payload::Json(&opening)).await? {
                     Some(answer) if answer["status"] != "pending" && answer["status"] != "unknown" => {
                         account = answer["receipt"]["to"].as_u64().and_then(|id| AccountId::try_from(id).ok());
+                        break;
+                    }
+                    // After the upgrade nodes refuse it, which only the binary endpoint gives as a result.
+                    None if !opening.body.is_unique() && self.max_lifetime.load(Ordering::Relaxed) > 0 => {
+                        self.resolve_transactions(vec![opening], &mut random).await?;
                         break;
                     }
                     _ => sleep(RESEND_DELAY).await,

@@ -11,7 +11,7 @@ use qledger_bugs::RESERVED_ACCOUNT_COUNT;
 use qledger_client::RawClient;
 use qledger_load::keys::sign_bodies;
 use qledger_schema::{ErrorCode, Outcome, Refusal};
-use qledger_types::{Action, Hash, MAX_LIFETIME, PublicKey, Transaction, TransactionBody};
+use qledger_types::{Action, Hash, MAX_LIFETIME, PaymentId, PublicKey, Transaction, TransactionBody};
 
 use super::outage::{compute_percentile, convert_to_ms, find_longest_block_interval, read_metric};
 use super::{Scenario, build_cases};
@@ -47,7 +47,7 @@ enum Answer {
 
 fn sign_requests(harness: &Harness, transfer_count: usize) -> Result<Vec<Request>> {
     harness.load.set_rate(0);
-    let expiry = harness.get_height() + MAX_LIFETIME / 2;
+    let (height, lifetime) = (harness.get_height(), u16::try_from(MAX_LIFETIME / 2)?);
     let first_index = harness.history.lock().submissions.len();
     let (chain_id, account_count) =
         (harness.devnet.get_genesis().compute_chain_id(), harness.options.accounts - RESERVED_ACCOUNT_COUNT);
@@ -55,7 +55,8 @@ fn sign_requests(harness: &Harness, transfer_count: usize) -> Result<Vec<Request
         let build_body = |offset| {
             let from = ((index * TRANSFERS_PER_REQUEST + offset) % account_count as usize) as u32;
             let action = Action::Transfer { to: (from + 1) % account_count, amount: 1 };
-            TransactionBody::new(from, PublicKey::ZERO, action, encode_reference(*index, offset), expiry)
+            let id = PaymentId { from, reference: encode_reference(*index, offset) };
+            TransactionBody::new_unique(id, PublicKey::ZERO, action, height, lifetime)
         };
         sign_bodies(&chain_id, &Vec::from_iter((0..TRANSFERS_PER_REQUEST).map(build_body)))
     };

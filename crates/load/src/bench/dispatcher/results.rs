@@ -82,7 +82,10 @@ impl Dispatcher {
                         self.retry_limited_rows(&[row], submission.node_index, MAX_RETRY_DELAY);
                     }
                 }
-                Outcome::Refused(refusal) => self.record_result(row, TransferResult::Refused(refusal), node),
+                Outcome::Refused(refusal) => {
+                    self.run.is_unique.fetch_or(refusal == Refusal::RuleVersion, std::sync::atomic::Ordering::Relaxed);
+                    self.record_result(row, TransferResult::Refused(refusal), node)
+                }
             }
         }
         (pending_rows, failed_rows)

@@ -1,0 +1,81 @@
+//! The payment ids of pruned blocks.
+
+use std::sync::Arc;
+
+use qledger_storage::{Ledger, PAYMENT_HORIZON_MS};
+use qledger_types::{Height, TransactionKind};
+
+use crate::support::payments::*;
+use crate::support::*;
+
+/// Commits through `last_height`, with one payment in each block, and waits until the older segments are pruned.
+fn extend_chain(chain: &mut Chain, node: &Node, ledger: &Ledger, last_height: Height) {
+    (chain.tip.height..last_height).for_each(|_| chain.append_payment_block(2, Vec::new()));
+    node.commit_through_checkpoint(ledger, chain, last_height);
+    wait_until("the blocks are pruned", || ledger.get_oldest_height() == Some(last_height - 63));
+}
+
+fn create_pruned_ledger(chain: &mut Chain) -> (Node, Arc<Ledger>) {
+    let mut node = Node::new();
+    (node.settings.retain_heights, node.settings.checkpoint_interval) = (Some(1), 2);
+    let ledger = node.open_ledger(chain);
+    extend_chain(chain, &node, &ledger, 192);
+    (node, ledger)
+}
+
+/// Returns `known_from`. Panics unless every pruned payment from that height on matches.
+fn check_pruned_payments(chain: &Chain, ledger: &Ledger) -> Height {
+    let heights = 1..ledger.get_oldest_height().unwrap();
+    let find_payment = |height| chain.get_receipts(height).iter().find_map(|receipt| receipt.get_decided_payment());
+    let payments: Vec<_> = heights.clone().map(|height| find_payment(height).unwrap()).collect();
+    let lookup = ledger.find_pruned_payments(&payments, heights.end).unwrap();
+    for (height, result) in heights.zip(lookup.results).filter(|(height, _)| *height >= lookup.known_from) {
+        assert_eq!(result.map(|result| result.height), Some(height));
+    }
+    lookup.known_from
+}
+
+#[test]
+fn test_bug_106_payment_ids_outlive_their_blocks_by_a_day() {
+    let mut chain = Chain::new(0);
+    let (node, ledger) = create_pruned_ledger(&mut chain);
+    extend_chain(&mut chain, &node, &ledger, 384);
+    drop(ledger);
+    let ledger = node.open_ledger(&chain);
+    assert_eq!((check_pruned_payments(&chain, &ledger), ledger.is_horizon_covered(321)), (1, Ok(false)));
+
+    for last_height in [512, 576] {
+        chain.time_offset_ms += PAYMENT_HORIZON_MS / 2;
+        extend_chain(&mut chain, &node, &ledger, last_height);
+    }
+    // Block 384 is the last that is a day old.
+    wait_until("the old runs are deleted", || {
+        ledger.request_pruning();
+        check_pruned_payments(&chain, &ledger) > 256
+    });
+    drop(ledger);
+    let ledger = node.open_ledger(&chain);
+    let known_from = check_pruned_payments(&chain, &ledger);
+    assert!(known_from <= 384 && ledger.is_horizon_covered(known_from).unwrap(), "{known_from}");
+    assert_eq!((ledger.is_horizon_covered(386), ledger.find_payment_gap()), (Ok(false), Ok(None)));
+}
+
+#[test]
+fn damaged_payment_ids_are_a_gap_until_their_blocks_are_inserted() {
+    let mut chain = Chain::new(0);
+    let (node, ledger) = create_pruned_ledger(&mut chain);
+    flip_bit(&node.list_files("pruned-payments")[1], 100);
+    assert_eq!((check_pruned_payments(&chain, &ledger), ledger.is_horizon_covered(33)), (33, Ok(false)));
+    assert_eq!(ledger.find_payment_gap(), Ok(Some(17..=32)));
+    (17..=32).rev().for_each(|height| ledger.insert_pruned_block(&chain.get_block(height).finalized).unwrap());
+    assert_eq!((check_pruned_payments(&chain, &ledger), ledger.find_payment_gap()), (1, Ok(None)));
+}
+
+#[test]
+fn pruned_payment_with_the_same_key_is_no_match() {
+    let mut chain = Chain::new(0);
+    chain.append_receipts(vec![build_payment_receipt(COLLIDING_PAYMENT, TransactionKind::Transfer, false)]);
+    let (_node, ledger) = create_pruned_ledger(&mut chain);
+    let results = ledger.find_pruned_payments(&[COLLIDING_PAYMENT, INVOICE_PAYMENT], 129).unwrap().results;
+    assert!(matches!(results[..], [Some(_), None]), "{results:?}");
+}
